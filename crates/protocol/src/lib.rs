@@ -1,0 +1,1 @@
+//! What Tollgate's nodes say to each other.
