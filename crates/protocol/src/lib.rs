@@ -1,1 +1,49 @@
-//! What Tollgate's nodes say to each other.
+//! What Tollgate's nodes say to each other, and how each thing said is checked.
+//!
+//! Everything here has one canonical binary encoding ([`codec`]), which is what gets hashed and
+//! signed. There are two kinds of signature. A person or node signs with Ed25519 ([`Signed`],
+//! [`Receipt`]). The validators together sign with one threshold key ([`Certified`]). Both name a
+//! domain and the network, so no signature can be moved to another purpose or place.
+//!
+//! `docs/protocol.md` tells how the pieces are used.
+
+#[macro_use]
+mod macros;
+
+mod address;
+mod certificate;
+mod channel;
+pub mod codec;
+mod digest;
+mod draw;
+mod epoch;
+mod keys;
+pub mod merkle;
+mod network;
+mod note;
+mod outcome;
+mod params;
+mod receipt;
+mod report;
+pub mod rpc;
+mod signed;
+pub mod testing;
+mod transaction;
+mod units;
+
+pub use address::*;
+pub use certificate::*;
+pub use channel::*;
+pub use digest::*;
+pub use draw::*;
+pub use epoch::*;
+pub use keys::*;
+pub use network::*;
+pub use note::*;
+pub use outcome::*;
+pub use params::*;
+pub use receipt::*;
+pub use report::*;
+pub use signed::*;
+pub use transaction::*;
+pub use units::*;

@@ -1,0 +1,102 @@
+//! Where relays are. None of this is in the log, which would make it a censor's block list: the log
+//! has only a tag for each address.
+
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+
+use crate::{Certified, Digest, Epoch, Payout, Proof, RelayId, RowProof, Signed, Statement};
+
+byte_string! {
+    /// Equal for relays at one address. It hashes a certificate, so it cannot be reversed by trying
+    /// every address without a quorum's help.
+    AddressTag, 16
+}
+byte_string! {
+    /// Shown to a relay, inside TLS, to get past its decoy.
+    Knock, 16
+}
+
+message! {
+    /// One subscriber's line: an IPv4 address, or an IPv6 /56.
+    #[derive(Copy)]
+    pub struct Line(IpAddr);
+
+    /// How to reach a relay: all that a client needs to connect.
+    pub struct Contact {
+        /// Who is there.
+        pub relay: RelayId,
+        /// Where it listens.
+        pub address: SocketAddr,
+        /// The digest of its TLS public key.
+        pub pin: Digest,
+        /// Without this it is an ordinary web server.
+        pub knock: Knock,
+    }
+
+    /// What a relay tells the directory, under its own key.
+    pub struct Descriptor {
+        /// How to reach it.
+        pub contact: Contact,
+        /// Whether it connects to the open internet, or only to other relays.
+        pub exit: bool,
+        /// The validators' certificate over its line, from which its tag follows.
+        pub line: Certified<Line>,
+        /// A higher one replaces a lower.
+        pub serial: u64,
+    }
+
+    /// A relay as the directory hands it out.
+    pub struct Listing {
+        /// How to reach it.
+        pub descriptor: Signed<Descriptor>,
+        /// Its latest payout row, which has its score. A new relay has none.
+        pub standing: Option<RowProof<Payout>>,
+    }
+
+    /// Asks for the relays that a pass reveals. It is signed by the pass's key.
+    pub struct Discover {
+        /// Proves the pass. Its certificate is the randomness that picks the relays.
+        pub pass: Proof,
+    }
+
+    /// Asks for relays that the signer may know: those that its seat is drawn for.
+    pub struct Locate {
+        /// The epoch of the draw.
+        pub epoch: Epoch,
+        /// Whom it wants.
+        pub relays: Vec<RelayId>,
+    }
+}
+
+impl Line {
+    /// The line that an address is on.
+    pub fn of(address: IpAddr) -> Self {
+        Self(match address.to_canonical() {
+            IpAddr::V6(v6) => Ipv6Addr::from_bits(v6.to_bits() >> 72 << 72).into(),
+            v4 => v4,
+        })
+    }
+}
+
+impl Certified<Line> {
+    /// What the log knows this line as.
+    pub fn tag(&self) -> AddressTag {
+        let digest = Digest::of("tollgate/tag/1", &self.signature());
+        AddressTag(std::array::from_fn(|place| digest.0[place]))
+    }
+}
+
+impl Statement for Line {
+    const DOMAIN: &'static str = "tollgate/line/1";
+}
+
+impl Statement for Descriptor {
+    const DOMAIN: &'static str = "tollgate/descriptor/1";
+}
+
+impl Statement for Discover {
+    const DOMAIN: &'static str = "tollgate/discover/1";
+}
+
+impl Statement for Locate {
+    const DOMAIN: &'static str = "tollgate/locate/1";
+}

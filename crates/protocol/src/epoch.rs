@@ -1,0 +1,148 @@
+//! A settled epoch: one certificate over what every relay scored and was paid.
+
+use borsh::BorshSerialize;
+
+use crate::merkle::Path;
+use crate::{
+    Amount, BadCertificate, ByteCount, Certified, Digest, Epoch, Measurement, Network, Rate,
+    RelayId, Statement, Timestamp,
+};
+
+document! {
+    /// All that an epoch's certificate signs. It never changes.
+    pub struct EpochSummary {
+        /// Which epoch.
+        pub epoch: Epoch,
+        /// The end of the one before.
+        pub start_ms: Timestamp,
+        /// When it ended; its grace came after.
+        pub end_ms: Timestamp,
+        /// The previous epoch's [`root`](Self::root), or zero.
+        pub previous: Digest,
+        /// The Merkle root of its [`Payout`]s, in order of relay.
+        pub payouts: Digest,
+        /// The Merkle root of its [`Measurement`]s, in order of relay.
+        pub probes: Digest,
+        /// Where all the money was afterwards.
+        pub supply: Supply,
+    }
+
+    /// One relay's row. What was held before, plus `signed_bytes`, equals `probe_bytes`,
+    /// `paid_bytes`, `burned_bytes` and `held_bytes` together.
+    #[derive(Copy)]
+    pub struct Payout {
+        /// Whose it is.
+        pub relay: RelayId,
+        /// Newly saved for this epoch.
+        pub signed_bytes: ByteCount,
+        /// The part that reports named as probes, which goes back to the seats.
+        pub probe_bytes: ByteCount,
+        /// Paid now, under the cap.
+        pub paid_bytes: ByteCount,
+        /// Held for so long that it is given up.
+        pub burned_bytes: ByteCount,
+        /// Still waiting for cap.
+        pub held_bytes: ByteCount,
+        /// Cap left over for later epochs.
+        pub spare_cap_bytes: ByteCount,
+        /// Added to the relay's account: the price of `paid_bytes`, less the fee.
+        pub amount: Amount,
+        /// The network's share.
+        pub fee: Amount,
+        /// Its score, unless that was withheld.
+        pub capacity_bps: Option<Rate>,
+        /// The epoch that measured that score.
+        pub measured_epoch: Option<Epoch>,
+    }
+
+    /// Where the money is. The parts always add up to what the genesis issued.
+    #[derive(Copy, Default)]
+    pub struct Supply {
+        /// Balances.
+        pub accounts: Amount,
+        /// Notes issued and not spent, expired ones included.
+        pub notes: Amount,
+        /// Deposits not yet signed away.
+        pub escrow: Amount,
+        /// Signed away, and waiting for an epoch's end or for cap.
+        pub held: Amount,
+        /// Bonds.
+        pub staked: Amount,
+        /// Fees not yet paid out to seats.
+        pub fees: Amount,
+        /// Held too long, or slashed.
+        pub burned: Amount,
+    }
+}
+
+impl Statement for EpochSummary {
+    const DOMAIN: &'static str = "tollgate/epoch/1";
+}
+
+impl EpochSummary {
+    /// The one hash that stands for this epoch and all before it.
+    pub fn root(&self) -> Digest {
+        Digest::of(Self::DOMAIN, self)
+    }
+}
+
+impl Supply {
+    /// The sum of the parts.
+    pub fn total(&self) -> Amount {
+        let Self { accounts, notes, escrow, held, staked, fees, burned } = *self;
+        accounts + notes + escrow + held + staked + fees + burned
+    }
+}
+
+/// A line in one of an epoch's tables.
+pub trait Row: BorshSerialize {
+    /// The root of the table that it belongs to.
+    fn table(summary: &EpochSummary) -> Digest;
+
+    /// Whom it is about.
+    fn relay(&self) -> RelayId;
+}
+
+impl Row for Payout {
+    fn table(summary: &EpochSummary) -> Digest {
+        summary.payouts
+    }
+
+    fn relay(&self) -> RelayId {
+        self.relay
+    }
+}
+
+impl Row for Measurement {
+    fn table(summary: &EpochSummary) -> Digest {
+        summary.probes
+    }
+
+    fn relay(&self) -> RelayId {
+        self.relay
+    }
+}
+
+message! {
+    /// One row and the certificate that covers it.
+    pub struct RowProof<R> {
+        row: R,
+        path: Path,
+        summary: Certified<EpochSummary>,
+    }
+}
+
+impl<R: Row> RowProof<R> {
+    /// Puts a proof together.
+    pub fn new(row: R, path: Path, summary: Certified<EpochSummary>) -> Self {
+        Self { row, path, summary }
+    }
+
+    /// The row and its epoch, if a quorum certified them.
+    pub fn verify(&self, network: &Network) -> Result<(&R, &EpochSummary), BadCertificate> {
+        if !self.path.leads(&self.row, R::table(self.summary.unverified())) {
+            return Err(BadCertificate::NotCovered);
+        }
+        Ok((&self.row, self.summary.verify(network)?))
+    }
+}

@@ -1,0 +1,83 @@
+//! The boilerplate of newtypes and messages, written once.
+
+/// Gives an item the binary encoding and the comparisons that every message has.
+macro_rules! message {
+    ($($item:item)*) => {$(
+        #[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+        $item
+    )*};
+}
+
+/// A [`message!`] that also appears in JSON or TOML.
+macro_rules! document {
+    ($($item:item)*) => {$(
+        #[derive(
+            Clone, Debug, PartialEq, Eq,
+            borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize, serde::Deserialize,
+        )]
+        $item
+    )*};
+}
+
+/// A fixed string of bytes that people see as hexadecimal.
+macro_rules! byte_string {
+    ($(#[$doc:meta])* $name:ident, $len:expr) => {
+        $(#[$doc])*
+        #[derive(
+            Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash,
+            borsh::BorshSerialize, borsh::BorshDeserialize,
+        )]
+        pub struct $name(pub [u8; $len]);
+
+        impl std::fmt::Display for $name {
+            /// A precision shortens it: `{id:.8}`.
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(f, "{}({self:.12})", stringify!($name))
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = $crate::codec::NotHex;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                let mut bytes = [0; $len];
+                hex::decode_to_slice(text, &mut bytes)
+                    .map_err(|_| $crate::codec::NotHex { digits: 2 * $len })?;
+                Ok(Self(bytes))
+            }
+        }
+
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                to.collect_str(self)
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                <String as serde::Deserialize>::deserialize(from)?
+                    .parse()
+                    .map_err(serde::de::Error::custom)
+            }
+        }
+    };
+}
+
+/// A whole number with a unit.
+macro_rules! integer {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(
+            Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash,
+            borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize, serde::Deserialize,
+        )]
+        #[serde(transparent)]
+        pub struct $name(pub $inner);
+    };
+}

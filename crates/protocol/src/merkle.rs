@@ -1,0 +1,102 @@
+//! Binary hash trees, which let one certificate cover many items and a short path prove any one.
+//!
+//! Leaves, inner nodes and the root are hashed apart, and the root binds the number of leaves, so a
+//! path proves an item's position as well as its presence. An odd node is carried up unchanged.
+
+use borsh::BorshSerialize;
+
+use crate::Digest;
+
+/// Every level of a tree, leaves first.
+#[derive(Clone, Debug)]
+pub struct Tree {
+    levels: Vec<Vec<Digest>>,
+}
+
+impl Tree {
+    /// The tree over these items, in order.
+    pub fn new<T: BorshSerialize>(items: &[T]) -> Self {
+        let mut levels: Vec<Vec<_>> = vec![items.iter().map(leaf).collect()];
+        while let Some(level @ [_, _, ..]) = levels.last().map(Vec::as_slice) {
+            let join = |pair: &[Digest]| pair.get(1).map_or(pair[0], |right| node(&pair[0], right));
+            levels.push(level.chunks(2).map(join).collect());
+        }
+        Self { levels }
+    }
+
+    /// What a certificate signs.
+    pub fn root(&self) -> Digest {
+        let top = self.levels.last().and_then(|level| level.first());
+        root(self.leaves(), top.copied().unwrap_or(Digest::ZERO))
+    }
+
+    /// The path from one item to the root, if there is an item at that place.
+    pub fn path(&self, index: usize) -> Option<Path> {
+        self.levels[0].get(index)?;
+        let siblings = (self.levels.iter().enumerate())
+            .filter_map(|(height, level)| level.get((index >> height) ^ 1).copied());
+        Some(Path { index: index as u64, leaves: self.leaves(), siblings: siblings.collect() })
+    }
+
+    fn leaves(&self) -> u64 {
+        self.levels[0].len() as u64
+    }
+}
+
+message! {
+    /// Shows that an item is in a tree.
+    pub struct Path {
+        index: u64,
+        leaves: u64,
+        siblings: Vec<Digest>,
+    }
+}
+
+impl Path {
+    /// Whether this path leads from the item to the root.
+    pub fn leads<T: BorshSerialize>(&self, from: &T, to: Digest) -> bool {
+        let (mut index, mut width, mut hash) = (self.index, self.leaves, leaf(from));
+        let mut siblings = self.siblings.iter();
+        while width > 1 {
+            if index ^ 1 < width {
+                let Some(sibling) = siblings.next() else { return false };
+                hash = if index % 2 == 0 { node(&hash, sibling) } else { node(sibling, &hash) };
+            }
+            (index, width) = (index / 2, width.div_ceil(2));
+        }
+        self.index < self.leaves && siblings.next().is_none() && root(self.leaves, hash) == to
+    }
+}
+
+fn leaf<T: BorshSerialize>(item: &T) -> Digest {
+    Digest::of("leaf", item)
+}
+
+fn node(left: &Digest, right: &Digest) -> Digest {
+    Digest::of("node", &(left, right))
+}
+
+fn root(leaves: u64, top: Digest) -> Digest {
+    Digest::of("root", &(leaves, top))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_proves_its_own_item_and_no_other() {
+        for size in 0..20u32 {
+            let items: Vec<_> = (0..size).collect();
+            let tree = Tree::new(&items);
+            assert_eq!(tree.path(items.len()), None);
+            for (index, item) in items.iter().enumerate() {
+                let path = tree.path(index).unwrap();
+                assert!(path.leads(item, tree.root()));
+                assert!(!path.leads(&(item + 1), tree.root()));
+                assert!(!Path { index: path.index + 1, ..path.clone() }.leads(item, tree.root()));
+                assert!(!Path { leaves: path.leaves + 1, ..path }.leads(item, tree.root()));
+            }
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! Blind notes: money that cannot be traced to the account that bought it.
+//!
+//! A wallet makes a one-time key, hashes it to a curve point and multiplies that by a secret. The
+//! validators sign the product with the mint key of its denomination, the wallet divides the secret
+//! out, and what is left is a plain BLS signature that they have never seen (Boldyreva, 2003).
+//!
+//! The signed message names a [`Generation`], and a note can be spent in that one and the next. So
+//! the ledger forgets a generation's spent notes for good, and the mint's keys never change.
+
+use std::io;
+
+use borsh::BorshDeserialize;
+use commonware_cryptography::bls12381::primitives::group::{G1, Scalar, SmallScalar};
+use commonware_cryptography::bls12381::primitives::ops;
+use commonware_cryptography::bls12381::primitives::variant::{MinSig, Variant};
+use commonware_math::algebra::{Field, Space};
+use commonware_parallel::Sequential;
+
+use crate::{
+    Amount, BadCertificate, Network, NetworkId, PublicKey, SecretKey, Statement, ThresholdSignature,
+};
+
+integer! {
+    /// A span of epochs whose notes expire together.
+    Generation(u64)
+}
+
+impl Generation {
+    /// Whether a note of this generation can be spent while `current` lasts.
+    pub fn is_live_in(self, current: Generation) -> bool {
+        current.0.checked_sub(self.0).is_some_and(|age| age <= 1)
+    }
+}
+
+/// A note's size: 64 KiB of credit times a power of four, up to 256 MiB.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, borsh::BorshSerialize)]
+pub struct Denomination(u8);
+
+impl Denomination {
+    /// How many there are, and so how many keys the mint has.
+    pub const COUNT: usize = 7;
+
+    /// Every denomination, smallest first.
+    pub fn all() -> impl DoubleEndedIterator<Item = Self> + Clone {
+        (0..Self::COUNT as u8).map(Self)
+    }
+
+    /// The fewest notes for an amount, largest first. Less than the smallest note is left over.
+    pub fn split(amount: Amount) -> impl Iterator<Item = Self> {
+        let mut left = amount;
+        std::iter::from_fn(move || {
+            let next = Self::all().rfind(|denomination| denomination.value() <= left)?;
+            left -= next.value();
+            Some(next)
+        })
+    }
+
+    /// What a note of this size is worth.
+    pub const fn value(self) -> Amount {
+        Amount((64 << 10) << (2 * self.0))
+    }
+
+    /// Its place among the mint's keys.
+    pub const fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl BorshDeserialize for Denomination {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let index = u8::deserialize_reader(reader)?;
+        Self::all().nth(index.into()).ok_or_else(|| io::Error::other("no such denomination"))
+    }
+}
+
+byte_string! {
+    /// A note as the mint sees it: a curve point that says nothing about the note.
+    Blinded, 48
+}
+
+impl Blinded {
+    /// The point for a signer to multiply by its share, if these bytes are one.
+    pub fn point(&self) -> Option<G1> {
+        ThresholdSignature(self.0).point()
+    }
+}
+
+message! {
+    /// What a withdrawal asks the mint to sign.
+    #[derive(Copy)]
+    pub struct NoteRequest {
+        /// The size paid for.
+        pub denomination: Denomination,
+        /// The hidden note.
+        pub blinded: Blinded,
+    }
+
+    /// The mint's signature over a [`Blinded`] note.
+    #[derive(Copy)]
+    pub struct BlindSignature {
+        /// The size that was paid for, and so the key that signed.
+        pub denomination: Denomination,
+        /// The blinded point times that key's secret.
+        pub signature: ThresholdSignature,
+    }
+
+    /// Credit that whoever holds `key`'s secret can spend once.
+    #[derive(Copy)]
+    pub struct Note {
+        /// Its serial number, and the key that says what it is spent on.
+        pub key: PublicKey,
+        /// When it can be spent.
+        pub generation: Generation,
+        /// Its size.
+        pub denomination: Denomination,
+        /// The mint's signature over the key and the generation.
+        pub signature: ThresholdSignature,
+    }
+
+    struct Serial {
+        key: PublicKey,
+        generation: Generation,
+    }
+}
+
+impl Statement for Serial {
+    const DOMAIN: &'static str = "tollgate/note/1";
+}
+
+impl Serial {
+    fn point(&self, network: NetworkId) -> G1 {
+        let (domain, message) = (Self::DOMAIN.as_bytes(), self.message(network));
+        ops::hash_with_namespace::<MinSig>(MinSig::MESSAGE, domain, &message)
+    }
+}
+
+/// A note that is not signed yet. All of it follows from its key, so a seed phrase restores it.
+pub struct Blank {
+    serial: Serial,
+    factor: Scalar,
+}
+
+impl Blank {
+    /// The note with this key. Use a key for one generation only.
+    pub fn new(key: &SecretKey, generation: Generation) -> Self {
+        let factor = Scalar::map(b"tollgate/blinding/1", &key.derive("blinding", &generation));
+        Self { serial: Serial { key: key.public(), generation }, factor }
+    }
+
+    /// What to show the mint.
+    pub fn blind(&self, network: NetworkId) -> Blinded {
+        Blinded(ThresholdSignature::from(self.serial.point(network) * &self.factor).0)
+    }
+
+    /// Takes the blinding off. The note is worth nothing until [`Note::verify_all`] has passed it.
+    pub fn unblind(&self, signed: &BlindSignature) -> Result<Note, BadCertificate> {
+        let point = signed.signature.point().ok_or(BadCertificate::Forged)?;
+        Ok(Note {
+            key: self.serial.key,
+            generation: self.serial.generation,
+            denomination: signed.denomination,
+            signature: (point * &self.factor.inv()).into(),
+        })
+    }
+}
+
+impl Note {
+    /// Whether the mint signed each note. It costs one pairing check for each denomination, plus a
+    /// few more for each forgery.
+    pub fn verify_all(network: &Network, notes: &[Note]) -> Vec<bool> {
+        let mut valid = vec![false; notes.len()];
+        for denomination in Denomination::all() {
+            let candidates: Vec<_> = (notes.iter().enumerate())
+                .filter(|(_, note)| note.denomination == denomination)
+                .filter_map(|(place, note)| {
+                    let signature = note.signature.point()?;
+                    let serial = Serial { key: note.key, generation: note.generation };
+                    Some(Candidate { place, serial: serial.point(network.id()), signature })
+                })
+                .collect();
+            mark_signed(network, denomination, &candidates, &mut valid);
+        }
+        valid
+    }
+}
+
+struct Candidate {
+    place: usize,
+    serial: G1,
+    signature: G1,
+}
+
+fn mark_signed(network: &Network, size: Denomination, notes: &[Candidate], valid: &mut [bool]) {
+    if notes.is_empty() {
+        return;
+    }
+    // Without secret weights, two forgeries could cancel each other out.
+    let weights: Vec<_> = notes.iter().map(|_| SmallScalar::random(rand::rng())).collect();
+    let sum = |part: fn(&Candidate) -> G1| {
+        G1::msm(&notes.iter().map(part).collect::<Vec<_>>(), &weights, &Sequential)
+    };
+    let (serials, signatures) = (sum(|note| note.serial), sum(|note| note.signature));
+    if MinSig::verify(network.mint_key(size), &serials, &signatures).is_ok() {
+        notes.iter().for_each(|note| valid[note.place] = true);
+    } else if notes.len() > 1 {
+        for half in notes.chunks(notes.len().div_ceil(2)) {
+            mark_signed(network, size, half, valid);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Authority;
+
+    #[test]
+    fn a_note_is_good_only_for_the_size_and_generation_that_were_signed() {
+        let authority = Authority::default();
+        let note = |size| authority.note(&SecretKey::generate(), Generation(3), Denomination(size));
+        let notes = [
+            note(0),
+            Note { denomination: Denomination(6), ..note(0) },
+            note(6),
+            Note { generation: Generation(4), ..note(6) },
+            Note { key: SecretKey::generate().public(), ..note(6) },
+            Note { signature: ThresholdSignature([0; 48]), ..note(6) },
+            note(6),
+        ];
+        let valid = Note::verify_all(authority.network(), &notes);
+        assert_eq!(valid, [true, false, true, false, false, false, true]);
+    }
+
+    #[test]
+    fn two_forgeries_that_add_up_to_a_valid_pair_both_fail() {
+        let authority = Authority::default();
+        let note = || authority.note(&SecretKey::generate(), Generation(0), Denomination(1));
+        let (a, b) = (note(), note());
+        let swapped = [Note { signature: b.signature, ..a }, Note { signature: a.signature, ..b }];
+        assert_eq!(Note::verify_all(authority.network(), &swapped), [false, false]);
+    }
+
+    #[test]
+    fn a_split_leaves_less_than_the_smallest_note() {
+        let amount = Amount(1_000_000_000);
+        let left = amount - Denomination::split(amount).map(Denomination::value).sum();
+        assert!(left < Denomination(0).value());
+    }
+}

@@ -1,0 +1,173 @@
+//! What the log says back, and how anyone checks it offline.
+//!
+//! Executing a transaction yields one [`Outcome`]. Once a block is final and on their disks, the
+//! validators certify a [`Checkpoint`] over its outcomes. A [`Proof`] of one outcome is then a
+//! receipt's acknowledgement, a channel's credentials, or the answer to a read.
+
+use crate::merkle::Path;
+use crate::{
+    Amount, BadCertificate, ByteCount, Certified, ChannelId, ChannelState, Digest, Epoch, Network,
+    PublicKey, Role, Statement, Timestamp,
+};
+
+message! {
+    /// The ledger after one block.
+    #[derive(Copy)]
+    pub struct Checkpoint {
+        /// The block's place in the log.
+        pub height: u64,
+        /// The block's time, by which nodes with wrong clocks can still keep the ledger's hours.
+        pub time: Timestamp,
+        /// The epoch in which traffic now falls. The one before may still be in its grace.
+        pub epoch: Epoch,
+        /// When that epoch ends, unless an outage stretches it.
+        pub epoch_ends: Timestamp,
+        /// The newest settled epoch.
+        pub settled: Option<Epoch>,
+        /// The Merkle root of the block's outcomes.
+        pub outcomes: Digest,
+    }
+
+    /// What came of one transaction.
+    pub struct Outcome {
+        /// Its digest.
+        pub transaction: Digest,
+        /// The result.
+        pub fact: Fact,
+    }
+
+    /// Something that was true of the ledger right after a transaction.
+    pub enum Fact {
+        /// The transaction changed nothing.
+        Refused(Refusal),
+        /// Answers claims: each receipt's total, or a higher one, is saved, except those listed.
+        /// Also answers reports, likewise.
+        Saved {
+            /// The epoch in which they count.
+            epoch: Epoch,
+            /// Places in the transaction's list, in order, and what was wrong there.
+            refused: Vec<(u16, Refusal)>,
+        },
+        /// Answers an opening, or a query in its order. `None` never existed or is forgotten.
+        Channels(Vec<Option<ChannelState>>),
+        /// Answers an order or a deposit, or a query in its order.
+        Accounts(Vec<AccountState>),
+        /// Answers a query: whether each note is spent.
+        Notes(Vec<bool>),
+        /// This key has paid for a pass.
+        Pass(PublicKey),
+        /// Answers a beacon: this epoch's committees are drawn.
+        Drawn(Epoch),
+    }
+
+    /// An outcome and the certificate that covers it: under a kilobyte for a channel.
+    pub struct Proof {
+        outcome: Outcome,
+        path: Path,
+        checkpoint: Certified<Checkpoint>,
+    }
+}
+
+document! {
+    /// An account at one moment. One that was never used is empty, not missing.
+    #[derive(Default)]
+    pub struct AccountState {
+        /// What it can spend.
+        pub balance: Amount,
+        /// The nonce that its next order must have.
+        pub next_nonce: u64,
+        /// What it has at stake.
+        pub bonds: Vec<Bond>,
+    }
+
+    /// Stake in one role.
+    #[derive(Copy)]
+    pub struct Bond {
+        /// What for.
+        pub role: Role,
+        /// How much.
+        pub stake: Amount,
+        /// When it returns to the balance, if its owner has left.
+        pub returns: Option<Epoch>,
+    }
+
+    /// Why the ledger would not do something.
+    #[derive(Copy, thiserror::Error)]
+    #[serde(rename_all = "snake_case")]
+    #[allow(missing_docs, reason = "each variant's message describes it")]
+    pub enum Refusal {
+        #[error("the transaction is malformed")]
+        Malformed,
+        #[error("the transaction has too many items")]
+        Oversized,
+        #[error("a signature is forged, or was made for something else")]
+        BadSignature,
+        #[error("a note was not signed by the mint")]
+        ForgedNote,
+        #[error("a note has already been spent")]
+        SpentNote,
+        #[error("a note has expired, or is not valid yet")]
+        ExpiredNote,
+        #[error("a requested note has already been issued")]
+        IssuedNote,
+        #[error("that costs {needed}, and there is only {available}")]
+        InsufficientFunds { needed: Amount, available: Amount },
+        #[error("there is no such channel")]
+        UnknownChannel,
+        #[error("the channel is closed")]
+        ClosedChannel,
+        #[error("the receipt is for more than the channel's deposit of {deposit}")]
+        OverDeposit { deposit: ByteCount },
+        #[error("there is no such relay, or it has left")]
+        UnknownRelay,
+        #[error("the order is out of turn: the account's next nonce is {expected}")]
+        WrongNonce { expected: u64 },
+        #[error("the order has expired, or reaches too far ahead")]
+        OrderExpired,
+        #[error("that role takes a stake of at least {least}")]
+        TooLittleStake { least: Amount },
+        #[error("the account does not have that role")]
+        NotBonded,
+        #[error("that epoch is over, or has not begun")]
+        WrongEpoch,
+        #[error("the seat was not drawn for that relay")]
+        NotDrawn,
+    }
+}
+
+impl Statement for Checkpoint {
+    const DOMAIN: &'static str = "tollgate/checkpoint/1";
+}
+
+impl Proof {
+    /// Puts a proof together.
+    pub fn new(outcome: Outcome, path: Path, checkpoint: Certified<Checkpoint>) -> Self {
+        Self { outcome, path, checkpoint }
+    }
+
+    /// The outcome and its block, if a quorum certified them.
+    pub fn verify(&self, network: &Network) -> Result<(&Outcome, &Checkpoint), BadCertificate> {
+        if !self.path.leads(&self.outcome, self.checkpoint.unverified().outcomes) {
+            return Err(BadCertificate::NotCovered);
+        }
+        Ok((&self.outcome, self.checkpoint.verify(network)?))
+    }
+
+    /// The outcome, for routing and cheap refusals. Believe nothing in it.
+    pub fn unverified(&self) -> &Outcome {
+        &self.outcome
+    }
+
+    /// The certificate that it rests on.
+    pub fn checkpoint(&self) -> &Certified<Checkpoint> {
+        &self.checkpoint
+    }
+}
+
+impl Fact {
+    /// What this says about one channel, if anything.
+    pub fn channel(&self, id: ChannelId) -> Option<&ChannelState> {
+        let Self::Channels(channels) = self else { return None };
+        channels.iter().flatten().find(|channel| channel.terms.id == id)
+    }
+}

@@ -1,0 +1,104 @@
+//! The rules that a network fixes when it is founded.
+
+use crate::{Amount, Epoch, Generation, Rate};
+
+document! {
+    /// A network's rules. Deadlines count settled epochs, so a halted ledger passes none of them.
+    #[serde(deny_unknown_fields)]
+    pub struct Params {
+        /// An epoch's length, unless an outage stretches it.
+        pub epoch_ms: u64,
+        /// How long an epoch takes claims after its end, at the least.
+        pub grace_ms: u64,
+        /// How far a backlog or a failed leader can stretch the grace.
+        pub max_grace_ms: u64,
+        /// How long a relay serves a channel.
+        pub channel_epochs: u64,
+        /// How long after its expiry a channel still takes claims.
+        pub claim_epochs: u64,
+        /// How long a channel that its relay closed can still be looked up.
+        pub closed_epochs: u64,
+        /// How long unused cap keeps.
+        pub cap_epochs: u64,
+        /// For how many scored epochs pay over the cap is held before it is burned.
+        pub hold_epochs: u64,
+        /// The network's share of each payout, in millionths.
+        pub fee_ppm: u64,
+        /// Kept from a channel's notes. It covers the first credit window, so running loses money.
+        pub open_fee: Amount,
+        /// The price of learning a few relays' addresses.
+        pub pass_fee: Amount,
+        /// The least that a relay bonds.
+        pub relay_stake: Amount,
+        /// The least that a seat bonds.
+        pub seat_stake: Amount,
+        /// The least that a validator bonds.
+        pub validator_stake: Amount,
+        /// How long stake stays at risk after its owner leaves.
+        pub unbond_epochs: u64,
+        /// The length of a generation of notes. A note lasts for its own and the next.
+        pub generation_epochs: u64,
+        /// The size of a probe committee.
+        pub committee_seats: u32,
+        /// The most that a relay's first score can be.
+        pub starter_bps: Rate,
+        /// For how many epochs a score stands. At 1, every epoch measures every relay.
+        pub score_epochs: u64,
+    }
+}
+
+impl Params {
+    /// The usual rules for epochs of this length. The comments assume ten minutes.
+    pub fn for_epoch_ms(epoch_ms: u64) -> Self {
+        const DAY: u64 = 144;
+        let grace_ms = (epoch_ms / 8).min(2_000);
+        Self {
+            epoch_ms,
+            grace_ms,
+            max_grace_ms: (epoch_ms / 3).clamp(grace_ms, 25_000),
+            channel_epochs: DAY,
+            claim_epochs: DAY,
+            closed_epochs: DAY / 6,
+            cap_epochs: 6,
+            hold_epochs: 7 * DAY,
+            fee_ppm: 20_000,
+            open_fee: Amount(256 << 10),
+            pass_fee: Amount(1 << 20),
+            relay_stake: Amount(1_000_000_000),
+            seat_stake: Amount(100_000_000_000),
+            validator_stake: Amount(1_000_000_000_000),
+            unbond_epochs: DAY,
+            generation_epochs: 7 * DAY,
+            committee_seats: 9,
+            starter_bps: Rate::mbps(20),
+            score_epochs: 1,
+        }
+    }
+
+    /// The generation of the notes that are made in this epoch.
+    pub fn generation(&self, epoch: Epoch) -> Generation {
+        Generation(epoch.0 / self.generation_epochs)
+    }
+
+    /// The first rule that makes no sense, if there is one.
+    pub(crate) fn flaw(&self) -> Option<&'static str> {
+        let lives = [
+            self.channel_epochs,
+            self.claim_epochs,
+            self.closed_epochs,
+            self.cap_epochs,
+            self.hold_epochs,
+            self.generation_epochs,
+            self.score_epochs,
+        ];
+        let rules = [
+            (self.epoch_ms >= 1_000, "epoch_ms must be at least 1000"),
+            (self.grace_ms <= self.max_grace_ms, "grace_ms must not exceed max_grace_ms"),
+            (self.max_grace_ms < self.epoch_ms, "max_grace_ms must be less than epoch_ms"),
+            (!lives.contains(&0), "every span of epochs must be at least 1"),
+            (self.fee_ppm <= 1_000_000, "fee_ppm must be at most 1000000"),
+            (self.committee_seats > 0, "committee_seats must be at least 1"),
+        ];
+        rules.into_iter().find(|(holds, _)| !holds).map(|(_, rule)| rule)
+    }
+}

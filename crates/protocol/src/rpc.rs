@@ -1,0 +1,126 @@
+//! How nodes talk to validators: one request and one response, as the body of `POST /v1/rpc`.
+//!
+//! Relays forward the same bytes for users who can reach nothing else. No answer is believed for
+//! coming from a validator: each carries a certificate, and an [`RpcError`] only means "ask another".
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::codec::{self, DecodeError};
+use crate::{
+    BlindSignature, Blinded, Certified, Checkpoint, Descriptor, Discover, DrawProof, Epoch,
+    EpochSummary, Line, Listing, Locate, Measurement, NetworkFile, Payout, Proof, Refusal, RelayId,
+    RowProof, Signed, Transaction,
+};
+
+/// Where requests are posted.
+pub const PATH: &str = "/v1/rpc";
+/// The first byte of every request and response.
+pub const VERSION: u8 = 1;
+/// The longest request.
+pub const MAX_REQUEST_BYTES: usize = Transaction::MAX_BYTES + 64;
+/// The longest response: a whole epoch's measurements.
+pub const MAX_RESPONSE_BYTES: usize = 128 << 20;
+/// The longest that a validator holds a request for something that is about to happen, before it
+/// answers [`RpcError::NotYet`].
+pub const WAIT_MS: u64 = 10_000;
+
+message! {
+    /// What can be asked of a validator.
+    pub enum Request {
+        /// The genesis, and where the current validators are.
+        Network,
+        /// The newest checkpoint. There is a new one about every second, even when nothing happens.
+        Tip,
+        /// Logs a transaction, and waits for the proof of its outcome.
+        Submit(Transaction),
+        /// The signatures of notes that have been paid for. They are of no use to anyone else.
+        Mint(Vec<Blinded>),
+        /// A settled epoch. It waits for the next to settle.
+        Epoch(Epoch),
+        /// One relay's payout. It waits likewise.
+        Payout(Epoch, RelayId),
+        /// One relay's measurement. It waits likewise.
+        Measurement(Epoch, RelayId),
+        /// All of a settled epoch's payouts.
+        Payouts(Epoch),
+        /// All of a settled epoch's measurements.
+        Measurements(Epoch),
+        /// An epoch's roster and beacon. It waits for the next draw.
+        Draw(Epoch),
+        /// The certificate for the line that this request comes from.
+        Line,
+        /// Gives this validator a relay's address. Relays tell every validator, every so often.
+        Announce(Signed<Descriptor>),
+        /// The relays that a pass reveals.
+        Discover(Signed<Discover>),
+        /// The relays that a seat is drawn for.
+        Locate(Signed<Locate>),
+    }
+
+    /// What a validator answers. The variants follow those of [`Request`].
+    #[allow(missing_docs, reason = "each is described at its request")]
+    pub enum Response {
+        Network(Box<NetworkFile>),
+        Tip(Certified<Checkpoint>),
+        Proof(Proof),
+        /// `None` where no such note has been paid for.
+        Minted(Vec<Option<BlindSignature>>),
+        Epoch(Certified<EpochSummary>),
+        Payout(Box<RowProof<Payout>>),
+        Measurement(Box<RowProof<Measurement>>),
+        Payouts(Certified<EpochSummary>, Vec<Payout>),
+        Measurements(Certified<EpochSummary>, Vec<Measurement>),
+        Draw(DrawProof),
+        Line(Certified<Line>),
+        Announced,
+        /// Answers both `Discover` and `Locate`.
+        Listings(Vec<Listing>),
+    }
+
+    /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.
+    #[derive(thiserror::Error)]
+    #[allow(missing_docs, reason = "each variant's message describes it")]
+    pub enum RpcError {
+        #[error("the validator is still catching up")]
+        CatchingUp,
+        #[error("too many requests; try again shortly")]
+        Busy,
+        #[error("that has not happened yet")]
+        NotYet,
+        #[error("there is no such thing")]
+        NotFound,
+        #[error("the asker is not entitled to that")]
+        Forbidden,
+        #[error("no validator could be reached")]
+        Unreachable,
+        #[error("bad request: {0}")]
+        Malformed(String),
+        #[error("kept out of the log: {0}")]
+        NotAdmitted(Refusal),
+    }
+}
+
+/// The body of a response.
+pub type Reply = Result<Response, RpcError>;
+
+/// Encodes a [`Request`] or a [`Reply`].
+pub fn encode<T: BorshSerialize>(message: &T) -> Vec<u8> {
+    codec::encode(&(VERSION, message))
+}
+
+/// Decodes a request.
+pub fn decode_request(bytes: &[u8]) -> Result<Request, DecodeError> {
+    decode(bytes, MAX_REQUEST_BYTES)
+}
+
+/// Decodes a reply.
+pub fn decode_reply(bytes: &[u8]) -> Result<Reply, DecodeError> {
+    decode(bytes, MAX_RESPONSE_BYTES)
+}
+
+fn decode<T: BorshDeserialize>(bytes: &[u8], limit: usize) -> Result<T, DecodeError> {
+    match bytes.first() {
+        Some(&version) if version != VERSION => Err(DecodeError::Version(version)),
+        _ => codec::decode::<(u8, T)>(bytes, limit).map(|(_, message)| message),
+    }
+}

@@ -1,0 +1,77 @@
+//! A network whose keys are all in one hand, for tests that need certificates and no validators.
+
+use commonware_cryptography::bls12381::primitives::group::{Private, Scalar};
+use commonware_cryptography::bls12381::primitives::ops;
+use commonware_cryptography::bls12381::primitives::variant::MinSig;
+
+use crate::merkle::Tree;
+use crate::{
+    Allocation, Blank, BlindSignature, Certified, Checkpoint, Denomination, Generation, Genesis,
+    Network, Note, NoteRequest, Outcome, Params, Proof, SecretKey, Statement, ValidatorId,
+};
+
+/// Stands in for a quorum of validators. Its keys are the same every time, and no secret.
+#[derive(Clone, Debug)]
+pub struct Authority {
+    network: Network,
+}
+
+impl Authority {
+    /// A network of four validators with these rules and balances.
+    pub fn new(params: Params, accounts: Vec<Allocation>) -> Self {
+        let public = |index| ops::compute_public::<MinSig>(&secret(index)).into();
+        let genesis = Genesis {
+            name: "test".into(),
+            key: public(Denomination::COUNT),
+            mint: (0..Denomination::COUNT).map(public).collect(),
+            params,
+            validators: (0..4).map(|index| ValidatorId([index; 32])).collect(),
+            accounts,
+            snapshot: None,
+        };
+        Self { network: Network::new(genesis).expect("the test's rules should make sense") }
+    }
+
+    /// The network that it speaks for.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// Signs as a quorum would.
+    pub fn certify<T: Statement>(&self, statement: T) -> Certified<T> {
+        let (key, message) = (secret(Denomination::COUNT), statement.message(self.network.id()));
+        let signature = ops::sign_message::<MinSig>(&key, T::DOMAIN.as_bytes(), &message);
+        Certified::new(statement, signature.into())
+    }
+
+    /// Proves an outcome, as the only one of this checkpoint's block.
+    pub fn prove(&self, outcome: Outcome, checkpoint: Checkpoint) -> Proof {
+        let tree = Tree::new(&[&outcome]);
+        let checkpoint = self.certify(Checkpoint { outcomes: tree.root(), ..checkpoint });
+        Proof::new(outcome, tree.path(0).expect("the tree has one leaf"), checkpoint)
+    }
+
+    /// Signs as the mint would.
+    pub fn mint(&self, NoteRequest { denomination, blinded }: NoteRequest) -> BlindSignature {
+        let point = blinded.point().expect("the test should ask for a real note");
+        let signature = secret(denomination.index()).expose(|key| point * key).into();
+        BlindSignature { denomination, signature }
+    }
+
+    /// A note that nobody paid for.
+    pub fn note(&self, key: &SecretKey, generation: Generation, size: Denomination) -> Note {
+        let blank = Blank::new(key, generation);
+        let request = NoteRequest { denomination: size, blinded: blank.blind(self.network.id()) };
+        blank.unblind(&self.mint(request)).expect("the mint signs with a point")
+    }
+}
+
+impl Default for Authority {
+    fn default() -> Self {
+        Self::new(Params::for_epoch_ms(60_000), Vec::new())
+    }
+}
+
+fn secret(index: usize) -> Private {
+    Private::new(Scalar::map(b"tollgate/test/1", &index.to_le_bytes()))
+}

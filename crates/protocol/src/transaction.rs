@@ -1,0 +1,386 @@
+//! What can be put in the log.
+//!
+//! Every transaction is safe to repeat: a second copy moves no money and is answered with the same
+//! kind of [`Fact`](crate::Fact). So a sender that hears nothing just sends again, to anyone.
+
+use crate::{
+    AccountId, AddressTag, Amount, Beacon, Certified, ChannelId, Digest, Endpoint, Epoch,
+    Generation, Network, NetworkId, Note, NoteRequest, PublicKey, Rate, Receipt, Refusal, RelayId,
+    Reports, SeatId, SecretKey, Signature, SignatureBatch, Signed, Statement, Verified,
+};
+
+message! {
+    /// One entry of the log.
+    pub enum Transaction {
+        /// Saves receipts. Anyone may sign it; a staked relay's signature earns it priority.
+        Claims(Signed<Claims>),
+        /// Spends notes.
+        Spend(Spend),
+        /// Acts for the account that signed.
+        Order(Signed<Order>),
+        /// A seat's measurements.
+        Reports(Signed<Reports>),
+        /// The randomness that draws an epoch's committees.
+        Beacon(Certified<Beacon>),
+        /// A read. It goes through the log so that its answer is certified and up to date.
+        Query {
+            /// Random, so that an old answer cannot be passed off as this one's.
+            nonce: u128,
+            /// What to read.
+            query: Query,
+        },
+    }
+
+    /// Receipts to save, and channels to close afterwards.
+    pub struct Claims {
+        /// Each stands or falls alone.
+        pub receipts: Vec<Receipt>,
+        /// Honoured only for channels to the relay that signed.
+        pub close: Vec<ChannelId>,
+    }
+
+    /// Notes, and their owners' consent to one use of them all.
+    pub struct Spend {
+        /// The first one's key names the channel or pass.
+        pub notes: Vec<Note>,
+        /// What they buy.
+        pub purpose: Purpose,
+        /// By each note's key, so that whoever forwards a spend cannot redirect it.
+        pub signatures: Vec<Signature>,
+    }
+
+    /// What notes can buy.
+    #[derive(Copy)]
+    pub enum Purpose {
+        /// A channel to this relay.
+        Channel(RelayId),
+        /// The addresses of a few relays.
+        Pass,
+        /// A balance in this account.
+        Deposit(AccountId),
+    }
+
+    /// An account's instruction.
+    pub struct Order {
+        /// The account's [`next_nonce`](crate::AccountState::next_nonce).
+        pub nonce: u64,
+        /// The last epoch in which it may take effect, at most [`Order::LIFE_EPOCHS`] ahead. The
+        /// ledger can then forget an empty account without letting its orders be replayed.
+        pub valid_through: Epoch,
+        /// What to do.
+        pub action: Action,
+    }
+
+    /// What an account can do.
+    pub enum Action {
+        /// Pays another account.
+        Transfer {
+            /// Who gets it.
+            to: AccountId,
+            /// How much.
+            amount: Amount,
+        },
+        /// Pays for notes, whose signatures any validator will then hand out.
+        Withdraw(Vec<NoteRequest>),
+        /// Becomes a relay, or changes its entry.
+        Relay {
+            /// The whole bond: what is missing is taken from the account.
+            stake: Amount,
+            /// The speed that it says it has. A score never exceeds it.
+            claim: Rate,
+            /// Shared by all relays at one address.
+            tag: AddressTag,
+        },
+        /// Becomes a seat, or changes its entry.
+        Seat {
+            /// The whole bond, which is its weight in draws.
+            stake: Amount,
+            /// What its measurers can pull together.
+            link: Rate,
+        },
+        /// Stands as a validator, or changes its entry.
+        Validator {
+            /// The whole bond.
+            stake: Amount,
+            /// Where it can be reached.
+            endpoint: Endpoint,
+        },
+        /// Leaves a role. The stake comes back after the unbonding delay.
+        Unbond(Role),
+    }
+
+    /// What can be asked of the ledger.
+    pub enum Query {
+        /// Balances and bonds.
+        Accounts(Vec<AccountId>),
+        /// Terms and saved totals.
+        Channels(Vec<ChannelId>),
+        /// Whether notes have been spent.
+        Notes(Vec<(Generation, PublicKey)>),
+    }
+
+    struct Consent {
+        spend: Digest,
+    }
+}
+
+document! {
+    /// A job that takes stake.
+    #[derive(Copy, PartialOrd, Ord)]
+    #[serde(rename_all = "snake_case")]
+    #[allow(missing_docs, reason = "the names say it all")]
+    pub enum Role {
+        Relay,
+        Seat,
+        Validator,
+    }
+}
+
+impl Statement for Claims {
+    const DOMAIN: &'static str = "tollgate/claims/1";
+}
+
+impl Statement for Order {
+    const DOMAIN: &'static str = "tollgate/order/1";
+}
+
+impl Statement for Consent {
+    const DOMAIN: &'static str = "tollgate/spend/1";
+}
+
+impl Order {
+    /// How far ahead `valid_through` may be.
+    pub const LIFE_EPOCHS: u64 = 6;
+}
+
+impl Spend {
+    /// The most notes in one spend: enough for the largest channel.
+    pub const MAX_NOTES: usize = 32;
+
+    /// Spends these notes, each with its key.
+    pub fn new(network: NetworkId, notes: &[(Note, SecretKey)], purpose: Purpose) -> Self {
+        let unsigned = notes.iter().map(|(note, _)| *note).collect();
+        let mut spend = Self { notes: unsigned, purpose, signatures: Vec::new() };
+        let consent = spend.consent();
+        spend.signatures = notes.iter().map(|(_, key)| key.sign(network, &consent)).collect();
+        spend
+    }
+
+    /// What its notes are worth.
+    pub fn value(&self) -> Amount {
+        self.notes.iter().map(|note| note.denomination.value()).sum()
+    }
+
+    fn consent(&self) -> Consent {
+        Consent { spend: Digest::of(Consent::DOMAIN, &(&self.notes, self.purpose)) }
+    }
+}
+
+impl Transaction {
+    /// The most receipts, closes, requested notes, reports or questions in one transaction.
+    pub const MAX_ITEMS: usize = 1024;
+    /// The longest encoding.
+    pub const MAX_BYTES: usize = 512 << 10;
+
+    /// A read with a fresh nonce.
+    pub fn query(query: Query) -> Self {
+        Self::Query { nonce: rand::random(), query }
+    }
+
+    /// The name that its [`Outcome`](crate::Outcome) answers to.
+    pub fn digest(&self) -> Digest {
+        Digest::of("tollgate/transaction/1", self)
+    }
+
+    /// Checks the sizes of its lists, which costs next to nothing.
+    pub fn check_shape(&self) -> Result<(), Refusal> {
+        let longest = match self {
+            Self::Claims(claims) => {
+                claims.unverified().receipts.len().max(claims.unverified().close.len())
+            }
+            Self::Spend(Spend { notes, signatures, .. }) => {
+                if notes.len() != signatures.len() || !(1..=Spend::MAX_NOTES).contains(&notes.len())
+                {
+                    return Err(Refusal::Malformed);
+                }
+                notes.len()
+            }
+            Self::Order(order) => match &order.unverified().action {
+                Action::Withdraw(notes) => notes.len(),
+                Action::Validator { endpoint, .. } => endpoint.peers.len() + endpoint.api.len(),
+                _ => 0,
+            },
+            Self::Reports(reports) => reports.unverified().reports.len(),
+            Self::Beacon(_) => 0,
+            Self::Query { query: Query::Accounts(ids), .. } => ids.len(),
+            Self::Query { query: Query::Channels(ids), .. } => ids.len(),
+            Self::Query { query: Query::Notes(ids), .. } => ids.len(),
+        };
+        if longest > Self::MAX_ITEMS { Err(Refusal::Oversized) } else { Ok(()) }
+    }
+
+    /// Checks every signature in these transactions, in as few batches as possible. It needs no
+    /// state, so it can run ahead of the ledger and on any number of threads. The answer does not
+    /// depend on how transactions are grouped.
+    pub fn check_all(network: &Network, transactions: Vec<Self>) -> Vec<Verified<Checked>> {
+        let (mut batch, mut notes) = (SignatureBatch::new(network.id()), Vec::new());
+        let mut shapes = Vec::with_capacity(transactions.len());
+        for transaction in &transactions {
+            let shape = transaction.check_shape();
+            if shape.is_ok() {
+                transaction.gather(&mut batch, &mut notes);
+            }
+            shapes.push(shape);
+        }
+        let mut signatures = batch.verify().into_iter();
+        let mut notes = Note::verify_all(network, &notes).into_iter();
+        let check = |(transaction, shape): (Self, Result<(), Refusal>)| {
+            let digest = transaction.digest();
+            let body = shape.and_then(|()| transaction.judge(network, &mut signatures, &mut notes));
+            Verified(Checked { digest, body })
+        };
+        transactions.into_iter().zip(shapes).map(check).collect()
+    }
+
+    fn gather(&self, batch: &mut SignatureBatch, notes: &mut Vec<Note>) {
+        match self {
+            Self::Claims(claims) => {
+                claims.verify_in(batch);
+                for receipt in &claims.unverified().receipts {
+                    receipt.verify_in(batch);
+                }
+            }
+            Self::Spend(spend) => {
+                let consent = spend.consent();
+                for (note, signature) in spend.notes.iter().zip(&spend.signatures) {
+                    batch.push(note.key, &consent, signature);
+                }
+                notes.extend(&spend.notes);
+            }
+            Self::Order(order) => {
+                order.verify_in(batch);
+            }
+            Self::Reports(reports) => {
+                reports.verify_in(batch);
+                for report in &reports.unverified().reports {
+                    report.gather(reports.signer(), reports.unverified().epoch, batch);
+                }
+            }
+            Self::Beacon(_) | Self::Query { .. } => {}
+        }
+    }
+
+    /// Takes from the verdicts exactly what [`Self::gather`] put in, whatever it finds.
+    fn judge(
+        self,
+        network: &Network,
+        signatures: &mut impl Iterator<Item = bool>,
+        notes: &mut impl Iterator<Item = bool>,
+    ) -> Result<Body, Refusal> {
+        let mut signed = |count| all_of(signatures, count);
+        let (authentic, body) = match self {
+            Self::Claims(claims) => {
+                let (authentic, Claims { receipts, close }) = (signed(1), claims.unverified());
+                let receipts = receipts.iter().map(|it| signed(1).then_some(Verified(*it)));
+                let (sender, receipts, close) =
+                    (claims.signer(), receipts.collect(), close.clone());
+                (authentic, Body::Claims { sender, receipts, close })
+            }
+            Self::Spend(Spend { notes: spent, purpose, .. }) => {
+                let authentic = signed(spent.len());
+                if !all_of(notes, spent.len()) {
+                    return Err(Refusal::ForgedNote);
+                }
+                (authentic, Body::Spend { notes: spent, purpose })
+            }
+            Self::Order(order) => {
+                let (account, order) = (order.signer(), order.unverified().clone());
+                (signed(1), Body::Order { account, order })
+            }
+            Self::Reports(reports) => {
+                let (seat, reports) = (reports.signer(), reports.unverified().clone());
+                let count: usize = reports.reports.iter().map(|it| it.signature_count()).sum();
+                (signed(1 + count), Body::Reports { seat, reports })
+            }
+            Self::Beacon(beacon) => (beacon.verify(network).is_ok(), Body::Beacon(beacon)),
+            Self::Query { query, .. } => (true, Body::Query(query)),
+        };
+        if authentic { Ok(body) } else { Err(Refusal::BadSignature) }
+    }
+}
+
+fn all_of(verdicts: &mut impl Iterator<Item = bool>, count: usize) -> bool {
+    verdicts.take(count).filter(|&valid| valid).count() == count
+}
+
+/// A transaction after [`Transaction::check_all`], as the ledger takes it.
+#[derive(Clone, Debug)]
+pub struct Checked {
+    /// The transaction's digest.
+    pub digest: Digest,
+    /// What it says, or why nobody said it.
+    pub body: Result<Body, Refusal>,
+}
+
+/// A [`Transaction`] with its signatures replaced by who made them.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the variants mirror those of Transaction")]
+pub enum Body {
+    /// A receipt is `None` where it was forged.
+    Claims {
+        sender: RelayId,
+        receipts: Vec<Option<Verified<Receipt>>>,
+        close: Vec<ChannelId>,
+    },
+    /// There is at least one note, and the mint signed each. They may be spent, or repeat.
+    Spend {
+        notes: Vec<Note>,
+        purpose: Purpose,
+    },
+    Order {
+        account: AccountId,
+        order: Order,
+    },
+    Reports {
+        seat: SeatId,
+        reports: Reports,
+    },
+    Beacon(Certified<Beacon>),
+    Query(Query),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Authority;
+    use crate::{ByteCount, Denomination};
+
+    #[test]
+    fn each_bad_transaction_is_refused_by_name_and_the_good_ones_around_it_pass() {
+        let authority = Authority::default();
+        let (id, key) = (authority.network().id(), SecretKey::generate());
+        let size = Denomination::all().next().unwrap();
+        let note = authority.note(&key, Generation(0), size);
+        let spend = |note| Spend::new(id, &[(note, key.clone())], Purpose::Pass);
+        let receipt = *Receipt::sign(id, &key, ByteCount(5));
+        let claims = |receipts| {
+            Transaction::Claims(Signed::new(id, &key, Claims { receipts, close: Vec::new() }))
+        };
+        let checked = Transaction::check_all(
+            authority.network(),
+            vec![
+                Transaction::Spend(Spend { purpose: Purpose::Deposit(key.id()), ..spend(note) }),
+                Transaction::Spend(spend(Note { generation: Generation(1), ..note })),
+                Transaction::Spend(Spend { signatures: Vec::new(), ..spend(note) }),
+                claims(vec![receipt; Transaction::MAX_ITEMS + 1]),
+                Transaction::Spend(spend(note)),
+                claims(vec![Receipt { total: ByteCount(6), ..receipt }, receipt]),
+            ],
+        );
+        let refusals: Vec<_> = checked.iter().map_while(|it| it.body.clone().err()).collect();
+        use Refusal::*;
+        assert_eq!(refusals, [BadSignature, ForgedNote, Malformed, Oversized]);
+        let Ok(Body::Claims { receipts, .. }) = &checked[5].body else { panic!("{checked:?}") };
+        assert_eq!(*receipts, [None, Some(Verified(receipt))]);
+    }
+}
