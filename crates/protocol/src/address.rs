@@ -30,6 +30,19 @@ message! {
         pub pin: Digest,
         /// Without this it is an ordinary web server.
         pub knock: Knock,
+        /// Set if it is behind NAT. `address` then only tells its line, and takes no connections.
+        pub via: Option<Meeting>,
+    }
+
+    /// A reachable relay that passes calls on to one behind NAT, so that a hole can be punched.
+    #[derive(Copy)]
+    pub struct Meeting {
+        /// Where it listens.
+        pub address: SocketAddr,
+        /// The digest of its TLS public key.
+        pub pin: Digest,
+        /// Its knock.
+        pub knock: Knock,
     }
 
     /// What a relay tells the directory, under its own key.

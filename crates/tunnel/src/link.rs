@@ -1,0 +1,140 @@
+//! A connection to a relay, with no meter: TLS, HTTP/2 and the knock.
+
+use std::future::poll_fn;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use h2::client::{ResponseFuture, SendRequest};
+use h2::{RecvStream, SendStream};
+use http::{HeaderValue, Method, Request, Response, header};
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+use tollgate_protocol::Contact;
+use tollgate_protocol::codec::DecodeError;
+
+use crate::wire::{self, Binding};
+use crate::{Denial, Target, Transport, TunnelError, tcp, tls};
+
+/// The requests of [`wire`], as bare HTTP/2 streams. Clones share the connection, and the last one
+/// to be dropped closes it.
+#[derive(Clone, Debug)]
+pub struct Link {
+    requests: SendRequest<Bytes>,
+    token: HeaderValue,
+    binding: Binding,
+    connection: Arc<AbortOnDropHandle<()>>,
+}
+
+impl Link {
+    /// Enough for a lost SYN or two on a long path.
+    const PATIENCE: Duration = Duration::from_secs(8);
+    /// The relay's credit window is what really limits a stream, so these only have to be larger.
+    const STREAM_WINDOW: u32 = 32 << 20;
+    const CONNECTION_WINDOW: u32 = 128 << 20;
+    const LARGEST_FRAME: u32 = 256 << 10;
+    const UNSENT_BYTES: u32 = 64 << 10;
+
+    /// Reaches a relay.
+    pub async fn connect(contact: &Contact, source: Option<IpAddr>) -> Result<Self, TunnelError> {
+        let stream = timeout(Self::PATIENCE, tcp::connect(contact.address, source))
+            .await
+            .map_err(|_| TunnelError::Unreachable("timed out".into()))?
+            .map_err(|error| TunnelError::Unreachable(error.to_string()))?;
+        tcp::tune(&stream, Self::UNSENT_BYTES);
+        Self::over(stream, contact).await
+    }
+
+    /// Speaks to a relay at the far end of a byte stream.
+    pub async fn over(transport: impl Transport, contact: &Contact) -> Result<Self, TunnelError> {
+        let handshake = timeout(Self::PATIENCE, tls::connect(transport, contact.pin));
+        let (stream, binding) = handshake.await.map_err(|_| TunnelError::Silent)??;
+        let (requests, connection) = h2::client::Builder::new()
+            .initial_window_size(Self::STREAM_WINDOW)
+            .initial_connection_window_size(Self::CONNECTION_WINDOW)
+            .max_frame_size(Self::LARGEST_FRAME)
+            .max_send_buffer_size(Self::UNSENT_BYTES as usize)
+            .max_header_list_size(16 << 10)
+            .enable_push(false)
+            .handshake(stream)
+            .await?;
+        // How the connection ended is told to each of its streams.
+        let connection = tokio::spawn(async move { drop(connection.await) });
+        let token = HeaderValue::try_from(format!("Bearer {}", contact.knock))
+            .expect("hexadecimal digits are allowed in a header");
+        Ok(Self { requests, token, binding, connection: AbortOnDropHandle::new(connection).into() })
+    }
+
+    /// What a channel's key has to sign to be used here.
+    pub fn binding(&self) -> Binding {
+        self.binding
+    }
+
+    /// Opens the control stream.
+    pub async fn session(&self) -> Result<(ResponseFuture, SendStream<Bytes>), TunnelError> {
+        self.post(wire::SESSION_PATH).await
+    }
+
+    /// Asks for a stream. Data may follow before the answer comes.
+    pub async fn stream(
+        &self,
+        target: &Target,
+    ) -> Result<(ResponseFuture, SendStream<Bytes>), TunnelError> {
+        let request = Request::builder().method(Method::CONNECT);
+        self.send(match target {
+            Target::Host { host, port } if host.contains(':') && !host.starts_with('[') => {
+                request.uri(format!("[{host}]:{port}"))
+            }
+            Target::Host { host, port } => request.uri(format!("{host}:{port}")),
+            Target::Relay(next) => {
+                request.uri(next.address.to_string()).header(wire::PIN_HEADER, next.pin.to_string())
+            }
+        })
+        .await
+    }
+
+    /// Has the relay put one encoded request to the validators. Nothing vouches for the answer.
+    pub async fn rpc(&self, request: Bytes) -> Result<Bytes, TunnelError> {
+        let (response, mut body) = self.post(wire::LEDGER_PATH).await?;
+        body.send_data(request, true)?;
+        let (mut body, mut reply) = (Self::granted(response.await?)?, BytesMut::new());
+        while let Some(chunk) = body.data().await.transpose()? {
+            let (size, limit) = (reply.len() + chunk.len(), wire::MAX_LEDGER_REPLY_BYTES);
+            if size > limit {
+                return Err(DecodeError::Oversized { size, limit }.into());
+            }
+            reply.extend_from_slice(&chunk);
+            body.flow_control().release_capacity(chunk.len())?;
+        }
+        Ok(reply.freeze())
+    }
+
+    /// The body of an answer, unless the relay said no.
+    pub fn granted(response: Response<RecvStream>) -> Result<RecvStream, TunnelError> {
+        if response.status().is_success() {
+            return Ok(response.into_body());
+        }
+        Err(Denial::from_status(response.status()).map_or(TunnelError::NotARelay, Into::into))
+    }
+
+    /// Drops the connection at once, for every clone and stream.
+    pub fn abort(&self) {
+        self.connection.abort();
+    }
+
+    async fn post(&self, path: &str) -> Result<(ResponseFuture, SendStream<Bytes>), TunnelError> {
+        self.send(Request::post(format!("https://localhost{path}"))).await
+    }
+
+    async fn send(
+        &self,
+        request: http::request::Builder,
+    ) -> Result<(ResponseFuture, SendStream<Bytes>), TunnelError> {
+        let request = request.header(header::AUTHORIZATION, self.token.clone()).body(());
+        let request = request.map_err(|_| Denial::BadTarget)?;
+        let mut requests = self.requests.clone();
+        poll_fn(|cx| requests.poll_ready(cx)).await?;
+        Ok(requests.send_request(request, false)?)
+    }
+}

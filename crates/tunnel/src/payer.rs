@@ -1,0 +1,167 @@
+//! The client's meter: what it owes, and when to sign for it.
+//!
+//! A downloaded byte counts when the application takes it, not when it arrives, so nothing is paid
+//! for what a reset stream leaves unread. An uploaded byte counts when the relay says that it has
+//! passed it on, and never unless it was sent. Counted bytes go to the attached channels in order.
+//!
+//! Most sessions are short and end without a goodbye, so the payer does not wait for a round sum.
+//! It signs when a step of the credit window has built up, when a stream ends, when traffic pauses,
+//! and in any case within a quarter of a second.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use tollgate_protocol::{ByteCount, ChannelId, NetworkId, Receipt, SecretKey, Terms};
+
+use crate::TunnelError;
+use crate::wire::Payment;
+
+/// Counts one connection's bytes and signs for them.
+#[derive(Debug, Default)]
+pub struct Payer {
+    /// Spent channels first, then those with money left in the order of their use.
+    purses: VecDeque<Purse>,
+    unsigned: ByteCount,
+    signed: ByteCount,
+    sent: ByteCount,
+    forwarded: ByteCount,
+    taken: BTreeMap<u32, ByteCount>,
+    /// When the oldest and the newest of the unsigned bytes were counted.
+    counted: Option<(Instant, Instant)>,
+    urgent: bool,
+}
+
+/// How much of a channel has been used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChannelUse {
+    /// The channel.
+    pub terms: Terms,
+    /// Its highest total, from this connection or an earlier one.
+    pub signed: ByteCount,
+}
+
+impl ChannelUse {
+    /// What it can still pay for.
+    pub fn remaining(&self) -> ByteCount {
+        self.terms.deposit.saturating_sub(self.signed)
+    }
+}
+
+impl Payer {
+    /// A pause this long is taken for the end of a transfer.
+    const PAUSE: Duration = Duration::from_millis(40);
+    /// The most time's worth of traffic that a relay loses when a client vanishes.
+    const LONGEST_WAIT: Duration = Duration::from_millis(250);
+    /// An eighth of the smallest credit window, so that paying is not what holds the relay back.
+    const FIRST_STEP: u64 = 32 << 10;
+    /// At this size, checking signatures is a fiftieth of a relay's work.
+    const LARGEST_STEP: u64 = 1 << 20;
+    const SPENT_CHANNELS_KEPT: usize = 64;
+
+    /// Adds a channel, which has `signed` on it already, after those that it has.
+    pub fn attach(&mut self, network: NetworkId, key: SecretKey, terms: Terms, signed: ByteCount) {
+        if self.channels().filter(|it| it.remaining().0 == 0).count() >= Self::SPENT_CHANNELS_KEPT {
+            self.purses.pop_front();
+        }
+        self.purses.push_back(Purse { network, key, usage: ChannelUse { terms, signed } });
+    }
+
+    /// Stops using a channel.
+    pub fn detach(&mut self, channel: ChannelId) {
+        self.purses.retain(|purse| purse.usage.terms.id != channel);
+    }
+
+    /// The application took these bytes from a stream.
+    pub fn handle_taken(&mut self, stream: u32, bytes: ByteCount, now: Instant) {
+        *self.taken.entry(stream).or_default() += bytes;
+        self.count(bytes, now);
+    }
+
+    /// The application wrote these bytes to a stream.
+    pub fn handle_sent(&mut self, bytes: ByteCount) {
+        self.sent += bytes;
+    }
+
+    /// The relay says that it has passed on this much in all.
+    pub fn handle_forwarded(&mut self, total: ByteCount, now: Instant) -> Result<(), TunnelError> {
+        let more = total.checked_sub(self.forwarded).filter(|_| total <= self.sent);
+        self.count(more.ok_or(TunnelError::FalseAcknowledgement)?, now);
+        self.forwarded = total;
+        // The relay has already waited to gather these.
+        self.hurry();
+        Ok(())
+    }
+
+    /// Makes whatever is owed due at once, because a stream or the session is ending.
+    pub fn hurry(&mut self) {
+        self.urgent = self.unsigned.0 > 0;
+    }
+
+    /// When [`Self::poll_payment`] will next have something, unless more happens first.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let (oldest, newest) = self.counted.filter(|_| self.left().0 > 0)?;
+        let step = (Self::FIRST_STEP + self.signed.0 / 32).min(Self::LARGEST_STEP);
+        if self.urgent || self.unsigned.0 >= step {
+            return Some(oldest);
+        }
+        Some((oldest + Self::LONGEST_WAIT).min(newest + Self::PAUSE))
+    }
+
+    /// Signs for what is owed, if it is due.
+    pub fn poll_payment(&mut self, now: Instant) -> Option<Payment> {
+        self.poll_timeout().filter(|due| *due <= now)?;
+        let mut receipts = Vec::new();
+        for purse in &mut self.purses {
+            let part = self.unsigned.min(purse.usage.remaining());
+            if part.0 > 0 {
+                purse.usage.signed += part;
+                self.unsigned -= part;
+                self.signed += part;
+                receipts.push(purse.receipt());
+            }
+        }
+        if self.unsigned.0 == 0 {
+            (self.counted, self.urgent) = (None, false);
+        }
+        Some(Payment { receipts, taken: std::mem::take(&mut self.taken).into_iter().collect() })
+    }
+
+    /// The channels in use, after the last few that were spent.
+    pub fn channels(&self) -> impl Iterator<Item = ChannelUse> {
+        self.purses.iter().map(|purse| purse.usage)
+    }
+
+    /// The newest receipt of a channel.
+    pub fn receipt(&self, channel: ChannelId) -> Option<Receipt> {
+        self.purses.iter().find(|purse| purse.usage.terms.id == channel).map(Purse::receipt)
+    }
+
+    /// What the channels can pay for beyond what has been counted.
+    pub fn remaining(&self) -> ByteCount {
+        self.left().saturating_sub(self.unsigned)
+    }
+
+    fn left(&self) -> ByteCount {
+        self.channels().map(|it| it.remaining()).fold(ByteCount::ZERO, ByteCount::saturating_add)
+    }
+
+    fn count(&mut self, bytes: ByteCount, now: Instant) {
+        if bytes.0 > 0 {
+            self.unsigned += bytes;
+            self.counted = Some((self.counted.map_or(now, |(oldest, _)| oldest), now));
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Purse {
+    network: NetworkId,
+    key: SecretKey,
+    usage: ChannelUse,
+}
+
+impl Purse {
+    fn receipt(&self) -> Receipt {
+        *Receipt::sign(self.network, &self.key, self.usage.signed)
+    }
+}

@@ -1,0 +1,210 @@
+//! TLS 1.3 with a pinned key, and no certificate authority.
+//!
+//! The key is P-256 because browsers offer no other curve for signatures, and a relay has to
+//! complete a handshake with a censor's browser like any web server.
+
+use std::sync::{Arc, LazyLock};
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::ParsedCertificate;
+use rustls::{ClientConfig, ConnectionCommon, DigitallySignedStruct, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tollgate_protocol::{Digest, Knock, SecretKey};
+
+use crate::wire::Binding;
+use crate::{Transport, TunnelError};
+
+/// What a relay shows to those who connect. All of it follows from the relay's key, so a relay that
+/// loses its disk keeps its contact.
+#[derive(Clone)]
+pub struct Identity {
+    /// What clients check its certificate against.
+    pub pin: Digest,
+    /// What they must show in return.
+    pub knock: Knock,
+    config: Arc<ServerConfig>,
+}
+
+impl Identity {
+    /// The identity of the relay with this key.
+    pub fn of(key: &SecretKey) -> Self {
+        const OURS: &str = "the key and the name are made here";
+        let secret = p256_key(key.derive("tollgate/tls-key/1", &()));
+        let pair = rcgen::KeyPair::try_from(&secret).expect(OURS);
+        let name = host_name(key.derive("tollgate/tls-name/1", &()));
+        let mut params = rcgen::CertificateParams::new([name.clone()]).expect(OURS);
+        // The library's default subject and dates would mark every relay alike.
+        let [age, month, day, life, ..] = key.derive("tollgate/tls-dates/1", &());
+        let (year, month, day) = (2024 + i32::from(age % 3), 1 + month % 12, 1 + day % 28);
+        params.not_before = rcgen::date_time_ymd(year, month, day);
+        params.not_after = rcgen::date_time_ymd(year + 10 * (1 + i32::from(life % 2)), month, day);
+        params.distinguished_name = rcgen::DistinguishedName::new();
+        params.distinguished_name.push(rcgen::DnType::CommonName, name);
+        let certificate = params.self_signed(&pair).expect(OURS).der().clone();
+        let pin = pin_of(&certificate).expect(OURS);
+
+        let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect(OURS)
+            .with_no_client_auth()
+            .with_single_cert(vec![certificate], secret)
+            .expect(OURS);
+        config.alpn_protocols = alpn();
+        let knock = key.derive("tollgate/knock/1", &());
+        Self { pin, knock: Knock(std::array::from_fn(|at| knock[at])), config: Arc::new(config) }
+    }
+
+    /// Answers handshakes.
+    pub fn acceptor(&self) -> TlsAcceptor {
+        self.config.clone().into()
+    }
+}
+
+/// Shakes hands with the holder of the pinned key. Like a browser given an address, it names no host.
+pub async fn connect<T: Transport>(
+    transport: T,
+    pin: Digest,
+) -> Result<(impl Transport, Binding), TunnelError> {
+    let failed = |error: &dyn std::error::Error| TunnelError::Handshake(error.to_string());
+    let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .map_err(|error| failed(&error))?
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(Pinned(pin)))
+        .with_no_client_auth();
+    config.alpn_protocols = alpn();
+    config.resumption = rustls::client::Resumption::disabled();
+    let nameless = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
+    let stream = TlsConnector::from(Arc::new(config))
+        .connect(nameless, transport)
+        .await
+        .map_err(|error| failed(&error))?;
+    let binding = binding(stream.get_ref().1).map_err(|error| failed(&error))?;
+    Ok((stream, binding))
+}
+
+/// A secret that only the two ends of this connection know.
+pub fn binding<Side>(connection: &ConnectionCommon<Side>) -> Result<Binding, rustls::Error> {
+    connection.export_keying_material([0; 32], EXPORTER_LABEL.as_bytes(), None).map(Binding)
+}
+
+/// RFC 9266's label for binding an authentication to its connection.
+const EXPORTER_LABEL: &str = "EXPORTER-Channel-Binding";
+
+static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    let mut provider = aws_lc_rs::default_provider();
+    // Browsers ask for AES-128 first, and it is the cheapest.
+    provider.cipher_suites = vec![
+        aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
+        aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384,
+        aws_lc_rs::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+    ];
+    Arc::new(provider)
+});
+
+fn alpn() -> Vec<Vec<u8>> {
+    vec![b"h2".to_vec(), b"http/1.1".to_vec()]
+}
+
+fn pin_of(certificate: &CertificateDer<'_>) -> Result<Digest, rustls::Error> {
+    let key = ParsedCertificate::try_from(certificate)?.subject_public_key_info();
+    Ok(Digest::of("tollgate/pin/1", key.as_ref()))
+}
+
+/// Wraps a scalar as RFC 5915's `ECPrivateKey`.
+fn p256_key(mut scalar: [u8; 32]) -> PrivateKeyDer<'static> {
+    const VERSION_AND_SCALAR: [u8; 7] = [0x30, 0x31, 0x02, 0x01, 0x01, 0x04, 0x20];
+    const CURVE: [u8; 12] = [0xa0, 0x0a, 0x06, 0x08, 0x2a, 0x86, 0x48, 0xce, 0x3d, 3, 1, 7];
+    // The group's order is just under 2^256, so anything under 2^255 is a scalar.
+    scalar[0] &= 0x7f;
+    PrivateKeyDer::Sec1([&VERSION_AND_SCALAR[..], &scalar, &CURVE].concat().into())
+}
+
+fn host_name([length, ending, letters @ ..]: [u8; 32]) -> String {
+    const ENDINGS: [&str; 8] = ["", ".local", ".lan", ".home", ".com", ".net", ".org", ".io"];
+    let letter = |(at, byte): (usize, &u8)| {
+        let choice: &[u8] = if at % 2 == 0 { b"bcdfghklmnprstvw" } else { b"aeiou" };
+        char::from(choice[usize::from(*byte) % choice.len()])
+    };
+    let name: String =
+        letters.iter().take(4 + usize::from(length % 7)).enumerate().map(letter).collect();
+    name + ENDINGS[usize::from(ending) % ENDINGS.len()]
+}
+
+#[derive(Debug)]
+struct Pinned(Digest);
+
+impl ServerCertVerifier for Pinned {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        if pin_of(certificate)? == self.0 {
+            Ok(ServerCertVerified::assertion())
+        } else {
+            // What a browser says of any self-signed certificate.
+            Err(rustls::CertificateError::UnknownIssuer.into())
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        let algorithms = &PROVIDER.signature_verification_algorithms;
+        rustls::crypto::verify_tls13_signature(message, certificate, signed, algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<rustls::SignatureScheme> {
+        PROVIDER.signature_verification_algorithms.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn shake(identity: &Identity, pin: Digest) -> Result<(Binding, Binding), TunnelError> {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let (client, server) = tokio::join!(connect(near, pin), identity.acceptor().accept(far));
+        Ok((client?.1, binding(server.unwrap().get_ref().1).unwrap()))
+    }
+
+    #[tokio::test]
+    async fn both_ends_share_a_binding_that_no_other_connection_has() {
+        let identity = Identity::of(&SecretKey::generate());
+        let (client, server) = shake(&identity, identity.pin).await.unwrap();
+        assert_eq!(client, server);
+        assert_ne!(client, shake(&identity, identity.pin).await.unwrap().0);
+    }
+
+    #[tokio::test]
+    async fn a_server_with_another_key_is_refused() {
+        let [real, impostor] = [(); 2].map(|()| Identity::of(&SecretKey::generate()));
+        assert!(matches!(shake(&impostor, real.pin).await, Err(TunnelError::Handshake(_))));
+    }
+
+    #[test]
+    fn a_relay_that_keeps_its_key_keeps_its_contact() {
+        let key = SecretKey::generate();
+        let (before, after) = (Identity::of(&key), Identity::of(&key));
+        assert_eq!((before.pin, before.knock), (after.pin, after.knock));
+    }
+}

@@ -1,0 +1,314 @@
+//! What is said inside the tunnel.
+//!
+//! Every request carries the relay's knock as a bearer token; one without it gets the decoy.
+//!
+//! | Request | Purpose |
+//! | --- | --- |
+//! | `POST` [`SESSION_PATH`] | [`FromClient`] and [`FromRelay`] messages, each after a 4-byte length |
+//! | `POST` [`LEDGER_PATH`] | One ledger request, forwarded |
+//! | `CONNECT host:port` | A metered stream; with [`PIN_HEADER`], to another relay |
+//!
+//! A request that is turned down has a [`Denial`] as its status.
+
+use std::marker::PhantomData;
+use std::net::SocketAddr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::{Buf, Bytes, BytesMut};
+use http::StatusCode;
+use tollgate_protocol::codec::{self, DecodeError};
+use tollgate_protocol::{ByteCount, ChannelId, Contact, Proof, Receipt, Signature, Statement};
+
+/// The control stream. The number is the version of its messages.
+pub const SESSION_PATH: &str = "/v1/session";
+/// Forwards a request to the validators.
+pub const LEDGER_PATH: &str = "/v1/ledger";
+/// On a `CONNECT`, the pin of the relay that is said to be at that address.
+pub const PIN_HEADER: &str = "next-pin";
+/// The longest control message.
+pub const MAX_MESSAGE_BYTES: usize = 32 << 10;
+/// The longest ledger request that a relay forwards.
+pub const MAX_LEDGER_REQUEST_BYTES: usize = 128 << 10;
+/// The longest answer that it brings back. A user needs rows, never whole tables.
+pub const MAX_LEDGER_REPLY_BYTES: usize = 2 << 20;
+/// The most channels with money left on one connection.
+pub const MAX_CHANNELS: usize = 8;
+/// The most streams on one connection.
+pub const MAX_STREAMS: u32 = 256;
+
+/// Where a stream goes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// The open internet, which only an exit will reach.
+    Host {
+        /// A name, which the relay resolves, or an address.
+        host: String,
+        /// The TCP port.
+        port: u16,
+    },
+    /// Another relay, for a second hop.
+    Relay(Contact),
+}
+
+impl From<SocketAddr> for Target {
+    fn from(address: SocketAddr) -> Self {
+        Self::Host { host: address.ip().to_string(), port: address.port() }
+    }
+}
+
+/// A secret exported from one TLS connection. A channel's key signs it, so that whoever sees the
+/// signature cannot use the channel elsewhere.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Binding(pub [u8; 32]);
+
+impl Statement for Binding {
+    const DOMAIN: &'static str = "tollgate/attach/1";
+}
+
+/// What a client says on the control stream.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FromClient {
+    /// Offers a channel, to be used after those already attached.
+    Attach(Box<Attach>),
+    /// Pays.
+    Payment(Payment),
+    /// Gives a channel up. The relay closes it, which frees the change.
+    Release(ChannelId),
+    /// Asks for a [`FromRelay::Pong`], which comes after the answers to all that was said before.
+    Ping,
+}
+
+/// A channel's credentials.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attach {
+    /// Which channel.
+    pub channel: ChannelId,
+    /// That the ledger has it.
+    pub proof: Proof,
+    /// By its key, over the connection's [`Binding`].
+    pub signature: Signature,
+    /// The highest total that the client remembers, in case the relay has lost it.
+    pub receipt: Option<Receipt>,
+}
+
+/// New totals, and what they are for.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payment {
+    /// More than one only when a channel runs out and its successor begins.
+    pub receipts: Vec<Receipt>,
+    /// What the application took from each stream since the last payment. It earns no credit, and
+    /// only steers the credit to the streams that are being read.
+    pub taken: Vec<(u32, ByteCount)>,
+}
+
+/// What a relay says on the control stream.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FromRelay {
+    /// Answers each [`FromClient::Attach`], in order.
+    Attached(Result<Highest, Rejection>),
+    /// All the client's payload that has been passed on over this connection.
+    Forwarded(ByteCount),
+    /// Whether streams are stuck for want of credit, which another channel would bring.
+    Starved(bool),
+    /// The relay is stopping: open streams may finish, and new ones should go elsewhere.
+    Draining,
+    /// Answers each [`FromClient::Ping`].
+    Pong,
+    /// The last word.
+    Ended(Ending),
+}
+
+/// The relay's evidence for the total from which a channel resumes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Highest {
+    /// It knows of no more than the client said.
+    AsOffered,
+    /// The client has forgotten that it signed this.
+    Signed(Receipt),
+    /// Both have forgotten, and the ledger has not.
+    Saved(Box<Proof>),
+}
+
+/// Why a relay will not take a channel. The connection stays open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum Rejection {
+    #[error("no quorum of this network certified the channel")]
+    BadProof,
+    #[error("the channel pays another relay")]
+    OtherRelay,
+    #[error("the channel's key did not sign for this connection")]
+    NotOwner,
+    #[error("the receipt that came with the channel is forged, or is over its deposit")]
+    BadReceipt,
+    #[error("the channel has expired")]
+    Expired,
+    #[error("the channel is closed or spent")]
+    Closed,
+    #[error("the channel is already on this connection, or too many are")]
+    TooMany,
+    #[error("the relay has all the users that it can serve")]
+    Full,
+    #[error("the relay is stopping, or is outside its hours or quota")]
+    Resting,
+}
+
+/// Why a relay ended a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum Ending {
+    #[error("a receipt's signature is forged")]
+    ForgedReceipt,
+    #[error("a receipt repeats the total before it")]
+    ReplayedReceipt,
+    #[error("a receipt is for less than the one before it")]
+    FallingReceipt,
+    #[error("a receipt is for more than the channel's deposit")]
+    OverflowingReceipt,
+    #[error("a receipt is for a channel that is not on this connection")]
+    MisdirectedReceipt,
+    #[error("a message is malformed")]
+    MalformedMessage,
+    #[error("a message is oversized")]
+    OversizedMessage,
+    #[error("channel {0:.12} was attached on another connection")]
+    Superseded(ChannelId),
+    #[error("channel {0:.12} has expired or is closed")]
+    Expired(ChannelId),
+    #[error("the ledger has a higher total for channel {0:.12}; attach it again")]
+    Behind(ChannelId),
+    #[error("the connection was idle for too long")]
+    Idle,
+    #[error("the relay has stopped")]
+    Stopped,
+}
+
+/// Why a relay turned a request down. The connection stays open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum Denial {
+    #[error("the destination is not a host and port")]
+    BadTarget,
+    #[error("no channel with money left is attached")]
+    Unpaid,
+    #[error("its exit policy forbids that destination")]
+    Forbidden,
+    #[error("it is not an exit, and forwards only to other relays")]
+    NotAnExit,
+    #[error("the name does not resolve")]
+    NoSuchHost,
+    #[error("the request is too long")]
+    Oversized,
+    #[error("too many requests; try again shortly")]
+    Busy,
+    #[error("the destination refused the connection, or cannot be reached")]
+    Refused,
+    #[error("it is stopping, or is outside its hours or quota")]
+    Resting,
+    #[error("the destination did not answer in time")]
+    TimedOut,
+}
+
+impl Denial {
+    const ALL: [Self; 10] = [
+        Self::BadTarget,
+        Self::Unpaid,
+        Self::Forbidden,
+        Self::NotAnExit,
+        Self::NoSuchHost,
+        Self::Oversized,
+        Self::Busy,
+        Self::Refused,
+        Self::Resting,
+        Self::TimedOut,
+    ];
+
+    /// How it is sent.
+    pub fn status(self) -> StatusCode {
+        match self {
+            Self::BadTarget => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::Unpaid => StatusCode::PAYMENT_REQUIRED,
+            Self::Forbidden => StatusCode::FORBIDDEN,
+            Self::NotAnExit => StatusCode::MISDIRECTED_REQUEST,
+            Self::NoSuchHost => StatusCode::GONE,
+            Self::Oversized => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::Busy => StatusCode::TOO_MANY_REQUESTS,
+            Self::Refused => StatusCode::BAD_GATEWAY,
+            Self::Resting => StatusCode::SERVICE_UNAVAILABLE,
+            Self::TimedOut => StatusCode::GATEWAY_TIMEOUT,
+        }
+    }
+
+    /// The denial that a status stands for, if any does.
+    pub fn from_status(status: StatusCode) -> Option<Self> {
+        Self::ALL.into_iter().find(|denial| denial.status() == status)
+    }
+}
+
+/// A control message with its length in front.
+pub fn frame<T: BorshSerialize>(message: &T) -> Bytes {
+    codec::encode(&codec::encode(message)).into()
+}
+
+/// Cuts a control stream into messages.
+#[derive(Debug)]
+pub struct Deframer<T> {
+    buffer: BytesMut,
+    message: PhantomData<fn() -> T>,
+}
+
+impl<T> Default for Deframer<T> {
+    fn default() -> Self {
+        Self { buffer: BytesMut::new(), message: PhantomData }
+    }
+}
+
+impl<T: BorshDeserialize> Deframer<T> {
+    /// Takes more of the stream. Call [`Self::pop`] until it is empty before pushing again.
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.buffer.extend_from_slice(bytes);
+    }
+
+    /// The next whole message. An oversized one is refused as soon as its length is known.
+    pub fn pop(&mut self) -> Result<Option<T>, DecodeError> {
+        let Some((length, rest)) = self.buffer.split_first_chunk() else { return Ok(None) };
+        let size = u32::from_le_bytes(*length) as usize;
+        if size > MAX_MESSAGE_BYTES {
+            return Err(DecodeError::Oversized { size, limit: MAX_MESSAGE_BYTES });
+        }
+        let Some(body) = rest.get(..size) else { return Ok(None) };
+        let message = codec::decode(body, MAX_MESSAGE_BYTES)?;
+        self.buffer.advance(length.len() + size);
+        Ok(Some(message))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_survive_arriving_a_byte_at_a_time() {
+        let sent = [FromRelay::Forwarded(ByteCount(7)), FromRelay::Ended(Ending::Idle)];
+        let (mut deframer, mut got) = (Deframer::<FromRelay>::default(), Vec::new());
+        for byte in sent.iter().flat_map(frame) {
+            deframer.push(&[byte]);
+            got.extend(deframer.pop().unwrap());
+        }
+        assert_eq!(got, sent);
+    }
+
+    #[test]
+    fn an_oversized_message_is_refused_before_its_body_arrives() {
+        let mut deframer = Deframer::<FromClient>::default();
+        deframer.push(&[255; 4]);
+        assert!(matches!(deframer.pop(), Err(DecodeError::Oversized { .. })));
+    }
+
+    #[test]
+    fn each_denial_has_a_status_of_its_own() {
+        for denial in Denial::ALL {
+            assert_eq!(Denial::from_status(denial.status()), Some(denial));
+        }
+    }
+}
