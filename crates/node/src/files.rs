@@ -1,0 +1,216 @@
+//! Files that are whole or absent, never half written, and that only their owner can read.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{Digest, SecretKey, codec};
+
+/// What went wrong with which file.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {problem}", path.display())]
+pub struct FileError {
+    /// The file or folder.
+    pub path: PathBuf,
+    /// What went wrong.
+    pub problem: Problem,
+}
+
+/// See [`FileError`].
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum Problem {
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    #[error("the file is damaged")]
+    Damaged,
+    #[error("the file is in format {found}, and this program reads format {expected}")]
+    Format { found: u32, expected: u32 },
+    #[error("other users can read this key; run `chmod 600` on it")]
+    Exposed,
+    #[error("another Tollgate process is using this folder")]
+    InUse,
+    #[error("bad configuration: {0}")]
+    Invalid(String),
+}
+
+impl FileError {
+    /// For `map_err`: names the file that an error is about.
+    pub fn at<P: Into<Problem>>(path: &Path) -> impl FnOnce(P) -> Self {
+        move |problem| Self { path: path.to_owned(), problem: problem.into() }
+    }
+
+    /// Whether the file just is not there.
+    pub fn is_missing(&self) -> bool {
+        matches!(&self.problem, Problem::Io(error) if error.kind() == io::ErrorKind::NotFound)
+    }
+}
+
+/// Replaces a file. When this returns, the new content survives a power cut; until then, the old does.
+pub fn write(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    write_with(path, |file| file.write_all(content))
+}
+
+/// Like [`write()`], for content that is produced piece by piece.
+pub fn write_with<T>(
+    path: &Path,
+    produce: impl FnOnce(&mut File) -> io::Result<T>,
+) -> Result<T, FileError> {
+    let draft = path.with_added_extension("draft");
+    let attempt = || {
+        let mut file = private_file().truncate(true).open(&draft)?;
+        let produced = produce(&mut file)?;
+        file.sync_all()?;
+        fs::rename(&draft, path)?;
+        sync_parent(path)?;
+        Ok::<_, io::Error>(produced)
+    };
+    attempt().map_err(FileError::at(path))
+}
+
+/// Makes a folder and any that are missing above it, durably.
+pub fn create_folder(path: &Path) -> Result<(), FileError> {
+    let missing: Vec<_> = path.ancestors().take_while(|folder| !folder.exists()).collect();
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
+    made.and_then(|()| missing.into_iter().try_for_each(sync_parent)).map_err(FileError::at(path))
+}
+
+/// Saves a value with its format's version and a checksum.
+pub fn save<T: BorshSerialize>(path: &Path, format: u32, value: &T) -> Result<(), FileError> {
+    let mut content = codec::encode(&(format, value));
+    content.extend(checksum(&content).0);
+    write(path, &content)
+}
+
+/// Reads what [`save`] wrote, or `None` if it never did.
+pub fn load<T: BorshDeserialize>(path: &Path, format: u32) -> Result<Option<T>, FileError> {
+    let parse = |content: Vec<u8>| {
+        let (content, sum) = content.split_last_chunk().ok_or(Problem::Damaged)?;
+        let whole = content.split_first_chunk().filter(|_| checksum(content) == Digest(*sum));
+        let (found, value) = whole.ok_or(Problem::Damaged)?;
+        match u32::from_le_bytes(*found) {
+            found if found != format => Err(Problem::Format { found, expected: format }),
+            _ => borsh::from_slice(value).map_err(|_| Problem::Damaged),
+        }
+    };
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => read.map_err(Problem::Io).and_then(parse).map(Some).map_err(FileError::at(path)),
+    }
+}
+
+/// Reads a text file that must be its owner's alone.
+pub fn read_secret(path: &Path) -> Result<String, FileError> {
+    let read = || match fs::metadata(path)?.permissions().mode() & 0o077 {
+        0 => Ok(fs::read_to_string(path)?),
+        _ => Err(Problem::Exposed),
+    };
+    read().map_err(FileError::at(path))
+}
+
+/// Reads a key file: 64 hexadecimal digits.
+pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
+    let mut seed = [0; 32];
+    hex::decode_to_slice(read_secret(path)?.trim(), &mut seed)
+        .map_err(|_| FileError::at(path)(Problem::Damaged))?;
+    Ok(SecretKey::from_seed(seed))
+}
+
+/// Writes a key file.
+pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
+    write(path, format!("{}\n", hex::encode(key.seed())).as_bytes())
+}
+
+/// Reads a key file, making it first if there is none.
+pub fn read_or_create_key(path: &Path) -> Result<SecretKey, FileError> {
+    match read_key(path) {
+        Err(error) if error.is_missing() => {
+            let key = SecretKey::generate();
+            write_key(path, &key).map(|()| key)
+        }
+        read => read,
+    }
+}
+
+/// Keeps a second process out of a data folder until this is dropped, or the process dies.
+#[derive(Debug)]
+pub struct FolderLock {
+    _file: File,
+}
+
+impl FolderLock {
+    /// Makes the folder if need be, and takes it.
+    pub fn take(folder: &Path) -> Result<Self, FileError> {
+        create_folder(folder)?;
+        let file = private_file().open(folder.join("lock")).map_err(FileError::at(folder))?;
+        match file.try_lock() {
+            Ok(()) => Ok(Self { _file: file }),
+            Err(TryLockError::WouldBlock) => Err(FileError::at(folder)(Problem::InUse)),
+            Err(TryLockError::Error(error)) => Err(FileError::at(folder)(error)),
+        }
+    }
+}
+
+fn private_file() -> OpenOptions {
+    let mut options = OpenOptions::new();
+    options.write(true).create(true).mode(0o600);
+    options
+}
+
+/// A new name is only durable once the folder that lists it is.
+fn sync_parent(path: &Path) -> io::Result<()> {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+fn checksum(content: &[u8]) -> Digest {
+    Digest::of("tollgate/file/1", content)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_flipped_or_missing_byte_is_noticed() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("state");
+        assert_eq!(load::<u64>(&path, 1).unwrap(), None);
+        save(&path, 1, &7u64).unwrap();
+        assert_eq!(load::<u64>(&path, 1).unwrap(), Some(7));
+        let problem = |format| load::<u64>(&path, format).unwrap_err().problem;
+        assert!(matches!(problem(2), Problem::Format { found: 1, expected: 2 }));
+
+        let whole = fs::read(&path).unwrap();
+        for place in 0..whole.len() {
+            let mut flipped = whole.clone();
+            flipped[place] ^= 1;
+            for damaged in [&flipped, &whole[..place]] {
+                fs::write(&path, damaged).unwrap();
+                assert!(matches!(problem(1), Problem::Damaged));
+            }
+        }
+    }
+
+    #[test]
+    fn a_key_is_made_once_and_refused_when_others_can_read_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("key");
+        let key = read_or_create_key(&path).unwrap();
+        assert_eq!(read_or_create_key(&path).unwrap().public(), key.public());
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
+        assert!(matches!(read_or_create_key(&path).unwrap_err().problem, Problem::Exposed));
+    }
+
+    #[test]
+    fn a_folder_has_one_user_at_a_time() {
+        let parent = tempfile::tempdir().unwrap();
+        let folder = parent.path().join("a/b");
+        let lock = FolderLock::take(&folder).unwrap();
+        assert!(matches!(FolderLock::take(&folder).unwrap_err().problem, Problem::InUse));
+        drop(lock);
+        FolderLock::take(&folder).unwrap();
+    }
+}

@@ -1,0 +1,10 @@
+//! What every node needs, whatever its role: files that survive a power cut, the wall clock, logs,
+//! a clean stop, and a small web server with a page, metrics and a health check.
+
+pub mod chart;
+pub mod clock;
+pub mod config;
+pub mod files;
+pub mod page;
+pub mod process;
+pub mod web;

@@ -1,0 +1,128 @@
+//! The parts that every node's page is built from.
+//!
+//! Pages are rendered by the node, so they show the same figures as its API by construction, and
+//! work without scripts. The one script only fetches the page again every few seconds.
+
+use std::fmt::Display;
+
+use axum::response::Html;
+use maud::DOCTYPE;
+pub use maud::{Markup, html};
+use tollgate_protocol::Network;
+
+/// How something is going.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it all")]
+pub enum Tone {
+    Good,
+    Warning,
+    Bad,
+}
+
+impl Tone {
+    fn class(self) -> &'static str {
+        match self {
+            Self::Good => "good",
+            Self::Warning => "warning",
+            Self::Bad => "bad",
+        }
+    }
+}
+
+/// A whole page. `status` is a [`badge`] for the header.
+pub fn page(role: &str, network: &Network, status: Markup, body: Markup) -> Html<String> {
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { "Tollgate " (role) }
+                link rel="icon" href="data:,";
+                link rel="stylesheet" href="/page.css";
+                script defer src="/page.js" {}
+            }
+            body {
+                header {
+                    h1 { a href="/" { "Tollgate " span { (role) } } }
+                    span.network { (network.genesis().name) }
+                    span #status { (status) }
+                }
+                main { (body) }
+            }
+        }
+    };
+    Html(page.into_string())
+}
+
+/// The few figures that matter most: a label, the figure, and a remark under it.
+pub fn tiles<'a>(tiles: impl IntoIterator<Item = (&'a str, Markup, Markup)>) -> Markup {
+    html! {
+        div.tiles {
+            @for (label, figure, remark) in tiles {
+                div.tile { span { (label) } strong { (figure) } small { (remark) } }
+            }
+        }
+    }
+}
+
+/// A titled part of the page, with a sentence on how to read it.
+pub fn section(title: &str, explanation: &str, body: Markup) -> Markup {
+    html! { section { h2 { (title) } p.hint { (explanation) } (body) } }
+}
+
+/// A table that scrolls sideways on a narrow screen. `empty` is shown when there are no rows.
+pub fn table<const N: usize>(
+    headings: [&str; N],
+    rows: impl IntoIterator<Item = [Markup; N]>,
+    empty: &str,
+) -> Markup {
+    let mut rows = rows.into_iter().peekable();
+    html! {
+        @if rows.peek().is_none() {
+            p.empty { (empty) }
+        } @else {
+            div.scroll { table {
+                thead { tr { @for heading in headings { th { (heading) } } } }
+                tbody { @for row in rows { tr { @for cell in row { td { (cell) } } } } }
+            } }
+        }
+    }
+}
+
+/// A figure in round units. The exact one shows on hover, and `name` lets a test find it.
+pub fn figure(name: &str, shown: impl Display, exact: u64) -> Markup {
+    html! { data data-name=(name) value=(exact) title=(grouped(exact)) { (shown) } }
+}
+
+/// A figure to the last unit, for statements that must add up.
+pub fn exact(name: &str, value: u64) -> Markup {
+    figure(name, grouped(value), value)
+}
+
+/// The start of a key or digest. The rest shows on hover.
+pub fn id(id: impl Display) -> Markup {
+    html! { code title=(id) { (format!("{id:.8}")) } }
+}
+
+/// Plain text.
+pub fn text(text: impl Display) -> Markup {
+    html! { (text) }
+}
+
+/// A word or two in colour.
+pub fn badge(tone: Tone, text: impl Display) -> Markup {
+    html! { span.badge.(tone.class()) { (text) } }
+}
+
+/// What is wrong, and what to do about it.
+pub fn notice(tone: Tone, what: impl Display, advice: impl Display) -> Markup {
+    html! { p.notice.(tone.class()) role="status" { strong { (what) } " " (advice) } }
+}
+
+fn grouped(value: u64) -> String {
+    match value {
+        0..1000 => value.to_string(),
+        _ => format!("{},{:03}", grouped(value / 1000), value % 1000),
+    }
+}

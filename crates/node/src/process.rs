@@ -1,0 +1,47 @@
+//! Starting to log, and stopping.
+
+use std::fmt::Display;
+use std::io::{self, IsTerminal};
+
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+/// Logs to standard error, as text or as one JSON object a line. `TOLLGATE_LOG` sets the levels.
+///
+/// No level ever shows a user's address or destination: those are simply never passed to a log.
+pub fn start_logging(json: bool) {
+    let levels = EnvFilter::try_from_env("TOLLGATE_LOG");
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(levels.unwrap_or_else(|_| EnvFilter::new("error,tollgate=info")))
+        .with_ansi(io::stderr().is_terminal())
+        .with_writer(io::stderr);
+    if json { logs.json().init() } else { logs.init() }
+}
+
+/// Makes a panic on any thread stop the process. A node whose invariant broke must not limp on
+/// with one task missing.
+pub fn stop_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::exit(101);
+    }));
+}
+
+/// Stops the process now. For a failed write or sync, after which the disk's state is unknown.
+pub fn halt(reason: impl Display) -> ! {
+    tracing::error!("stopping: {reason}");
+    std::process::exit(1)
+}
+
+/// Starts catching SIGINT and SIGTERM at once, and resolves when one comes.
+pub fn stop_signal() -> io::Result<impl Future<Output = ()> + Send + use<>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
