@@ -3,7 +3,9 @@
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
-use crate::{Certified, Digest, Epoch, Payout, Proof, RelayId, RowProof, Signed, Statement};
+use crate::{
+    Certified, Digest, Epoch, Network, Payout, Proof, RelayId, RowProof, Signed, Statement,
+};
 
 byte_string! {
     /// Equal for relays at one address. It hashes a certificate, so it cannot be reversed by trying
@@ -96,6 +98,46 @@ impl Certified<Line> {
         let digest = Digest::of("tollgate/tag/1", &self.signature());
         AddressTag(std::array::from_fn(|place| digest.0[place]))
     }
+}
+
+impl Signed<Descriptor> {
+    /// The descriptor, if the relay that it names signed it, and its address is on its line.
+    pub fn verify_descriptor(&self, network: &Network) -> Result<&Descriptor, BadListing> {
+        let descriptor = self.verify(network.id()).map_err(|_| BadListing::Descriptor)?;
+        if descriptor.contact.relay != self.signer() {
+            return Err(BadListing::Descriptor);
+        }
+        if descriptor.line.verify(network) != Ok(&Line::of(descriptor.contact.address.ip())) {
+            return Err(BadListing::Line);
+        }
+        Ok(descriptor)
+    }
+}
+
+impl Listing {
+    /// The descriptor and the relay's row, if both are genuine.
+    pub fn verify(&self, network: &Network) -> Result<(&Descriptor, Option<&Payout>), BadListing> {
+        let descriptor = self.descriptor.verify_descriptor(network)?;
+        match self.standing.as_ref().map(|standing| standing.verify(network)) {
+            None => Ok((descriptor, None)),
+            Some(Ok((row, _))) if row.relay == descriptor.contact.relay => {
+                Ok((descriptor, Some(row)))
+            }
+            Some(_) => Err(BadListing::Standing),
+        }
+    }
+}
+
+/// Which part of a listing is not genuine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum BadListing {
+    #[error("the descriptor was not signed by its relay")]
+    Descriptor,
+    #[error("the relay's address is not on the line that validators certified for it")]
+    Line,
+    #[error("the score is forged, or another relay's")]
+    Standing,
 }
 
 impl Statement for Line {

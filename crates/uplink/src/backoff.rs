@@ -1,0 +1,28 @@
+//! Pauses between attempts.
+
+use std::time::Duration;
+
+/// Pauses that double from a tenth of a second to three seconds. Each is shortened at random, so
+/// that 40,000 relays do not all come back at the same instant after an outage.
+#[derive(Clone, Debug)]
+pub struct Backoff {
+    next: Duration,
+}
+
+impl Backoff {
+    const FIRST: Duration = Duration::from_millis(100);
+    const LONGEST: Duration = Duration::from_secs(3);
+
+    /// Waits out the next pause.
+    pub async fn pause(&mut self) {
+        let pause = self.next.mul_f32(rand::random_range(0.5..1.0));
+        self.next = (self.next * 2).min(Self::LONGEST);
+        tokio::time::sleep(pause).await;
+    }
+}
+
+impl Default for Backoff {
+    fn default() -> Self {
+        Self { next: Self::FIRST }
+    }
+}

@@ -1,0 +1,276 @@
+//! Each thing that can be asked, and what makes an answer to it good.
+
+use tollgate_protocol::merkle::Tree;
+use tollgate_protocol::rpc::{Request, Response, RpcError};
+use tollgate_protocol::{
+    AccountId, AccountState, Action, Blank, BlindSignature, Certified, ChannelId, ChannelState,
+    Checkpoint, Descriptor, DrawProof, Epoch, EpochSummary, Fact, Line, Listing, Locate,
+    Measurement, Note, Order, Payout, Proof, Query, Refusal, RelayId, Row, RowProof, SecretKey,
+    Signed, Transaction,
+};
+
+use crate::Uplink;
+
+/// Why a call gave nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// Certified by the ledger, so asking again will not help.
+    #[error("the ledger refused: {0}")]
+    Refused(#[from] Refusal),
+    /// Only somebody's word. A transaction may have taken effect all the same, or may yet.
+    #[error(transparent)]
+    Unanswered(#[from] RpcError),
+    /// Likewise says nothing about what the ledger did.
+    #[error("the only answers were forged, or were not answers to the question")]
+    Forged,
+}
+
+impl CallError {
+    pub(crate) fn is_unreachable(&self) -> bool {
+        *self == Self::Unanswered(RpcError::Unreachable)
+    }
+}
+
+/// What the ledger made of a transaction.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    /// Never [`Fact::Refused`], which is an error.
+    pub fact: Fact,
+    /// The block that it happened in.
+    pub checkpoint: Checkpoint,
+    /// Convinces anyone else.
+    pub proof: Proof,
+}
+
+impl Uplink {
+    /// A recent checkpoint. A liar can serve an old one, so this returns the newest ever seen.
+    pub async fn tip(&self) -> Result<Checkpoint, CallError> {
+        let newest = self.latest().map(|checkpoint| checkpoint.height);
+        let tip = self.ask(&Request::Tip, |response| {
+            let Response::Tip(tip) = response else { return None };
+            Some(*tip.verify(self.network()).ok()?)
+        });
+        self.observe(tip.await?);
+        if self.latest().map(|checkpoint| checkpoint.height) == newest {
+            // The ledger may be idle for a moment, or this route may be stuck in the past.
+            self.prefer_another_route();
+        }
+        self.latest().ok_or(CallError::Forged)
+    }
+
+    /// Logs a transaction, and returns its certified outcome.
+    pub async fn submit(&self, transaction: Transaction) -> Result<Answer, CallError> {
+        let (digest, request) = (transaction.digest(), Request::Submit(transaction));
+        let answer = self.ask(&request, |response| {
+            let Response::Proof(proof) = response else { return None };
+            let (outcome, &checkpoint) = proof.verify(self.network()).ok()?;
+            let fact = (outcome.transaction == digest).then(|| outcome.fact.clone())?;
+            Some(Answer { fact, checkpoint, proof })
+        });
+        let answer = answer.await?;
+        self.observe(answer.checkpoint);
+        match answer.fact {
+            Fact::Refused(refusal) => Err(refusal.into()),
+            _ => Ok(answer),
+        }
+    }
+
+    /// An account as of some moment during this call.
+    pub async fn account(&self, id: AccountId) -> Result<AccountState, CallError> {
+        only_account(self.submit(Transaction::query(Query::Accounts(vec![id]))).await?)
+    }
+
+    /// Channels as of some moment during this call, at most [`Transaction::MAX_ITEMS`] of them.
+    pub async fn channels(
+        &self,
+        ids: Vec<ChannelId>,
+    ) -> Result<Vec<Option<ChannelState>>, CallError> {
+        match self.submit(Transaction::query(Query::Channels(ids))).await?.fact {
+            Fact::Channels(channels) => Ok(channels),
+            _ => Err(CallError::Forged),
+        }
+    }
+
+    /// Signs an account's next order. To retry it, submit the same transaction again: a newly
+    /// signed one could take effect as well.
+    pub async fn sign_order(
+        &self,
+        key: &SecretKey,
+        action: Action,
+    ) -> Result<Transaction, CallError> {
+        let answer = self.submit(Transaction::query(Query::Accounts(vec![key.id()]))).await?;
+        let valid_through = answer.checkpoint.epoch.plus(Order::LIFE_EPOCHS);
+        let order = Order { nonce: only_account(answer)?.next_nonce, valid_through, action };
+        Ok(Transaction::Order(Signed::new(self.network().id(), key, order)))
+    }
+
+    /// The notes of a withdrawal that the ledger has accepted: all of them, checked.
+    pub async fn notes(&self, blanks: &[Blank]) -> Result<Vec<Note>, CallError> {
+        self.ask(&self.mint_request(blanks), |response| {
+            let Response::Minted(signatures) = response else { return None };
+            self.unblind(blanks, &signatures).into_iter().collect()
+        })
+        .await
+    }
+
+    /// Whichever of these notes were ever paid for, checked. For restoring a wallet: a missing note
+    /// cannot be proved, so every route is asked.
+    pub async fn find_notes(&self, blanks: &[Blank]) -> Result<Vec<Option<Note>>, CallError> {
+        let mut found = vec![None; blanks.len()];
+        for response in self.ask_all(&self.mint_request(blanks)).await? {
+            let Response::Minted(signatures) = response else { continue };
+            for (slot, note) in found.iter_mut().zip(self.unblind(blanks, &signatures)) {
+                *slot = slot.or(note);
+            }
+        }
+        Ok(found)
+    }
+
+    /// A settled epoch. If it is about to settle, this waits.
+    pub async fn epoch(&self, epoch: Epoch) -> Result<EpochSummary, CallError> {
+        self.ask(&Request::Epoch(epoch), |response| {
+            let Response::Epoch(summary) = response else { return None };
+            summary.verify(self.network()).ok().filter(|it| it.epoch == epoch).cloned()
+        })
+        .await
+    }
+
+    /// One relay's payout, waiting likewise. Having none is [`RpcError::NotFound`].
+    pub async fn payout(
+        &self,
+        epoch: Epoch,
+        relay: RelayId,
+    ) -> Result<(Payout, EpochSummary), CallError> {
+        self.ask(&Request::Payout(epoch, relay), |response| {
+            let Response::Payout(proof) = response else { return None };
+            self.row(&proof, epoch, relay)
+        })
+        .await
+    }
+
+    /// How one relay was measured, waiting likewise.
+    pub async fn measurement(
+        &self,
+        epoch: Epoch,
+        relay: RelayId,
+    ) -> Result<(Measurement, EpochSummary), CallError> {
+        self.ask(&Request::Measurement(epoch, relay), |response| {
+            let Response::Measurement(proof) = response else { return None };
+            self.row(&proof, epoch, relay)
+        })
+        .await
+    }
+
+    /// Every payout of a settled epoch, with none left out.
+    pub async fn payouts(&self, epoch: Epoch) -> Result<(Vec<Payout>, EpochSummary), CallError> {
+        self.ask(&Request::Payouts(epoch), |response| {
+            let Response::Payouts(summary, rows) = response else { return None };
+            self.table(&summary, rows, epoch)
+        })
+        .await
+    }
+
+    /// Every measurement of a settled epoch, with none left out.
+    pub async fn measurements(
+        &self,
+        epoch: Epoch,
+    ) -> Result<(Vec<Measurement>, EpochSummary), CallError> {
+        self.ask(&Request::Measurements(epoch), |response| {
+            let Response::Measurements(summary, rows) = response else { return None };
+            self.table(&summary, rows, epoch)
+        })
+        .await
+    }
+
+    /// An epoch's roster and beacon, checked. If it is about to be drawn, this waits.
+    pub async fn draw(&self, epoch: Epoch) -> Result<DrawProof, CallError> {
+        self.ask(&Request::Draw(epoch), |response| {
+            let Response::Draw(draw) = response else { return None };
+            let beacon = *draw.beacon.verify(self.network()).ok()?;
+            (beacon.epoch == epoch && beacon == draw.roster.beacon()).then_some(draw)
+        })
+        .await
+    }
+
+    /// The certificate for the line that validators see this node on. A liar can name another
+    /// line; pass the one expected, if it is known.
+    pub async fn line(&self, expected: Option<Line>) -> Result<Certified<Line>, CallError> {
+        self.ask(&Request::Line, |response| {
+            let Response::Line(line) = response else { return None };
+            let named = *line.verify(self.network()).ok()?;
+            expected.is_none_or(|expected| expected == named).then_some(line)
+        })
+        .await
+    }
+
+    /// Tells every validator where a relay is, and returns how many said that they took note.
+    pub async fn announce(&self, descriptor: Signed<Descriptor>) -> Result<usize, CallError> {
+        Ok(self.ask_all(&Request::Announce(descriptor)).await?.len())
+    }
+
+    /// The relays that a pass reveals, each checked. `Request::Discover` names the pass.
+    pub async fn listings(&self, request: &Request) -> Result<Vec<Listing>, CallError> {
+        self.ask(request, |response| {
+            let Response::Listings(listings) = response else { return None };
+            let genuine = listings.iter().all(|listing| listing.verify(self.network()).is_ok());
+            (genuine && !listings.is_empty()).then_some(listings)
+        })
+        .await
+    }
+
+    /// The newest descriptors of the relays that a seat asks for, each checked. Every route is
+    /// asked, since a relay that one validator hid would lose its score.
+    pub async fn locate(&self, locate: Signed<Locate>) -> Result<Vec<Descriptor>, CallError> {
+        let mut found = Vec::<Descriptor>::new();
+        for response in self.ask_all(&Request::Locate(locate)).await? {
+            let Response::Listings(listings) = response else { continue };
+            let checked = listings.iter().filter_map(|it| it.verify(self.network()).ok());
+            found.extend(checked.map(|(descriptor, _)| descriptor.clone()));
+        }
+        found.sort_by_key(|it| (it.contact.relay, std::cmp::Reverse(it.serial)));
+        found.dedup_by_key(|it| it.contact.relay);
+        Ok(found)
+    }
+
+    fn row<R: Row + Clone>(
+        &self,
+        proof: &RowProof<R>,
+        epoch: Epoch,
+        relay: RelayId,
+    ) -> Option<(R, EpochSummary)> {
+        let (row, summary) = proof.verify(self.network()).ok()?;
+        (summary.epoch == epoch && row.relay() == relay).then(|| (row.clone(), summary.clone()))
+    }
+
+    fn table<R: Row>(
+        &self,
+        summary: &Certified<EpochSummary>,
+        rows: Vec<R>,
+        epoch: Epoch,
+    ) -> Option<(Vec<R>, EpochSummary)> {
+        let summary = summary.verify(self.network()).ok()?.clone();
+        (summary.epoch == epoch && R::table(&summary) == Tree::new(&rows).root())
+            .then_some((rows, summary))
+    }
+
+    fn mint_request(&self, blanks: &[Blank]) -> Request {
+        Request::Mint(blanks.iter().map(|blank| blank.blind(self.network().id())).collect())
+    }
+
+    /// One entry for each blank: its note, if a genuine one came.
+    fn unblind(&self, blanks: &[Blank], signed: &[Option<BlindSignature>]) -> Vec<Option<Note>> {
+        let unblind =
+            |(place, blank): (usize, &Blank)| blank.unblind(signed.get(place)?.as_ref()?).ok();
+        let notes: Vec<_> = blanks.iter().enumerate().map(unblind).collect();
+        let present: Vec<_> = notes.iter().flatten().copied().collect();
+        let mut genuine = Note::verify_all(self.network(), &present).into_iter();
+        notes.into_iter().map(|note| note.filter(|_| genuine.next() == Some(true))).collect()
+    }
+}
+
+fn only_account(answer: Answer) -> Result<AccountState, CallError> {
+    match answer.fact {
+        Fact::Accounts(mut accounts) => accounts.pop().ok_or(CallError::Forged),
+        _ => Err(CallError::Forged),
+    }
+}

@@ -1,0 +1,38 @@
+//! The ledger's time, as learnt from checkpoints, whatever this machine's clock says.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tollgate_protocol::{Checkpoint, Timestamp};
+
+/// A checkpoint is always a little old when it arrives, so each gives a lower bound on the
+/// ledger's time, and the highest bound is the best.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LedgerClock {
+    pub latest: Checkpoint,
+    best: (Timestamp, Instant),
+}
+
+impl LedgerClock {
+    /// After this long a bound gives way to a newer one, since our oscillator may run fast.
+    const TRUSTED_FOR: Duration = Duration::from_secs(600);
+
+    pub fn new(checkpoint: Checkpoint) -> Self {
+        Self { latest: checkpoint, best: (checkpoint.time, Instant::now()) }
+    }
+
+    pub fn observe(&mut self, checkpoint: Checkpoint) {
+        if checkpoint.height <= self.latest.height {
+            return;
+        }
+        self.latest = checkpoint;
+        if checkpoint.time > self.now() || self.best.1.elapsed() > Self::TRUSTED_FOR {
+            self.best = (checkpoint.time, Instant::now());
+        }
+    }
+
+    pub fn now(&self) -> Timestamp {
+        let (time, seen) = self.best;
+        time.plus_ms(u64::try_from(seen.elapsed().as_millis()).unwrap_or(u64::MAX))
+    }
+}

@@ -1,0 +1,22 @@
+//! The ledger as everyone but a validator sees it.
+//!
+//! An [`Uplink`] asks over any number of [`Route`]s: straight to validators, or through relays.
+//! It trusts none of them. Every answer is checked against the network's key and against the
+//! question, and a route that lies, fails or dawdles only costs the time to try the next.
+//!
+//! One call tries each route at most once. Every request is safe to repeat, so callers that must
+//! get through simply call again, pausing with [`Backoff`].
+
+mod backoff;
+mod calls;
+mod clock;
+mod direct;
+mod uplink;
+
+pub use backoff::Backoff;
+pub use calls::{Answer, CallError};
+pub use direct::Direct;
+pub use uplink::{Route, Uplink};
+
+#[cfg(test)]
+mod tests;

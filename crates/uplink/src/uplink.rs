@@ -1,0 +1,165 @@
+//! Asking until someone gives an answer that checks out.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tollgate_protocol::rpc::{self, Request, Response, RpcError};
+use tollgate_protocol::{Checkpoint, Endpoint, Network, Timestamp};
+
+use crate::clock::LedgerClock;
+use crate::{CallError, Direct};
+
+/// A way to get a request to some validator.
+#[async_trait]
+pub trait Route: Send + Sync + 'static {
+    /// Sends an encoded [`Request`], and returns the encoded [`rpc::Reply`].
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError>;
+}
+
+/// Verified access to the ledger. Clones share their routes and what they have learnt.
+#[derive(Clone)]
+pub struct Uplink {
+    shared: Arc<Shared>,
+    patience: Duration,
+}
+
+struct Shared {
+    network: Network,
+    routes: Mutex<Arc<[Arc<dyn Route>]>>,
+    /// Where the next call starts: the route that last answered, wrapping around.
+    favourite: AtomicUsize,
+    clock: Mutex<Option<LedgerClock>>,
+}
+
+impl Uplink {
+    /// A few round trips and a block or two.
+    const PATIENCE: Duration = Duration::from_millis(1500);
+    /// A validator's longest wait, and time for a large answer.
+    const GIVE_UP: Duration = Duration::from_millis(rpc::WAIT_MS + 20_000);
+
+    /// An uplink over these routes. It starts with one at random, to spread the load.
+    pub fn new(network: Network, routes: Vec<Arc<dyn Route>>) -> Self {
+        let favourite = AtomicUsize::new(rand::random::<u16>().into());
+        let routes = Mutex::new(routes.into());
+        let shared = Shared { network, routes, favourite, clock: Mutex::new(None) };
+        Self { shared: Arc::new(shared), patience: Self::PATIENCE }
+    }
+
+    /// An uplink straight to these validators, from `source` if this machine has several addresses.
+    pub fn direct(network: Network, endpoints: &[Endpoint], source: Option<IpAddr>) -> Self {
+        let route = |endpoint: &Endpoint| Arc::new(Direct::new(&endpoint.api, source)) as _;
+        Self::new(network, endpoints.iter().map(route).collect())
+    }
+
+    /// The same uplink, giving each route this long before it asks the next as well.
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { shared: self.shared.clone(), patience }
+    }
+
+    /// Replaces the routes. Calls under way keep the old ones.
+    pub fn set_routes(&self, routes: Vec<Arc<dyn Route>>) {
+        *self.shared.routes.lock() = routes.into();
+    }
+
+    /// The network that answers are checked against.
+    pub fn network(&self) -> &Network {
+        &self.shared.network
+    }
+
+    /// The newest checkpoint that any call has seen.
+    pub fn latest(&self) -> Option<Checkpoint> {
+        self.shared.clock.lock().map(|clock| clock.latest)
+    }
+
+    /// The ledger's time now, a little behind if anything, once any call has seen a checkpoint.
+    pub fn now(&self) -> Option<Timestamp> {
+        self.shared.clock.lock().map(|clock| clock.now())
+    }
+
+    /// Asks one route after another until `accept` takes a response. A slow route is not dropped
+    /// when the next is asked, so impatience never makes a call slower.
+    pub async fn ask<T>(
+        &self,
+        request: &Request,
+        accept: impl Fn(Response) -> Option<T>,
+    ) -> Result<T, CallError> {
+        let (request, routes) = (Bytes::from(rpc::encode(request)), self.routes());
+        let first = self.shared.favourite.load(Relaxed);
+        let mut untried = (first..first + routes.len()).map(|place| place % routes.len());
+        let mut asked = FuturesUnordered::new();
+        let mut failure = CallError::Unanswered(RpcError::Unreachable);
+        loop {
+            if let Some(place) = untried.next() {
+                let reply = exchange(&*routes[place], request.clone());
+                asked.push(async move { (place, reply.await) });
+            }
+            let (place, reply) = tokio::select! {
+                biased;
+                next = asked.next() => match next {
+                    Some(next) => next,
+                    None => return Err(failure),
+                },
+                () = tokio::time::sleep(self.patience), if untried.len() > 0 => continue,
+            };
+            match reply.and_then(|response| accept(response).ok_or(CallError::Forged)) {
+                Ok(answer) => {
+                    self.shared.favourite.store(place, Relaxed);
+                    return Ok(answer);
+                }
+                Err(CallError::Unanswered(RpcError::Unreachable)) => {}
+                // What somebody did say is more telling than who could not be reached, or lied.
+                Err(CallError::Forged) if !failure.is_unreachable() => {}
+                Err(error) => failure = error,
+            }
+        }
+    }
+
+    /// Asks every route at once, for when one honest answer must not be hidden by a faster lie.
+    /// Once one has responded, the others get twice the usual patience.
+    pub async fn ask_all(&self, request: &Request) -> Result<Vec<Response>, CallError> {
+        let (request, routes) = (Bytes::from(rpc::encode(request)), self.routes());
+        let mut asked: FuturesUnordered<_> =
+            routes.iter().map(|route| exchange(&**route, request.clone())).collect();
+        let mut failure = CallError::Unanswered(RpcError::Unreachable);
+        let mut responses = loop {
+            match asked.next().await {
+                Some(Ok(response)) => break vec![response],
+                Some(Err(error)) if !error.is_unreachable() => failure = error,
+                Some(Err(_)) => {}
+                None => return Err(failure),
+            }
+        };
+        let deadline = tokio::time::Instant::now() + 2 * self.patience;
+        while let Ok(Some(reply)) = tokio::time::timeout_at(deadline, asked.next()).await {
+            responses.extend(reply);
+        }
+        Ok(responses)
+    }
+
+    /// Takes note of a checkpoint that the caller has verified.
+    pub fn observe(&self, checkpoint: Checkpoint) {
+        let mut clock = self.shared.clock.lock();
+        clock.get_or_insert_with(|| LedgerClock::new(checkpoint)).observe(checkpoint);
+    }
+
+    pub(crate) fn prefer_another_route(&self) {
+        self.shared.favourite.fetch_add(1, Relaxed);
+    }
+
+    fn routes(&self) -> Arc<[Arc<dyn Route>]> {
+        self.shared.routes.lock().clone()
+    }
+}
+
+async fn exchange(route: &dyn Route, request: Bytes) -> Result<Response, CallError> {
+    let reply = tokio::time::timeout(Uplink::GIVE_UP, route.exchange(request)).await;
+    let reply = reply.unwrap_or(Err(RpcError::Unreachable))?;
+    Ok(rpc::decode_reply(&reply).map_err(|_| CallError::Forged)??)
+}
