@@ -69,7 +69,7 @@ message! {
 
     /// Asks for the relays that a pass reveals. It is signed by the pass's key.
     pub struct Discover {
-        /// Proves the pass. Its certificate is the randomness that picks the relays.
+        /// Proves that the signer paid for it.
         pub pass: Proof,
     }
 

@@ -68,6 +68,18 @@ document! {
     }
 }
 
+impl Genesis {
+    /// All the money that it makes, if it names no snapshot.
+    pub fn issued(&self) -> Amount {
+        self.money().sum()
+    }
+
+    fn money(&self) -> impl Iterator<Item = Amount> {
+        let stakes = self.validators.iter().map(|_| self.params.validator_stake);
+        self.accounts.iter().map(|account| account.amount).chain(stakes)
+    }
+}
+
 /// A checked [`Genesis`], ready to verify certificates and notes. Clones are cheap and share a cache.
 #[derive(Clone, Debug)]
 pub struct Network(Arc<Inner>);
@@ -100,9 +112,7 @@ impl Network {
         if founders.is_empty() || founders.len() != genesis.validators.len() {
             return flaw("there must be validators, each listed once");
         }
-        let stakes = genesis.validators.iter().map(|_| genesis.params.validator_stake);
-        let mut money = genesis.accounts.iter().map(|account| account.amount).chain(stakes);
-        if money.try_fold(Amount::ZERO, Amount::checked_add).is_none() {
+        if genesis.money().try_fold(Amount::ZERO, Amount::checked_add).is_none() {
             return flaw("the money issued must fit in 64 bits");
         }
         let mint = genesis.mint.iter().map(ThresholdKey::point).collect();

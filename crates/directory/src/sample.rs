@@ -1,0 +1,141 @@
+//! Which relays a pass reveals.
+//!
+//! The choice must favour high scores, be the same at every validator, resist a buyer who grinds
+//! keys, and barely move when scores change or relays come and go, since otherwise asking again
+//! would be a free way to list the network.
+//!
+//! Relays sit on a ring in a secret order. A pass looks at the [`WINDOW`] relays after its own secret
+//! point, and takes the best of those by weighted rendezvous hashing: each gets a waiting time that is
+//! exponential with its weight as the rate, and the earliest win.
+
+use std::collections::BTreeMap;
+
+use borsh::BorshSerialize;
+use tollgate_protocol::{Digest, PublicKey, RelayId};
+
+use crate::RELAYS_PER_PASS;
+
+/// Wide enough that the ring's uneven gaps average out, and narrow enough to scan in microseconds.
+const WINDOW: usize = 256;
+/// Every path ends in an exit, and one might be blocked.
+const LEAST_EXITS: usize = 2;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Candidate {
+    pub weight: u64,
+    pub exit: bool,
+    /// A stale relay is picked only when there are no others, as just after a partition.
+    pub fresh: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Ring {
+    secret: Digest,
+    relays: BTreeMap<u64, RelayId>,
+}
+
+impl Ring {
+    pub fn new(secret: Digest) -> Self {
+        Self { secret, relays: BTreeMap::new() }
+    }
+
+    pub fn insert(&mut self, relay: RelayId) {
+        self.relays.insert(self.hash("place", &relay), relay);
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(RelayId) -> bool) {
+        self.relays.retain(|_, relay| keep(*relay));
+    }
+
+    pub fn pick(
+        &self,
+        pass: PublicKey,
+        describe: impl Fn(RelayId) -> Option<Candidate>,
+    ) -> Vec<RelayId> {
+        let start = self.hash("start", &pass);
+        let window = self.relays.range(start..).chain(self.relays.range(..start)).take(WINDOW);
+        let mut queue: Vec<_> = window
+            .filter_map(|(place, &relay)| {
+                let candidate = describe(relay)?;
+                let uniform = (self.hash("wait", &(start, place)) as f64 + 1.0) / 2f64.powi(64);
+                Some((relay, candidate, -uniform.ln() / candidate.weight.max(1) as f64))
+            })
+            .collect();
+        queue.sort_by(|(_, a, a_wait), (_, b, b_wait)| {
+            b.fresh.cmp(&a.fresh).then(a_wait.total_cmp(b_wait))
+        });
+        let exits = queue.iter().filter(|(_, candidate, _)| candidate.exit).take(LEAST_EXITS);
+        let mut picked: Vec<_> = exits.map(|&(relay, ..)| relay).collect();
+        for (relay, ..) in queue {
+            if picked.len() < RELAYS_PER_PASS && !picked.contains(&relay) {
+                picked.push(relay);
+            }
+        }
+        picked
+    }
+
+    fn hash<T: BorshSerialize>(&self, domain: &str, value: &T) -> u64 {
+        let digest = Digest::of(domain, &(self.secret, value));
+        u64::from_le_bytes(std::array::from_fn(|place| digest.0[place]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn name(number: u32) -> [u8; 32] {
+        let mut name = Digest::of("name", &number).0;
+        name[0] = (number % 10) as u8;
+        name
+    }
+
+    fn ring(relays: u32) -> Ring {
+        let mut ring = Ring::new(Digest::ZERO);
+        (0..relays).for_each(|number| ring.insert(RelayId(name(number))));
+        ring
+    }
+
+    fn plain(weight: u64) -> Option<Candidate> {
+        Some(Candidate { weight, exit: true, fresh: true })
+    }
+
+    #[test]
+    fn a_relay_is_revealed_in_proportion_to_its_score() {
+        let ring = ring(2_000);
+        let is_fast = |relay: RelayId| relay.0[0] == 0;
+        let describe = |relay| plain(if is_fast(relay) { 9 } else { 1 });
+        let picks = (0..2_000).flat_map(|pass| ring.pick(PublicKey(name(pass)), describe));
+        // A tenth of the relays have half of the weight.
+        let fast = picks.filter(|&relay| is_fast(relay)).count();
+        assert!((3_700..4_200).contains(&fast), "{fast} of 8,000");
+    }
+
+    #[test]
+    fn asking_again_as_scores_wobble_reveals_little_more() {
+        let (ring, mut revealed) = (ring(2_000), 0);
+        for pass in 0..20 {
+            let wobble = |epoch: u32| {
+                let weight = move |relay| 900 + u64::from(Digest::of("", &(epoch, relay)).0[0]);
+                ring.pick(PublicKey(name(pass)), move |relay| plain(weight(relay)))
+            };
+            revealed += (0..144).flat_map(wobble).collect::<BTreeSet<_>>().len();
+        }
+        assert!(revealed < 20 * (RELAYS_PER_PASS + 2), "{revealed} by 20 passes in a day");
+    }
+
+    #[test]
+    fn rare_exits_are_always_included_and_stale_relays_come_last() {
+        let ring = ring(100);
+        let describe = |relay: RelayId| {
+            Some(Candidate { weight: 1, exit: relay.0[0] == 0, fresh: relay.0[0] < 5 })
+        };
+        for pass in 0..100 {
+            let picked = ring.pick(PublicKey(name(pass)), describe);
+            assert!(picked.iter().filter(|relay| relay.0[0] == 0).count() >= LEAST_EXITS);
+            assert!(picked.iter().all(|relay| relay.0[0] < 5));
+        }
+    }
+}

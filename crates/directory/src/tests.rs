@@ -1,0 +1,114 @@
+//! Who is told what.
+
+use std::net::SocketAddr;
+
+use tollgate_protocol::testing::Authority;
+use tollgate_protocol::{Checkpoint, Contact, Digest, Knock, Line, Outcome, SecretKey};
+
+use super::*;
+
+const NOW: Timestamp = Timestamp(0);
+
+struct World {
+    authority: Authority,
+    directory: Directory,
+    relays: Vec<SecretKey>,
+}
+
+impl World {
+    fn new() -> Self {
+        let authority = Authority::default();
+        let mut directory = Directory::new(authority.network().clone());
+        directory.unlock(&authority.certify(DirectorySecret));
+        let relays = (0..12).map(|seed| SecretKey::from_seed([seed; 32])).collect();
+        let mut world = Self { authority, directory, relays };
+        for relay in world.relays.clone() {
+            let descriptor = world.sign(&relay, world.descriptor(&relay));
+            world.directory.announce(descriptor, |_| true, NOW).unwrap();
+        }
+        world
+    }
+
+    fn descriptor(&self, relay: &SecretKey) -> Descriptor {
+        let address = SocketAddr::from(([192, 0, 2, 1], 443));
+        Descriptor {
+            contact: Contact {
+                relay: relay.id(),
+                address,
+                pin: Digest::ZERO,
+                knock: Knock([0; 16]),
+                via: None,
+            },
+            exit: true,
+            line: self.authority.certify(Line::of(address.ip())),
+            serial: 1,
+        }
+    }
+
+    fn sign<T: Statement>(&self, key: &SecretKey, statement: T) -> Signed<T> {
+        Signed::new(self.authority.network().id(), key, statement)
+    }
+
+    fn pass(&self, owner: &SecretKey, height: u64) -> Discover {
+        let outcome = Outcome { transaction: Digest::ZERO, fact: Fact::Pass(owner.public()) };
+        let checkpoint = Checkpoint {
+            height,
+            time: NOW,
+            epoch: Epoch(0),
+            epoch_ends: NOW,
+            settled: None,
+            outcomes: Digest::ZERO,
+        };
+        Discover { pass: self.authority.prove(outcome, checkpoint) }
+    }
+}
+
+#[test]
+fn a_pass_proved_again_reveals_the_same_relays_and_only_to_its_owner_while_it_lasts() {
+    let (world, owner) = (World::new(), SecretKey::generate());
+    let ask = |asker, height, now| {
+        world.directory.discover(&world.sign(asker, world.pass(&owner, height)), now)
+    };
+    let first = ask(&owner, 1, NOW).unwrap();
+    assert_eq!(first.len(), RELAYS_PER_PASS);
+    assert_eq!(ask(&owner, 2, NOW).unwrap(), first);
+    assert_eq!(ask(&world.relays[0], 1, NOW), Err(RpcError::Forbidden));
+    assert_eq!(ask(&owner, 1, Timestamp(u64::MAX)), Err(RpcError::Forbidden));
+}
+
+#[test]
+fn a_seat_locates_only_the_relays_that_it_is_drawn_for() {
+    let (world, seat) = (World::new(), SecretKey::generate());
+    let relays: Vec<RelayId> = world.relays.iter().map(SecretKey::id).collect();
+    let request = world.sign(&seat, Locate { epoch: Epoch(3), relays: relays.clone() });
+    let drawn = |by, epoch, relay| (by, epoch, relay) == (seat.id(), Epoch(3), relays[5]);
+    let found = world.directory.locate(&request, drawn).unwrap();
+    assert_eq!(found.iter().map(Signed::signer).collect::<Vec<RelayId>>(), [relays[5]]);
+}
+
+#[test]
+fn nobody_can_announce_for_another_relay_from_another_line_or_from_the_past() {
+    let mut world = World::new();
+    let (relay, other) = (world.relays[0].clone(), world.relays[1].clone());
+    let honest = world.descriptor(&relay);
+    let elsewhere = world.authority.certify(Line::of([192, 0, 2, 2].into()));
+    for (signer, descriptor, bonded) in [
+        (&other, honest.clone(), true),
+        (&relay, Descriptor { line: elsewhere, ..honest.clone() }, true),
+        (&relay, Descriptor { serial: 0, ..honest.clone() }, true),
+        (&relay, honest, false),
+    ] {
+        let descriptor = world.sign(signer, descriptor);
+        assert!(world.directory.announce(descriptor, |_| bonded, NOW).is_err());
+    }
+}
+
+#[test]
+fn relays_that_leave_or_go_quiet_are_forgotten() {
+    let mut world = World::new();
+    let left = world.relays[0].id();
+    world.directory.settle(&[], |relay| relay != left, NOW);
+    assert_eq!(world.directory.known(), 11);
+    world.directory.settle(&[], |_| true, Timestamp(u64::MAX));
+    assert_eq!(world.directory.known(), 0);
+}
