@@ -1,0 +1,66 @@
+//! The `tollgate` program: every kind of node, and the commands that people run beside them.
+
+mod output;
+mod verify;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+use tollgate_node::process;
+
+use crate::output::Output;
+
+/// Volunteer relays, paid for the bytes that they really carry.
+#[derive(Parser)]
+#[command(name = "tollgate", version, after_help = EXAMPLES)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Print results and logs as JSON.
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+const EXAMPLES: &str = "\
+Examples:
+  tollgate devnet                          Run a whole network on this machine
+  tollgate verify --network network.toml   Check its payouts, trusting no validator
+
+Set TOLLGATE_LOG=tollgate=debug for more detail in the logs.";
+
+#[derive(Subcommand)]
+enum Command {
+    Verify(verify::Arguments),
+    /// Print a shell's completions.
+    #[command(after_help = "Example:\n  source <(tollgate completions bash)")]
+    Completions {
+        /// Which shell.
+        shell: clap_complete::Shell,
+    },
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, json } = Arguments::parse();
+    process::start_logging(json);
+    process::stop_on_panic();
+    match run(command, Output { json }) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command, output: Output) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Runtime::new;
+    match command {
+        Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "tollgate", &mut script);
+            output::line(String::from_utf8(script)?);
+            Ok(())
+        }
+    }
+}

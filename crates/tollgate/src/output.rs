@@ -1,0 +1,29 @@
+//! What commands print.
+
+use std::fmt::Display;
+use std::io::Write;
+
+use serde::Serialize;
+
+/// Whether results are for a person or for a program.
+#[derive(Clone, Copy, Debug)]
+pub struct Output {
+    pub json: bool,
+}
+
+impl Output {
+    /// Prints a result: `value` as one line of JSON, or else `text`.
+    pub fn show(self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
+        if self.json {
+            line(serde_json::to_string(value)?);
+        } else {
+            line(text);
+        }
+        Ok(())
+    }
+}
+
+/// Prints a line. Unlike `println!`, it does not mind a reader that has gone, as `head` does.
+pub fn line(text: impl Display) {
+    let _ = writeln!(std::io::stdout(), "{text}");
+}

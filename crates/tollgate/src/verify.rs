@@ -1,0 +1,86 @@
+//! `tollgate verify`: checks every settled epoch from the network file alone.
+
+mod books;
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use indicatif::ProgressBar;
+use serde::Serialize;
+use tollgate_node::config;
+use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::{Amount, ByteCount, Digest, Epoch};
+use tollgate_uplink::Uplink;
+
+use self::books::Books;
+use crate::output::Output;
+
+/// Check the settled epochs, trusting no validator.
+///
+/// Every epoch must be certified by the network's key and follow from the one before. Every
+/// committee is drawn again, no score may exceed what its majority measured, no pay may exceed its
+/// cap or what was signed, and the money must add up.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tollgate verify --network devnet/network.toml")]
+pub struct Arguments {
+    /// The network file.
+    #[arg(long, value_name = "FILE", default_value = "network.toml")]
+    network: PathBuf,
+}
+
+#[derive(Default, Serialize)]
+struct Verdict {
+    epochs: u64,
+    scores: usize,
+    payouts: usize,
+    paid_bytes: ByteCount,
+    amount: Amount,
+    root: Option<Digest>,
+}
+
+pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let (network, endpoints) = config::load_network(&arguments.network)?;
+    let uplink = Uplink::direct(network.clone(), &endpoints, None);
+    let epochs = settled_epochs(&uplink).await?;
+    let (mut books, mut verdict) = (Books::new(network), Verdict { epochs, ..Verdict::default() });
+    let progress = ProgressBar::new(epochs);
+    for epoch in (0..epochs).map(Epoch) {
+        let missing = || format!("no validator could prove epoch {epoch}");
+        let ((payouts, summary), (measurements, _)) =
+            tokio::try_join!(uplink.payouts(epoch), uplink.measurements(epoch))
+                .with_context(missing)?;
+        let draw = match measurements.iter().any(|it| !it.committee.is_empty()) {
+            true => Some(uplink.draw(epoch).await.with_context(missing)?),
+            false => None,
+        };
+        let entered = books.enter(&summary, &payouts, &measurements, draw);
+        entered.with_context(|| format!("epoch {epoch} is certified, but breaks a rule"))?;
+
+        verdict.scores += payouts.iter().filter(|row| row.capacity_bps.is_some()).count();
+        verdict.payouts += payouts.len();
+        verdict.paid_bytes += payouts.iter().map(|row| row.paid_bytes).sum();
+        verdict.amount += payouts.iter().map(|row| row.amount).sum();
+        verdict.root = Some(summary.root());
+        progress.inc(1);
+    }
+    progress.finish_and_clear();
+    let text = match verdict {
+        Verdict { root: Some(root), scores, payouts, paid_bytes, .. } => format!(
+            "Verified {epochs} epochs: {scores} scores, {payouts} payout rows, {paid_bytes} paid for.\n\
+             The newest root is {root}."
+        ),
+        Verdict { root: None, .. } => "No epoch has settled yet.".to_owned(),
+    };
+    output.show(&verdict, text)
+}
+
+/// Asks every validator, so that one cannot hide the newest epochs behind an old checkpoint.
+async fn settled_epochs(uplink: &Uplink) -> anyhow::Result<u64> {
+    const ADVICE: &str = "no validator of this network answered; check the file's endpoints";
+    let tips = uplink.ask_all(&Request::Tip).await.context(ADVICE)?;
+    let counts = tips.iter().filter_map(|response| {
+        let Response::Tip(tip) = response else { return None };
+        Some(tip.verify(uplink.network()).ok()?.settled.map_or(0, |epoch| epoch.next().0))
+    });
+    counts.max().context(ADVICE)
+}

@@ -1,0 +1,139 @@
+//! The rules that published epochs must obey, checked without the ledger's code or its state.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tollgate_protocol::{
+    Amount, ByteCount, Digest, DrawProof, Epoch, EpochSummary, Measurement, Network, Payout, Rate,
+    RelayId,
+};
+
+/// What an auditor carries from one epoch to the next.
+pub struct Books {
+    network: Network,
+    last: Option<EpochSummary>,
+    relays: BTreeMap<RelayId, Standing>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Standing {
+    held: ByteCount,
+    /// All cap ever earned and not used. The ledger lets it lapse, so this is an upper bound.
+    cap: ByteCount,
+    /// The last score that a committee was seen to give.
+    score: Option<(Rate, Epoch)>,
+}
+
+/// A rule that a certified epoch broke. It takes more than a third of the validators to cause one.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Breach {
+    #[error("it does not follow from the epoch before")]
+    Chain,
+    #[error("its money does not add up to what was issued")]
+    Supply,
+    #[error("its rows are out of order, or name a relay twice")]
+    Order,
+    #[error("relay {0}'s committee is not the one that was drawn")]
+    Committee(RelayId),
+    #[error("relay {0} has a score that no majority of its committee measured")]
+    Score(RelayId),
+    #[error("relay {0}'s row does not add up to what was signed")]
+    Sum(RelayId),
+    #[error("relay {0} was paid beyond its cap")]
+    Cap(RelayId),
+    #[error("relay {0}'s amount is not the price less the fee")]
+    Fee(RelayId),
+}
+
+impl Books {
+    pub fn new(network: Network) -> Self {
+        Self { network, last: None, relays: BTreeMap::new() }
+    }
+
+    /// Checks the next epoch, whose certificate and Merkle roots the caller has verified.
+    pub fn enter(
+        &mut self,
+        summary: &EpochSummary,
+        payouts: &[Payout],
+        measurements: &[Measurement],
+        draw: Option<DrawProof>,
+    ) -> Result<(), Breach> {
+        self.check_summary(summary)?;
+        let sorted = payouts.is_sorted_by(|a, b| a.relay < b.relay)
+            && measurements.is_sorted_by(|a, b| a.relay < b.relay);
+        require(sorted, Breach::Order)?;
+        for measurement in measurements {
+            let relay = measurement.relay;
+            let listed = |draw: &DrawProof| draw.roster.relays.iter().any(|it| it.id == relay);
+            let drawn = measurement.committee.is_empty() || draw.as_ref().is_some_and(listed);
+            require(drawn, Breach::Committee(relay))?;
+            self.enter_score(summary.epoch, measurement)?;
+        }
+        for row in payouts {
+            self.enter_payout(summary, row)?;
+        }
+        let has_row = |relay| payouts.binary_search_by_key(relay, |row| row.relay).is_ok();
+        let mut owed = self.relays.iter().filter(|(_, standing)| standing.held > ByteCount::ZERO);
+        if let Some((&relay, _)) = owed.find(|(relay, _)| !has_row(*relay)) {
+            return Err(Breach::Sum(relay));
+        }
+        self.last = Some(summary.clone());
+        Ok(())
+    }
+
+    fn check_summary(&self, summary: &EpochSummary) -> Result<(), Breach> {
+        let genesis = self.network.genesis();
+        let follows = match &self.last {
+            Some(last) => summary.previous == last.root() && summary.start_ms == last.end_ms,
+            None => summary.previous == Digest::ZERO,
+        };
+        let length_ms = summary.end_ms.ms_since(summary.start_ms);
+        require(follows && length_ms >= genesis.params.epoch_ms, Breach::Chain)?;
+        let issued = match (&self.last, genesis.snapshot) {
+            (Some(last), _) => last.supply.total(),
+            // The file names a snapshot by its digest alone, so only later epochs can be compared.
+            (None, Some(_)) => return Ok(()),
+            (None, None) => genesis.issued(),
+        };
+        require(summary.supply.total() == issued, Breach::Supply)
+    }
+
+    fn enter_score(&mut self, epoch: Epoch, measurement: &Measurement) -> Result<(), Breach> {
+        let Measurement { relay, committee, reports, capacity_bps, .. } = measurement;
+        if let Some(score) = capacity_bps {
+            let enough = reports.iter().filter(|vote| vote.bps >= *score).map(|vote| vote.seat);
+            let enough: BTreeSet<_> = enough.filter(|seat| committee.contains(seat)).collect();
+            require(2 * enough.len() > committee.len(), Breach::Score(*relay))?;
+        }
+        self.relays.entry(*relay).or_default().score = capacity_bps.map(|score| (score, epoch));
+        Ok(())
+    }
+
+    fn enter_payout(&mut self, summary: &EpochSummary, row: &Payout) -> Result<(), Breach> {
+        let (params, relay) = (self.network.params(), row.relay);
+        let standing = self.relays.entry(relay).or_default();
+        if let Some(score) = row.capacity_bps {
+            let stands = |(measured, epoch): (Rate, Epoch)| {
+                measured == score && summary.epoch < epoch.plus(params.score_epochs)
+            };
+            require(standing.score.is_some_and(stands), Breach::Score(relay))?;
+            let cap = score.over_ms(summary.end_ms.ms_since(summary.start_ms));
+            standing.cap = standing.cap.saturating_add(cap);
+        }
+        standing.cap = standing.cap.checked_sub(row.paid_bytes).ok_or(Breach::Cap(relay))?;
+
+        let sum = |parts: &[ByteCount]| parts.iter().map(|part| u128::from(part.0)).sum::<u128>();
+        let out = sum(&[row.probe_bytes, row.paid_bytes, row.burned_bytes, row.held_bytes]);
+        let balanced = sum(&[standing.held, row.signed_bytes]) == out;
+        require(balanced && row.probe_bytes <= row.signed_bytes, Breach::Sum(relay))?;
+        standing.held = row.held_bytes;
+
+        let price = row.paid_bytes.price();
+        let most = (u128::from(price.0) * u128::from(params.fee_ppm)).div_ceil(1_000_000);
+        let fair = u128::from(row.fee.0) <= most;
+        require(fair && Amount::checked_add(row.amount, row.fee) == Some(price), Breach::Fee(relay))
+    }
+}
+
+fn require(holds: bool, breach: Breach) -> Result<(), Breach> {
+    if holds { Ok(()) } else { Err(breach) }
+}
