@@ -1,0 +1,43 @@
+# Who learns a relay's address
+
+## The problem
+
+A list of relays is a censor's block list, so addresses are not in the log or the public API. Yet two
+million anonymous users must each find a few relays, in proportion to their scores, and seats must
+find the relays that they are drawn for.
+
+## Options for users
+
+1. **An address comes with a channel.** No new message. But relays' ids are public, so a censor would
+   ask for each in turn, at one opening fee apiece: 40,000 x 256 KiB is 10 GB of credit for the whole
+   network, with no luck needed.
+2. **A paid pass, with its certificate as the randomness.** The buyer cannot predict or grind it. This
+   was the plan until we came to write it: every transaction may be repeated and is then proved again
+   under a new checkpoint, so one pass would have drawn afresh for ever, free.
+3. **A paid pass, hashed with a secret that validators share.** Chosen. The secret is their threshold
+   signature over a fixed statement, so it needs no ceremony and survives changes of validators.
+
+## Picking by score without leaking over time
+
+The plain way to sample by weight is to lay the weights end to end and pick a point. But every epoch
+changes every score a little, the point then falls on another relay, and a pass asked again each epoch
+lists four more. Rendezvous hashing does not have that flaw, but costs a hash for every relay for every
+pass, at thousands of passes a second when a crowd arrives.
+
+So a pass looks only at the 256 relays after its secret point on a ring, and does weighted rendezvous
+among those. Two tests in `crates/directory/src/sample.rs` hold it to both aims: a tenth of the relays
+with half of the weight get 46-52% of the picks, and a pass asked again in each of 144 epochs, with scores
+wobbling by a quarter, reveals fewer than six relays on average.
+
+## Tags
+
+Relays at one address must be measured together, so the log has to show which share one. A hash of the
+address is reversed by trying all 2^32. The tag is instead a hash of the validators' signature over the
+address, which they give only to someone who asks from there, and which seats check against the address
+that they connect to.
+
+## What this does not do
+
+Every validator knows every address, so one lying validator can leak the list. Passes make listing
+cost money in proportion to the network's size; they do not stop a censor who pays.
+[The threat model](../docs/threat-model.md) has the figures.
