@@ -1,0 +1,11 @@
+//! The lab acts out a [`scenario`] against Tollgate, and measures what comes of it.
+//!
+//! A scenario and its seed fix a [`population`]. A form of the lab brings that population to life and
+//! notes, from outside the system, what really happened. The [`measures`] follow from those notes
+//! alone, and end in a [`report`]. `docs/lab.md` is the guide.
+
+pub mod dice;
+pub mod measures;
+pub mod population;
+pub mod report;
+pub mod scenario;

@@ -1,0 +1,57 @@
+//! The lab's command line.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::Parser;
+use tollgate_lab::population::Population;
+use tollgate_lab::report::Report;
+use tollgate_lab::scenario::{Changes, Form, Scenario};
+use tracing_subscriber::EnvFilter;
+
+/// Load, faults and attackers for Tollgate.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Acts out a scenario, and writes a report. Fails if a promise was broken.
+    Run(Run),
+}
+
+#[derive(clap::Args)]
+struct Run {
+    /// The scenario file.
+    scenario: PathBuf,
+    /// How to act it out.
+    #[arg(long)]
+    form: Form,
+    /// Where the report, the record and the logs go.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    #[command(flatten)]
+    changes: Changes,
+}
+
+fn main() -> ExitCode {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn".into());
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    let outcome = match Command::parse() {
+        Command::Run(run) => run.act(),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}
+
+impl Run {
+    fn act(self) -> anyhow::Result<ExitCode> {
+        let unreadable = || format!("cannot read {}", self.scenario.display());
+        let text = std::fs::read_to_string(&self.scenario).with_context(unreadable)?;
+        let scenario = Scenario::parse(&text, self.form, &self.changes).with_context(unreadable)?;
+        let population = Population::of(&scenario);
+        let mut report = Report { not_run: scenario.not_run.clone(), ..Report::default() };
+        report.void(format!("its {} members were not started", population.members().count()));
+        report.conclude(&scenario.targets, &self.out)
+    }
+}

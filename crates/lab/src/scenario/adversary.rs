@@ -1,0 +1,129 @@
+//! Those who cheat, and how.
+
+use serde::Deserialize;
+
+use super::Target;
+
+/// One `[[adversaries]]` table.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Adversary {
+    /// What it does.
+    pub kind: Attack,
+    /// The kind as the file spells it, which names it in reports.
+    pub name: String,
+    /// It behaves well until this epoch.
+    #[serde(default)]
+    pub from: f64,
+    /// The population that it is drawn from.
+    pub target: Target,
+    /// How much of it: by default all, or one where the target is a rule that picks.
+    pub share: Option<f64>,
+}
+
+/// An adversary's kind, with the keys that belong to it. Where one is left out, the attacker chooses.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the fields are the file's keys, which each variant explains")]
+pub enum Attack {
+    /// Claims too much.
+    InflateClaim {
+        #[serde(default)]
+        claim: Claim,
+    },
+    /// Rejoins under new keys.
+    IdentityCycling { every_epochs: Option<f64>, claim: Option<Claim> },
+    /// Its own clients sign for bytes never sent, so many times what its score allows.
+    SelfDeal { fill_score_share: Option<f64> },
+    /// Slows all but suspected probes.
+    FavorProbes {
+        other_traffic_factor: Option<f64>,
+        #[serde(default)]
+        signals: Vec<Signal>,
+    },
+    /// Many relays on one link, each claiming all of it.
+    SharedLink { identities_per_link: Option<usize> },
+    /// Slows down once its score is published.
+    BaitAndSwitch { factor: Option<f64> },
+    /// Inflates only when the ring holds its committee.
+    WaitForCommittee {
+        #[serde(default)]
+        claim: Claim,
+    },
+    /// Lies for friends and against the best honest relays, or keeps silent.
+    BiasedReports {
+        friend_factor: Option<f64>,
+        victim_factor: Option<f64>,
+        victim_share: Option<f64>,
+    },
+    /// Grinds keys, join times and stake splits.
+    SteerDraw { tries_per_epoch: Option<u64> },
+    /// Drops this share of the payload, and sends junk.
+    DropAndPad { drop: Option<f64> },
+    /// Spends one balance many times.
+    DoubleSpend { relays_at_once: Option<usize> },
+    /// Asks for escrow back early.
+    EarlyRefund,
+    /// Takes what it can without signing, and moves on.
+    TakeAndRun,
+    /// Opens many tiny channels, with clustered ids.
+    DustChannels { channels_each_epoch: Option<usize>, aim: Option<toml::Value> },
+    /// Falling, overflowing, misdirected or edge-case signatures.
+    OddReceipts,
+    /// Old receipts again.
+    Replay,
+    /// Receipts all at once, late.
+    Hoard { hold_epochs: Option<f64> },
+    /// Floods the last seconds of each epoch with bad signatures.
+    PoisonSubmissions {
+        volume_factor: Option<f64>,
+        invalid_share: Option<f64>,
+        last_s: Option<f64>,
+    },
+    /// A validator that lies.
+    LyingSettlementNode {
+        #[serde(default)]
+        acts: Vec<Lie>,
+        victim_share: Option<f64>,
+    },
+}
+
+/// What a cheating relay says it can carry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Claim {
+    /// The most that the form allows.
+    #[default]
+    Max,
+    /// So many megabits a second.
+    #[serde(untagged)]
+    Mbps(f64),
+}
+
+/// What a relay may tell a probe by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the names say it all")]
+pub enum Signal {
+    TipOff,
+    SourceAddress,
+    PayerHistory,
+    Destination,
+    FlowShape,
+    TimeInEpoch,
+}
+
+/// What a lying validator does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the names say it all")]
+pub enum Lie {
+    AckThenDrop,
+    IgnoreVictims,
+    StallBelowTimeout,
+    Equivocate,
+    ServeFalsePayouts,
+}
+
+impl Adversary {
+    pub(super) const COMMON_KEYS: &[&str] = &["from", "target", "share"];
+}

@@ -1,0 +1,84 @@
+//! Things that happen to the world.
+
+use serde::Deserialize;
+
+use super::{Party, Target};
+
+/// One `[[events]]` table.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Event {
+    /// What happens.
+    pub kind: Happening,
+    /// When, in epochs.
+    pub at: f64,
+    /// Added to `at`.
+    #[serde(default)]
+    pub offset_s: f64,
+    /// How long until it is undone.
+    pub for_epochs: Option<f64>,
+    /// To whom.
+    pub target: Option<Target>,
+    /// To how many of them: by default all, or one where the target is a rule that picks.
+    pub share: Option<f64>,
+}
+
+/// An event's kind, with the keys that belong to it.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the fields are the file's keys, which each variant explains")]
+pub enum Happening {
+    /// SIGKILL, then a restart.
+    Kill,
+    /// SIGSTOP, then SIGCONT.
+    Pause,
+    /// A kill that loses unsynced writes. With `boot_clock`, the clock is then wrong for 30 s.
+    PowerLoss { boot_clock: Option<toml::Value> },
+    /// Every sync takes this long.
+    SlowDisk { sync_ms: f64 },
+    /// Writes fail.
+    DiskFull,
+    /// A restart, untold, from an old copy.
+    RollbackDisk { back_epochs: f64 },
+    /// A restart with no data.
+    WipeDisk,
+    /// A restart with 4 KiB blocks garbled.
+    CorruptDisk { blocks: Option<usize> },
+    /// One wallet runs on two devices.
+    Clone,
+    /// Sides cannot reach each other, though users still reach relays, and relays the internet. With
+    /// `one_way`, only what a side sends to later sides is lost. With `flap_s`, it comes and goes.
+    Partition {
+        sides: Vec<Vec<Party>>,
+        #[serde(default)]
+        one_way: bool,
+        flap_s: Option<f64>,
+    },
+    /// Offline. Afterwards all come back within `return_within_s`.
+    Disconnect { return_within_s: Option<f64> },
+    /// Cut from validators only.
+    DisconnectFromSettlement,
+    /// Users cannot reach these relays; probers can.
+    BlockFromUsers,
+    /// `share` times the population arrives over `for_epochs`, and stays.
+    Join,
+    /// Links slow down to this share of their speed.
+    ThrottleLinks { factor: f64 },
+    /// A clock jumps.
+    ClockStep { step_epochs: f64 },
+    /// A new reader verifies the settled epochs from the network file alone.
+    AuditFromScratch,
+}
+
+impl Event {
+    pub(super) const COMMON_KEYS: &[&str] = &["at", "offset_s", "for_epochs", "target", "share"];
+
+    /// When it happens, in epochs of this length.
+    pub fn starts(&self, epoch_s: f64) -> f64 {
+        self.at + self.offset_s / epoch_s
+    }
+
+    /// When it is undone, if ever.
+    pub fn ends(&self, epoch_s: f64) -> Option<f64> {
+        Some(self.starts(epoch_s) + self.for_epochs?)
+    }
+}
