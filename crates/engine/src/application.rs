@@ -1,0 +1,77 @@
+//! What the engine asks of the program whose blocks it orders.
+
+use async_trait::async_trait;
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tollgate_protocol::{NetworkId, NoteRequest, Statement, ValidatorId, codec};
+
+use crate::Block;
+
+/// Fills blocks, judges other validators' blocks, and decides what this validator signs.
+///
+/// These are called on the engine's threads, and their futures may be dropped at any point.
+#[async_trait]
+pub trait Application: Send + Sync + 'static {
+    /// The payload of a block that this validator leads: at most [`MAX_PAYLOAD_BYTES`], and empty
+    /// if there is nothing to do. After an empty answer the engine asks again when it is woken
+    /// ([`Engine::wake`]), and once more before it proposes an idle block.
+    ///
+    /// `ancestors`, oldest first, are the blocks between the last acknowledged one and the new one.
+    /// Neither they nor the proposal need ever become final, so keep what is proposed until it
+    /// comes back through the [`Log`]. It must not block.
+    ///
+    /// [`MAX_PAYLOAD_BYTES`]: crate::MAX_PAYLOAD_BYTES
+    /// [`Engine::wake`]: crate::Engine::wake
+    /// [`Log`]: crate::Log
+    fn propose(&self, ancestors: &[Block]) -> Bytes;
+
+    /// Whether to vote for a block. Every final block passed this on more than a third of the
+    /// validators, so waiting here until the data that it names is durable keeps that data alive.
+    /// `false` must mean that no honest validator would ever accept it. To abstain, keep waiting.
+    async fn verify(&self, block: &Block) -> bool;
+
+    /// Whether to help another validator sign something that this one has not been asked to sign,
+    /// or has forgotten. `evidence` is the asker's own, and as untrusted as the subject.
+    ///
+    /// It may wait up to two seconds to catch up with the asker, who also asks again.
+    async fn endorse(&self, subject: &Subject, evidence: &[u8]) -> bool;
+}
+
+/// Something for the validators to sign together.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Subject {
+    /// A [`Statement`], for the network's key.
+    Statement {
+        /// Its [`Statement::DOMAIN`].
+        domain: String,
+        /// Its [`Statement::message`].
+        message: Vec<u8>,
+    },
+    /// Blinded notes, for the mint's keys.
+    Notes(Vec<NoteRequest>),
+}
+
+impl Subject {
+    /// The subject that stands for a statement.
+    pub fn of<T: Statement>(network: NetworkId, statement: &T) -> Self {
+        Self::Statement { domain: T::DOMAIN.into(), message: statement.message(network) }
+    }
+
+    /// The statement, if this is exactly one of that type for that network.
+    pub fn statement<T: Statement + BorshDeserialize>(&self, network: NetworkId) -> Option<T> {
+        let Self::Statement { message, .. } = self else { return None };
+        let (_, statement): (NetworkId, T) = codec::decode(message, message.len()).ok()?;
+        (Self::of(network, &statement) == *self).then_some(statement)
+    }
+}
+
+/// A message that another validator's application sent with [`Engine::send`].
+///
+/// [`Engine::send`]: crate::Engine::send
+#[derive(Clone, Debug)]
+pub struct Letter {
+    /// Who sent it. That is authenticated, but it may be a mere candidate, or a liar.
+    pub from: ValidatorId,
+    /// What it says.
+    pub body: Bytes,
+}

@@ -1,0 +1,132 @@
+//! Makes this validator's blocks, and judges the others'.
+//!
+//! **Time.** A block bears its leader's clock, or its parent's time if that is later. A voter
+//! withholds its vote while a block is ahead of its own clock, so a quorum's clocks bound the log's.
+//! A slow clock only repeats the parent's time, and the next leader moves it on.
+//!
+//! **Pace.** A leader waits a moment for work before it proposes an empty block. And nobody votes
+//! while too many final blocks await execution, so the log goes no faster than a quorum executes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_consensus::marshal::ancestry::Ancestry;
+use commonware_consensus::simplex::types::Context;
+use commonware_cryptography::blake3::Digest;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_cryptography::{Digested, Digestible};
+use futures::StreamExt;
+use tollgate_protocol::Timestamp;
+
+use super::{Run, Runtime, Scheme};
+use crate::block::Framed;
+use crate::committee::validator_id;
+use crate::net::MAX_PEERS;
+use crate::{Block, MAX_PAYLOAD_BYTES};
+
+/// How far ahead of a voter's clock a block may be, so that small errors cost no time.
+const CLOCK_TOLERANCE_MS: u64 = 500;
+/// How many final blocks may await execution.
+const MAX_BACKLOG: u64 = 32;
+
+#[derive(Clone)]
+pub(super) struct Builder(pub Arc<Run>);
+
+impl<E: Runtime> commonware_consensus::Application<E> for Builder {
+    type SigningScheme = Scheme;
+    type Context = Context<Digest, PublicKey>;
+    type Block = Framed;
+    type Input = ();
+
+    async fn propose(
+        &mut self,
+        _: (E, Self::Context),
+        mut ancestry: impl Ancestry<Framed>,
+        (): (),
+    ) -> Option<Digested<Framed>> {
+        let shared = &self.0.shared;
+        let parent = ancestry.next().await?;
+        let Block { height: parent_height, time: parent_time, .. } = parent.inner().block;
+        // Passing at once costs the others less than waiting for us to catch up.
+        shared.host.within(shared.timing.idle_block, self.backlog_cleared()).await?;
+
+        let mut ancestors = vec![parent.inner().block.clone()];
+        while ancestors.last()?.height > shared.position.read(|at| at.height() + 1) {
+            ancestors.push(ancestry.next().await?.inner().block.clone());
+        }
+        ancestors.reverse();
+        let payload = self.await_work(&ancestors, parent_time).await;
+        if payload.len() > MAX_PAYLOAD_BYTES {
+            tracing::error!(bytes = payload.len(), "the application's payload is too big");
+            return None;
+        }
+        let time = shared.host.now().max(parent_time);
+        let framed = Framed {
+            block: Block { height: parent_height + 1, time, proposer: shared.me, payload },
+            parent: parent.digest(),
+            greetings: self.0.greetings().into_iter().take(MAX_PEERS).collect(),
+            dealing: self.dealing().unwrap_or_default(),
+        };
+        let digest = framed.digest();
+        Some(Digested::precomputed(framed, digest))
+    }
+
+    async fn verify(
+        &mut self,
+        (_, context): (E, Self::Context),
+        mut ancestry: impl Ancestry<Framed>,
+    ) -> bool {
+        let shared = &self.0.shared;
+        let (Some(framed), Some(parent)) = (ancestry.next().await, ancestry.next().await) else {
+            return std::future::pending().await;
+        };
+        let (block, parent) = (&framed.inner().block, &parent.inner().block);
+        if block.proposer != validator_id(&context.leader) || block.time < parent.time {
+            return false;
+        }
+        // The parent's time is always acceptable, so the log goes on while clocks are behind it.
+        while block.time > parent.time
+            && let Some(early_ms @ 1..) =
+                block.time.0.checked_sub(shared.host.now().plus_ms(CLOCK_TOLERANCE_MS).0)
+        {
+            shared.host.sleep(Duration::from_millis(early_ms.min(CLOCK_TOLERANCE_MS))).await;
+        }
+        self.backlog_cleared().await;
+        shared.application.verify(block).await
+    }
+}
+
+impl Builder {
+    async fn backlog_cleared(&self) {
+        let shared = &self.0.shared;
+        let finalized = shared.progress.read(|progress| progress.finalized);
+        shared.position.until(|at| at.height() + MAX_BACKLOG >= finalized).await;
+    }
+
+    async fn await_work(&self, ancestors: &[Block], parent_time: Timestamp) -> Bytes {
+        let (shared, host) = (&self.0.shared, &self.0.shared.host);
+        let parent_age = Duration::from_millis(host.now().0.saturating_sub(parent_time.0));
+        let idle_at = host.uptime() + shared.timing.idle_block.saturating_sub(parent_age);
+        if parent_age < shared.timing.busy_block {
+            host.sleep(shared.timing.busy_block - parent_age).await;
+        }
+        loop {
+            let woken = shared.work.notified();
+            let executed = shared.position.read(|at| at.height());
+            let pending = &ancestors[ancestors.partition_point(|block| block.height <= executed)..];
+            let payload = shared.application.propose(pending);
+            let left = idle_at.saturating_sub(host.uptime());
+            if !payload.is_empty() || left.is_zero() {
+                return payload;
+            }
+            host.within(left, woken).await;
+        }
+    }
+
+    fn dealing(&self) -> Option<Bytes> {
+        let shared = &self.0.shared;
+        let (round, dealing) = shared.dealing.lock().clone()?;
+        shared.position.read(|at| at.awaits_dealing(round, shared.me)).then_some(dealing)
+    }
+}

@@ -1,0 +1,233 @@
+//! Validators tell each other how far they are, four times a second.
+//!
+//! A report proves nothing, and is only a reason to ask: every block and finalization that comes of
+//! it is checked. This is how a validator that is not voting follows the log, and how one that is
+//! an era behind learns of it. After a jump to a snapshot it also finds the marshal a *floor*, a
+//! finalized block from which to go on.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_consensus::Epochable;
+use commonware_consensus::types::Height;
+use commonware_cryptography::Digestible;
+use commonware_cryptography::certificate::Provider;
+use commonware_parallel::Sequential;
+use commonware_utils::vec::NonEmptyVec;
+use tollgate_protocol::{ValidatorId, codec};
+
+use super::archive::Committees;
+use super::witness::KEPT_VOTES;
+use super::{Finalization, Marshal, Run};
+use crate::block::{Framed, Greeting};
+use crate::net::Lane;
+use crate::shared::Progress;
+use crate::{Bookmark, MAX_VALIDATORS};
+
+pub(super) const TICK: Duration = Duration::from_millis(250);
+const FRESH_FOR: Duration = Duration::from_secs(2);
+/// A voter leaves fetching to simplex until the log has stood still for this long.
+const STALLED: Duration = Duration::from_millis(500);
+/// After this long, peers who say that they have the next block are no longer believed.
+const STRANDED: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Report {
+    pub finalized: u64,
+    pub oldest: u64,
+    pub voting: bool,
+    /// The sender's, until it has seen it in a final block.
+    pub greeting: Option<Greeting>,
+    /// The recipient's, if it has one out, and with it the recipient's own last votes.
+    pub echo: Option<(Greeting, Vec<Vec<u8>>)>,
+    /// Asks for a floor at or just below this height.
+    pub wants_floor: Option<u64>,
+}
+
+pub(super) struct Heard {
+    pub report: Report,
+    at: Duration,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Message {
+    Report(Report),
+    Floor { finalization: Vec<u8>, block: Vec<u8> },
+}
+
+impl Run {
+    /// The reports of the last two seconds.
+    pub(super) fn reports(&self) -> Vec<(ValidatorId, Report)> {
+        let now = self.shared.host.uptime();
+        self.heard.read(|heard| {
+            let fresh = heard.iter().filter(|(_, heard)| now < heard.at + FRESH_FOR);
+            fresh.map(|(&peer, heard)| (peer, heard.report.clone())).collect()
+        })
+    }
+
+    /// The greetings that should go in a block.
+    pub(super) fn greetings(&self) -> Vec<Greeting> {
+        let theirs = self.reports().into_iter().filter_map(|(_, report)| report.greeting);
+        self.own_greeting().into_iter().chain(theirs).collect()
+    }
+
+    fn own_greeting(&self) -> Option<Greeting> {
+        self.shared.progress.read(|progress| progress.greeted.is_none()).then_some(self.greeting)
+    }
+}
+
+pub(super) async fn gossip(run: &Run, marshal: &Marshal) -> Infallible {
+    let shared = &run.shared;
+    let listen = async {
+        loop {
+            let parcel = shared.switchboard.queue(Lane::Reports).pop().await;
+            match parcel.decode() {
+                Some(Message::Report(mut report)) => {
+                    if let Some((_, votes)) = &mut report.echo {
+                        votes.retain(|vote| vote.len() <= Lane::Votes.max_bytes());
+                        votes.truncate(KEPT_VOTES);
+                        votes.shrink_to_fit();
+                    }
+                    let heard = Heard { report, at: shared.host.uptime() };
+                    run.heard.update(|all| all.insert(parcel.from, heard));
+                }
+                Some(Message::Floor { finalization, block }) => {
+                    take_floor(run, marshal, finalization, block);
+                }
+                None => {}
+            }
+        }
+    };
+    let speak = async {
+        let (mut reached, mut since) = ((0, 0), shared.host.uptime());
+        for tick in 0_usize.. {
+            let (at, progress) = (shared.position.get(), shared.progress.get());
+            let now = shared.host.uptime();
+            if reached != (progress.stored, at.height()) {
+                (reached, since) = ((progress.stored, at.height()), now);
+            }
+            let reports = run.reports();
+            let wants_floor = progress.stored < at.height() && now - since >= TICK;
+            // A floor comes with a whole block, so one peer at a time is asked.
+            let asked = wants_floor.then(|| Some(reports.get(tick % reports.len().max(1))?.0));
+            report(run, &progress, &reports, asked.flatten().map(|peer| (peer, at.height() + 1)));
+            if !progress.voting || now - since >= STALLED {
+                fetch(run, marshal, &at, &progress, &reports);
+            }
+            assess(run, &at, &reports, now - since);
+            for (peer, report) in &reports {
+                if let Some(height) = report.wants_floor {
+                    give_floor(run, marshal, *peer, height).await;
+                }
+            }
+            let era = at.era();
+            // A validator that is catching up can ask for an era only once it knows its committee.
+            shared.host.within(TICK, shared.position.until(|now| now.era() != era)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = speak => unreachable!("the ticks outlast the machine"),
+        never = listen => never,
+    }
+}
+
+fn report(
+    run: &Run,
+    progress: &Progress,
+    reports: &[(ValidatorId, Report)],
+    floor: Option<(ValidatorId, u64)>,
+) {
+    let switchboard = &run.shared.switchboard;
+    let peers = switchboard.peers();
+    run.heard.update(|heard| heard.retain(|peer, _| peers.contains(peer)));
+    for peer in peers {
+        let theirs = reports.iter().find(|(from, _)| *from == peer);
+        let echo = theirs.and_then(|(_, report)| report.greeting);
+        let report = Report {
+            finalized: progress.finalized,
+            oldest: progress.oldest,
+            voting: progress.voting,
+            greeting: run.own_greeting(),
+            echo: echo.map(|greeting| (greeting, switchboard.witness.lock().votes_of(peer))),
+            wants_floor: floor.filter(|(asked, _)| *asked == peer).map(|(_, height)| height),
+        };
+        send(run, peer, &Message::Report(report));
+    }
+}
+
+/// Asks for the highest finalization that could be checked here. The marshal fills in the rest.
+fn fetch(
+    run: &Run,
+    marshal: &Marshal,
+    at: &Bookmark,
+    progress: &Progress,
+    reports: &[(ValidatorId, Report)],
+) {
+    for (peer, report) in reports {
+        let height = report.finalized.min(at.era_end());
+        if height > progress.finalized.max(at.height())
+            && height >= report.oldest
+            && let Some(key) = run.shared.switchboard.key(*peer)
+        {
+            marshal.hint_finalized(Height::new(height), NonEmptyVec::new(key));
+        }
+    }
+}
+
+/// Works out how far behind this validator is, and whether the log can still take it forward.
+fn assess(run: &Run, at: &Bookmark, reports: &[(ValidatorId, Report)], stalled: Duration) {
+    let members = reports.iter().filter(|(peer, _)| at.committee().contains(*peer));
+    let mut heights: Vec<_> = members.map(|(_, report)| report.finalized).collect();
+    heights.sort_unstable_by(|a, b| b.cmp(a));
+    let ahead = || reports.iter().filter(|(_, report)| report.finalized > at.height());
+    let pruned = ahead().filter(|(_, report)| report.oldest > at.height() + 1).count();
+    run.shared.progress.update(|progress| {
+        progress.heard = heights.get(at.committee().max_faults()).copied().unwrap_or_default();
+        progress.needs_snapshot = progress.stored <= at.height()
+            && pruned > 0
+            && stalled >= if pruned == ahead().count() { TICK } else { STRANDED };
+    });
+}
+
+async fn give_floor(run: &Run, marshal: &Marshal, to: ValidatorId, at_most: u64) {
+    run.heard.update(|heard| heard.get_mut(&to).map(|heard| heard.report.wants_floor = None));
+    let Progress { oldest, stored, .. } = run.shared.progress.get();
+    let era_blocks = run.shared.position.read(|at| at.era_blocks().get());
+    let lowest = at_most.saturating_sub(era_blocks).max(oldest);
+    for height in (lowest..=at_most.min(stored)).rev().map(Height::new) {
+        if let Some(finalization) = marshal.get_finalization(height).await
+            && let Some(block) = marshal.get_block(height).await
+        {
+            let (finalization, block) =
+                (finalization.encode().into(), block.inner().encode().into());
+            return send(run, to, &Message::Floor { finalization, block });
+        }
+    }
+}
+
+/// A floor must be checked here: the marshal panics at a bad one, and skips blocks for a high one.
+fn take_floor(run: &Run, marshal: &Marshal, finalization: Vec<u8>, block: Vec<u8>) -> Option<()> {
+    let shared = &run.shared;
+    let (position, progress) = (shared.position.read(Bookmark::height), shared.progress.get());
+    if progress.stored >= position {
+        return None;
+    }
+    let finalization = Finalization::decode_cfg(finalization, &MAX_VALIDATORS).ok()?;
+    let framed = Framed::decode(block).ok()?;
+    let height = framed.block.height;
+    let committee = Committees(shared.clone()).scoped(finalization.epoch())?;
+    let sound = (progress.stored.max(progress.oldest) + 1..=position + 1).contains(&height)
+        && finalization.proposal.payload == framed.digest()
+        && finalization.verify(&mut rand::rng(), &committee, &Sequential);
+    sound.then(|| {
+        marshal.set_floor(finalization);
+        shared.progress.update(|progress| progress.oldest = height);
+    })
+}
+
+fn send(run: &Run, to: ValidatorId, message: &Message) {
+    run.shared.switchboard.send(Lane::Reports, &[to], codec::encode(message).into());
+}

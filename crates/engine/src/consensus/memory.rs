@@ -1,0 +1,153 @@
+//! What a validator's disk remembers of voting: its own votes, and its peers'.
+//!
+//! Its own are in simplex's journal, one for each era, where each is synced before it is sent.
+
+use std::time::Duration;
+
+use commonware_codec::RangeCfg;
+use commonware_consensus::Viewable;
+use commonware_consensus::simplex::types::Artifact;
+use commonware_consensus::types::{Epoch, Round, View};
+use commonware_cryptography::blake3::Digest;
+use commonware_runtime::ReadOptions;
+use commonware_storage::journal::segmented::variable::{self, Journal};
+use commonware_storage::metadata::{self, Metadata};
+use commonware_utils::sequence::U64;
+use tokio::sync::Mutex;
+use tollgate_protocol::codec;
+
+use super::{BUFFER_BYTES, Run, Runtime, Scheme, Vote};
+use crate::MAX_VALIDATORS;
+use crate::failure::Failure;
+
+/// The last era in which simplex was started.
+const ERA: U64 = U64::new(0);
+const WITNESS: U64 = U64::new(1);
+const SAVE_WITNESS_EVERY: Duration = Duration::from_secs(1);
+
+type Entry = Artifact<Scheme, Digest>;
+type Notes<E> = Metadata<E, U64, Vec<u8>>;
+
+pub(super) struct Memory<E: Runtime> {
+    context: E,
+    /// Empty once a sync has failed.
+    notes: Mutex<Option<Notes<E>>>,
+}
+
+/// What the newest journal holds.
+#[derive(Default)]
+pub(super) struct Past {
+    /// The last round known to be final. Votes up to it no longer matter, and may have been pruned.
+    pub settled: Round,
+    pub votes: Vec<Vote>,
+}
+
+pub(super) fn journal_partition(run: &Run, era: u64) -> String {
+    format!("{}-votes-{era}", run.prefix)
+}
+
+impl<E: Runtime> Memory<E> {
+    pub async fn open(context: E, run: &Run) -> Result<Self, Failure> {
+        let partition = format!("{}-notes", run.prefix);
+        let config = metadata::Config { partition, codec_config: (RangeCfg::new(..=1 << 20), ()) };
+        let notes =
+            Notes::init(context.child("notes"), config).await.map_err(Failure::of_storage)?;
+        if let Some(Ok(saved)) = notes.get(&WITNESS).map(|saved| codec::decode(saved, saved.len()))
+        {
+            run.shared.switchboard.witness.lock().recall(saved);
+        }
+        Ok(Self { context, notes: Mutex::new(Some(notes)) })
+    }
+
+    /// Saves the peers' votes now and then, so that they outlast a power cut here too.
+    pub async fn keep_witness(&self, run: &Run) -> Failure {
+        loop {
+            run.shared.host.sleep(SAVE_WITNESS_EVERY).await;
+            let changes = run.shared.switchboard.witness.lock().take_changes();
+            if let Some(witness) = changes
+                && let Err(failure) = self.note(WITNESS, witness).await
+            {
+                return failure;
+            }
+        }
+    }
+
+    /// Reads the newest journal. Simplex must not be running.
+    pub async fn past(&self, run: &Run) -> Result<Past, Failure> {
+        let Some(era) = self.era().await else { return Ok(Past::default()) };
+        let mut past =
+            Past { settled: Round::new(Epoch::new(era), View::zero()), votes: Vec::new() };
+        self.replay(run, era, |entry| match entry {
+            Artifact::Notarize(vote) => past.votes.push(Vote::Notarize(vote)),
+            Artifact::Nullify(vote) => past.votes.push(Vote::Nullify(vote)),
+            Artifact::Finalize(vote) => past.votes.push(Vote::Finalize(vote)),
+            Artifact::Finalization(done) => past.settled = past.settled.max(done.round()),
+            _ => {}
+        })
+        .await?;
+        Ok(past)
+    }
+
+    /// Writes forgotten votes back into an era's journal, so that simplex stands by them.
+    pub async fn restore(&self, run: &Run, era: u64, votes: Vec<Vote>) -> Result<(), Failure> {
+        let mut journal = self.replay(run, era, drop).await?;
+        for vote in votes {
+            let view = vote.view().get();
+            let entry = match vote {
+                Vote::Notarize(vote) => Artifact::Notarize(vote),
+                Vote::Nullify(vote) => Artifact::Nullify(vote),
+                Vote::Finalize(vote) => Artifact::Finalize(vote),
+            };
+            journal = journal.append(view, &entry).await.map_err(Failure::of_storage)?.0;
+        }
+        journal.sync_all().await.map(drop).map_err(Failure::of_storage)
+    }
+
+    /// Notes that votes are about to be cast in an era, and drops the journal of the one before.
+    pub async fn enter(&self, run: &Run, era: u64) -> Result<(), Failure> {
+        let before = self.era().await;
+        if before < Some(era) {
+            self.note(ERA, codec::encode(&era)).await?;
+            if let Some(before) = before {
+                // There is none if the validator stopped right after it entered that era.
+                let _ = self.context.remove(&journal_partition(run, before), None).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn era(&self) -> Option<u64> {
+        codec::decode(self.notes.lock().await.as_ref()?.get(&ERA)?, 8).ok()
+    }
+
+    async fn note(&self, key: U64, value: Vec<u8>) -> Result<(), Failure> {
+        let mut slot = self.notes.lock().await;
+        let notes = slot.take().ok_or_else(|| Failure::Disk("an earlier sync failed".into()))?;
+        *slot = Some(notes.put_sync(key, value).await.map_err(Failure::of_storage)?);
+        Ok(())
+    }
+
+    async fn replay(
+        &self,
+        run: &Run,
+        era: u64,
+        mut each: impl FnMut(Entry),
+    ) -> Result<Journal<E, Entry>, Failure> {
+        let config = variable::Config {
+            partition: journal_partition(run, era),
+            compression: None,
+            codec_config: MAX_VALIDATORS,
+            page_cache: run.pages.clone(),
+            write_buffer: BUFFER_BYTES,
+        };
+        let replay = async {
+            let journal = Journal::init(self.context.child("journal"), config).await?;
+            let mut entries = journal.replay(0, 0, BUFFER_BYTES, ReadOptions::DONT_CACHE).await?;
+            while let Some(entry) = entries.next().await {
+                each(entry?.3);
+            }
+            entries.finish()
+        };
+        replay.await.map_err(Failure::of_storage)
+    }
+}

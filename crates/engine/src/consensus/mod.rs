@@ -1,0 +1,95 @@
+//! The parts of the engine that have a disk, and the only ones generic over Commonware's runtime.
+//!
+//! Commonware's *simplex* decides on digests, and its *marshal* turns those into a durable run of
+//! blocks. Around them:
+//!
+//! - [`archive`] opens the marshal, and hands its blocks to the application;
+//! - [`builder`] makes and judges blocks;
+//! - [`gossip`] learns how far the peers are, and fetches what is missing;
+//! - [`guard`] decides when a validator that has just started may vote;
+//! - [`voter`] then runs one simplex for each era.
+
+mod archive;
+mod builder;
+mod gossip;
+mod guard;
+mod memory;
+mod voter;
+mod witness;
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use commonware_consensus::marshal::{self, standard::Standard};
+use commonware_consensus::simplex::{scheme::ed25519, types};
+use commonware_cryptography::blake3::Digest;
+use commonware_runtime::buffer::paged::{self, CacheRef};
+use commonware_runtime::{Clock, Metrics, Spawner, Storage};
+use commonware_utils::NZUsize;
+use rand::CryptoRng;
+use tollgate_protocol::{NetworkId, ValidatorId};
+
+use self::gossip::Heard;
+use self::memory::Memory;
+pub(crate) use self::witness::Witness;
+use crate::Watch;
+use crate::block::{Framed, Greeting};
+use crate::failure::Failure;
+use crate::shared::Shared;
+
+/// How votes are signed. Unlike threshold votes, these prove who cast them.
+pub type Scheme = ed25519::Scheme;
+/// A vote as it travels, after its era.
+pub type Vote = types::Vote<Scheme, Digest>;
+type Finalization = types::Finalization<Scheme, Digest>;
+type Marshal = marshal::core::Mailbox<Scheme, Standard<Framed>>;
+
+const BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
+const MAILBOX: NonZeroUsize = NZUsize!(256);
+
+/// What the engine needs of a Commonware runtime.
+pub(crate) trait Runtime: Spawner + Metrics + CryptoRng + Clock + Storage {}
+impl<E: Spawner + Metrics + CryptoRng + Clock + Storage> Runtime for E {}
+
+/// One life of the parts with a disk.
+struct Run {
+    shared: Arc<Shared>,
+    /// Begins the name of every storage partition.
+    prefix: String,
+    pages: CacheRef,
+    greeting: Greeting,
+    /// Each peer's latest report.
+    heard: Watch<BTreeMap<ValidatorId, Heard>>,
+}
+
+/// The namespace under which a network's votes are signed.
+pub fn vote_namespace(network: NetworkId) -> Vec<u8> {
+    [&b"tollgate/vote/1"[..], &network.0].concat()
+}
+
+/// Orders blocks until something fails.
+pub(crate) async fn run<E: Runtime>(context: E, shared: Arc<Shared>, prefix: &str) -> Failure {
+    let greeting = *shared.host.random().first_chunk().expect("32 bytes hold 16");
+    let pages = CacheRef::new(paged::page_size(4096), NZUsize!(512));
+    let run =
+        Arc::new(Run { shared, prefix: prefix.into(), pages, greeting, heard: Watch::default() });
+    let opened = async {
+        let memory = Memory::open(context.child("memory"), &run).await?;
+        Ok((memory, archive::open(&context, &run).await?))
+    };
+    let (memory, (marshal, actors)) = match opened.await {
+        Ok(opened) => opened,
+        Err(failure) => return failure,
+    };
+    let vote = voter::vote(context.child("voter"), &run, &marshal, &memory);
+    tokio::select! {
+        biased;
+        failure = archive::deliver(&run, &marshal) => failure,
+        Err(failure) = vote => failure,
+        failure = memory.keep_witness(&run) => failure,
+        never = gossip::gossip(&run, &marshal) => match never {},
+        never = archive::prune(&run, &marshal) => match never {},
+        () = actors => Failure::Other("the marshal stopped".into()),
+    }
+}

@@ -1,0 +1,160 @@
+//! Runs simplex in each era whose committee this validator is in.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use commonware_actor::Feedback;
+use commonware_consensus::marshal::standard::Inline;
+use commonware_consensus::simplex::elector::{self, Elector, RoundRobin, RoundRobinElector};
+use commonware_consensus::simplex::types::Activity;
+use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
+use commonware_consensus::types::{Epoch, FixedEpocher, Height, Round, ViewDelta};
+use commonware_consensus::{Epochable, Reporter};
+use commonware_cryptography::Sha256;
+use commonware_cryptography::blake3::Digest;
+use commonware_parallel::Sequential;
+use commonware_runtime::Handle;
+use commonware_utils::NZDuration;
+use parking_lot::Mutex;
+
+use super::builder::Builder;
+use super::memory::{Memory, journal_partition};
+use super::{BUFFER_BYTES, MAILBOX, Marshal, Run, Runtime, Scheme, guard, vote_namespace};
+use crate::block::Framed;
+use crate::committee::signing_key;
+use crate::failure::Failure;
+use crate::net::{Lane, Link};
+use crate::{Bookmark, Committee};
+
+type Automaton<E> = Inline<E, Scheme, Builder, Framed, FixedEpocher>;
+
+/// Passes simplex's news on to the marshal, and notes whose turn it is.
+#[derive(Clone)]
+struct Follower<R> {
+    marshal: R,
+    run: Arc<Run>,
+    committee: Committee,
+    elector: RoundRobinElector<Scheme>,
+    round: Arc<Mutex<Round>>,
+}
+
+/// Ends only in failure.
+pub(super) async fn vote<E: Runtime>(
+    context: E,
+    run: &Arc<Run>,
+    marshal: &Marshal,
+    memory: &Memory<E>,
+) -> Result<Infallible, Failure> {
+    let shared = &run.shared;
+    guard::clear(run, memory).await?;
+    let eras = FixedEpocher::new(shared.position.read(Bookmark::era_blocks));
+    let automaton =
+        Inline::new(context.child("inline"), Builder(run.clone()), marshal.clone(), eras);
+    loop {
+        let at = shared.position.get();
+        let era_over = shared.position.until(|now| now.era() != at.era());
+        let namespace = vote_namespace(shared.network.id());
+        let scheme =
+            Scheme::signer(&namespace, at.committee().keys(), signing_key(&shared.identity));
+        let (Some(scheme), Some(floor)) = (scheme, floor(run, marshal, &at).await) else {
+            shared.progress.update(|progress| (progress.voting, progress.leader) = (false, None));
+            era_over.await;
+            continue;
+        };
+        memory.enter(run, at.era()).await?;
+        let mut simplex = start(&context, run, &automaton, &at, scheme, floor);
+        shared.progress.update(|progress| progress.voting = true);
+        tracing::debug!(era = at.era(), members = at.committee().members().len(), "voting");
+        tokio::select! {
+            biased;
+            () = era_over => simplex.abort(),
+            _ = &mut simplex => return Err(Failure::Other("simplex stopped".into())),
+        }
+    }
+}
+
+/// The last final block of this era, above which votes are cast; or nothing if the era is over.
+async fn floor(run: &Run, marshal: &Marshal, at: &Bookmark) -> Option<Floor<Scheme, Digest>> {
+    let finalized = run.shared.progress.read(|progress| progress.finalized);
+    if finalized >= at.era_end() {
+        return None;
+    }
+    Some(match marshal.get_finalization(Height::new(finalized)).await {
+        Some(last) if last.epoch().get() == at.era() => Floor::Finalized(last),
+        _ => Floor::Genesis(at.era_root()),
+    })
+}
+
+fn start<E: Runtime>(
+    context: &E,
+    run: &Arc<Run>,
+    automaton: &Automaton<E>,
+    at: &Bookmark,
+    scheme: Scheme,
+    floor: Floor<Scheme, Digest>,
+) -> Handle<()> {
+    let (shared, era) = (&run.shared, at.era());
+    let link = |lane| Link::in_era(&shared.switchboard, lane, era);
+    let rotation = RoundRobin::<Sha256>::default();
+    let reporter = Follower {
+        marshal: automaton.clone(),
+        run: run.clone(),
+        committee: at.committee().clone(),
+        elector: elector::Config::<Scheme>::build(rotation.clone(), &at.committee().keys()),
+        round: Arc::default(),
+    };
+    let leader_timeout = shared.timing.leader_timeout;
+    let certification_timeout = leader_timeout * 3 / 2;
+    let config = simplex::Config {
+        scheme,
+        elector: rotation,
+        blocker: link(Lane::Votes),
+        automaton: automaton.clone(),
+        relay: automaton.clone(),
+        reporter,
+        track_historical_votes: false,
+        strategy: Sequential,
+        partition: journal_partition(run, era),
+        mailbox_size: MAILBOX,
+        epoch: Epoch::new(era),
+        floor,
+        replay_buffer: BUFFER_BYTES,
+        write_buffer: BUFFER_BYTES,
+        page_cache: run.pages.clone(),
+        leader_timeout,
+        certification_timeout,
+        timeout_retry: leader_timeout / 2,
+        view_retention: ViewDelta::new(8),
+        // The least that simplex allows, so that a dead leader is waited for as seldom as can be.
+        skip: SkipPolicy::Enabled {
+            timeout: certification_timeout + Duration::from_millis(1),
+            budget: SkipBudget::Participants,
+        },
+        fetch_timeout: NZDuration!(leader_timeout),
+        fetch_retry_delay: Duration::from_millis(100),
+        forward: ForwardPolicy::Disabled,
+    };
+    let [votes, certificates, repair] =
+        [Lane::Votes, Lane::Certificates, Lane::Repair].map(|lane| link(lane).split());
+    simplex::Engine::new(context.child("simplex"), config).start(votes, certificates, repair)
+}
+
+impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for Follower<R> {
+    type Activity = R::Activity;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let ended = match &activity {
+            Activity::Notarization(certificate) => Some(certificate.round()),
+            Activity::Nullification(certificate) => Some(certificate.round()),
+            _ => None,
+        };
+        let mut round = self.round.lock();
+        if let Some(ended) = ended.filter(|ended| *ended >= *round) {
+            *round = Round::new(ended.epoch(), ended.view().next());
+            let leader = self.committee.members()[usize::from(self.elector.elect(*round, ()))];
+            self.run.shared.progress.update(|progress| progress.leader = Some(leader));
+        }
+        self.marshal.report(activity)
+    }
+}

@@ -1,0 +1,184 @@
+//! The application's three ends of a running engine.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tollgate_protocol::{
+    BlindSignature, Certified, Endpoint, NoteRequest, Statement, ThresholdSignature, ValidatorId,
+};
+
+use crate::net::Lane;
+use crate::shared::Shared;
+use crate::signing::{BadNotes, Demand};
+use crate::{Block, Bookmark, Letter, Stop, Subject};
+
+/// Signs, sends and reports. Clones are cheap.
+#[derive(Clone)]
+pub struct Engine(Arc<Shared>);
+
+/// The final blocks, in order. Each is durable here before it is handed over.
+pub struct Log {
+    shared: Arc<Shared>,
+    /// Where the block in the application's hands leads.
+    taken: Option<Bookmark>,
+}
+
+/// What other validators' applications have sent. A sender with too much waiting loses the rest.
+pub struct Inbox(Arc<Shared>);
+
+/// How an engine is doing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct Status {
+    /// The application has acknowledged a block that was proposed after this engine started, and
+    /// so every block that was final before; and it is not far behind now.
+    pub caught_up: bool,
+    /// This validator is in the committee, and sure that it will not contradict itself.
+    pub voting: bool,
+    /// Nobody has the next block any more. Fetch a certified snapshot, and [`Log::jump`] to it.
+    pub needs_snapshot: bool,
+    /// The height of the last block that the application acknowledged.
+    pub acknowledged: u64,
+    /// The highest block known here to be final.
+    pub finalized: u64,
+    /// Who votes on the next block.
+    pub committee: Vec<ValidatorId>,
+    /// Whose turn it is, as far as a voter knows. It changes with every block.
+    pub leader: Option<ValidatorId>,
+    /// The validators and candidates heard from in the last two seconds.
+    pub reachable: Vec<ValidatorId>,
+}
+
+pub(crate) fn ends(shared: &Arc<Shared>) -> (Engine, Log, Inbox) {
+    (Engine(shared.clone()), Log { shared: shared.clone(), taken: None }, Inbox(shared.clone()))
+}
+
+impl Engine {
+    /// How it is doing now.
+    pub fn status(&self) -> Status {
+        self.0.status()
+    }
+
+    /// Says that [`Application::propose`](crate::Application::propose) has work, so that an idle
+    /// leader stops waiting.
+    pub fn wake(&self) {
+        self.0.work.notify_waiters();
+    }
+
+    /// Signs a statement that every validator signs of its own accord, such as a checkpoint. Call it
+    /// only for what is final: this validator's part leaves as soon as the future is polled.
+    ///
+    /// It ends when a quorum has signed the same, and asks again for as long as it is polled. Those
+    /// who are asked and do not remember signing turn to [`endorse`](crate::Application::endorse).
+    pub async fn sign<T: Statement>(&self, statement: T) -> Certified<T> {
+        let signature = self.sign_as(&statement, Demand::Common).await;
+        Certified::new(statement, signature)
+    }
+
+    /// Signs a statement that only this validator wants. The others sign if their
+    /// [`endorse`](crate::Application::endorse) agrees, so put a time limit on it.
+    pub async fn solicit<T: Statement>(&self, statement: T, evidence: Vec<u8>) -> Certified<T> {
+        let signature = self.sign_as(&statement, Demand::Mine { evidence }).await;
+        Certified::new(statement, signature)
+    }
+
+    /// Has the mint sign notes that this validator knows to be paid for, as [`Self::solicit`] does.
+    /// The signatures are checked, and in the order of the requests.
+    pub async fn mint(
+        &self,
+        notes: Vec<NoteRequest>,
+        evidence: Vec<u8>,
+    ) -> Result<Vec<BlindSignature>, BadNotes> {
+        let subject = Subject::Notes(notes.clone());
+        let signatures = self.0.signer.sign(subject, Demand::Mine { evidence }).await?;
+        Ok((notes.iter().zip(signatures))
+            .map(|(note, signature)| BlindSignature { denomination: note.denomination, signature })
+            .collect())
+    }
+
+    /// Sends at most [`MAX_LETTER_BYTES`](crate::MAX_LETTER_BYTES) to other validators' inboxes.
+    /// It never waits, and the letter may be lost. Votes overtake letters, but only between them,
+    /// so on slow links keep letters to a few hundred kilobytes.
+    pub fn send(&self, to: &[ValidatorId], body: Bytes) {
+        self.0.switchboard.send(Lane::Letters, to, body);
+    }
+
+    /// Says where validators and candidates are, over what was configured. They may all connect,
+    /// follow the log and send letters. List the most staked first: only so many are admitted.
+    pub fn locate(&self, endpoints: Vec<Endpoint>) {
+        self.0.switchboard.locate(endpoints);
+    }
+
+    /// Says that the application will never resume from below this height, so that older blocks
+    /// can go. Name the snapshot before the newest, which peers may still be fetching.
+    pub fn prune(&self, height: u64) {
+        self.0.prunable.update(|old| *old = height.max(*old));
+    }
+
+    /// Waits until the engine has stopped, and says why.
+    pub async fn stopped(&self) -> Stop {
+        self.0.stopped.find(Option::clone).await
+    }
+
+    /// Stops the engine, and waits until it has let go of its port and its files.
+    pub async fn stop(&self) {
+        self.0.stopping.set(true);
+        self.stopped().await;
+    }
+
+    async fn sign_as(&self, statement: &impl Statement, demand: Demand) -> ThresholdSignature {
+        let subject = Subject::of(self.0.network.id(), statement);
+        self.0.signer.sign(subject, demand).await.expect("every statement hashes to a point")[0]
+    }
+}
+
+impl Log {
+    /// The block after the last acknowledged one: the same again until it is acknowledged, so this
+    /// is safe to cancel. Heights count from 1.
+    pub async fn next(&mut self) -> Result<Block, Stop> {
+        let height = self.bookmark().height() + 1;
+        let offered =
+            self.shared.offer.find(|offer| offer.clone().filter(|(next, _)| next.height == height));
+        let (block, after) = tokio::select! {
+            biased;
+            stop = self.shared.stopped.find(Option::clone) => return Err(stop),
+            offer = offered => offer,
+        };
+        self.taken = Some(after);
+        Ok(block)
+    }
+
+    /// Says that the block from [`Self::next`] has been executed, and who should be validating
+    /// after it. Every validator must name the same. A new committee takes over, a minute or so
+    /// later, once a quorum of it has been dealt shares.
+    ///
+    /// # Panics
+    /// If no block was taken.
+    pub fn acknowledge(&mut self, validators: &[ValidatorId]) {
+        let after = self.taken.take().expect("a block is taken before it is acknowledged");
+        self.shared.move_to(after.nominate(validators));
+    }
+
+    /// The engine's state after the last acknowledged block, to be kept in a snapshot of the same.
+    pub fn bookmark(&self) -> Bookmark {
+        self.shared.position.get()
+    }
+
+    /// Goes on from the bookmark of a snapshot, which must be certified, and durable here. Returns
+    /// false, and does nothing, unless it is a later one of this network.
+    pub fn jump(&mut self, bookmark: Bookmark) -> bool {
+        let forward = bookmark.follows(&self.bookmark());
+        if forward {
+            self.taken = None;
+            self.shared.move_to(bookmark);
+        }
+        forward
+    }
+}
+
+impl Inbox {
+    /// The next letter. It is safe to cancel.
+    pub async fn next(&mut self) -> Letter {
+        let parcel = self.0.switchboard.queue(Lane::Letters).pop().await;
+        Letter { from: parcel.from, body: parcel.body.clone() }
+    }
+}

@@ -1,0 +1,107 @@
+//! What the engine and its application ask of the machine: time, chance and threads.
+//!
+//! Code that takes these from a [`Host`] runs unchanged on Tokio and in the seeded simulation. To
+//! replay from a seed it must also keep to biased `select!`, to ordered maps, and to [`Watch`]
+//! instead of Tokio's `watch`, which wakes its waiters in a random order.
+//!
+//! [`Watch`]: crate::Watch
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use futures::future::BoxFuture;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+use tollgate_protocol::Timestamp;
+
+/// A machine, real or simulated.
+pub trait Host: Send + Sync + 'static {
+    /// The wall clock, which may be wrong and may jump.
+    fn now(&self) -> Timestamp;
+
+    /// A clock that only goes forward, from an arbitrary start.
+    fn uptime(&self) -> Duration;
+
+    /// Ends after this long.
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+
+    /// Bytes that nobody can predict.
+    fn random(&self) -> [u8; 32];
+
+    /// Runs a task in the background.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    /// Runs work that computes or blocks, where it holds up no task.
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+}
+
+impl dyn Host {
+    /// The result of work that computes or blocks. If the work panics, so does the caller.
+    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (done, result) = oneshot::channel();
+        self.spawn_blocking(Box::new(move || {
+            let _ = done.send(std::panic::catch_unwind(std::panic::AssertUnwindSafe(work)));
+        }));
+        match result.await {
+            Ok(Ok(value)) => value,
+            Ok(Err(panic)) => std::panic::resume_unwind(panic),
+            // The work was dropped unstarted: the machine is stopping, and the caller with it.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// The future's result, unless it takes longer than `limit`.
+    pub async fn within<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            value = future => Some(value),
+            () = self.sleep(limit) => None,
+        }
+    }
+}
+
+/// This machine, through a Tokio runtime.
+#[derive(Debug)]
+pub struct TokioHost {
+    runtime: Handle,
+    started: Instant,
+}
+
+impl TokioHost {
+    /// A host on the runtime that the caller is in.
+    ///
+    /// # Panics
+    /// Outside a Tokio runtime.
+    pub fn current() -> Arc<dyn Host> {
+        Arc::new(Self { runtime: Handle::current(), started: Instant::now() })
+    }
+}
+
+impl Host for TokioHost {
+    fn now(&self) -> Timestamp {
+        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Timestamp(since_1970.as_millis() as u64)
+    }
+
+    fn uptime(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        // The timer belongs to the runtime that polls it, so that it cannot outlive its clock.
+        let deadline = tokio::time::Instant::now() + duration;
+        Box::pin(async move { tokio::time::sleep_until(deadline).await })
+    }
+
+    fn random(&self) -> [u8; 32] {
+        rand::random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.runtime.spawn(task);
+    }
+
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        self.runtime.spawn_blocking(work);
+    }
+}

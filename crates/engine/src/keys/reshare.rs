@@ -1,0 +1,95 @@
+//! Plays this validator's parts in whichever round of dealing the log has under way.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{ValidatorId, codec};
+
+use super::Round;
+use super::dealer::Dealer;
+use super::round::{Acceptance, Offer};
+use crate::net::Lane;
+use crate::shared::Shared;
+
+const REPEAT_EVERY: Duration = Duration::from_secs(1);
+/// How long a dealer waits for the last players, before it reveals their secrets to go on.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Message {
+    Offer(Offer),
+    Acceptance(Acceptance),
+}
+
+/// Runs for as long as the engine does.
+pub(crate) async fn reshare(shared: Arc<Shared>) {
+    loop {
+        let round = shared.position.find(|at| at.round().cloned()).await;
+        tokio::select! {
+            biased;
+            () = shared.position.until(|at| at.round().map(|now| now.number()) != Some(round.number())) => {}
+            () = take_part(&shared, &round) => {}
+        }
+    }
+}
+
+async fn take_part(shared: &Arc<Shared>, round: &Arc<Round>) {
+    let host = &shared.host;
+    let mut dealer = start_dealing(shared, round).await;
+    let (started, mut next_repeat) = (host.uptime(), host.uptime());
+    loop {
+        let now = host.uptime();
+        let may_miss = if now - started < PATIENCE { 0 } else { round.players().max_faults() };
+        if let Some(done) = dealer.take_if(|dealer| dealer.offers().len() <= may_miss) {
+            let dealing = host.compute(|| codec::encode(&done.finish())).await;
+            *shared.dealing.lock() = Some((round.number(), dealing.into()));
+        }
+        if now >= next_repeat {
+            next_repeat = now + REPEAT_EVERY;
+            for (&player, offer) in dealer.iter().flat_map(Dealer::offers) {
+                send(shared, round, player, Message::Offer(offer.clone()));
+            }
+        }
+        let inbox = shared.switchboard.queue(Lane::Dealing);
+        let Some(parcel) = host.within(next_repeat - now, inbox.pop()).await else { continue };
+        let from = parcel.from;
+        match parcel.decode::<(u64, Message)>() {
+            Some((number, Message::Offer(offer))) if number == round.number() => {
+                let (terms, identity) = (round.clone(), shared.identity.clone());
+                let answer = host.compute(move || terms.accept(&identity, from, &offer));
+                if let Some(acceptance) = answer.await {
+                    send(shared, round, from, Message::Acceptance(acceptance));
+                }
+            }
+            Some((number, Message::Acceptance(acceptance))) if number == round.number() => {
+                if let Some(dealer) = &mut dealer {
+                    dealer.receive(from, acceptance);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+async fn start_dealing(shared: &Arc<Shared>, round: &Arc<Round>) -> Option<Dealer> {
+    let at = shared.position.get();
+    if !at.awaits_dealing(round.number(), shared.me) || !round.dealers().contains(shared.me) {
+        return None;
+    }
+    let (round, identity, seed) = (round.clone(), shared.identity.clone(), shared.host.random());
+    let deal = move || {
+        let shares = at.keys().open(&identity).shares?;
+        Dealer::new(&round, &identity, Some(&shares), seed)
+    };
+    shared.host.compute(deal).await
+}
+
+fn send(shared: &Shared, round: &Round, to: ValidatorId, message: Message) {
+    let body = codec::encode(&(round.number(), message)).into();
+    if to == shared.me {
+        shared.switchboard.queue(Lane::Dealing).push(to, body);
+    } else {
+        shared.switchboard.send(Lane::Dealing, &[to], body);
+    }
+}

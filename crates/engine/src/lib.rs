@@ -1,0 +1,52 @@
+//! Orders blocks among validators, and signs for them as one.
+//!
+//! This crate holds all of Tollgate's use of Commonware's consensus, networking and key sharing,
+//! and lets none of their generics out. [`start`] takes an [`Application`], and gives back:
+//!
+//! - a [`Log`] of final [`Block`]s of opaque bytes, each durable before it is handed over;
+//! - an [`Engine`], which makes threshold signatures over statements and blind notes, and sends
+//!   letters to other validators;
+//! - an [`Inbox`] of their letters.
+//!
+//! It is safe while fewer than a third of the committee lie, and goes on while more than two thirds
+//! can reach each other. Any validator's folder may be lost, garbled or rolled back: it holds no
+//! secret, and nothing in it is believed until the peers have been asked.
+//!
+//! `docs/engine.md` describes the whole.
+
+mod application;
+mod block;
+mod bookmark;
+mod committee;
+mod config;
+mod consensus;
+mod failure;
+mod handle;
+mod host;
+mod keys;
+mod net;
+mod runner;
+mod shared;
+mod signing;
+mod watch;
+
+pub use application::{Application, Letter, Subject};
+pub use block::{Block, MAX_PAYLOAD_BYTES};
+pub use bookmark::Bookmark;
+pub use committee::{Committee, MAX_VALIDATORS};
+pub use config::{Config, StartError, Stop, Timing};
+pub use handle::{Engine, Inbox, Log, Status};
+pub use host::{Host, TokioHost};
+pub use keys::{BadFounding, Founding};
+pub use net::MAX_LETTER_BYTES;
+pub use runner::start;
+pub use signing::BadNotes;
+pub use watch::Watch;
+
+/// What passes between validators, for whoever shapes, records or tests it.
+pub mod wire {
+    pub use crate::block::{Framed, Greeting};
+    pub use crate::committee::{peer_key, signing_key, validator_id};
+    pub use crate::consensus::{Scheme, Vote, vote_namespace};
+    pub use crate::net::{Courier, Lane, Transport};
+}

@@ -1,0 +1,110 @@
+//! Messages waiting to be handled, with a budget for each sender.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tollgate_protocol::{ValidatorId, codec};
+
+/// What holding a message costs beyond its bytes, so that empty ones are not free.
+const OVERHEAD_BYTES: usize = 1024;
+
+/// A first-in, first-out queue for one reader.
+#[derive(Debug)]
+pub(crate) struct Queue {
+    waiting: Mutex<VecDeque<Parcel>>,
+    arrived: Notify,
+    budget_bytes: usize,
+    held: Arc<Mutex<BTreeMap<ValidatorId, usize>>>,
+}
+
+/// A message. It counts against its sender's budget until it is dropped, not merely until it is
+/// taken from the queue.
+#[derive(Debug)]
+pub(crate) struct Parcel {
+    pub from: ValidatorId,
+    pub body: Bytes,
+    held: Arc<Mutex<BTreeMap<ValidatorId, usize>>>,
+}
+
+impl Queue {
+    pub fn new(budget_bytes: usize) -> Self {
+        Self {
+            waiting: Mutex::default(),
+            arrived: Notify::new(),
+            budget_bytes,
+            held: Arc::default(),
+        }
+    }
+
+    /// Drops the message if its sender is over budget.
+    pub fn push(&self, from: ValidatorId, body: Bytes) {
+        {
+            let mut held = self.held.lock();
+            let held = held.entry(from).or_default();
+            if *held >= self.budget_bytes {
+                return;
+            }
+            *held += body.len() + OVERHEAD_BYTES;
+        }
+        self.waiting.lock().push_back(Parcel { from, body, held: self.held.clone() });
+        self.arrived.notify_one();
+    }
+
+    /// It is safe to cancel.
+    pub async fn pop(&self) -> Parcel {
+        loop {
+            if let Some(parcel) = self.waiting.lock().pop_front() {
+                return parcel;
+            }
+            self.arrived.notified().await;
+        }
+    }
+}
+
+impl Parcel {
+    /// Its content. The lane has already limited its size.
+    pub fn decode<T: BorshDeserialize>(&self) -> Option<T> {
+        codec::decode(&self.body, self.body.len()).ok()
+    }
+}
+
+impl Drop for Parcel {
+    fn drop(&mut self) {
+        let mut held = self.held.lock();
+        if let Some(bytes) = held.get_mut(&self.from) {
+            *bytes -= self.body.len() + OVERHEAD_BYTES;
+            if *bytes == 0 {
+                held.remove(&self.from);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_crowds_out_only_its_own_sender_until_it_is_handled() {
+        let (flooder, other) = (ValidatorId([1; 32]), ValidatorId([2; 32]));
+        let queue = Queue::new(3 * OVERHEAD_BYTES);
+        let drain = || std::iter::from_fn(|| queue.pop().now_or_never()).collect::<Vec<_>>();
+        (0..100).for_each(|_| queue.push(flooder, Bytes::new()));
+        queue.push(other, Bytes::new());
+        let in_hand = drain();
+        let senders: Vec<_> = in_hand.iter().map(|parcel| parcel.from).collect();
+        assert_eq!(senders, [flooder, flooder, flooder, other]);
+
+        queue.push(flooder, Bytes::new());
+        assert!(drain().is_empty());
+        drop(in_hand);
+        queue.push(flooder, Bytes::new());
+        assert_eq!(drain().len(), 1);
+    }
+}

@@ -1,0 +1,172 @@
+//! The real transport: Commonware's authenticated, encrypted TCP connections.
+//!
+//! Its recommended settings suit a public chain of strangers, and wait a minute to redial. Here
+//! every peer is staked and few are needed, so a broken connection is replaced in about a second.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_cryptography::ChaCha20Poly1305;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::authenticated::lookup;
+use commonware_p2p::{Address, AddressableManager, Ingress, Receiver, Recipients, Sender};
+use commonware_runtime::{Quota, Spawner, Supervisor, tokio as runtime};
+use commonware_stream::cups::{self, Cups};
+use commonware_stream::sake::{self, Sake};
+use commonware_utils::ordered::Map;
+use commonware_utils::{Hostname, NZU32, NZUsize};
+use parking_lot::Mutex;
+use tollgate_protocol::{SecretKey, ValidatorId};
+
+use super::{Lane, MAX_PEERS, Transport};
+use crate::Watch;
+use crate::committee::{peer_key, signing_key, validator_id};
+
+/// Where a peer whose address is unknown is dialled in vain, until it dials us.
+const NOWHERE: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+
+/// Who may connect, and where to find each if that is known.
+pub(crate) type Addresses = BTreeMap<ValidatorId, Option<String>>;
+
+struct Tcp {
+    senders: Vec<Mutex<lookup::Sender<PublicKey, runtime::Context>>>,
+    keys: Mutex<BTreeMap<ValidatorId, PublicKey>>,
+}
+
+/// A runtime whose connections notice a dead peer within seconds.
+pub(crate) fn runtime_config() -> runtime::Config {
+    runtime::Config::new()
+        .with_connect_timeout(Duration::from_secs(2))
+        // Five pings, or the largest message at 7 Mbit/s.
+        .with_read_write_timeout(Duration::from_secs(5))
+}
+
+/// Starts listening, and returns the transport and a future that keeps it connected to `addresses`.
+/// The future ends only if the network does. Only peers with the same `namespace` can connect.
+pub(crate) fn start<'a, R>(
+    context: &runtime::Context,
+    identity: &SecretKey,
+    namespace: &[u8],
+    listen: SocketAddr,
+    addresses: &'a Watch<Addresses>,
+    receive: R,
+) -> (Arc<dyn Transport>, impl Future<Output = ()> + use<'a, R>)
+where
+    R: Fn(Lane, ValidatorId, Bytes) + Clone + Send + 'static,
+{
+    let config = config(identity, namespace, listen);
+    let (mut network, mut oracle) = lookup::Network::new(context.child("network"), config);
+    let senders = Lane::ALL.map(|lane| {
+        let (sender, mut receiver) = network.register(lane as u64, quota(lane));
+        let receive = receive.clone();
+        context.child("lane").spawn(move |_| async move {
+            while let Ok((from, body)) = receiver.recv().await {
+                receive(lane, validator_id(&from), body.into());
+            }
+        });
+        Mutex::new(sender)
+    });
+    let tcp = Arc::new(Tcp { senders: senders.into(), keys: Mutex::default() });
+    let (transport, running) = (tcp.clone(), network.start());
+    let follow = async move {
+        let mut known = None;
+        for version in 0.. {
+            let now =
+                addresses.find(|now| (known.as_ref() != Some(now)).then(|| now.clone())).await;
+            let keys: BTreeMap<_, _> =
+                now.keys().filter_map(|&id| Some((id, peer_key(id)?))).collect();
+            let peers = keys.iter().map(|(id, key)| (key.clone(), address(now[id].as_deref())));
+            oracle.track(version, Map::from_iter_dedup(peers));
+            *tcp.keys.lock() = keys;
+            known = Some(now);
+        }
+    };
+    (transport, async move {
+        tokio::select! {
+            biased;
+            _ = running => {}
+            () = follow => {}
+        }
+    })
+}
+
+impl Transport for Tcp {
+    fn send(&self, lane: Lane, to: &[ValidatorId], body: Bytes) {
+        let keys: Vec<_> = {
+            let keys = self.keys.lock();
+            to.iter().filter_map(|peer| keys.get(peer).cloned()).collect()
+        };
+        if !keys.is_empty() && body.len() <= lane.max_bytes() {
+            self.senders[lane as usize].lock().send(Recipients::Some(keys), body, lane.is_urgent());
+        }
+    }
+}
+
+fn config(
+    identity: &SecretKey,
+    namespace: &[u8],
+    listen: SocketAddr,
+) -> lookup::Config<
+    commonware_stream::SakeCups<commonware_cryptography::ed25519::PrivateKey, ChaCha20Poly1305>,
+> {
+    // A validator that boots with a wrong clock must still connect. The handshake's fresh keys
+    // make a replay useless, so its timestamps only save work.
+    let any_clock = Duration::from_secs(100 * 365 * 24 * 3600);
+    let sake = Sake {
+        signer: signing_key(identity),
+        synchrony_bound: any_clock,
+        max_handshake_age: any_clock,
+        version: sake::Version::V1,
+    };
+    let largest = Lane::ALL.map(Lane::max_bytes).into_iter().max().unwrap_or_default();
+    lookup::Config {
+        handshake: Cups::new(sake, cups::Version::V1),
+        namespace: [b"tollgate/peers/1", namespace].concat(),
+        listen,
+        allow_private_ips: true,
+        allow_dns: true,
+        // Keys say who is calling. Addresses change, and validators may sit behind NAT.
+        bypass_ip_check: true,
+        max_message_size: largest as u32,
+        max_peers_per_set: NonZeroUsize::MIN.saturating_add(MAX_PEERS),
+        mailbox_size: NZUsize!(1024),
+        send_batch_size: NZUsize!(8),
+        handshake_timeout: Duration::from_secs(3),
+        dial_timeout: Duration::from_secs(4),
+        peer_connection_cooldown: Duration::from_millis(400),
+        max_concurrent_handshakes: NZU32!(512),
+        allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(64)),
+        allowed_handshake_rate_per_subnet: Quota::per_second(NZU32!(128)),
+        ping_frequency: Duration::from_secs(1),
+        dial_frequency: Duration::from_millis(50),
+        tracked_peer_sets: NonZeroUsize::MIN,
+        block_duration: Duration::from_secs(10),
+    }
+}
+
+/// Messages a second to or from one peer: far above honest use, since what exceeds it is dropped.
+fn quota(lane: Lane) -> Quota {
+    let (rate, burst) = match lane {
+        Lane::Dealing => (NZU32!(8), NZU32!(16)),
+        Lane::Reports => (NZU32!(32), NZU32!(32)),
+        Lane::Blocks => (NZU32!(256), NZU32!(64)),
+        Lane::Votes | Lane::Certificates | Lane::Repair => (NZU32!(1024), NZU32!(128)),
+        Lane::Backfill => (NZU32!(8192), NZU32!(256)),
+        Lane::Signing | Lane::Letters => (NZU32!(20_000), NZU32!(1024)),
+    };
+    Quota::per_second(rate).allow_burst(burst)
+}
+
+fn address(text: Option<&str>) -> Address {
+    let named = |text: &str| {
+        let (host, port) = text.rsplit_once(':')?;
+        let ingress = Ingress::Dns { host: Hostname::new(host).ok()?, port: port.parse().ok()? };
+        Some(Address::Asymmetric { ingress, egress: NOWHERE })
+    };
+    text.and_then(|text| text.parse().ok().map(Address::Symmetric).or_else(|| named(text)))
+        .unwrap_or(Address::Symmetric(NOWHERE))
+}

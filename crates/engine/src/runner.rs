@@ -1,0 +1,106 @@
+//! Runs an engine on real sockets and files, on threads of its own.
+
+use std::net::{SocketAddr, TcpListener};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use commonware_runtime::{Runner, Supervisor, tokio as runtime};
+
+use crate::failure::{Failure, panic_text};
+use crate::net::tcp;
+use crate::shared::{Progress, Shared};
+use crate::{Application, Config, Engine, Inbox, Log, StartError, Stop, consensus, handle};
+
+/// Enough for a large block to be hashed while votes are counted.
+const THREADS: usize = 3;
+/// A fresh log that is damaged again this soon points at the disk, or at a bug.
+const TRUST_AFTER: Duration = Duration::from_secs(10);
+
+/// Starts an engine that listens for validators at `listen`, and keeps its files under `folder`.
+///
+/// If it finds those files damaged it moves them to `folder/damaged`, and fetches the log again.
+/// It runs until [`Engine::stop`], or until it [fails](Engine::stopped).
+pub fn start(
+    config: Config,
+    listen: SocketAddr,
+    folder: &Path,
+    application: Arc<dyn Application>,
+) -> Result<(Engine, Log, Inbox), StartError> {
+    // Commonware would only panic, later and on another thread.
+    TcpListener::bind(listen).map_err(|cause| StartError::Listen { address: listen, cause })?;
+    fs::create_dir_all(folder)
+        .map_err(|cause| StartError::Folder { path: folder.into(), cause })?;
+    let shared = Shared::start(config, application)?;
+    let (inner, folder) = (shared.clone(), folder.to_owned());
+    let thread = std::thread::Builder::new().name("engine".into()).spawn(move || {
+        let why = supervise(&inner, listen, &folder);
+        if why != Stop::Requested {
+            tracing::error!("{why}");
+        }
+        inner.finish(why);
+    });
+    thread.inspect_err(|_| shared.finish(Stop::Requested)).map_err(StartError::Thread)?;
+    Ok(handle::ends(&shared))
+}
+
+fn supervise(shared: &Arc<Shared>, listen: SocketAddr, folder: &Path) -> Stop {
+    let log = folder.join("log");
+    let mut set_aside: Option<Instant> = None;
+    loop {
+        let outcome = catch_unwind(AssertUnwindSafe(|| run(shared, listen, log.clone())));
+        shared.switchboard.attach(None);
+        shared.progress.set(Progress::default());
+        match outcome.unwrap_or_else(|panic| Err(Failure::from_text(panic_text(&*panic)))) {
+            Ok(()) => return Stop::Requested,
+            Err(Failure::Disk(why)) => return Stop::Disk(why),
+            Err(Failure::Other(why)) => return Stop::Failed(why),
+            Err(Failure::Damaged(why))
+                if set_aside.is_some_and(|at| at.elapsed() < TRUST_AFTER) =>
+            {
+                return Stop::Disk(why);
+            }
+            Err(Failure::Damaged(why)) => {
+                tracing::warn!(why, "the log is damaged: setting it aside to fetch it again");
+                if let Err(error) = quarantine(&log, folder) {
+                    return Stop::Disk(error.to_string());
+                }
+                set_aside = Some(Instant::now());
+            }
+        }
+    }
+}
+
+fn run(shared: &Arc<Shared>, listen: SocketAddr, log: PathBuf) -> Result<(), Failure> {
+    let config = tcp::runtime_config().with_worker_threads(THREADS).with_storage_directory(log);
+    runtime::Runner::new(config).start(|context| async move {
+        let switchboard = shared.switchboard.clone();
+        let (transport, connections) = tcp::start(
+            &context,
+            &shared.identity,
+            &shared.network.id().0,
+            listen,
+            &shared.switchboard.addresses,
+            move |lane, from, body| switchboard.receive(lane, from, body),
+        );
+        shared.switchboard.attach(Some(transport));
+        tokio::select! {
+            biased;
+            () = shared.stopping.until(|stopping| *stopping) => Ok(()),
+            failure = consensus::run(context.child("consensus"), shared.clone(), "v1") => Err(failure),
+            () = connections => Err(Failure::Other("the network stopped".into())),
+        }
+    })
+}
+
+/// Keeps the latest damaged log, for whoever wants to know what happened.
+fn quarantine(log: &Path, folder: &Path) -> io::Result<()> {
+    let aside = folder.join("damaged");
+    if aside.exists() {
+        fs::remove_dir_all(&aside)?;
+    }
+    fs::rename(log, aside)?;
+    fs::File::open(folder)?.sync_all()
+}

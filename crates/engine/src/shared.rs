@@ -1,0 +1,162 @@
+//! What an engine's parts have in common, and the parts that need no disk.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tollgate_protocol::{Network, SecretKey, ValidatorId};
+
+use crate::net::Switchboard;
+use crate::signing::Signer;
+use crate::{Application, Block, Bookmark, Config, Host, StartError, Status, Stop, Timing, Watch};
+
+/// With more final blocks than this still to execute, a validator is catching up.
+const CAUGHT_UP_WITHIN: u64 = 128;
+
+pub(crate) struct Shared {
+    pub me: ValidatorId,
+    pub identity: SecretKey,
+    pub network: Network,
+    pub timing: Timing,
+    pub host: Arc<dyn Host>,
+    pub application: Arc<dyn Application>,
+    pub switchboard: Arc<Switchboard>,
+    pub signer: Arc<Signer>,
+    /// After the last block that the application acknowledged. Everything else follows it.
+    pub position: Watch<Bookmark>,
+    /// The next block for the application, and the position after it.
+    pub offer: Watch<Option<(Block, Bookmark)>>,
+    pub progress: Watch<Progress>,
+    /// This validator's finished dealing and its round, to go in its next block.
+    pub dealing: Mutex<Option<(u64, Bytes)>>,
+    pub work: Notify,
+    pub prunable: Watch<u64>,
+    pub stopping: Watch<bool>,
+    pub stopped: Watch<Option<Stop>>,
+}
+
+/// What the parts with a disk have reached. It starts over if the disk is set aside.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Progress {
+    /// The lowest block that can still be served.
+    pub oldest: u64,
+    /// The end of the unbroken run of durable final blocks.
+    pub stored: u64,
+    /// The highest block whose own finalization is here.
+    pub finalized: u64,
+    /// The highest block that at least one honest member says is final.
+    pub heard: u64,
+    /// The first block seen with this run's greeting in it.
+    pub greeted: Option<u64>,
+    pub voting: bool,
+    pub leader: Option<ValidatorId>,
+    pub needs_snapshot: bool,
+}
+
+impl Shared {
+    /// Checks the configuration, and starts the tasks that outlive any one disk.
+    pub fn start(
+        config: Config,
+        application: Arc<dyn Application>,
+    ) -> Result<Arc<Self>, StartError> {
+        let Timing { busy_block, idle_block, leader_timeout } = config.timing;
+        if busy_block > idle_block || idle_block >= leader_timeout {
+            return Err(StartError::BadTiming);
+        }
+        if !config.founding.founded(&config.network) {
+            return Err(StartError::WrongFounding);
+        }
+        let genesis = Bookmark::genesis(config.network.id(), &config.founding);
+        let position = match config.resume.clone() {
+            Some(at) if at != genesis && !at.follows(&genesis) => {
+                return Err(StartError::WrongBookmark);
+            }
+            resume => resume.unwrap_or(genesis),
+        };
+        let switchboard = Arc::new(Switchboard::new(&config));
+        switchboard.follow(position.era(), position.involved());
+        let Config { network, identity, timing, host, .. } = config;
+        let me = identity.id();
+        let signer = Signer::new(me, host.clone(), switchboard.clone(), application.clone());
+        let shared = Arc::new(Self {
+            me,
+            identity,
+            network,
+            timing,
+            host,
+            application,
+            switchboard,
+            signer: Arc::new(signer),
+            position: Watch::new(position),
+            offer: Watch::default(),
+            progress: Watch::default(),
+            dealing: Mutex::default(),
+            work: Notify::new(),
+            prunable: Watch::default(),
+            stopping: Watch::default(),
+            stopped: Watch::default(),
+        });
+        shared.spawn(shared.clone().keep_shares_open());
+        shared.spawn(shared.signer.clone().serve());
+        shared.spawn(crate::keys::reshare(shared.clone()));
+        Ok(shared)
+    }
+
+    pub fn move_to(&self, position: Bookmark) {
+        self.switchboard.follow(position.era(), position.involved());
+        self.position.set(position);
+    }
+
+    pub fn status(&self) -> Status {
+        let (at, progress) = (self.position.get(), self.progress.get());
+        let finalized = progress.finalized.max(progress.heard).max(at.height());
+        Status {
+            caught_up: progress.greeted.is_some_and(|height| height <= at.height())
+                && finalized - at.height() <= CAUGHT_UP_WITHIN
+                && !progress.needs_snapshot,
+            voting: progress.voting,
+            needs_snapshot: progress.needs_snapshot,
+            acknowledged: at.height(),
+            finalized,
+            committee: at.committee().members().to_vec(),
+            leader: progress.leader,
+            reachable: self.switchboard.reachable(),
+        }
+    }
+
+    /// Keeps the first reason given.
+    pub fn finish(&self, why: Stop) {
+        self.stopping.set(true);
+        self.stopped.update(|stopped| {
+            stopped.get_or_insert(why);
+        });
+    }
+
+    /// Runs a task until the engine stops, and stops the engine if the task panics.
+    fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
+        let shared = self.clone();
+        self.host.spawn(Box::pin(async move {
+            tokio::select! {
+                biased;
+                () = shared.stopping.until(|stopping| *stopping) => {}
+                Err(panic) = std::panic::AssertUnwindSafe(task).catch_unwind() => {
+                    shared.finish(Stop::Failed(crate::failure::panic_text(&*panic)));
+                }
+            }
+        }));
+    }
+
+    async fn keep_shares_open(self: Arc<Self>) {
+        let mut open = None;
+        loop {
+            let newer =
+                |at: &Bookmark| (Some(at.keys().round_number()) != open).then(|| at.keys().clone());
+            let (keys, identity) = (self.position.find(newer).await, self.identity.clone());
+            let ring = self.host.compute(move || keys.open(&identity)).await;
+            open = Some(ring.round);
+            self.signer.ring.set(Some(Arc::new(ring)));
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! The arithmetic of one subject. Statements and notes alike are points, each to be multiplied by
+//! one of the keys.
+//!
+//! Parts are combined first and the result is checked, which costs one pairing check however many
+//! signers and notes there are. Only when that fails is each part checked, to name the liars.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_cryptography::bls12381::primitives::group::{G1, G2, SmallScalar};
+use commonware_cryptography::bls12381::primitives::ops::{self, threshold};
+use commonware_cryptography::bls12381::primitives::variant::{MinSig, PartialSignature, Variant};
+use commonware_math::algebra::Space;
+use commonware_parallel::Sequential;
+use commonware_utils::Participant;
+use tollgate_protocol::{Digest, ThresholdSignature, ValidatorId};
+
+use crate::Subject;
+use crate::keys::{KEY_COUNT, Ring};
+
+/// The most notes in one request, which fit in a message with room for evidence.
+const MAX_NOTES: usize = 2048;
+
+/// Notes that no mint could sign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a request must have 1 to {MAX_NOTES} notes, each blinded to a curve point")]
+pub struct BadNotes;
+
+/// What a validator says when asked to sign.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) enum Reply {
+    /// Each point times its share, from the sharing of this round.
+    Part { round: u64, values: Vec<ThresholdSignature> },
+    /// A statement's finished signature.
+    Whole(ThresholdSignature),
+}
+
+/// Replies that should make a signature.
+pub(super) enum Attempt {
+    Parts(Vec<(ValidatorId, Vec<ThresholdSignature>)>),
+    Whole(ValidatorId, ThresholdSignature),
+}
+
+pub(super) struct Job {
+    /// Each point, and the place of the key that signs it.
+    points: Vec<(usize, G1)>,
+}
+
+pub(super) fn id(subject: &Subject) -> Digest {
+    Digest::of("tollgate/subject/1", subject)
+}
+
+/// What to try next, leaving out those who lied before.
+pub(super) fn attempt(
+    ring: &Ring,
+    replies: &BTreeMap<ValidatorId, Reply>,
+    liars: &BTreeSet<ValidatorId>,
+    me: ValidatorId,
+) -> Option<Attempt> {
+    let mut parts = Vec::new();
+    for (&from, reply) in replies.iter().filter(|(from, _)| !liars.contains(from)) {
+        match reply {
+            Reply::Whole(signature) => return Some(Attempt::Whole(from, *signature)),
+            Reply::Part { values, .. } if reply.counts_in(ring) && ring.holders.contains(from) => {
+                parts.push((from, values));
+            }
+            Reply::Part { .. } => {}
+        }
+    }
+    // Our own part is the one that is surely good.
+    parts.sort_by_key(|&(from, _)| from != me);
+    let quorum = parts.get(..ring.holders.quorum())?;
+    Some(Attempt::Parts(quorum.iter().map(|&(from, values)| (from, values.clone())).collect()))
+}
+
+impl Reply {
+    pub fn counts_in(&self, ring: &Ring) -> bool {
+        matches!(self, Self::Part { round, .. } if *round == ring.round)
+    }
+
+    pub fn is_single(&self) -> bool {
+        matches!(self, Self::Part { values, .. } if values.len() == 1)
+    }
+}
+
+impl Job {
+    /// Only a hash ever meets the network's key, so that nothing can be signed with it blindly.
+    pub fn new(subject: &Subject) -> Result<Self, BadNotes> {
+        let points = match subject {
+            Subject::Statement { domain, message } => {
+                let domain = domain.as_bytes();
+                vec![(0, ops::hash_with_namespace::<MinSig>(MinSig::MESSAGE, domain, message))]
+            }
+            Subject::Notes(notes) if notes.is_empty() || notes.len() > MAX_NOTES => {
+                return Err(BadNotes);
+            }
+            Subject::Notes(notes) => (notes.iter())
+                .map(|note| Some((1 + note.denomination.index(), note.blinded.point()?)))
+                .collect::<Option<_>>()
+                .ok_or(BadNotes)?,
+        };
+        Ok(Self { points })
+    }
+
+    pub fn is_notes(&self) -> bool {
+        self.points[0].0 != 0
+    }
+
+    /// This validator's part, if it holds shares.
+    pub fn part(&self, ring: &Ring) -> Option<Reply> {
+        let shares = ring.shares.as_ref()?;
+        let sign = |&(key, point): &(usize, G1)| shares[key].private.expose(|share| point * share);
+        let values = self.points.iter().map(|point| sign(point).into()).collect();
+        Some(Reply::Part { round: ring.round, values })
+    }
+
+    /// The checked signatures, or those whose replies were bad: at least one.
+    pub fn combine(
+        &self,
+        ring: &Ring,
+        attempt: &Attempt,
+    ) -> Result<Vec<ThresholdSignature>, Vec<ValidatorId>> {
+        let group_key = |key: usize| Some(*ring.sharings[key].public());
+        let parts = match attempt {
+            Attempt::Parts(parts) => parts,
+            Attempt::Whole(from, signature) => {
+                let good = self.decode(&[*signature]).is_some_and(|it| self.holds(&it, group_key));
+                return if good { Ok(vec![*signature]) } else { Err(vec![*from]) };
+            }
+        };
+        let decoded = parts.iter().map(|(from, values)| {
+            let index = ring.holders.index(*from).map(Participant::from_usize);
+            index.zip(self.decode(values)).ok_or_else(|| vec![*from])
+        });
+        let decoded: Vec<_> = decoded.collect::<Result<_, _>>()?;
+        if let Some(signatures) = self.interpolate(ring, &decoded)
+            && self.holds(&signatures, group_key)
+        {
+            return Ok(signatures.into_iter().map(Into::into).collect());
+        }
+        let lies = |(index, values): &(Participant, Vec<G1>)| {
+            !self.holds(values, |key| ring.sharings[key].partial_public(*index).ok())
+        };
+        let liars: Vec<_> = (parts.iter().zip(&decoded))
+            .filter(|(_, part)| lies(part))
+            .map(|((from, _), _)| *from)
+            .collect();
+        assert!(!liars.is_empty(), "a quorum's good parts always make a good signature");
+        Err(liars)
+    }
+
+    fn decode(&self, values: &[ThresholdSignature]) -> Option<Vec<G1>> {
+        let all = values.len() == self.points.len();
+        all.then(|| values.iter().map(ThresholdSignature::point).collect())?
+    }
+
+    fn interpolate(&self, ring: &Ring, parts: &[(Participant, Vec<G1>)]) -> Option<Vec<G1>> {
+        let of_point = |place: usize| -> Vec<_> {
+            let part = |(index, values): &(_, Vec<G1>)| PartialSignature::<MinSig> {
+                index: *index,
+                value: values[place],
+            };
+            parts.iter().map(part).collect()
+        };
+        let by_point: Vec<_> = (0..self.points.len()).map(of_point).collect();
+        // Every key is shared among the same holders in the same way, so any sharing's weights do.
+        threshold::recover_multiple(&ring.sharings[0], by_point.iter().collect(), &Sequential).ok()
+    }
+
+    /// Whether each value is its point times the secret behind `public` of its key.
+    fn holds(&self, values: &[G1], public: impl Fn(usize) -> Option<G2>) -> bool {
+        let (mut keys, mut points, mut signatures) = (Vec::new(), Vec::new(), Vec::new());
+        for key in 0..KEY_COUNT {
+            let (of_key, signed): (Vec<G1>, Vec<G1>) = (self.points.iter().zip(values))
+                .filter(|((signer, _), _)| *signer == key)
+                .map(|((_, point), value)| (*point, *value))
+                .unzip();
+            let (point, signature) = match (&of_key[..], &signed[..]) {
+                ([], _) => continue,
+                ([point], [signature]) => (*point, *signature),
+                _ => {
+                    // Without secret weights, two bad values could cancel each other out.
+                    let weight = |_| SmallScalar::random(rand::rng());
+                    let weights: Vec<_> = of_key.iter().map(weight).collect();
+                    let sum = |points| G1::msm(points, &weights, &Sequential);
+                    (sum(&of_key), sum(&signed))
+                }
+            };
+            let Some(public) = public(key) else { return false };
+            keys.push(public);
+            points.push(point);
+            signatures.push(signature);
+        }
+        match keys[..] {
+            [key] => MinSig::verify(&key, &points[0], &signatures[0]).is_ok(),
+            _ => MinSig::batch_verify(&mut rand::rng(), &keys, &points, &signatures, &Sequential)
+                .is_ok(),
+        }
+    }
+}

@@ -1,0 +1,284 @@
+//! Threshold signatures, made beside the log and never through it.
+//!
+//! Whoever wants a signature collects a quorum's parts and combines them. For a statement that all
+//! validators reach by themselves, each sends its part to all, so it takes one trip. Otherwise the
+//! one who wants it asks, and the parts go only to the asker.
+//!
+//! Nothing is stored. Every way to lose a part (a dropped message, a restart, a change of shares)
+//! is repaired in the same way: the asker asks again, with the whole subject. A peer answers with
+//! the signature if it has it, with its part if it remembers agreeing, and otherwise asks its
+//! application.
+
+mod job;
+mod recent;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tollgate_protocol::{Digest, ThresholdSignature, ValidatorId, codec};
+
+pub use self::job::BadNotes;
+use self::job::{Job, Reply};
+use self::recent::Recent;
+use crate::keys::Ring;
+use crate::net::{Lane, Parcel, Switchboard};
+use crate::{Application, Host, Subject, Watch};
+
+/// Longer than a round trip and the lag between two validators' execution, so it is rarely needed.
+const FIRST_RETRY: Duration = Duration::from_millis(500);
+const LAST_RETRY: Duration = Duration::from_secs(2);
+const ENDORSE_WITHIN: Duration = Duration::from_secs(2);
+/// Several minutes of checkpoints, at the log's fastest.
+const REMEMBERED_STATEMENTS: usize = 16_384;
+const EARLY_PARTS_PER_PEER: usize = 1024;
+/// Notes are signed on at most this many threads, so that a crowd cannot starve the checkpoints.
+const MINT_THREADS: usize = 8;
+
+/// Who wants a signature.
+pub(crate) enum Demand {
+    /// Every validator.
+    Common,
+    /// Only this one.
+    Mine { evidence: Vec<u8> },
+}
+
+pub(crate) struct Signer {
+    me: ValidatorId,
+    host: Arc<dyn Host>,
+    switchboard: Arc<Switchboard>,
+    application: Arc<dyn Application>,
+    /// Empty until the shares have been opened.
+    pub ring: Watch<Option<Arc<Ring>>>,
+    state: Mutex<State>,
+    mint_threads: Semaphore,
+}
+
+struct State {
+    open: BTreeMap<Digest, Arc<Replies>>,
+    /// Common statements that this validator agreed to, with their signatures once known.
+    agreed: Recent<Digest, Option<ThresholdSignature>>,
+    /// Parts from validators who reached a statement before this one did.
+    early: BTreeMap<ValidatorId, Recent<Digest, Reply>>,
+    answering: BTreeSet<(ValidatorId, Digest)>,
+}
+
+/// Each validator's latest word on one subject.
+type Replies = Watch<BTreeMap<ValidatorId, Reply>>;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Message {
+    Ask { subject: Subject, evidence: Vec<u8> },
+    Reply { id: Digest, reply: Reply },
+}
+
+/// Collects replies for as long as someone waits for them.
+struct Collection<'a> {
+    signer: &'a Signer,
+    id: Digest,
+    replies: Arc<Replies>,
+}
+
+impl Signer {
+    pub fn new(
+        me: ValidatorId,
+        host: Arc<dyn Host>,
+        switchboard: Arc<Switchboard>,
+        application: Arc<dyn Application>,
+    ) -> Self {
+        let state = Mutex::new(State {
+            open: BTreeMap::new(),
+            agreed: Recent::new(REMEMBERED_STATEMENTS),
+            early: BTreeMap::new(),
+            answering: BTreeSet::new(),
+        });
+        let (ring, mint_threads) = (Watch::default(), Semaphore::new(MINT_THREADS));
+        Self { me, host, switchboard, application, ring, state, mint_threads }
+    }
+
+    /// One signature for a statement, or one for each note.
+    pub async fn sign(
+        &self,
+        subject: Subject,
+        demand: Demand,
+    ) -> Result<Vec<ThresholdSignature>, BadNotes> {
+        let id = job::id(&subject);
+        let (common, evidence) = match demand {
+            Demand::Common => (true, Vec::new()),
+            Demand::Mine { evidence } => (false, evidence),
+        };
+        if common && let Some(signature) = *self.state.lock().agreed.or_insert(id, None) {
+            return Ok(vec![signature]);
+        }
+        let ask = codec::encode(&Message::Ask { subject: subject.clone(), evidence }).into();
+        let minting = matches!(subject, Subject::Notes(_));
+        let job = Arc::new(self.compute(minting, move || Job::new(&subject)).await?);
+        let collection = self.collect(id);
+        let signatures = loop {
+            let ring = self.ring.find(Option::clone).await;
+            tokio::select! {
+                biased;
+                () = self.ring.until(|now| now.as_ref().is_some_and(|now| now.round != ring.round)) => {}
+                signatures = self.combine(&job, &ring, &collection.replies) => break signatures,
+                () = self.canvass(&job, &ring, &collection, common, &ask) => {}
+            }
+        };
+        if common {
+            *self.state.lock().agreed.or_insert(id, None) = signatures.first().copied();
+        }
+        Ok(signatures)
+    }
+
+    /// Handles other validators' messages, for as long as the engine runs.
+    pub async fn serve(self: Arc<Self>) {
+        loop {
+            let parcel = self.switchboard.queue(Lane::Signing).pop().await;
+            match parcel.decode() {
+                Some(Message::Reply { id, reply }) => self.file(parcel.from, id, reply),
+                Some(Message::Ask { subject, evidence }) => {
+                    let id = job::id(&subject);
+                    if self.state.lock().answering.insert((parcel.from, id)) {
+                        let answer = self.clone().answer(parcel, id, subject, evidence);
+                        self.host.spawn(Box::pin(answer));
+                    }
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Adds this validator's part, and keeps asking for those that are missing.
+    async fn canvass(
+        &self,
+        job: &Arc<Job>,
+        ring: &Arc<Ring>,
+        collection: &Collection<'_>,
+        common: bool,
+        ask: &bytes::Bytes,
+    ) {
+        let Collection { id, replies, .. } = collection;
+        let ask_the_rest = || {
+            let mut rest = ring.holders.members().to_vec();
+            replies.read(|got| rest.retain(|id| !got.get(id).is_some_and(|it| it.counts_in(ring))));
+            self.switchboard.send(Lane::Signing, &rest, ask.clone());
+        };
+        if !common {
+            ask_the_rest();
+        }
+        if let Some(reply) = self.part(job, ring).await {
+            if common {
+                self.reply(&self.switchboard.peers(), *id, reply.clone());
+            }
+            replies.update(|got| got.insert(self.me, reply));
+        }
+        let mut pause = FIRST_RETRY;
+        loop {
+            self.host.sleep(pause).await;
+            pause = LAST_RETRY.min(2 * pause);
+            ask_the_rest();
+        }
+    }
+
+    /// Tries whenever there is enough to try with, and then hears no more from those who lied.
+    async fn combine(
+        &self,
+        job: &Arc<Job>,
+        ring: &Arc<Ring>,
+        replies: &Replies,
+    ) -> Vec<ThresholdSignature> {
+        let mut liars = BTreeSet::new();
+        loop {
+            let attempt = replies.find(|got| job::attempt(ring, got, &liars, self.me)).await;
+            let (work, ring) = (job.clone(), ring.clone());
+            match self.compute(job.is_notes(), move || work.combine(&ring, &attempt)).await {
+                Ok(signatures) => return signatures,
+                Err(culprits) => {
+                    tracing::warn!(?culprits, "validators sent bad parts of a signature");
+                    liars.extend(culprits);
+                }
+            }
+        }
+    }
+
+    /// The parcel is held to the end, so that its sender's budget bounds the work in hand.
+    async fn answer(self: Arc<Self>, ask: Parcel, id: Digest, subject: Subject, evidence: Vec<u8>) {
+        if let Some(reply) = self.opinion(id, subject, &evidence).await {
+            self.reply(&[ask.from], id, reply);
+        }
+        self.state.lock().answering.remove(&(ask.from, id));
+    }
+
+    async fn opinion(&self, id: Digest, subject: Subject, evidence: &[u8]) -> Option<Reply> {
+        let agreed = self.state.lock().agreed.get(&id).copied();
+        match agreed {
+            Some(Some(signature)) => return Some(Reply::Whole(signature)),
+            Some(None) => {}
+            None => {
+                let endorsed = self.application.endorse(&subject, evidence);
+                self.host.within(ENDORSE_WITHIN, endorsed).await?.then_some(())?;
+            }
+        }
+        let minting = matches!(subject, Subject::Notes(_));
+        let ring = self.ring.get()?;
+        self.compute(minting, move || Job::new(&subject).ok()?.part(&ring)).await
+    }
+
+    async fn part(&self, job: &Arc<Job>, ring: &Arc<Ring>) -> Option<Reply> {
+        let (work, ring) = (job.clone(), ring.clone());
+        self.compute(job.is_notes(), move || work.part(&ring)).await
+    }
+
+    async fn compute<T: Send + 'static>(
+        &self,
+        minting: bool,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let _thread = if minting { self.mint_threads.acquire().await.ok() } else { None };
+        self.host.compute(work).await
+    }
+
+    fn reply(&self, to: &[ValidatorId], id: Digest, reply: Reply) {
+        self.switchboard.send(
+            Lane::Signing,
+            to,
+            codec::encode(&Message::Reply { id, reply }).into(),
+        );
+    }
+
+    fn file(&self, from: ValidatorId, id: Digest, reply: Reply) {
+        let mut state = self.state.lock();
+        if let Some(replies) = state.open.get(&id) {
+            replies.update(|got| got.insert(from, reply));
+        } else if reply.is_single() && state.agreed.get(&id).is_none() {
+            if !state.early.contains_key(&from) {
+                let peers = self.switchboard.peers();
+                state.early.retain(|peer, _| peers.contains(peer));
+            }
+            let early =
+                state.early.entry(from).or_insert_with(|| Recent::new(EARLY_PARTS_PER_PEER));
+            early.or_insert(id, reply);
+        }
+    }
+
+    fn collect(&self, id: Digest) -> Collection<'_> {
+        let mut state = self.state.lock();
+        let State { open, early, .. } = &mut *state;
+        let early = early.iter().filter_map(|(&from, parts)| Some((from, parts.get(&id)?.clone())));
+        let replies = open.entry(id).or_insert_with(|| Arc::new(Watch::new(early.collect())));
+        Collection { signer: self, id, replies: replies.clone() }
+    }
+}
+
+impl Drop for Collection<'_> {
+    fn drop(&mut self) {
+        let mut state = self.signer.state.lock();
+        // Let go under the lock, so that the last of several to leave sees that it is the last.
+        let replies = std::mem::take(&mut self.replies);
+        if Arc::strong_count(&replies) == 2 {
+            state.open.remove(&self.id);
+        }
+    }
+}
