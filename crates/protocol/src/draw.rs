@@ -1,7 +1,20 @@
 //! Who measures whom. The roster is frozen first and the beacon signed afterwards, so anyone can
 //! replay a draw and nobody can steer it.
+//!
+//! Relays that share an address form a [`Group`], and each group gets one committee: distinct
+//! seats, drawn by stake. The first few of them also audit. Seats too slow to fill the group's link
+//! are passed over, but never more than a third of the stake, so a tenth of the stake gets at most
+//! 15% of any draw by declaring huge links.
+//!
+//! The draw says nothing about *when*. Each seat takes its moments from its own
+//! [`TurnSecret`](crate::TurnSecret).
 
-use crate::{AddressTag, Amount, Certified, Digest, Epoch, Rate, RelayId, SeatId, Statement};
+use std::collections::BTreeMap;
+
+use crate::{
+    AddressTag, Amount, BadCertificate, Certified, Digest, Epoch, Network, Params, Rate, RelayId,
+    Revealed, SeatId, Statement,
+};
 
 document! {
     /// The relays and seats of one epoch.
@@ -23,6 +36,12 @@ document! {
         pub claim: Rate,
         /// Shared by all relays at one address.
         pub tag: AddressTag,
+        /// What earlier committees found. It sizes the turns, so that a claim does not.
+        pub expected: Rate,
+        /// How many of its committee also audit it.
+        pub auditors: u8,
+        /// A seat that cannot fit in all its turns leaves out the lowest.
+        pub priority: u32,
     }
 
     /// A seat that can be drawn.
@@ -34,6 +53,8 @@ document! {
         pub stake: Amount,
         /// What its measurers can pull together.
         pub link: Rate,
+        /// The newest secret that it has given up, which binds it to its later ones.
+        pub revealed: Option<Revealed>,
     }
 }
 
@@ -54,6 +75,27 @@ message! {
         /// Covers the roster.
         pub beacon: Certified<Beacon>,
     }
+
+    /// One epoch's committees.
+    pub struct Draw {
+        roster: Roster,
+        randomness: Digest,
+        /// In order of tag.
+        groups: Vec<Group>,
+    }
+
+    /// The relays at one address, which are measured at the same moments by the same seats.
+    pub struct Group {
+        /// Their address.
+        pub tag: AddressTag,
+        /// Places in the roster's relays, in order.
+        pub members: Vec<u32>,
+        /// Places in the roster's seats, as drawn. It is empty if there are too few seats for a
+        /// majority of a whole committee.
+        pub committee: Vec<u32>,
+        /// How many of the committee, from its first, also audit.
+        pub auditors: u8,
+    }
 }
 
 impl Statement for Beacon {
@@ -64,5 +106,259 @@ impl Roster {
     /// What the validators sign to draw its committees.
     pub fn beacon(&self) -> Beacon {
         Beacon { epoch: self.epoch, roster: Digest::of("tollgate/roster/1", self) }
+    }
+
+    /// A relay's place in the list.
+    pub fn relay_place(&self, relay: RelayId) -> Option<usize> {
+        self.relays.binary_search_by_key(&relay, |entry| entry.id).ok()
+    }
+
+    /// A seat's place in the list.
+    pub fn seat_place(&self, seat: SeatId) -> Option<usize> {
+        self.seats.binary_search_by_key(&seat, |entry| entry.id).ok()
+    }
+}
+
+impl RosterRelay {
+    /// A relay that nothing is known about yet.
+    pub fn new(id: RelayId, claim: Rate, tag: AddressTag) -> Self {
+        Self { id, claim, tag, expected: claim, auditors: 0, priority: 0 }
+    }
+}
+
+impl RosterSeat {
+    /// A seat that has revealed nothing yet.
+    pub fn new(id: SeatId, stake: Amount, link: Rate) -> Self {
+        Self { id, stake, link, revealed: None }
+    }
+}
+
+impl DrawProof {
+    /// Replays the draw, if a quorum signed a beacon for exactly this roster.
+    pub fn verify(self, network: &Network) -> Result<Draw, BadCertificate> {
+        if *self.beacon.verify(network)? != self.roster.beacon() {
+            return Err(BadCertificate::NotCovered);
+        }
+        Ok(Draw::new(network.params(), self.roster, self.beacon.signature().randomness()))
+    }
+}
+
+impl Draw {
+    /// Draws every committee. It takes about a microsecond for each seat drawn.
+    pub fn new(params: &Params, roster: Roster, randomness: Digest) -> Self {
+        let mut lines = BTreeMap::<_, Vec<u32>>::new();
+        for (place, relay) in (0..).zip(&roster.relays) {
+            lines.entry(relay.tag).or_default().push(place);
+        }
+        let urn = Urn::new(&roster.seats, params.committee_seats as usize);
+        let group = |(tag, members): (AddressTag, Vec<u32>)| {
+            let relays = || members.iter().map(|&place| &roster.relays[place as usize]);
+            let speed = relays().map(|relay| relay.expected).fold(Rate::ZERO, Rate::saturating_add);
+            let auditors = relays().map(|relay| relay.auditors).max().unwrap_or(0);
+            let committee = urn.draw(Digest::of("tollgate/committee/1", &(randomness, tag)), speed);
+            Group { tag, members, committee, auditors }
+        };
+        let groups = lines.into_iter().map(group).collect();
+        Self { roster, randomness, groups }
+    }
+
+    /// Who took part.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// What it was drawn with.
+    pub fn randomness(&self) -> Digest {
+        self.randomness
+    }
+
+    /// Every group, in order of tag.
+    pub fn groups(&self) -> &[Group] {
+        &self.groups
+    }
+
+    /// A relay's group, if it is on the roster.
+    pub fn group_of(&self, relay: RelayId) -> Option<&Group> {
+        let tag = self.roster.relays[self.roster.relay_place(relay)?].tag;
+        self.groups.get(self.groups.binary_search_by_key(&tag, |group| group.tag).ok()?)
+    }
+
+    /// A group's relays.
+    pub fn members<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = &'a RosterRelay> {
+        group.members.iter().map(|&place| &self.roster.relays[place as usize])
+    }
+
+    /// A group's seats, as drawn.
+    pub fn committee<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = SeatId> {
+        group.committee.iter().map(|&place| self.roster.seats[place as usize].id)
+    }
+
+    /// A seat's place in a relay's committee. Only such a seat may locate the relay or report on it.
+    pub fn place(&self, seat: SeatId, relay: RelayId) -> Option<usize> {
+        self.committee(self.group_of(relay)?).position(|drawn| drawn == seat)
+    }
+
+    /// The groups that a seat is drawn for, each with whether it also audits them.
+    pub fn duties(&self, seat: SeatId) -> impl Iterator<Item = (&Group, bool)> {
+        let seat = self.roster.seat_place(seat);
+        self.groups.iter().filter_map(move |group| {
+            let place = group.committee.iter().position(|&drawn| Some(drawn as usize) == seat)?;
+            Some((group, place < usize::from(group.auditors)))
+        })
+    }
+}
+
+/// The seats' stakes laid end to end, fastest link first, so that those eligible are a prefix.
+struct Urn {
+    tickets: Vec<Ticket>,
+    committee: usize,
+    /// How many of the fastest are eligible whatever their links.
+    always: usize,
+}
+
+struct Ticket {
+    place: u32,
+    link: Rate,
+    start: u128,
+    end: u128,
+}
+
+impl Urn {
+    fn new(seats: &[RosterSeat], committee: usize) -> Self {
+        let mut staked: Vec<_> = (0..).zip(seats).filter(|(_, seat)| seat.stake.0 > 0).collect();
+        staked.sort_by_key(|(_, seat)| std::cmp::Reverse(seat.link));
+        let mut total = 0;
+        let ticket = |(place, seat): (u32, &RosterSeat)| {
+            let start = total;
+            total += u128::from(seat.stake.0);
+            Ticket { place, link: seat.link, start, end: total }
+        };
+        let tickets: Vec<_> = staked.into_iter().map(ticket).collect();
+        // A small network has small committees, but never one that a minority of a whole one makes.
+        let committee = match tickets.len() {
+            few if few <= committee / 2 => 0,
+            enough => enough.min(committee),
+        };
+        let two_thirds = tickets.partition_point(|ticket| 3 * ticket.start < 2 * total);
+        Self { always: two_thirds.max(committee), tickets, committee }
+    }
+
+    fn draw(&self, seed: Digest, speed: Rate) -> Vec<u32> {
+        let Some(slowest) = self.always.checked_sub(1).map(|last| self.tickets[last].link) else {
+            return Vec::new();
+        };
+        // Seats with equal links stand or fall together, so a key's place in the order buys nothing.
+        let enough = speed.min(slowest);
+        let eligible = &self.tickets[..self.tickets.partition_point(|it| it.link >= enough)];
+        let mut left = eligible.last().map_or(0, |ticket| ticket.end);
+        let mut dice = blake3::Hasher::new_keyed(&seed.0).finalize_xof();
+        let mut taken = Vec::<&Ticket>::with_capacity(self.committee);
+        let pick = |_| {
+            let mut roll = [0; 16];
+            dice.fill(&mut roll);
+            // A point among the stake not yet drawn, stepping over what has been.
+            let mut point = u128::from_le_bytes(roll) % left;
+            for ticket in &taken {
+                if point >= ticket.start {
+                    point += ticket.end - ticket.start;
+                }
+            }
+            let ticket = &eligible[eligible.partition_point(|ticket| ticket.end <= point)];
+            left -= ticket.end - ticket.start;
+            taken.insert(taken.partition_point(|it| it.start < ticket.start), ticket);
+            ticket.place
+        };
+        (0..self.committee).map(pick).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::testing::Authority;
+
+    /// Relays of 100 Mbps at addresses of their own, and seats with these stakes and links in Mbps.
+    fn roster(relays: u16, seats: impl IntoIterator<Item = (u64, u64)>) -> Roster {
+        fn name<const N: usize>(index: u16) -> [u8; N] {
+            std::array::from_fn(|place| index.to_be_bytes()[place % 2])
+        }
+        let relay = |it| RosterRelay::new(RelayId(name(it)), Rate::mbps(100), AddressTag(name(it)));
+        let seat = |(it, (stake, mbps))| {
+            RosterSeat::new(SeatId(name(it)), Amount(stake), Rate::mbps(mbps))
+        };
+        let (relays, seats) = ((0..relays).map(relay), (0..).zip(seats).map(seat));
+        Roster { epoch: Epoch(3), relays: relays.collect(), seats: seats.collect() }
+    }
+
+    fn draw(roster: Roster) -> Draw {
+        Draw::new(&Params::for_epoch_ms(60_000), roster, Digest([7; 32]))
+    }
+
+    /// The share of all places, in thousandths, that went to the first so many seats.
+    fn share_of_first(seats: u32, draw: &Draw) -> usize {
+        let places = || draw.groups().iter().flat_map(|group| &group.committee);
+        1000 * places().filter(|&&place| place < seats).count() / places().count()
+    }
+
+    #[test]
+    fn a_committee_is_nine_distinct_seats_even_when_one_holds_nearly_all_the_stake() {
+        let draw = draw(roster(200, [(u64::MAX, 500)].into_iter().chain([(1, 500); 9])));
+        for group in draw.groups() {
+            assert_eq!(draw.committee(group).collect::<BTreeSet<_>>().len(), 9);
+        }
+    }
+
+    #[test]
+    fn a_tenth_of_the_stake_gets_a_tenth_of_the_places_however_it_is_split() {
+        for (seats, stake) in [(100, 10), (1000, 1)] {
+            let ring = std::iter::repeat_n((stake, 500), seats);
+            let draw = draw(roster(5000, ring.chain([(10, 500); 900])));
+            assert!((95..=105).contains(&share_of_first(seats as u32, &draw)));
+        }
+    }
+
+    #[test]
+    fn slow_seats_are_passed_over_for_fast_relays() {
+        let draw = draw(roster(500, [(10, 25); 30].into_iter().chain([(10, 120); 70])));
+        assert_eq!(share_of_first(30, &draw), 0);
+    }
+
+    #[test]
+    fn declaring_huge_links_wins_a_tenth_of_the_stake_at_most_fifteen_percent() {
+        let honest = (0..900).map(|index| (10, 1 + index / 10));
+        let draw = draw(roster(5000, [(10, 1_000_000); 100].into_iter().chain(honest)));
+        assert!(share_of_first(100, &draw) <= 153);
+    }
+
+    #[test]
+    fn four_seats_make_no_committee_and_five_make_a_small_one() {
+        for (seats, size) in [(0, 0), (4, 0), (5, 5)] {
+            let draw = draw(roster(1, vec![(10, 500); seats]));
+            assert_eq!(draw.groups()[0].committee.len(), size);
+        }
+    }
+
+    #[test]
+    fn relays_at_one_address_share_a_committee_and_only_its_seats_have_the_duty() {
+        let mut roster = roster(3, [(10, 500); 40]);
+        roster.relays[2].tag = roster.relays[0].tag;
+        let draw = draw(roster.clone());
+        let group = draw.group_of(roster.relays[2].id).unwrap();
+        assert_eq!(group.members, [0, 2]);
+        for seat in &roster.seats {
+            let on_duty = draw.duties(seat.id).any(|(duty, _)| duty == group);
+            assert_eq!(draw.place(seat.id, roster.relays[0].id).is_some(), on_duty);
+        }
+    }
+
+    #[test]
+    fn a_beacon_proves_the_draw_of_its_own_roster_only() {
+        let (authority, roster) = (Authority::default(), roster(2, [(10, 500); 12]));
+        let mut proof = DrawProof { beacon: authority.certify(roster.beacon()), roster };
+        assert!(proof.clone().verify(authority.network()).is_ok());
+        proof.roster.seats[0].stake = Amount(11);
+        assert_eq!(proof.verify(authority.network()), Err(BadCertificate::NotCovered));
     }
 }

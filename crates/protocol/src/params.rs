@@ -40,6 +40,10 @@ document! {
         pub generation_epochs: u64,
         /// The size of a probe committee.
         pub committee_seats: u32,
+        /// How much of a relay's link one seat's turn takes, on average.
+        pub turn_ms: u64,
+        /// How much more of it an audit takes, on average. At 0 there are no audits.
+        pub audit_ms: u64,
         /// The most that a relay's first score can be.
         pub starter_bps: Rate,
         /// For how many epochs a score stands. At 1, every epoch measures every relay.
@@ -70,6 +74,9 @@ impl Params {
             unbond_epochs: DAY,
             generation_epochs: 7 * DAY,
             committee_seats: 9,
+            // Short epochs are for tests, and must still have room for every seat's turn.
+            turn_ms: (epoch_ms / 40).min(700),
+            audit_ms: (epoch_ms / 20).min(3_000),
             starter_bps: Rate::mbps(20),
             score_epochs: 1,
         }
@@ -97,7 +104,9 @@ impl Params {
             (self.max_grace_ms < self.epoch_ms, "max_grace_ms must be less than epoch_ms"),
             (!lives.contains(&0), "every span of epochs must be at least 1"),
             (self.fee_ppm <= 1_000_000, "fee_ppm must be at most 1000000"),
-            (self.committee_seats > 0, "committee_seats must be at least 1"),
+            ((1..=255).contains(&self.committee_seats), "committee_seats must be from 1 to 255"),
+            ((1..self.epoch_ms).contains(&self.turn_ms), "turn_ms must be a part of epoch_ms"),
+            (self.audit_ms < self.epoch_ms, "audit_ms must be less than epoch_ms"),
         ];
         rules.into_iter().find(|(holds, _)| !holds).map(|(_, rule)| rule)
     }

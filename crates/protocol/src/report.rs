@@ -1,12 +1,16 @@
 //! What seats measured, and what the ledger made of it.
 
-use crate::{Epoch, Rate, Receipt, RelayId, SeatId, Signature, SignatureBatch, Statement};
+use crate::{
+    Epoch, Rate, Receipt, RelayId, SeatId, Signature, SignatureBatch, Statement, TurnSecret,
+};
 
 message! {
     /// Some of one seat's reports for one epoch.
     pub struct Reports {
         /// Which epoch.
         pub epoch: Epoch,
+        /// The seat's secret of the epoch before, unless there was none.
+        pub revealed: Option<TurnSecret>,
         /// At most one for each relay.
         pub reports: Vec<Report>,
     }
@@ -17,6 +21,12 @@ message! {
         pub relay: RelayId,
         /// What it delivered.
         pub bps: Rate,
+        /// How the turn went.
+        pub finding: Finding,
+        /// What it delivered at the end of a longer visit. Only a drawn auditor's counts.
+        pub audit_bps: Option<Rate>,
+        /// How far into the epoch the turn began.
+        pub at_ms: u32,
         /// The channels that paid for the turn.
         pub channels: Vec<ProbeChannel>,
     }
@@ -41,16 +51,22 @@ message! {
 }
 
 document! {
-    /// How one relay's score came about.
+    /// How one relay's score came about. With the epoch's draw, it is enough to work it out again.
     pub struct Measurement {
         /// Whose it is.
         pub relay: RelayId,
         /// The seats drawn.
         pub committee: Vec<SeatId>,
-        /// What those that reported said.
+        /// What those that reported said, in the committee's order.
         pub reports: Vec<Vote>,
         /// The score, unless it was withheld.
         pub capacity_bps: Option<Rate>,
+        /// The rule that set or withheld it.
+        pub reason: Reason,
+        /// The speed that it said it had.
+        pub claim_bps: Rate,
+        /// What earlier epochs had found.
+        pub before: Track,
     }
 
     /// One seat's figure.
@@ -60,6 +76,136 @@ document! {
         pub seat: SeatId,
         /// What it measured.
         pub bps: Rate,
+        /// How its turn went.
+        pub finding: Finding,
+        /// What its audit found, if it was an auditor.
+        pub audit_bps: Option<Rate>,
+        /// How far into the epoch its turn began.
+        pub at_ms: u32,
+    }
+
+    /// What the ledger remembers of a relay from one epoch to the next.
+    #[derive(Default)]
+    pub struct Track {
+        /// What the last two committees that reached a figure found, newest first. Zero is none.
+        pub measured_bps: [Rate; 2],
+        /// The last few audits, newest first.
+        pub audits_bps: Vec<Rate>,
+    }
+
+    /// How a turn went.
+    #[derive(Copy, PartialOrd, Ord)]
+    #[serde(rename_all = "snake_case")]
+    pub enum Finding {
+        /// The bytes came, and were right.
+        Measured,
+        /// They came as fast as the seat could take them, so the figure is only a floor.
+        SeatLimited,
+        /// The relay had told no validator where it is.
+        NotListed,
+        /// Its address is not the one that its tag stands for.
+        WrongAddress,
+        /// It did not answer at its address.
+        Unreachable,
+        /// It answered, but would not serve the channel or the request.
+        Refused,
+        /// It stopped sending.
+        Stalled,
+        /// What it sent was not what the origin sent.
+        Corrupt,
+    }
+
+    /// Why a score is no higher, or is withheld.
+    #[derive(Copy, PartialOrd, Ord)]
+    #[serde(rename_all = "snake_case")]
+    pub enum Reason {
+        /// It is what a majority measured.
+        Majority,
+        /// The relay delivered all that it claimed.
+        Claim,
+        /// Several seats found it much slower than the majority did.
+        Uneven,
+        /// It shares a link with other relays at its address.
+        SharedLink,
+        /// It is a first score.
+        Starter,
+        /// It has risen, and a second committee has yet to agree.
+        Unconfirmed,
+        /// Most of the recent audits found less.
+        Audited,
+        /// Withheld: the network has too few seats.
+        NoCommittee,
+        /// Withheld: too few seats reported.
+        NoQuorum,
+        /// Withheld: too many turns failed. The votes say how.
+        Failed,
+    }
+}
+
+impl Finding {
+    /// What it means, for the relay's operator.
+    pub fn explanation(self) -> &'static str {
+        match self {
+            Self::Measured => "measured",
+            Self::SeatLimited => "at least this: the seat's own link was full",
+            Self::NotListed => "no validator had your address",
+            Self::WrongAddress => "your address is not the one that you registered from",
+            Self::Unreachable => "no answer at your address",
+            Self::Refused => "your relay turned the seat away",
+            Self::Stalled => "your relay stopped sending",
+            Self::Corrupt => "the bytes arrived changed",
+        }
+    }
+
+    fn remedy(self) -> &'static str {
+        match self {
+            Self::NotListed => "Check that the relay is running and can reach the validators.",
+            Self::WrongAddress => "Restart the relay, so that it registers its new address.",
+            Self::Unreachable => "Check that the relay's port is open in your firewall and router.",
+            Self::Refused => "Check the relay's hours, quota and exit policy.",
+            Self::Corrupt => "Look for a filter or proxy that rewrites the relay's traffic.",
+            Self::Measured | Self::SeatLimited | Self::Stalled => {
+                "Check that the connection is steady, and that nothing else fills it."
+            }
+        }
+    }
+}
+
+impl Measurement {
+    /// Why the score is what it is, for the relay's operator.
+    pub fn explanation(&self) -> &'static str {
+        match self.reason {
+            Reason::Majority => "This is the speed that a majority of the committee measured.",
+            Reason::Claim => "The committee measured all the speed that you claim.",
+            Reason::Uneven => "Several seats found the relay much slower than the others did.",
+            Reason::SharedLink => "The relays at your address share one link, and so one score.",
+            Reason::Starter => "A first score is held low until a second committee agrees.",
+            Reason::Unconfirmed => "The relay was faster than before; a rise takes two committees.",
+            Reason::Audited => "Most recent audits found the relay slower on longer visits.",
+            Reason::NoCommittee => "The network has too few probers to draw a committee.",
+            Reason::NoQuorum => "Too few of the committee's seats reported.",
+            Reason::Failed => "Too many of the committee's seats got nothing through the relay.",
+        }
+    }
+
+    /// What the operator can do about it.
+    pub fn remedy(&self) -> &'static str {
+        match self.reason {
+            Reason::Majority => "If you expected more, check your upload speed and rate limit.",
+            Reason::Claim => "If your link is faster, raise your claim.",
+            Reason::Uneven => Finding::Stalled.remedy(),
+            Reason::SharedLink => "Run one relay on each link: more of them earn no more.",
+            Reason::Starter | Reason::Unconfirmed => "Nothing: it rises in the next epoch.",
+            Reason::Audited => "Claim what your link keeps up, not what it bursts to.",
+            Reason::NoCommittee | Reason::NoQuorum => {
+                "Nothing: your pay is held, not lost, until the next score."
+            }
+            Reason::Failed => {
+                let failed = || self.reports.iter().filter(|vote| vote.bps == Rate::ZERO);
+                let count = |vote: &&Vote| failed().filter(|it| it.finding == vote.finding).count();
+                failed().max_by_key(count).map_or(Finding::Stalled, |vote| vote.finding).remedy()
+            }
+        }
     }
 }
 
