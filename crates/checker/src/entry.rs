@@ -1,0 +1,95 @@
+//! One line of the record. Entries mean the same in any order, so records from many hosts merge
+//! by being put in one folder.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{
+    AccountId, Amount, Bond, ByteCount, ChannelId, ChannelState, Checkpoint, Digest, Epoch,
+    EpochSummary, Measurement, Payout, PublicKey, Rate, RelayId, Role, SeatId, Terms, Timestamp,
+    ValidatorId,
+};
+
+use crate::Part;
+
+/// Something that was done, sent or heard. Certified things are recorded only once verified.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variant")]
+pub enum Entry {
+    /// This relay, seat or validator cheats, so nothing is promised to it or expected of its word.
+    Dishonest(PublicKey),
+    /// Some nodes could not reach the validators, or the validators had no quorum.
+    Partition(Span),
+    /// This relay was down, gone or out of its users' reach.
+    Outage(RelayId, Span),
+    /// The genesis already had this channel.
+    Preloaded(ChannelState),
+    /// The ledger proved that this channel exists.
+    Opened(Terms),
+    /// A channel's key signed this total.
+    Signed { channel: ChannelId, total: ByteCount },
+    /// An honest user wanted more from this channel, and its relay refused or stalled.
+    CutOff { channel: ChannelId, why: String },
+    /// The log acknowledged this total at `height`, to count in `epoch`.
+    Saved { channel: ChannelId, total: ByteCount, epoch: Epoch, height: u64 },
+    /// A read, begun at `asked` and answered in `epoch`, of what is saved on a channel.
+    Read {
+        channel: ChannelId,
+        saved: Option<ByteCount>,
+        epoch: Epoch,
+        asked: Timestamp,
+        by: Source,
+    },
+    /// The ledger took this note for the spend with this digest.
+    Spent { note: PublicKey, on: Digest },
+    /// A seat signed this figure.
+    Reported { epoch: Epoch, seat: SeatId, relay: RelayId, bps: Rate },
+    /// An account asked to leave this role.
+    Unbonded { account: AccountId, role: Role },
+    /// An account's stake at `height`.
+    Bonds { account: AccountId, bonds: Vec<Bond>, height: u64 },
+    /// A quorum certified this block.
+    Checkpoint(Checkpoint),
+    /// A quorum certified this epoch.
+    Summary(EpochSummary),
+    /// A certified epoch's whole payout table.
+    Payouts(Epoch, Vec<Payout>),
+    /// A certified epoch's whole probe table.
+    Measurements(Epoch, Vec<Measurement>),
+    /// A validator's JSON showed a part of an epoch, with this digest.
+    Shown { by: ValidatorId, epoch: Epoch, part: Part, digest: Digest },
+    /// A validator's JSON showed this supply.
+    Supply { by: ValidatorId, issued: Amount, parts: Vec<Amount> },
+    /// A validator's JSON was not what the interface describes.
+    Garbled { by: ValidatorId, path: String, why: String },
+}
+
+/// Whose word a read is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Source {
+    /// A quorum's, at this height.
+    Log(u64),
+    /// One validator's.
+    Validator(ValidatorId),
+}
+
+/// A stretch of true time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Span {
+    /// When it began.
+    pub from: Timestamp,
+    /// When it ended, or is planned to.
+    pub until: Timestamp,
+}
+
+impl Span {
+    pub(crate) fn contains(&self, moment: Timestamp) -> bool {
+        (self.from..=self.until).contains(&moment)
+    }
+}
+
+/// The system's time, for a process whose clock nobody has tampered with.
+pub fn system_time() -> Timestamp {
+    let since = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    Timestamp(u64::try_from(since.as_millis()).unwrap_or(u64::MAX))
+}

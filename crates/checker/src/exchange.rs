@@ -1,0 +1,103 @@
+//! What a request and its reply put on record. An answer that does not verify is a liar's or a
+//! broken link's, and says nothing about the ledger.
+
+use tollgate_protocol::merkle::Tree;
+use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::{Action, Checkpoint, Digest, Fact, Network, Query, Timestamp, Transaction};
+
+use crate::{Entry, Source};
+
+/// What a request says, whether or not it arrives.
+pub(crate) fn sent(request: &Request) -> Vec<Entry> {
+    match request {
+        Request::Submit(Transaction::Reports(signed)) => {
+            let (seat, epoch) = (signed.signer(), signed.unverified().epoch);
+            let reports = signed.unverified().reports.iter();
+            reports
+                .map(|it| Entry::Reported { epoch, seat, relay: it.relay, bps: it.bps })
+                .collect()
+        }
+        Request::Submit(Transaction::Order(order)) => match order.unverified().action {
+            Action::Unbond(role) => vec![Entry::Unbonded { account: order.signer(), role }],
+            _ => Vec::new(),
+        },
+        _ => Vec::new(),
+    }
+}
+
+/// What a response proves.
+pub(crate) fn answered(
+    network: &Network,
+    asked: Timestamp,
+    request: &Request,
+    response: &Response,
+) -> Option<Vec<Entry>> {
+    Some(match (request, response) {
+        (Request::Submit(transaction), Response::Proof(proof)) => {
+            let (outcome, checkpoint) = proof.verify(network).ok()?;
+            let mut entries = vec![Entry::Checkpoint(*checkpoint)];
+            if outcome.transaction == transaction.digest() {
+                entries.extend(outcomes(transaction, &outcome.fact, checkpoint, asked));
+            }
+            entries
+        }
+        (_, Response::Tip(tip)) => vec![Entry::Checkpoint(*tip.verify(network).ok()?)],
+        (_, Response::Epoch(summary)) => {
+            vec![Entry::Summary(summary.verify(network).ok()?.clone())]
+        }
+        (_, Response::Payout(row)) => vec![Entry::Summary(row.verify(network).ok()?.1.clone())],
+        (_, Response::Payouts(summary, rows)) => {
+            let summary = summary.verify(network).ok()?;
+            let table = Entry::Payouts(summary.epoch, rows.clone());
+            let covered = Tree::new(rows).root() == summary.payouts;
+            [Entry::Summary(summary.clone())].into_iter().chain(covered.then_some(table)).collect()
+        }
+        (_, Response::Measurements(summary, rows)) => {
+            let summary = summary.verify(network).ok()?;
+            let table = Entry::Measurements(summary.epoch, rows.clone());
+            let covered = Tree::new(rows).root() == summary.probes;
+            [Entry::Summary(summary.clone())].into_iter().chain(covered.then_some(table)).collect()
+        }
+        _ => return None,
+    })
+}
+
+fn outcomes(sent: &Transaction, fact: &Fact, block: &Checkpoint, asked: Timestamp) -> Vec<Entry> {
+    let height = block.height;
+    match (sent, fact) {
+        (_, Fact::Refused(_)) => Vec::new(),
+        (Transaction::Claims(claims), Fact::Saved { epoch, refused }) => {
+            let kept = |place| !refused.iter().any(|(at, _)| usize::from(*at) == place);
+            (claims.unverified().receipts.iter().enumerate())
+                .filter(|(place, _)| kept(*place))
+                .map(|(_, it)| (it.channel, it.total))
+                .map(|(channel, total)| Entry::Saved { channel, total, epoch: *epoch, height })
+                .collect()
+        }
+        (Transaction::Spend(spend), _) => {
+            let on = Digest::of("tollgate/record/spend/1", &(&spend.notes, spend.purpose));
+            let mut entries: Vec<_> =
+                spend.notes.iter().map(|note| Entry::Spent { note: note.key, on }).collect();
+            if let Fact::Channels(channels) = fact {
+                entries.extend(channels.iter().flatten().map(|it| Entry::Opened(it.terms)));
+            }
+            entries
+        }
+        (Transaction::Query { query: Query::Channels(ids), .. }, Fact::Channels(channels)) => {
+            let (epoch, by) = (block.epoch, Source::Log(height));
+            let mut entries = Vec::new();
+            for (&channel, state) in ids.iter().zip(channels) {
+                let saved = state.map(|it| it.saved);
+                entries.extend(state.map(|it| Entry::Opened(it.terms)));
+                entries.push(Entry::Read { channel, saved, epoch, asked, by });
+            }
+            entries
+        }
+        (Transaction::Query { query: Query::Accounts(ids), .. }, Fact::Accounts(accounts)) => ids
+            .iter()
+            .zip(accounts)
+            .map(|(&account, state)| Entry::Bonds { account, bonds: state.bonds.clone(), height })
+            .collect(),
+        _ => Vec::new(),
+    }
+}

@@ -1,0 +1,168 @@
+//! The record, sorted by what it is about. A channel costs about 250 bytes however many receipts
+//! it carried, so a run with millions of them fits in memory.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+
+use tollgate_protocol::{
+    AccountId, Amount, Bond, ByteCount, ChannelId, Checkpoint, Digest, Epoch, EpochSummary,
+    Measurement, Payout, PublicKey, Rate, RelayId, Role, SeatId, Terms, Timestamp, ValidatorId,
+};
+
+use crate::{Entry, Part, Source, Span};
+
+#[derive(Default)]
+pub(crate) struct History {
+    pub dishonest: HashSet<PublicKey>,
+    pub partitions: Vec<Span>,
+    pub outages: HashMap<RelayId, Vec<Span>>,
+    pub channels: HashMap<ChannelId, Channel>,
+    /// The channels most recently acknowledged, which are the likeliest to be lost in a crash.
+    pub fresh: VecDeque<ChannelId>,
+    /// The seconds in which some receipt was signed.
+    pub busy_seconds: BTreeSet<u64>,
+    pub cut_offs: Vec<(Timestamp, ChannelId, String)>,
+    pub notes: HashMap<PublicKey, Digest>,
+    pub respent: BTreeSet<PublicKey>,
+    pub reopened: BTreeSet<ChannelId>,
+    pub unbonded: BTreeSet<(AccountId, Role)>,
+    pub bonds: HashMap<AccountId, BTreeMap<u64, Vec<Bond>>>,
+    pub checkpoints: BTreeMap<u64, Vec<Checkpoint>>,
+    pub epochs: BTreeMap<Epoch, Settlement>,
+    pub supplies: BTreeSet<(ValidatorId, Amount, Vec<Amount>)>,
+    pub garbled: BTreeSet<(ValidatorId, String, String)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Channel {
+    pub terms: Option<Terms>,
+    /// Saved before the first epoch.
+    pub preloaded: ByteCount,
+    pub signed: ByteCount,
+    pub acks: Vec<Ack>,
+    pub reads: Vec<Read>,
+}
+
+pub(crate) struct Ack {
+    pub total: ByteCount,
+    pub epoch: Epoch,
+    pub height: u64,
+    pub heard: Timestamp,
+}
+
+pub(crate) struct Read {
+    pub saved: Option<ByteCount>,
+    pub epoch: Epoch,
+    pub asked: Timestamp,
+    pub heard: Timestamp,
+    pub by: Source,
+}
+
+/// All that was heard of one epoch. Each list should hold one thing.
+#[derive(Default)]
+pub(crate) struct Settlement {
+    pub summaries: Vec<EpochSummary>,
+    pub payouts: Option<Vec<Payout>>,
+    pub measurements: Option<Vec<Measurement>>,
+    /// The highest figure that each seat signed for each relay.
+    pub reported: HashMap<(RelayId, SeatId), Rate>,
+    pub shown: BTreeSet<(Part, ValidatorId, Digest)>,
+}
+
+impl History {
+    const FRESH_CHANNELS: usize = 256;
+
+    pub fn add(&mut self, heard: Timestamp, entry: Entry) {
+        match entry {
+            Entry::Dishonest(key) => _ = self.dishonest.insert(key),
+            Entry::Partition(span) => self.partitions.push(span),
+            Entry::Outage(relay, span) => self.outages.entry(relay).or_default().push(span),
+            Entry::Preloaded(state) => {
+                let channel = self.open(state.terms);
+                channel.preloaded = state.saved;
+                channel.signed = channel.signed.max(state.saved);
+            }
+            Entry::Opened(terms) => _ = self.open(terms),
+            Entry::Signed { channel, total } => {
+                let channel = self.channel(channel);
+                channel.signed = channel.signed.max(total);
+                self.busy_seconds.insert(heard.0 / 1000);
+            }
+            Entry::CutOff { channel, why } => self.cut_offs.push((heard, channel, why)),
+            Entry::Saved { channel, total, epoch, height } => {
+                push(&mut self.channel(channel).acks, Ack { total, epoch, height, heard });
+                self.fresh.truncate(Self::FRESH_CHANNELS - 1);
+                self.fresh.push_front(channel);
+            }
+            Entry::Read { channel, saved, epoch, asked, by } => {
+                push(&mut self.channel(channel).reads, Read { saved, epoch, asked, heard, by });
+            }
+            Entry::Spent { note, on } => {
+                if *self.notes.entry(note).or_insert(on) != on {
+                    self.respent.insert(note);
+                }
+            }
+            Entry::Reported { epoch, seat, relay, bps } => {
+                let highest = self.epoch(epoch).reported.entry((relay, seat)).or_default();
+                *highest = bps.max(*highest);
+            }
+            Entry::Unbonded { account, role } => _ = self.unbonded.insert((account, role)),
+            Entry::Bonds { account, bonds, height } => {
+                self.bonds.entry(account).or_default().insert(height, bonds);
+            }
+            Entry::Checkpoint(it) => distinct(self.checkpoints.entry(it.height).or_default(), it),
+            Entry::Summary(summary) => distinct(&mut self.epoch(summary.epoch).summaries, summary),
+            Entry::Payouts(epoch, rows) => self.epoch(epoch).payouts = Some(rows),
+            Entry::Measurements(epoch, rows) => self.epoch(epoch).measurements = Some(rows),
+            Entry::Shown { by, epoch, part, digest } => {
+                self.epoch(epoch).shown.insert((part, by, digest));
+            }
+            Entry::Supply { by, issued, parts } => _ = self.supplies.insert((by, issued, parts)),
+            Entry::Garbled { by, path, why } => _ = self.garbled.insert((by, path, why)),
+        }
+    }
+
+    /// Whether a read is a quorum's word or an honest validator's.
+    pub fn believes(&self, source: Source) -> bool {
+        match source {
+            Source::Log(_) => true,
+            Source::Validator(id) => !self.dishonest.contains(&id.key()),
+        }
+    }
+
+    /// The epochs whose payouts are known, from the first until one is missing.
+    pub fn paid_epochs(&self) -> impl Iterator<Item = (&EpochSummary, &[Payout])> {
+        (0..).map_while(|number| {
+            let epoch = self.epochs.get(&Epoch(number))?;
+            Some((epoch.summaries.first()?, epoch.payouts.as_deref()?))
+        })
+    }
+
+    fn open(&mut self, terms: Terms) -> &mut Channel {
+        if *self.channel(terms.id).terms.get_or_insert(terms) != terms {
+            self.reopened.insert(terms.id);
+        }
+        self.channel(terms.id)
+    }
+
+    fn channel(&mut self, id: ChannelId) -> &mut Channel {
+        self.channels.entry(id).or_default()
+    }
+
+    fn epoch(&mut self, epoch: Epoch) -> &mut Settlement {
+        self.epochs.entry(epoch).or_default()
+    }
+}
+
+/// Most channels have one or two of each sighting, where a `Vec` would make room for four.
+fn push<T>(list: &mut Vec<T>, item: T) {
+    if list.len() < 4 {
+        list.reserve_exact(1);
+    }
+    list.push(item);
+}
+
+fn distinct<T: PartialEq>(list: &mut Vec<T>, item: T) {
+    if !list.contains(&item) {
+        list.push(item);
+    }
+}

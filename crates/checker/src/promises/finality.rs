@@ -1,0 +1,60 @@
+//! Promise 3: there is one certificate for each block and each epoch, the epochs form one chain,
+//! and every honest validator shows exactly what was certified, whenever it is asked.
+
+use tollgate_protocol::{Digest, Epoch};
+
+use super::Findings;
+use crate::history::{History, Settlement};
+use crate::{Breach, Part, Source, shown};
+
+pub(super) fn check(history: &History, findings: &mut Findings) {
+    for (height, _) in history.checkpoints.iter().filter(|(_, all)| all.len() > 1) {
+        findings.add(Breach::ChangedEpoch, format_args!("two blocks are certified at {height}"));
+    }
+    for (&epoch, settlement) in &history.epochs {
+        if settlement.summaries.len() > 1 {
+            findings.add(Breach::ChangedEpoch, format_args!("epoch {epoch} was certified twice"));
+        }
+        check_link(history, epoch, settlement, findings);
+        check_shown(history, epoch, settlement, findings);
+    }
+    for (by, path, why) in &history.garbled {
+        if history.believes(Source::Validator(*by)) {
+            findings.add(Breach::ChangedEpoch, format_args!("{by:.12} garbled {path}: {why}"));
+        }
+    }
+    if history.paid_epochs().next().is_none() {
+        findings.add(Breach::Unproven, format_args!("no epoch was read"));
+    }
+}
+
+fn check_link(history: &History, epoch: Epoch, settlement: &Settlement, findings: &mut Findings) {
+    let Some(summary) = settlement.summaries.first() else { return };
+    let before = epoch.previous().and_then(|it| history.epochs.get(&it)?.summaries.first());
+    if before.is_some_and(|it| (it.root(), it.end_ms) != (summary.previous, summary.start_ms)) {
+        let detail = format_args!("epoch {epoch} does not follow from the one before");
+        findings.add(Breach::ChangedEpoch, detail);
+    }
+    let whole = |it: &Settlement| it.payouts.is_some() && it.measurements.is_some();
+    let overtaken = history.epochs.range(epoch.next()..).any(|(_, later)| whole(later));
+    if overtaken && !whole(settlement) {
+        let detail = format_args!("no validator could give the tables of epoch {epoch}");
+        findings.add(Breach::Unproven, detail);
+    }
+}
+
+fn check_shown(history: &History, epoch: Epoch, settlement: &Settlement, findings: &mut Findings) {
+    for part in Part::ALL {
+        let mut right: Option<Digest> = match part {
+            Part::Summary => settlement.summaries.first().map(shown::of_summary),
+            Part::Payouts => settlement.payouts.as_deref().map(shown::of_payouts),
+            Part::Probes => settlement.measurements.as_deref().map(shown::of_measurements),
+        };
+        for &(_, by, digest) in settlement.shown.iter().filter(|shown| shown.0 == part) {
+            if history.believes(Source::Validator(by)) && *right.get_or_insert(digest) != digest {
+                let path = part.path(epoch);
+                findings.add(Breach::ChangedEpoch, format_args!("{by:.12} showed another {path}"));
+            }
+        }
+    }
+}

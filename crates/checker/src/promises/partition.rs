@@ -1,0 +1,43 @@
+//! Promise 5: in a partition, a channel with money left keeps working.
+//!
+//! Users say when a relay cuts them off. That is excused only if the relay cheats or was down, or
+//! the channel was spent or had expired. In case they say nothing, a network that was busy before
+//! a partition must also be busy late in it.
+
+use tollgate_protocol::{ChannelId, Timestamp};
+
+use super::Findings;
+use crate::history::History;
+use crate::{Breach, Span};
+
+/// How long after a relay is back its users may still be giving up on old connections.
+const NOTICE_MS: u64 = 15_000;
+
+pub(super) fn check(history: &History, findings: &mut Findings) {
+    for (at, id, why) in &history.cut_offs {
+        if history.partitions.iter().any(|it| it.contains(*at)) && !excused(history, *id, *at) {
+            let detail = format_args!("channel {id:.12} had money left at {}, and: {why}", at.0);
+            findings.add(Breach::CutOff, detail);
+        }
+    }
+    for &Span { from, until } in &history.partitions {
+        let (start, end) = (from.0 / 1000, until.0 / 1000);
+        let half = end.saturating_sub(start) / 2;
+        let busy = |seconds| history.busy_seconds.range(seconds).next().is_some();
+        if half >= 5 && busy(start.saturating_sub(half)..start) && !busy(end - half..end) {
+            let detail = format_args!("nothing was carried in the last {half} s of a partition");
+            findings.add(Breach::CutOff, detail);
+        }
+    }
+}
+
+fn excused(history: &History, id: ChannelId, at: Timestamp) -> bool {
+    let Some(channel) = history.channels.get(&id) else { return true };
+    let Some(terms) = channel.terms else { return true };
+    let mut outages = history.outages.get(&terms.relay).into_iter().flatten();
+    let mut blocks = history.checkpoints.values().flatten();
+    history.dishonest.contains(&terms.relay.key())
+        || outages.any(|span| Span { until: span.until.plus_ms(NOTICE_MS), ..*span }.contains(at))
+        || channel.signed >= terms.deposit
+        || blocks.any(|block| block.time <= at && block.epoch >= terms.expires)
+}

@@ -1,0 +1,89 @@
+//! Promises 1 and 2, relay by relay: the payout rows count each saved byte exactly once.
+//!
+//! By the end of each epoch, a relay's rows must have counted at least what was acknowledged for
+//! that epoch or before. They may have counted no more than any later read shows to be saved, and
+//! may never have paid for more than clients signed.
+
+use std::collections::HashMap;
+
+use tollgate_protocol::{ByteCount, Epoch, RelayId};
+
+use super::Findings;
+use crate::history::{Channel, History};
+use crate::{Breach, Source};
+
+pub(super) fn check(history: &History, findings: &mut Findings) {
+    let epochs: Vec<_> = history.paid_epochs().collect();
+    let mut relays = HashMap::<RelayId, Account>::new();
+    let mut strays = 0;
+    for channel in history.channels.values() {
+        match channel.terms {
+            Some(terms) => relays.entry(terms.relay).or_default().add(channel, epochs.len()),
+            None => strays += usize::from(!channel.acks.is_empty()),
+        }
+    }
+    if strays > 0 {
+        let detail = format_args!("{strays} channels took receipts, and nobody saw them opened");
+        findings.add(Breach::Unproven, detail);
+    }
+    for (place, (summary, rows)) in epochs.into_iter().enumerate() {
+        for row in rows {
+            let account = relays.entry(row.relay).or_default();
+            account.counted += u128::from(row.signed_bytes.0);
+            account.paid += u128::from(row.paid_bytes.0) + u128::from(row.probe_bytes.0);
+        }
+        for (&relay, account) in &mut relays {
+            account.compare(relay, summary.epoch, place, findings);
+        }
+    }
+    for (relay, Account { paid, signed, .. }) in relays {
+        if paid > signed {
+            let detail = format_args!("relay {relay:.12} was paid for {paid} of {signed} signed");
+            findings.add(Breach::Overpayment, detail);
+        }
+    }
+}
+
+#[derive(Default)]
+struct Account {
+    signed: u128,
+    /// For each epoch, the least and the most that can have been counted by its end.
+    bounds: Vec<(u128, u128)>,
+    counted: u128,
+    paid: u128,
+    reported: bool,
+}
+
+impl Account {
+    fn add(&mut self, channel: &Channel, epochs: usize) {
+        let new = |total: ByteCount| u128::from(total.saturating_sub(channel.preloaded).0);
+        self.signed += new(channel.signed);
+        self.bounds.resize(epochs, (0, 0));
+        for (epoch, (least, most)) in (0..).map(Epoch).zip(&mut self.bounds) {
+            let acked = channel.acks.iter().filter(|ack| ack.epoch <= epoch).map(|ack| ack.total);
+            // The epoch before a read's own may still be in its grace, and taking claims.
+            let later = (channel.reads.iter())
+                .filter(|read| matches!(read.by, Source::Log(_)) && read.epoch > epoch.next())
+                .filter_map(|read| read.saved);
+            *least += new(acked.max().unwrap_or_default());
+            *most += new(later.fold(channel.signed, ByteCount::min));
+        }
+    }
+
+    fn compare(&mut self, relay: RelayId, epoch: Epoch, place: usize, findings: &mut Findings) {
+        let (least, most) = self.bounds.get(place).copied().unwrap_or_default();
+        let (breach, bound, what) = match self.counted {
+            // Every later epoch would repeat the same difference.
+            _ if self.reported => return,
+            counted if counted < least => (Breach::LostReceipt, least, "were acknowledged"),
+            counted if counted > most => (Breach::DoubleCount, most, "can have been saved"),
+            _ => return,
+        };
+        self.reported = true;
+        let counted = self.counted;
+        let detail = format_args!(
+            "through epoch {epoch}, relay {relay:.12}'s rows count {counted} bytes; {bound} {what}"
+        );
+        findings.add(breach, detail);
+    }
+}

@@ -1,0 +1,91 @@
+//! Promises 1 and 2, channel by channel: what is saved never falls, and never passes what was
+//! signed or deposited.
+//!
+//! A read must show every total that was certified at an earlier height, and every total that had
+//! been heard before the read was asked. The second rule is what catches a validator that answers
+//! from an old disk, or a whole network that forgot its last blocks.
+
+use tollgate_protocol::{ByteCount, ChannelId, Params, Timestamp};
+
+use super::Findings;
+use crate::history::{Channel, History, Read};
+use crate::{Breach, Source};
+
+/// How far hosts' clocks may differ.
+const SKEW_MS: u64 = 250;
+/// A quorum certifies without the slowest validator, whose own word may trail it by this much.
+const LAG_MS: u64 = 5_000;
+
+pub(super) fn check(history: &History, params: &Params, findings: &mut Findings) {
+    for id in &history.reopened {
+        findings.add(Breach::Overdraft, format_args!("the terms of channel {id:.12} changed"));
+    }
+    for (&id, channel) in &history.channels {
+        let reads: Vec<_> = channel.reads.iter().filter(|it| history.believes(it.by)).collect();
+        let floors = floors(channel, &reads);
+        if let Some(highest) = floors.iter().map(|floor| floor.total).max() {
+            check_ceilings(id, channel, highest, findings);
+        }
+        // The earliest that a channel can be forgotten is this long after it last took a receipt.
+        let kept_epochs = params.closed_epochs.min(params.claim_epochs);
+        let kept_until = channel.acks.iter().map(|ack| ack.epoch.plus(kept_epochs)).min();
+        for read in reads {
+            if read.saved.is_some() || kept_until.is_some_and(|until| read.epoch < until) {
+                check_read(id, read, &floors, findings);
+            }
+        }
+    }
+}
+
+/// Evidence that at least this much is saved.
+struct Floor {
+    total: ByteCount,
+    heard: Timestamp,
+    by: Source,
+}
+
+fn floors(channel: &Channel, reads: &[&Read]) -> Vec<Floor> {
+    let acks = channel.acks.iter();
+    let acks =
+        acks.map(|it| Floor { total: it.total, heard: it.heard, by: Source::Log(it.height) });
+    let reads = reads.iter();
+    let reads = reads.filter_map(|it| Some(Floor { total: it.saved?, heard: it.heard, by: it.by }));
+    acks.chain(reads).collect()
+}
+
+fn check_ceilings(id: ChannelId, channel: &Channel, saved: ByteCount, findings: &mut Findings) {
+    let (saved, signed) = (saved.0, channel.signed.0);
+    if saved > signed {
+        let detail = format_args!("channel {id:.12} has {saved} saved, and only {signed} signed");
+        findings.add(Breach::Overpayment, detail);
+    }
+    if let Some(deposit) = channel.terms.map(|it| it.deposit.0).filter(|&it| saved > it) {
+        let detail = format_args!("channel {id:.12} has {saved} saved, on a deposit of {deposit}");
+        findings.add(Breach::Overdraft, detail);
+    }
+}
+
+fn check_read(id: ChannelId, read: &Read, floors: &[Floor], findings: &mut Findings) {
+    let precedes = |floor: &&Floor| {
+        let waited = read.asked.ms_since(floor.heard);
+        match (floor.by, read.by) {
+            (Source::Log(earlier), Source::Log(later)) => earlier < later || waited > SKEW_MS,
+            (_, Source::Log(_)) => waited > SKEW_MS,
+            (earlier, later) if earlier == later => waited > 0,
+            _ => waited > LAG_MS,
+        }
+    };
+    let higher = floors.iter().filter(|floor| floor.total > read.saved.unwrap_or_default());
+    if let Some(floor) = higher.filter(precedes).min_by_key(|floor| floor.heard) {
+        let detail = format_args!(
+            "channel {id:.12} had {} saved by {:?}; {} ms later, at {}, {:?} showed {:?}",
+            floor.total.0,
+            floor.by,
+            read.asked.ms_since(floor.heard),
+            read.asked.0,
+            read.by,
+            read.saved.map(|saved| saved.0),
+        );
+        findings.add(Breach::LostReceipt, detail);
+    }
+}

@@ -1,0 +1,235 @@
+//! Asks every validator what anyone may ask, again and again, and records the answers.
+//!
+//! Each validator is polled on its own, so that one which is frozen does not hide the moment when
+//! another comes back from an old disk. Each round reads the supply, the channels most recently
+//! acknowledged, every epoch that is new to it and one older epoch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::{join_all, try_join_all};
+use http::{Method, StatusCode};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
+use rand::seq::IteratorRandom;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tollgate_protocol::rpc::{self, Request};
+use tollgate_protocol::{
+    AccountId, Amount, ByteCount, ChannelId, Endpoint, Epoch, Network, Query, Transaction,
+};
+
+use crate::history::History;
+use crate::{Entry, Part, Recorder, Source};
+
+const PAUSE: Duration = Duration::from_millis(500);
+/// Long enough for a whole epoch of 40,000 relays on a busy machine.
+const PATIENCE: Duration = Duration::from_secs(20);
+const CHANNELS_A_ROUND: usize = 8;
+const QUERIES_AT_ONCE: usize = 32;
+
+/// A member of the public who trusts no validator.
+pub struct Reader {
+    network: Network,
+    validators: Vec<Endpoint>,
+    recorder: Recorder,
+    http: Client<HttpConnector, Full<Bytes>>,
+}
+
+impl Reader {
+    /// A reader of these validators.
+    pub fn new(network: Network, validators: Vec<Endpoint>, recorder: Recorder) -> Self {
+        let http = Client::builder(TokioExecutor::new()).build_http();
+        Self { network, validators, recorder, http }
+    }
+
+    /// Reads until it is dropped, or the record cannot be read.
+    pub async fn watch(&self) -> io::Result<()> {
+        try_join_all(self.validators.iter().map(|it| self.follow(it))).await.map(drop)
+    }
+
+    /// Reads every epoch from every validator, and every channel and bond through the log. Call it
+    /// when the run is over and the validators are still up.
+    pub async fn sweep(&self) -> io::Result<()> {
+        for validator in &self.validators {
+            let Some(settled) = self.settled(validator).await else { continue };
+            for epoch in (0..=settled.0).map(Epoch) {
+                self.read_tables(validator, epoch).await?;
+                self.read_epoch(validator, epoch).await;
+            }
+        }
+        let (channels, accounts) = self.recorder.study(|history| {
+            let used = history.channels.iter().filter(|(_, it)| it.signed > it.preloaded);
+            (used.map(|(id, _)| *id).collect::<Vec<_>>(), self.stakers(history))
+        })?;
+        let channels = channels.chunks(Transaction::MAX_ITEMS).map(|it| Query::Channels(it.into()));
+        let accounts = accounts.chunks(Transaction::MAX_ITEMS).map(|it| Query::Accounts(it.into()));
+        let queries: Vec<_> = channels.chain(accounts).enumerate().collect();
+        let ask = |(turn, query)| async move {
+            let request = Request::Submit(Transaction::query(query));
+            for validator in self.validators.iter().cycle().skip(turn).take(self.validators.len()) {
+                if self.call(validator, &request).await {
+                    break;
+                }
+            }
+        };
+        futures::stream::iter(queries).for_each_concurrent(QUERIES_AT_ONCE, ask).await;
+        Ok(())
+    }
+
+    async fn follow(&self, validator: &Endpoint) -> io::Result<()> {
+        let mut next = Epoch(0);
+        loop {
+            tokio::time::sleep(PAUSE).await;
+            // A validator that is catching up must refuse these, so they are asked regardless.
+            let settled = self.settled(validator).await;
+            let epoch = settled.map_or(Epoch(0), Epoch::next).max(next).next();
+            let (channels, stakers) = self.recorder.study(|history| {
+                let fresh = history.fresh.iter().copied();
+                let stakers = (settled >= Some(next)).then(|| self.stakers(history));
+                (fresh.sample(&mut rand::rng(), CHANNELS_A_ROUND), stakers)
+            })?;
+            join_all(channels.iter().map(|&id| self.read_channel(validator, id, epoch))).await;
+            self.read_supply(validator).await;
+            let (Some(settled), Some(stakers)) = (settled, stakers) else { continue };
+            for epoch in (next.0..=settled.0).map(Epoch) {
+                self.read_tables(validator, epoch).await?;
+                self.read_epoch(validator, epoch).await;
+            }
+            self.read_epoch(validator, Epoch(rand::random_range(0..=settled.0))).await;
+            next = settled.next();
+            let stakers = stakers.into_iter().sample(&mut rand::rng(), Transaction::MAX_ITEMS);
+            for query in [Query::Channels(channels), Query::Accounts(stakers)] {
+                self.call(validator, &Request::Submit(Transaction::query(query))).await;
+            }
+        }
+    }
+
+    /// Every founder, relay and seat that the record has heard of.
+    fn stakers(&self, history: &History) -> Vec<AccountId> {
+        let mut all: BTreeSet<_> = history.bonds.keys().copied().collect();
+        all.extend(self.network.genesis().validators.iter().map(|id| id.account()));
+        for row in history
+            .epochs
+            .values()
+            .rev()
+            .find_map(|it| it.measurements.as_ref())
+            .into_iter()
+            .flatten()
+        {
+            all.insert(row.relay.account());
+            all.extend(row.committee.iter().map(|seat| seat.account()));
+        }
+        all.into_iter().collect()
+    }
+
+    async fn settled(&self, validator: &Endpoint) -> Option<Epoch> {
+        #[derive(Deserialize)]
+        struct Status {
+            settled_epoch: Option<Epoch>,
+        }
+        self.json::<Status>(validator, "/v1/status").await??.settled_epoch
+    }
+
+    async fn read_channel(&self, validator: &Endpoint, channel: ChannelId, epoch: Epoch) {
+        #[derive(Deserialize)]
+        struct Shown {
+            saved_bytes: ByteCount,
+        }
+        let (asked, by) = (self.recorder.now(), Source::Validator(validator.id));
+        if let Some(shown) = self.json::<Shown>(validator, &format!("/v1/channels/{channel}")).await
+        {
+            let saved = shown.map(|shown| shown.saved_bytes);
+            self.recorder.note(Entry::Read { channel, saved, epoch, asked, by });
+        }
+    }
+
+    async fn read_supply(&self, validator: &Endpoint) {
+        #[derive(Deserialize)]
+        struct Shown {
+            issued: Amount,
+            r#where: BTreeMap<String, Amount>,
+        }
+        if let Some(Some(Shown { issued, r#where })) = self.json(validator, "/v1/supply").await {
+            let parts = r#where.into_values().collect();
+            self.recorder.note(Entry::Supply { by: validator.id, issued, parts });
+        }
+    }
+
+    /// Fetches an epoch's certified tables, unless the record has them.
+    async fn read_tables(&self, validator: &Endpoint, epoch: Epoch) -> io::Result<()> {
+        let (payouts, measurements) = self.recorder.study(|history| {
+            let known = history.epochs.get(&epoch);
+            known.map(|it| (it.payouts.is_some(), it.measurements.is_some())).unwrap_or_default()
+        })?;
+        let request = if payouts { Request::Epoch(epoch) } else { Request::Payouts(epoch) };
+        self.call(validator, &request).await;
+        if !measurements {
+            self.call(validator, &Request::Measurements(epoch)).await;
+        }
+        Ok(())
+    }
+
+    async fn read_epoch(&self, validator: &Endpoint, epoch: Epoch) {
+        for part in Part::ALL {
+            let (by, path) = (validator.id, part.path(epoch));
+            let Some(Some(json)) = self.get(validator, &path).await else { continue };
+            let digest = tokio::task::spawn_blocking(move || part.digest(&json)).await;
+            self.recorder.note(match digest.expect("parsing does not panic") {
+                Ok(digest) => Entry::Shown { by, epoch, part, digest },
+                Err(why) => Entry::Garbled { by, path, why: why.to_string() },
+            });
+        }
+    }
+
+    /// Whether the validator answered.
+    async fn call(&self, validator: &Endpoint, request: &Request) -> bool {
+        let (asked, body) = (self.recorder.now(), rpc::encode(request));
+        let answer = self.fetch(validator, Method::POST, rpc::PATH, body).await;
+        let Some(reply) = answer.and_then(|(_, body)| rpc::decode_reply(&body).ok()) else {
+            return false;
+        };
+        self.recorder.reply(&self.network, asked, request, &reply);
+        reply.is_ok()
+    }
+
+    async fn json<T: DeserializeOwned>(&self, from: &Endpoint, path: &str) -> Option<Option<T>> {
+        let Some(json) = self.get(from, path).await? else { return Some(None) };
+        let garbled = |why: &serde_json::Error| {
+            let (by, path, why) = (from.id, path.into(), why.to_string());
+            self.recorder.note(Entry::Garbled { by, path, why });
+        };
+        serde_json::from_slice(&json).inspect_err(garbled).ok().map(Some)
+    }
+
+    /// `None` is no answer, and `Some(None)` the answer that there is no such thing.
+    async fn get(&self, validator: &Endpoint, path: &str) -> Option<Option<Bytes>> {
+        match self.fetch(validator, Method::GET, path, Vec::new()).await? {
+            (StatusCode::OK, body) => Some(Some(body)),
+            (StatusCode::NOT_FOUND, _) => Some(None),
+            _ => None,
+        }
+    }
+
+    async fn fetch(
+        &self,
+        validator: &Endpoint,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Option<(StatusCode, Bytes)> {
+        let uri = format!("http://{}{path}", validator.api);
+        let request = http::Request::builder().method(method).uri(uri).body(body.into()).ok()?;
+        let exchange = async {
+            let (head, body) = self.http.request(request).await.ok()?.into_parts();
+            let body = Limited::new(body, rpc::MAX_RESPONSE_BYTES).collect().await.ok()?;
+            Some((head.status, body.to_bytes()))
+        };
+        tokio::time::timeout(PATIENCE, exchange).await.ok()?
+    }
+}

@@ -1,0 +1,176 @@
+//! Keeps the record: in memory for a run in one process, or in a folder for a run in many.
+//!
+//! Each process appends to a file of its own, a frame at a time and without a buffer, so that one
+//! which is killed has recorded every receipt that it let out. The folder must be on a disk that
+//! the run's faults leave alone.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tollgate_protocol::rpc::{Reply, Request};
+use tollgate_protocol::{ByteCount, ChannelId, Network, Timestamp, codec};
+
+use crate::history::History;
+use crate::{Entry, Violation, exchange, promises, system_time};
+
+const EXTENSION: &str = "record";
+
+/// One process's pen. Clones share it.
+#[derive(Clone)]
+pub struct Recorder(Arc<Inner>);
+
+struct Inner {
+    clock: fn() -> Timestamp,
+    disk: Option<Disk>,
+    history: Mutex<History>,
+}
+
+struct Disk {
+    folder: PathBuf,
+    own: Mutex<File>,
+    /// How much of each file is in the history.
+    read: Mutex<HashMap<PathBuf, u64>>,
+}
+
+impl Recorder {
+    /// A record that only this process writes.
+    pub fn in_memory() -> Self {
+        Self(Arc::new(Inner { clock: system_time, disk: None, history: Mutex::default() }))
+    }
+
+    /// A new file in the run's folder. `name` is for people, and need not be unique. `clock`
+    /// tells the true time, whatever this process's nodes have been made to believe.
+    pub fn create(folder: &Path, name: &str, clock: fn() -> Timestamp) -> io::Result<Self> {
+        fs::create_dir_all(folder)?;
+        let name = format!("{name}-{:016x}.{EXTENSION}", rand::random::<u64>());
+        let own = Mutex::new(File::create_new(folder.join(name))?);
+        let disk = Some(Disk { folder: folder.into(), own, read: Mutex::default() });
+        Ok(Self(Arc::new(Inner { clock, disk, history: Mutex::default() })))
+    }
+
+    /// The true time.
+    pub fn now(&self) -> Timestamp {
+        (self.0.clock)()
+    }
+
+    /// Records a receipt. Call it before the receipt leaves its signer.
+    pub fn signed(&self, channel: ChannelId, total: ByteCount) {
+        self.note(Entry::Signed { channel, total });
+    }
+
+    /// Records a request to the validators. Call it before the request leaves.
+    pub fn request(&self, request: &Request) {
+        self.note_all(exchange::sent(request));
+    }
+
+    /// Records what the reply to a request proves. `asked` is when the request left.
+    pub fn reply(&self, network: &Network, asked: Timestamp, request: &Request, reply: &Reply) {
+        let response = reply.as_ref().ok();
+        let entries = response.and_then(|it| exchange::answered(network, asked, request, it));
+        self.note_all(entries.unwrap_or_default());
+    }
+
+    /// Records one thing, as heard now.
+    pub fn note(&self, entry: Entry) {
+        self.note_all(vec![entry]);
+    }
+
+    /// Records many things, as heard now, for the cost of one lock or write.
+    pub fn note_all(&self, entries: Vec<Entry>) {
+        self.note_at(self.now(), entries);
+    }
+
+    /// Records things that were heard at another time.
+    ///
+    /// # Panics
+    /// If the record cannot be written: a run with half a record proves nothing.
+    pub fn note_at(&self, heard: Timestamp, entries: Vec<Entry>) {
+        match &self.0.disk {
+            _ if entries.is_empty() => {}
+            Some(disk) => {
+                let frame = codec::encode(&codec::encode(&(heard, entries)));
+                disk.own.lock().write_all(&frame).expect("the record should be writable");
+            }
+            None => {
+                let mut history = self.0.history.lock();
+                entries.into_iter().for_each(|entry| history.add(heard, entry));
+            }
+        }
+    }
+
+    /// Holds all that every process has recorded so far to the promises.
+    pub fn check(&self, network: &Network) -> io::Result<Vec<Violation>> {
+        self.study(|history| promises::check(history, network))
+    }
+
+    pub(crate) fn study<T>(&self, look: impl FnOnce(&History) -> T) -> io::Result<T> {
+        let mut history = self.0.history.lock();
+        if let Some(disk) = &self.0.disk {
+            disk.catch_up(&mut history)?;
+        }
+        Ok(look(&history))
+    }
+}
+
+impl Disk {
+    fn catch_up(&self, history: &mut History) -> io::Result<()> {
+        let mut read = self.read.lock();
+        for file in fs::read_dir(&self.folder)? {
+            let path = file?.path();
+            if path.extension().is_some_and(|extension| extension == EXTENSION) {
+                let file = File::open(&path)?;
+                read_frames(file, read.entry(path).or_default(), history)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Stops before a frame that is still being written, or whose writer was killed.
+fn read_frames(mut file: File, offset: &mut u64, history: &mut History) -> io::Result<()> {
+    let end = file.metadata()?.len();
+    file.seek(SeekFrom::Start(*offset))?;
+    let mut file = BufReader::new(file);
+    let mut header = [0; 4];
+    while *offset + 4 <= end {
+        file.read_exact(&mut header)?;
+        let length = u32::from_le_bytes(header);
+        let next = *offset + 4 + u64::from(length);
+        if next > end {
+            break;
+        }
+        let mut frame = vec![0; length as usize];
+        file.read_exact(&mut frame)?;
+        let (heard, entries): (Timestamp, Vec<Entry>) = borsh::from_slice(&frame)?;
+        entries.into_iter().for_each(|entry| history.add(heard, entry));
+        *offset = next;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn processes_share_a_folder_and_a_torn_last_frame_waits_until_it_is_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        let [writer, reader] =
+            ["a", "a"].map(|it| Recorder::create(folder.path(), it, system_time).unwrap());
+        let channel = ChannelId([1; 32]);
+        let signed = || reader.study(|history| history.channels[&channel].signed).unwrap();
+        writer.signed(channel, ByteCount(5));
+
+        let entries = vec![Entry::Signed { channel, total: ByteCount(9) }];
+        let frame = codec::encode(&codec::encode(&(system_time(), entries)));
+        let mut file = writer.0.disk.as_ref().unwrap().own.lock();
+        file.write_all(&frame[..20]).unwrap();
+        assert_eq!(signed(), ByteCount(5));
+        file.write_all(&frame[20..]).unwrap();
+        assert_eq!(signed(), ByteCount(9));
+    }
+}

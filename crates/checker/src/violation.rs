@@ -1,0 +1,61 @@
+//! The ways in which a promise can be broken.
+
+use std::fmt;
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Violation {
+    /// Its kind.
+    pub breach: Breach,
+    /// Who, when and by how much.
+    pub detail: String,
+}
+
+/// A kind of [`Violation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Breach {
+    /// An acknowledged receipt was missing from a later read, or from its epoch's payouts.
+    LostReceipt,
+    /// Payouts counted more than is saved.
+    DoubleCount,
+    /// More was saved or paid than clients signed.
+    Overpayment,
+    /// More was saved on a channel than was deposited, or its terms changed.
+    Overdraft,
+    /// A relay was paid more than its scores allow.
+    OverCap,
+    /// Two readings of one epoch or block differ.
+    ChangedEpoch,
+    /// A score is above what a majority of its committee measured.
+    ScoreWithoutMajority,
+    /// A funded channel stopped working in a partition.
+    CutOff,
+    /// Money appeared or vanished, or a note was spent twice.
+    Unconserved,
+    /// An honest party's stake fell.
+    LostStake,
+    /// The record is too thin to show that the promises held.
+    Unproven,
+}
+
+impl Breach {
+    /// Which promise it breaks.
+    pub const fn promise(self) -> &'static str {
+        match self {
+            Self::LostReceipt | Self::DoubleCount => "promise 1",
+            Self::Overpayment | Self::Overdraft => "promise 2",
+            Self::ChangedEpoch => "promise 3",
+            Self::ScoreWithoutMajority | Self::OverCap => "promise 4",
+            Self::CutOff => "promise 5",
+            Self::Unconserved => "conservation",
+            Self::LostStake => "honest stake",
+            Self::Unproven => "the record",
+        }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}, {:?}: {}", self.breach.promise(), self.breach, self.detail)
+    }
+}

@@ -1,0 +1,277 @@
+//! A small ledger with one bug planted in it at a time. The checker sees only signed requests and
+//! certified replies, as in a real run, and must name that bug and no other.
+
+use tollgate_checker::{Breach, Entry, Part, Recorder, Source, Span};
+use tollgate_protocol::merkle::Tree;
+use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::testing::Authority;
+use tollgate_protocol::*;
+
+macro_rules! planted {
+    ($($test:ident: $bug:ident => [$($breach:ident),*];)*) => {
+        #[derive(Clone, Copy, PartialEq)]
+        enum Bug { $($bug),* }
+        $(#[test]
+        fn $test() {
+            assert_eq!(breaches(Bug::$bug), [$(Breach::$breach),*]);
+        })*
+    };
+}
+
+planted! {
+    a_correct_ledger_breaks_nothing: None => [];
+    a_receipt_missing_from_the_payouts_is_lost: ForgetsToPay => [LostReceipt];
+    a_receipt_missing_from_a_later_read_is_lost: RollsBack => [LostReceipt];
+    a_validator_that_answers_from_an_old_disk_loses_a_receipt: AnswersStale => [LostReceipt];
+    a_channel_forgotten_too_soon_loses_its_receipts: ForgetsChannel => [LostReceipt];
+    a_replay_that_counts_again_is_a_double_count: CountsReplay => [DoubleCount];
+    paying_the_whole_deposit_is_an_overpayment: PaysDeposit => [DoubleCount, Overpayment];
+    saving_a_forged_receipt_is_an_overpayment: SavesForgery => [DoubleCount, Overpayment];
+    saving_more_than_the_deposit_is_an_overdraft: IgnoresDeposit => [Overdraft];
+    paying_a_slow_relay_in_full_is_over_its_cap: IgnoresCap => [OverCap];
+    a_second_certificate_changes_an_epoch: Resettles => [ChangedEpoch];
+    a_validator_that_shows_other_payouts_changes_an_epoch: ShowsOtherPayouts => [ChangedEpoch];
+    a_known_liar_may_show_what_it_likes: LiarShowsOtherPayouts => [];
+    two_blocks_at_one_height_are_a_fork: Forks => [ChangedEpoch];
+    scoring_by_the_best_vote_lacks_a_majority: TakesBestVote => [ScoreWithoutMajority];
+    votes_that_no_seat_signed_are_no_majority: InventsVotes => [ScoreWithoutMajority];
+    a_score_kept_after_a_missed_quorum_is_a_guess: KeepsOldScore => [ScoreWithoutMajority];
+    a_relay_that_needs_the_ledger_cuts_off_a_channel: RefusesInPartition => [CutOff];
+    a_partition_with_no_traffic_cut_everyone_off: StallsInPartition => [CutOff];
+    a_relay_that_was_down_is_excused: DownInPartition => [];
+    a_missing_unit_is_unconserved: LeaksUnit => [Unconserved];
+    a_note_taken_twice_is_unconserved: TakesNoteTwice => [Unconserved];
+    slashing_an_honest_relay_loses_its_stake: Slashes => [LostStake];
+    an_empty_record_proves_nothing: NeverSettles => [Unproven];
+}
+
+const EPOCH_MS: u64 = 60_000;
+const DEPOSIT: u64 = 50_000_000;
+const VALIDATOR: ValidatorId = ValidatorId([0; 32]);
+
+/// Three epochs, in each of which one client signs for a megabyte more.
+fn breaches(bug: Bug) -> Vec<Breach> {
+    let mut world = World::new(bug);
+    world.open();
+    for epoch in (0..3).map(Epoch) {
+        world.carry(epoch);
+        world.read(epoch);
+        if bug != Bug::NeverSettles {
+            world.settle(epoch);
+        }
+    }
+    world.read(Epoch(4));
+    world.partition();
+    let violations = world.recorder.check(world.authority.network()).expect("it is in memory");
+    let mut breaches: Vec<_> = violations.iter().map(|violation| violation.breach).collect();
+    breaches.dedup();
+    breaches
+}
+
+struct World {
+    bug: Bug,
+    authority: Authority,
+    recorder: Recorder,
+    client: SecretKey,
+    relay: SecretKey,
+    seats: Vec<SecretKey>,
+    height: u64,
+    saved: u64,
+    counted: u64,
+    previous: Digest,
+}
+
+impl World {
+    fn new(bug: Bug) -> Self {
+        Self {
+            bug,
+            authority: Authority::new(Params::for_epoch_ms(EPOCH_MS), Vec::new()),
+            recorder: Recorder::in_memory(),
+            client: SecretKey::generate(),
+            relay: SecretKey::generate(),
+            seats: (0..9).map(|_| SecretKey::generate()).collect(),
+            height: 0,
+            saved: 0,
+            counted: 0,
+            previous: Digest::ZERO,
+        }
+    }
+
+    fn open(&mut self) {
+        let size = Denomination::all().last().expect("there are denominations");
+        let note = self.authority.note(&self.client, Generation(0), size);
+        let notes = [(note, self.client.clone())];
+        let spend = |purpose| Transaction::Spend(Spend::new(self.network(), &notes, purpose));
+        let (open, again) = (spend(Purpose::Channel(self.relay.id())), spend(Purpose::Pass));
+        self.submit(Epoch(0), open, Fact::Channels(vec![Some(self.state(0))]));
+        let fact = match self.bug {
+            Bug::TakesNoteTwice => Fact::Pass(note.key),
+            _ => Fact::Refused(Refusal::SpentNote),
+        };
+        self.submit(Epoch(0), again, fact);
+    }
+
+    fn carry(&mut self, epoch: Epoch) {
+        self.saved += 1_000_000;
+        // The last receipt never reaches the relay, which leaves room for a bug to hide in.
+        self.recorder.signed(self.client.id(), ByteCount(self.saved + 500));
+        let receipt = *Receipt::sign(self.network(), &self.client, ByteCount(self.saved));
+        let forgery = Receipt { total: ByteCount(self.saved + 501), ..receipt };
+        let claims = Claims { receipts: vec![receipt, forgery], close: Vec::new() };
+        let claims = Transaction::Claims(Signed::new(self.network(), &self.relay, claims));
+        let fooled = self.bug == Bug::SavesForgery && epoch == Epoch(2);
+        let refused = if fooled { Vec::new() } else { vec![(1, Refusal::BadSignature)] };
+        self.submit(epoch, claims, Fact::Saved { epoch, refused });
+        self.saved += if fooled { 501 } else { 0 };
+    }
+
+    fn read(&mut self, epoch: Epoch) {
+        let state = match self.bug {
+            Bug::RollsBack if epoch == Epoch(1) => Some(self.state(self.saved - 1)),
+            Bug::ForgetsChannel if epoch == Epoch(2) => None,
+            _ => Some(self.state(self.saved)),
+        };
+        let channel = self.client.id();
+        self.query(epoch, Query::Channels(vec![channel]), Fact::Channels(vec![state]));
+
+        let saved = Some(ByteCount(self.saved - u64::from(self.bug == Bug::AnswersStale)));
+        let (asked, by) = (self.recorder.now().plus_ms(10_000), Source::Validator(VALIDATOR));
+        if epoch == Epoch(2) {
+            self.recorder.note_at(asked, vec![Entry::Read { channel, saved, epoch, asked, by }]);
+        }
+
+        let stake = Amount(if self.bug == Bug::Slashes { 1000 - epoch.0 } else { 1000 });
+        let bonds = vec![Bond { role: Role::Relay, stake, returns: None }];
+        let account = Fact::Accounts(vec![AccountState { bonds, ..AccountState::default() }]);
+        self.query(epoch, Query::Accounts(vec![self.relay.id()]), account);
+    }
+
+    fn measure(&mut self, epoch: Epoch) -> Measurement {
+        let relay = self.relay.id();
+        let unit = if self.bug == Bug::IgnoresCap { Rate(1_000) } else { Rate::mbps(1) };
+        let mut votes = Vec::new();
+        for (seat, figure) in self.seats.iter().zip(1..) {
+            let bps = Rate(unit.0 * figure);
+            let reports = Reports { epoch, reports: vec![Report { relay, bps, channels: vec![] }] };
+            let reports = Transaction::Reports(Signed::new(self.network(), seat, reports));
+            self.recorder.request(&Request::Submit(reports));
+            let bps = if self.bug == Bug::InventsVotes { Rate::mbps(9) } else { bps };
+            votes.push(Vote { seat: seat.id(), bps });
+        }
+        let capacity_bps = match self.bug {
+            Bug::TakesBestVote => Some(votes[5].bps),
+            Bug::KeepsOldScore if epoch == Epoch(2) => None,
+            _ => Some(votes[4].bps),
+        };
+        let committee = self.seats.iter().map(SecretKey::id).collect();
+        Measurement { relay, committee, reports: votes, capacity_bps }
+    }
+
+    fn settle(&mut self, epoch: Epoch) {
+        let measurement = self.measure(epoch);
+        let new = match (self.bug, epoch.0) {
+            (Bug::ForgetsToPay, 1) => 0,
+            (Bug::CountsReplay, 2) => self.saved - self.counted + 100,
+            (Bug::PaysDeposit, 2) => DEPOSIT - self.counted,
+            _ => self.saved - self.counted,
+        };
+        self.counted += new;
+        let row = Payout {
+            relay: self.relay.id(),
+            signed_bytes: ByteCount(new),
+            probe_bytes: ByteCount::ZERO,
+            paid_bytes: ByteCount(new),
+            burned_bytes: ByteCount::ZERO,
+            held_bytes: ByteCount::ZERO,
+            spare_cap_bytes: ByteCount::ZERO,
+            amount: Amount(new - new / 50),
+            fee: Amount(new / 50),
+            capacity_bps: measurement.capacity_bps.or(Some(Rate::mbps(5))),
+            measured_epoch: measurement.capacity_bps.map_or(epoch.previous(), |_| Some(epoch)),
+        };
+        let staked = self.authority.network().params().validator_stake.0 * 4;
+        let staked = Amount(staked - u64::from(self.bug == Bug::LeaksUnit));
+        let summary = EpochSummary {
+            epoch,
+            start_ms: Timestamp(epoch.0 * EPOCH_MS),
+            end_ms: Timestamp(epoch.next().0 * EPOCH_MS),
+            previous: self.previous,
+            payouts: Tree::new(&[row]).root(),
+            probes: Tree::new(&[&measurement]).root(),
+            supply: Supply { staked, ..Supply::default() },
+        };
+        self.previous = summary.root();
+        let certified = self.authority.certify(summary.clone());
+        self.answer(Request::Payouts(epoch), Response::Payouts(certified.clone(), vec![row]));
+        let probes = Response::Measurements(certified, vec![measurement]);
+        self.answer(Request::Measurements(epoch), probes);
+        if self.bug == Bug::Resettles {
+            let other = self.authority.certify(EpochSummary { payouts: Digest::ZERO, ..summary });
+            self.answer(Request::Epoch(epoch), Response::Epoch(other));
+        }
+        self.show(epoch, row);
+    }
+
+    fn show(&self, epoch: Epoch, mut row: Payout) {
+        if matches!(self.bug, Bug::ShowsOtherPayouts | Bug::LiarShowsOtherPayouts) {
+            row.amount += Amount(1);
+        }
+        if self.bug == Bug::LiarShowsOtherPayouts {
+            self.recorder.note(Entry::Dishonest(VALIDATOR.key()));
+        }
+        let json = serde_json::to_vec(&[row]).expect("a row is JSON");
+        let digest = Part::Payouts.digest(&json).expect("a row has the interface's fields");
+        self.recorder.note(Entry::Shown { by: VALIDATOR, epoch, part: Part::Payouts, digest });
+    }
+
+    fn partition(&self) {
+        let (channel, from) = (self.client.id(), self.recorder.now().plus_ms(2_000));
+        let span = Span { from, until: from.plus_ms(EPOCH_MS) };
+        let mut late = vec![Entry::Partition(span)];
+        if self.bug != Bug::StallsInPartition {
+            late.push(Entry::Signed { channel, total: ByteCount(1) });
+        }
+        if matches!(self.bug, Bug::RefusesInPartition | Bug::DownInPartition) {
+            late.push(Entry::CutOff { channel, why: "refused".into() });
+        }
+        if self.bug == Bug::DownInPartition {
+            late.push(Entry::Outage(self.relay.id(), span));
+        }
+        self.recorder.note_at(from.plus_ms(50_000), late);
+    }
+
+    fn state(&self, saved: u64) -> ChannelState {
+        let deposit = ByteCount(if self.bug == Bug::IgnoresDeposit { 2_999_999 } else { DEPOSIT });
+        let (id, relay) = (self.client.id(), self.relay.id());
+        let terms = Terms { id, relay, deposit, expires: Epoch(144) };
+        ChannelState { terms, saved: ByteCount(saved), closed: false }
+    }
+
+    fn query(&mut self, epoch: Epoch, query: Query, fact: Fact) {
+        self.submit(epoch, Transaction::query(query), fact);
+    }
+
+    fn submit(&mut self, epoch: Epoch, transaction: Transaction, fact: Fact) {
+        self.height += u64::from(self.bug != Bug::Forks || self.height != 1);
+        let checkpoint = Checkpoint {
+            height: self.height,
+            time: Timestamp(epoch.0 * EPOCH_MS),
+            epoch,
+            epoch_ends: Timestamp(epoch.next().0 * EPOCH_MS),
+            settled: epoch.previous(),
+            outcomes: Digest::ZERO,
+        };
+        let outcome = Outcome { transaction: transaction.digest(), fact };
+        let proof = self.authority.prove(outcome, checkpoint);
+        self.answer(Request::Submit(transaction), Response::Proof(proof));
+    }
+
+    fn answer(&self, request: Request, response: Response) {
+        // Heights alone must order these, so they are all asked at the dawn of time.
+        self.recorder.reply(self.authority.network(), Timestamp(0), &request, &Ok(response));
+    }
+
+    fn network(&self) -> NetworkId {
+        self.authority.network().id()
+    }
+}
