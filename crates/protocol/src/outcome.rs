@@ -132,6 +132,8 @@ document! {
         WrongEpoch,
         #[error("the seat was not drawn for that relay")]
         NotDrawn,
+        #[error("the network would be left with too few validators")]
+        TooFewValidators,
     }
 }
 

@@ -1,0 +1,160 @@
+//! Balances, and the memory that stops an order from running twice.
+//!
+//! An order runs only with its account's next nonce, and only until an epoch that it names, at most
+//! [`Order::LIFE_EPOCHS`] ahead. So an account that has been empty for that long is forgotten, nonce
+//! and all: every order that it ever ran has expired. One that holds less than the smallest note
+//! is forgotten too, but only after lying untouched for as long as a note would have lasted.
+
+use tollgate_protocol::{AccountId, Amount, Digest, Epoch, Order, Params, Refusal};
+
+use crate::notes::SMALLEST_NOTE;
+use crate::table::{Deadline, Record, Table};
+
+state! {
+    /// Every account that is worth remembering.
+    #[derive(Default)]
+    pub struct Accounts {
+        accounts: Table<Account>,
+        /// Orders that ran and have not expired, so that a repeat is told from a rival.
+        executed: Table<Digest>,
+        total: Amount,
+    }
+
+    struct Account {
+        id: AccountId,
+        balance: Amount,
+        next_nonce: u64,
+    }
+}
+
+/// The rules and the epoch by which an account's deadline is set.
+#[derive(Clone, Copy)]
+pub struct Now<'a> {
+    /// The network's rules.
+    pub params: &'a Params,
+    /// The epoch in which traffic falls.
+    pub epoch: Epoch,
+}
+
+impl Accounts {
+    /// The sum of all balances.
+    pub fn total(&self) -> Amount {
+        self.total
+    }
+
+    /// The same, counted afresh.
+    pub fn recount(&self) -> u128 {
+        self.accounts.iter().map(|account| u128::from(account.balance.0)).sum()
+    }
+
+    /// How many are remembered.
+    pub fn len(&self) -> usize {
+        self.accounts.len()
+    }
+
+    /// What an account can spend.
+    pub fn balance(&self, id: AccountId) -> Amount {
+        self.accounts.get(&id).map_or(Amount::ZERO, |account| account.balance)
+    }
+
+    /// The nonce that an account's next order must have.
+    pub fn next_nonce(&self, id: AccountId) -> u64 {
+        self.accounts.get(&id).map_or(0, |account| account.next_nonce)
+    }
+
+    /// Adds to a balance.
+    pub fn credit(&mut self, now: Now, id: AccountId, amount: Amount) {
+        if amount > Amount::ZERO {
+            self.total += amount;
+            self.update(now, id, |account| account.balance += amount);
+        }
+    }
+
+    /// Takes from a balance, or changes nothing.
+    pub fn debit(&mut self, now: Now, id: AccountId, needed: Amount) -> Result<(), Refusal> {
+        let available = self.balance(id);
+        if needed > available {
+            return Err(Refusal::InsufficientFunds { needed, available });
+        }
+        self.total -= needed;
+        self.update(now, id, |account| account.balance -= needed);
+        Ok(())
+    }
+
+    /// Whether the transaction with this digest is an order that ran, and has not expired.
+    pub fn has_executed(&self, transaction: Digest) -> bool {
+        self.executed.find(&transaction).is_some()
+    }
+
+    /// Checks that it is this order's turn.
+    pub fn check_turn(&self, now: Now, id: AccountId, order: &Order) -> Result<(), Refusal> {
+        if !(now.epoch..=now.epoch.plus(Order::LIFE_EPOCHS)).contains(&order.valid_through) {
+            return Err(Refusal::OrderExpired);
+        }
+        let expected = self.next_nonce(id);
+        if order.nonce == expected { Ok(()) } else { Err(Refusal::WrongNonce { expected }) }
+    }
+
+    /// Notes that an order has run.
+    pub fn end_turn(&mut self, now: Now, id: AccountId, transaction: Digest) {
+        self.update(now, id, |account| account.next_nonce += 1);
+        self.executed.insert(now.epoch.plus(Order::LIFE_EPOCHS).into(), transaction);
+    }
+
+    /// Forgets what is due once an epoch has settled, and returns the dust that was left in it.
+    pub fn expire(&mut self, settled: Epoch) -> Amount {
+        while self.executed.pop_due(settled).is_some() {}
+        let forgotten = std::iter::from_fn(|| self.accounts.pop_due(settled));
+        let dust = forgotten.map(|account| account.balance).sum();
+        self.total -= dust;
+        dust
+    }
+
+    /// Builds the indexes.
+    pub fn warm(&self) {
+        self.accounts.warm();
+        self.executed.warm();
+    }
+
+    fn update(&mut self, now: Now, id: AccountId, change: impl FnOnce(&mut Account)) {
+        if let Some(place) = self.accounts.find(&id) {
+            let account = self.accounts.at_mut(place);
+            change(account);
+            let deadline = account.deadline(now);
+            self.accounts.refile(place, deadline);
+        } else {
+            let mut account = Account { id, balance: Amount::ZERO, next_nonce: 0 };
+            change(&mut account);
+            self.accounts.insert(account.deadline(now), account);
+        }
+    }
+}
+
+impl Account {
+    fn deadline(&self, Now { params, epoch }: Now) -> Deadline {
+        let orders_expire = epoch.plus(Order::LIFE_EPOCHS);
+        match self.balance {
+            Amount::ZERO => orders_expire.into(),
+            dust if dust < SMALLEST_NOTE => {
+                orders_expire.plus(params.generation_epochs.saturating_mul(2)).into()
+            }
+            _ => Deadline::NEVER,
+        }
+    }
+}
+
+impl Record for Account {
+    type Key = AccountId;
+
+    fn key(&self) -> &AccountId {
+        &self.id
+    }
+}
+
+impl Record for Digest {
+    type Key = Self;
+
+    fn key(&self) -> &Self {
+        self
+    }
+}

@@ -1,0 +1,78 @@
+//! What goes into the ledger, and what comes out.
+
+use std::sync::Arc;
+
+use tollgate_protocol::merkle::Tree;
+use tollgate_protocol::{
+    Amount, Checked, Checkpoint, DrawProof, Endpoint, EpochSummary, Measurement, Outcome, Payout,
+    Roster, Timestamp, ValidatorId, Verified,
+};
+
+/// One finalized block of the log.
+#[derive(Clone, Copy, Debug)]
+pub struct Block<'a> {
+    /// Its place in the log, which must be above the last one executed.
+    pub height: u64,
+    /// The time that the validators agreed on.
+    pub time: Timestamp,
+    /// Who made it.
+    pub proposer: ValidatorId,
+    /// How many validators there are, from which follows how many may lie.
+    pub committee: usize,
+    /// The proposer's word that it knows of claims that are still waiting for a block.
+    pub backlog: bool,
+    /// In the order of the log.
+    pub transactions: &'a [Verified<Checked>],
+}
+
+/// What came of a block.
+#[derive(Clone, Debug)]
+pub struct Executed {
+    /// One for each transaction, in order.
+    pub outcomes: Vec<Outcome>,
+    /// The tree over `outcomes`, for their proofs.
+    pub tree: Tree,
+    /// What to certify once the block is durable.
+    pub checkpoint: Checkpoint,
+    /// What else happened, in order.
+    pub events: Vec<Event>,
+}
+
+/// Something that the validators must act on.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// An epoch's roster is final. Sign its beacon, and put that in the log.
+    Frozen(Arc<Roster>),
+    /// An epoch's committees are drawn.
+    Drawn(DrawProof),
+    /// An epoch is final. Keep it for good, and certify its summary.
+    Settled(Box<Settlement>),
+    /// These, in order of id, should be the validators from now on.
+    Validators(Vec<Candidate>),
+}
+
+/// A settled epoch in full. The ledger keeps none of it but the root.
+#[derive(Clone, Debug)]
+pub struct Settlement {
+    /// What to certify.
+    pub summary: EpochSummary,
+    /// In order of relay.
+    pub payouts: Vec<Payout>,
+    /// In order of relay.
+    pub measurements: Vec<Measurement>,
+    /// The tree over `payouts`.
+    pub payout_tree: Tree,
+    /// The tree over `measurements`.
+    pub measurement_tree: Tree,
+}
+
+/// A validator chosen by stake.
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct Candidate {
+    /// Who.
+    pub id: ValidatorId,
+    /// Its bond.
+    pub stake: Amount,
+    /// Where it is. A founder has none until it gives one: the network file has its address.
+    pub endpoint: Option<Endpoint>,
+}

@@ -1,0 +1,207 @@
+//! What each relay is owed, and how much of it its caps let it have.
+//!
+//! Each scored epoch gives a relay a cap of its score times the epoch's length. Pay is the lesser of
+//! what it is owed and the cap that it has; the rest of either waits, and the oldest is used first.
+//! Spare cap lapses after `cap_epochs`, and held pay is burned after `hold_epochs`.
+//!
+//! Both are counted on the relay's own clock, which stands still while its score is withheld, so a
+//! committee's silence costs it nothing. And since the oldest pay goes first, a relay that is always
+//! full still never loses a backlog: pay is burned only when `hold_epochs` of cap cannot cover it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tollgate_protocol::{Amount, ByteCount, Epoch, Params, Payout, Rate, RelayId};
+
+state! {
+    /// A book for each relay that has stake, a channel, or pay waiting.
+    #[derive(Default)]
+    pub struct Books {
+        folios: BTreeMap<RelayId, Folio>,
+        books: Vec<Book>,
+        vacant: BTreeSet<Folio>,
+        /// Signed, and not yet paid, burned or returned to a seat.
+        owed: Amount,
+    }
+
+    /// A relay's place in the books, which a channel stores in place of its 32-byte id.
+    #[derive(Copy, PartialEq, Eq, PartialOrd, Ord)]
+    pub struct Folio(u32);
+
+    struct Book {
+        relay: RelayId,
+        channels: u64,
+        /// Saved in the epoch that is taking claims.
+        signed: ByteCount,
+        /// The part of `signed` that has gone back to seats.
+        probe: ByteCount,
+        /// How many epochs have settled in which it had a score, or no stake.
+        age: u64,
+        held: Lots,
+        spare_cap: Lots,
+    }
+
+    /// Bytes, oldest first, each with the last age of the book at which they can be used.
+    #[derive(Default)]
+    struct Lots(VecDeque<(u64, ByteCount)>);
+}
+
+impl Books {
+    /// All that relays are owed.
+    pub fn owed(&self) -> Amount {
+        self.owed
+    }
+
+    /// The same, counted afresh.
+    pub fn recount(&self) -> u128 {
+        let lots = self.books.iter().flat_map(|book| &book.held.0).map(|&(_, bytes)| bytes);
+        let fresh = self.books.iter().map(|book| book.signed.saturating_sub(book.probe));
+        lots.chain(fresh).map(|bytes| u128::from(bytes.price().0)).sum()
+    }
+
+    /// Whose book this is.
+    pub fn relay(&self, folio: Folio) -> RelayId {
+        self.books[folio.0 as usize].relay
+    }
+
+    /// Keeps a relay's book, at the place returned, until [`Self::remove_channel`].
+    pub fn add_channel(&mut self, relay: RelayId) -> Folio {
+        let folio = self.folio(relay);
+        self.books[folio.0 as usize].channels += 1;
+        folio
+    }
+
+    /// Notes that a channel is forgotten.
+    pub fn remove_channel(&mut self, folio: Folio) {
+        self.books[folio.0 as usize].channels -= 1;
+    }
+
+    /// Enters newly saved bytes.
+    pub fn add_signed(&mut self, folio: Folio, bytes: ByteCount) {
+        self.books[folio.0 as usize].signed += bytes;
+        self.owed += bytes.price();
+    }
+
+    /// Takes out bytes that were entered in this epoch, and turn out to be a probe's.
+    pub fn add_probe(&mut self, folio: Folio, bytes: ByteCount) {
+        self.books[folio.0 as usize].probe += bytes;
+        self.owed -= bytes.price();
+    }
+
+    /// Closes an epoch of `length_ms` in every book, and returns its rows in order of relay.
+    pub fn settle(
+        &mut self,
+        params: &Params,
+        length_ms: u64,
+        scores: &BTreeMap<RelayId, (Rate, Epoch)>,
+        has_stake: impl Fn(RelayId) -> bool,
+    ) -> Vec<Payout> {
+        for &relay in scores.keys() {
+            self.folio(relay);
+        }
+        let mut rows = Vec::with_capacity(scores.len());
+        self.folios.retain(|relay, folio| {
+            let book = &mut self.books[folio.0 as usize];
+            let (score, staked) = (scores.get(relay).copied(), has_stake(*relay));
+            let idle = score.is_none() && book.signed == ByteCount::ZERO && book.held.0.is_empty();
+            if !idle {
+                let row = book.settle(params, length_ms, score, staked);
+                self.owed -= (row.paid_bytes + row.burned_bytes).price();
+                rows.push(row);
+            }
+            let finished = idle && !staked && book.channels == 0;
+            if finished {
+                self.vacant.insert(*folio);
+            }
+            !finished
+        });
+        rows
+    }
+
+    fn folio(&mut self, relay: RelayId) -> Folio {
+        *self.folios.entry(relay).or_insert_with(|| {
+            let (signed, probe, held, spare_cap) = Default::default();
+            let book = Book { relay, channels: 0, signed, probe, age: 0, held, spare_cap };
+            if let Some(folio) = self.vacant.pop_first() {
+                self.books[folio.0 as usize] = book;
+                return folio;
+            }
+            self.books.push(book);
+            Folio(u32::try_from(self.books.len() - 1).expect("memory runs out before 2^32 relays"))
+        })
+    }
+}
+
+impl Book {
+    /// Held pay is grouped so that a book has about this many lots, however long the horizon.
+    const HELD_LOTS: u64 = 8;
+
+    fn settle(
+        &mut self,
+        params: &Params,
+        length_ms: u64,
+        score: Option<(Rate, Epoch)>,
+        staked: bool,
+    ) -> Payout {
+        // One that has left will never be scored again, so its clock must run without.
+        self.age += u64::from(score.is_some() || !staked);
+        if let Some((capacity, _)) = score {
+            let lasts = self.age.saturating_add(params.cap_epochs);
+            self.spare_cap.add(lasts, capacity.over_ms(length_ms));
+        }
+        let (signed_bytes, probe_bytes) = (self.signed, self.probe);
+        (self.signed, self.probe) = Default::default();
+        let grouped = self.age.next_multiple_of(params.hold_epochs.div_ceil(Self::HELD_LOTS));
+        self.held.add(grouped.saturating_add(params.hold_epochs), signed_bytes - probe_bytes);
+
+        let paid_bytes = self.held.total().min(self.spare_cap.total());
+        self.held.take(paid_bytes);
+        self.spare_cap.take(paid_bytes);
+        self.spare_cap.lapse(self.age);
+        let burned_bytes = self.held.lapse(self.age);
+        let fee = u128::from(paid_bytes.price().0) * u128::from(params.fee_ppm) / 1_000_000;
+        let fee = Amount(u64::try_from(fee).expect("the fee is at most the whole"));
+        Payout {
+            relay: self.relay,
+            signed_bytes,
+            probe_bytes,
+            paid_bytes,
+            burned_bytes,
+            held_bytes: self.held.total(),
+            spare_cap_bytes: self.spare_cap.total(),
+            amount: paid_bytes.price() - fee,
+            fee,
+            capacity_bps: score.map(|(capacity, _)| capacity),
+            measured_epoch: score.map(|(_, epoch)| epoch),
+        }
+    }
+}
+
+impl Lots {
+    fn total(&self) -> ByteCount {
+        self.0.iter().fold(ByteCount::ZERO, |sum, &(_, bytes)| sum.saturating_add(bytes))
+    }
+
+    fn add(&mut self, lasts: u64, bytes: ByteCount) {
+        match self.0.back_mut() {
+            Some((last, lot)) if *last == lasts => *lot = lot.saturating_add(bytes),
+            _ if bytes == ByteCount::ZERO => {}
+            _ => self.0.push_back((lasts, bytes)),
+        }
+    }
+
+    fn take(&mut self, mut wanted: ByteCount) {
+        while let Some((_, lot)) = self.0.front_mut() {
+            if *lot > wanted {
+                return *lot -= wanted;
+            }
+            wanted -= *lot;
+            self.0.pop_front();
+        }
+    }
+
+    /// Drops and returns what cannot be used after this age.
+    fn lapse(&mut self, age: u64) -> ByteCount {
+        let due = self.0.partition_point(|&(lasts, _)| lasts <= age);
+        Self(self.0.drain(..due).collect()).total()
+    }
+}

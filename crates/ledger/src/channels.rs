@@ -1,0 +1,199 @@
+//! Escrows, from opening until they are forgotten.
+//!
+//! A channel's saved total only rises, and never past its deposit. Each rise moves that much from
+//! escrow to its relay's book. The channel closes when it is spent, when its relay says so, or when
+//! the last epoch of its claim window has settled; its client has no way to hasten that.
+
+use tollgate_protocol::{
+    Amount, ByteCount, ChannelId, ChannelState, Epoch, Params, Receipt, Refusal, RelayId, Terms,
+};
+
+use crate::books::{Books, Folio};
+use crate::table::{Deadline, Place, Record, Table};
+
+state! {
+    /// Every channel that takes claims, or closed lately.
+    #[derive(Default)]
+    pub struct Channels {
+        table: Table<Channel>,
+        escrow: Amount,
+    }
+
+    struct Channel {
+        id: ChannelId,
+        deposit: ByteCount,
+        saved: ByteCount,
+        /// Bytes saved in the epoch `touched` that no report has named yet. No turn takes 4 GiB.
+        fresh: u32,
+        relay: Folio,
+        expires: Deadline,
+        /// The epoch's lowest bits, which repeat only long after any channel is gone.
+        touched: u16,
+        closed: bool,
+    }
+}
+
+const _: () =
+    assert!(size_of::<Channel>() == 64, "a channel should be no larger than a cache line");
+
+/// What was left in a channel when it closed.
+#[must_use]
+pub struct Change {
+    /// Whose it is.
+    pub channel: ChannelId,
+    /// How much.
+    pub amount: Amount,
+}
+
+/// What a good receipt did.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Claimed {
+    /// It raised the saved total.
+    Anew,
+    /// As much or more was saved already.
+    Before,
+}
+
+impl Channels {
+    /// The deposits of open channels, less what is saved on them.
+    pub fn escrow(&self) -> Amount {
+        self.escrow
+    }
+
+    /// The same, counted afresh.
+    pub fn recount(&self) -> u128 {
+        let open = self.table.iter().filter(|channel| !channel.closed);
+        open.map(|channel| u128::from(channel.deposit.saturating_sub(channel.saved).0)).sum()
+    }
+
+    /// How many there are, closed ones included.
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    /// A channel as it is now.
+    pub fn state(&self, books: &Books, id: ChannelId) -> Option<ChannelState> {
+        let &Channel { deposit, saved, relay, expires, closed, .. } = self.table.get(&id)?;
+        let terms = Terms { id, relay: books.relay(relay), deposit, expires: expires.into() };
+        Some(ChannelState { terms, saved, closed })
+    }
+
+    /// Opens a channel whose id is not in use.
+    pub fn open(&mut self, params: &Params, books: &mut Books, terms: Terms) {
+        let channel = Channel {
+            id: terms.id,
+            deposit: terms.deposit,
+            saved: ByteCount::ZERO,
+            fresh: 0,
+            relay: books.add_channel(terms.relay),
+            expires: terms.expires.into(),
+            touched: 0,
+            closed: false,
+        };
+        self.escrow += terms.deposit.price();
+        self.table.insert(terms.expires.plus(params.claim_epochs - 1).into(), channel);
+    }
+
+    /// Saves a receipt whose signature is good, to count in `epoch`.
+    pub fn claim(
+        &mut self,
+        params: &Params,
+        books: &mut Books,
+        epoch: Epoch,
+        receipt: &Receipt,
+    ) -> Result<Claimed, Refusal> {
+        let place = self.table.find(&receipt.channel).ok_or(Refusal::UnknownChannel)?;
+        let &Channel { deposit, saved, closed, .. } = self.table.at(place);
+        if receipt.total <= saved {
+            return Ok(Claimed::Before);
+        } else if receipt.total > deposit {
+            return Err(Refusal::OverDeposit { deposit });
+        } else if closed {
+            return Err(Refusal::ClosedChannel);
+        }
+        let (channel, rise) = (self.table.at_mut(place), receipt.total - saved);
+        let fresh = u64::from(channel.fresh_in(epoch)).saturating_add(rise.0);
+        channel.fresh = u32::try_from(fresh).unwrap_or(u32::MAX);
+        channel.touched = epoch.0 as u16;
+        channel.saved = receipt.total;
+        self.escrow -= rise.price();
+        books.add_signed(channel.relay, rise);
+        if receipt.total == deposit {
+            self.shut(params, epoch, place);
+        }
+        Ok(Claimed::Anew)
+    }
+
+    /// Closes a channel, if it is open and `relay` is the one that it pays.
+    pub fn close(
+        &mut self,
+        params: &Params,
+        books: &Books,
+        epoch: Epoch,
+        (relay, id): (RelayId, ChannelId),
+    ) -> Option<Change> {
+        let place = self.table.find(&id)?;
+        let channel = self.table.at(place);
+        let (allowed, change) =
+            (!channel.closed && books.relay(channel.relay) == relay, channel.change());
+        allowed.then(|| {
+            self.escrow -= change.amount;
+            self.shut(params, epoch, place);
+            change
+        })
+    }
+
+    /// Takes what was saved on a channel in `epoch`, up to `most`, out of its relay's earnings.
+    pub fn name_as_probe(
+        &mut self,
+        books: &mut Books,
+        epoch: Epoch,
+        id: ChannelId,
+        most: ByteCount,
+    ) -> ByteCount {
+        let Some(place) = self.table.find(&id) else { return ByteCount::ZERO };
+        let channel = self.table.at_mut(place);
+        let named = channel.fresh_in(epoch).min(u32::try_from(most.0).unwrap_or(u32::MAX));
+        channel.fresh -= named;
+        books.add_probe(channel.relay, ByteCount(named.into()));
+        ByteCount(named.into())
+    }
+
+    /// Forgets one channel whose time ran out with this epoch, while there is one.
+    pub fn expire(&mut self, books: &mut Books, settled: Epoch) -> Option<Change> {
+        let channel = self.table.pop_due(settled)?;
+        books.remove_channel(channel.relay);
+        let change = channel.change();
+        self.escrow -= change.amount;
+        Some(change)
+    }
+
+    /// Builds the index.
+    pub fn warm(&self) {
+        self.table.warm();
+    }
+
+    fn shut(&mut self, params: &Params, epoch: Epoch, place: Place) {
+        self.table.at_mut(place).closed = true;
+        self.table.refile(place, place.deadline.min(epoch.plus(params.closed_epochs).into()));
+    }
+}
+
+impl Channel {
+    fn fresh_in(&self, epoch: Epoch) -> u32 {
+        if self.touched == epoch.0 as u16 { self.fresh } else { 0 }
+    }
+
+    fn change(&self) -> Change {
+        let amount = if self.closed { Amount::ZERO } else { (self.deposit - self.saved).price() };
+        Change { channel: self.id, amount }
+    }
+}
+
+impl Record for Channel {
+    type Key = ChannelId;
+
+    fn key(&self) -> &ChannelId {
+        &self.id
+    }
+}

@@ -1,0 +1,226 @@
+//! Running a block.
+//!
+//! The clock moves first, then the transactions run in order, and then an epoch may settle; so the
+//! claims of the block that settles an epoch still count in it. A transaction is checked in full
+//! before it changes anything. One that has run before changes nothing, and is answered as it was.
+
+use tollgate_protocol::merkle::Tree;
+use tollgate_protocol::{
+    Amount, Body, ByteCount, ChannelId, Checked, Checkpoint, Fact, Note, Outcome, Params, Purpose,
+    Query, Receipt, Refusal, RelayId, Report, Reports, Role, SeatId, Terms, Verified,
+};
+
+use crate::accounts::Now;
+use crate::channels::{Change, Claimed};
+use crate::ledger::State;
+use crate::notes::SMALLEST_NOTE;
+use crate::{Block, Event, Executed, Ledger};
+
+impl Ledger {
+    /// Runs the next block of the log.
+    ///
+    /// # Panics
+    ///
+    /// If its height is not above the last, or if money has appeared or vanished.
+    pub fn execute(&mut self, block: &Block) -> Executed {
+        let (params, state) = (self.network.params(), &mut self.state);
+        let last = state.checkpoint;
+        assert!(last.is_none_or(|last| block.height > last.height), "a block came twice");
+        let time = state.clock.advance(params, block.time, state.measurer.awaited().is_none());
+        let now = Now { params, epoch: state.clock.running().epoch };
+        state.notes.expire(params.generation(now.epoch));
+
+        let mut run = Run { params, now, state, events: Vec::new(), saved: 0 };
+        let outcomes: Vec<_> = block.transactions.iter().map(|it| run.transaction(it)).collect();
+        if let Some(span) = run.state.clock.conclude(params, block, run.saved) {
+            run.settle(span);
+        } else if last.is_none() {
+            run.freeze();
+        }
+
+        let Run { state, events, .. } = run;
+        assert_eq!(state.supply().total(), state.issued, "money is not conserved");
+        let tree = Tree::new(&outcomes);
+        let checkpoint = *state.checkpoint.insert(Checkpoint {
+            height: block.height,
+            time,
+            epoch: now.epoch,
+            epoch_ends: state.clock.running().end,
+            settled: state.clock.claiming().previous(),
+            outcomes: tree.root(),
+        });
+        Executed { outcomes, tree, checkpoint, events }
+    }
+}
+
+/// One block while it runs.
+pub(crate) struct Run<'a> {
+    pub params: &'a Params,
+    pub now: Now<'a>,
+    pub state: &'a mut State,
+    pub events: Vec<Event>,
+    /// How many receipts have raised a total.
+    saved: usize,
+}
+
+impl Run<'_> {
+    fn transaction(&mut self, Checked { digest, body }: &Checked) -> Outcome {
+        let fact = match body {
+            Err(refusal) => Err(*refusal),
+            Ok(Body::Claims { sender, receipts, close }) => {
+                Ok(self.claims(*sender, receipts, close))
+            }
+            Ok(Body::Spend { notes, purpose }) => self.spend(notes, *purpose),
+            Ok(Body::Order { account, order }) => self.order(*digest, *account, order),
+            Ok(Body::Reports { seat, reports }) => Ok(self.reports(*seat, reports)),
+            Ok(Body::Beacon(beacon)) => {
+                self.state.measurer.draw(self.params, beacon).map(|drawn| {
+                    self.events.extend(drawn.map(Event::Drawn));
+                    Fact::Drawn(beacon.unverified().epoch)
+                })
+            }
+            Ok(Body::Query(query)) => Ok(self.query(query)),
+        };
+        Outcome { transaction: *digest, fact: fact.unwrap_or_else(Fact::Refused) }
+    }
+
+    fn claims(
+        &mut self,
+        sender: RelayId,
+        receipts: &[Option<Verified<Receipt>>],
+        close: &[ChannelId],
+    ) -> Fact {
+        let epoch = self.state.clock.claiming();
+        let refused = refusals(receipts, |receipt| match receipt {
+            Some(receipt) => self.save(receipt),
+            None => Err(Refusal::BadSignature),
+        });
+        for &id in close {
+            let State { channels, books, .. } = self.state;
+            if let Some(change) = channels.close(self.params, books, epoch, (sender, id)) {
+                self.refund(change);
+            }
+        }
+        Fact::Saved { epoch, refused }
+    }
+
+    fn save(&mut self, receipt: &Receipt) -> Result<(), Refusal> {
+        let State { channels, books, clock, .. } = self.state;
+        let claimed = channels.claim(self.params, books, clock.claiming(), receipt)?;
+        self.saved += usize::from(claimed == Claimed::Anew);
+        Ok(())
+    }
+
+    /// Only whole notes go back. The odd rest could leave its one-time account only by a transfer
+    /// that names the owner, so it would lie there for good, once for every channel.
+    pub fn refund(&mut self, Change { channel, amount }: Change) {
+        let odd = Amount(amount.0 % SMALLEST_NOTE.0);
+        self.state.fees += odd;
+        self.state.accounts.credit(self.now, channel.account(), amount - odd);
+    }
+
+    fn reports(&mut self, seat: SeatId, Reports { epoch, reports, .. }: &Reports) -> Fact {
+        let refused = refusals(reports, |report| {
+            let most = self.state.measurer.report(self.params, seat, *epoch, report)?;
+            self.net_probes(seat, report, most);
+            Ok(())
+        });
+        Fact::Saved { epoch: *epoch, refused }
+    }
+
+    /// Saves a report's receipts, and gives the seat back up to `most` of this epoch's bytes on them.
+    fn net_probes(&mut self, seat: SeatId, report: &Report, mut most: ByteCount) {
+        let epoch = self.state.clock.claiming();
+        for receipt in report.channels.iter().map(|channel| &channel.receipt) {
+            let channel = self.state.channel(receipt.channel);
+            if channel.is_some_and(|channel| channel.terms.relay == report.relay) {
+                // If the relay closed it early, what the relay did save is a probe's all the same.
+                self.save(receipt).ok();
+                let State { channels, books, accounts, .. } = self.state;
+                let named = channels.name_as_probe(books, epoch, receipt.channel, most);
+                accounts.credit(self.now, seat.account(), named.price());
+                most -= named;
+            }
+        }
+    }
+
+    fn spend(&mut self, notes: &[Note], purpose: Purpose) -> Result<Fact, Refusal> {
+        let (name, repeat) =
+            (notes[0].key, |state: &State| state.notes.have_bought(notes, purpose));
+        match purpose {
+            Purpose::Channel(relay) => self.open(notes, relay),
+            Purpose::Pass => {
+                if !repeat(self.state) {
+                    let worth = self.redeem(notes, purpose, self.params.pass_fee)?;
+                    self.state.fees += self.params.pass_fee;
+                    self.refund(Change {
+                        channel: name.into(),
+                        amount: worth - self.params.pass_fee,
+                    });
+                }
+                Ok(Fact::Pass(name))
+            }
+            Purpose::Deposit(account) => {
+                if !repeat(self.state) {
+                    let worth = self.redeem(notes, purpose, Amount::ZERO)?;
+                    self.state.accounts.credit(self.now, account, worth);
+                }
+                Ok(Fact::Accounts(vec![self.state.account(account)]))
+            }
+        }
+    }
+
+    fn open(&mut self, notes: &[Note], relay: RelayId) -> Result<Fact, Refusal> {
+        let (id, fee) = (notes[0].key.into(), self.params.open_fee);
+        if let Some(channel) = self.state.channel(id) {
+            let worth: Amount = notes.iter().map(|note| note.denomination.value()).sum();
+            let same = channel.terms.relay == relay && channel.terms.deposit.price() + fee == worth;
+            return if same {
+                Ok(Fact::Channels(vec![Some(channel)]))
+            } else {
+                Err(Refusal::SpentNote)
+            };
+        }
+        if self.state.stakes.active(Role::Relay, relay.account()).is_none() {
+            // A wallet takes this refusal to mean that it still has its notes.
+            self.state.notes.appraise(self.params.generation(self.now.epoch), notes)?;
+            return Err(Refusal::UnknownRelay);
+        }
+        let worth = self.redeem(notes, Purpose::Channel(relay), fee.saturating_add(Amount(1)))?;
+        let expires = self.now.epoch.plus(self.params.channel_epochs);
+        let terms = Terms { id, relay, deposit: (worth - fee).buys(), expires };
+        self.state.fees += fee;
+        self.state.channels.open(self.params, &mut self.state.books, terms);
+        Ok(Fact::Channels(vec![self.state.channel(id)]))
+    }
+
+    /// Takes back notes worth at least `needed`, and returns their worth.
+    fn redeem(&mut self, notes: &[Note], on: Purpose, needed: Amount) -> Result<Amount, Refusal> {
+        let available = self.state.notes.appraise(self.params.generation(self.now.epoch), notes)?;
+        if available < needed {
+            return Err(Refusal::InsufficientFunds { needed, available });
+        }
+        self.state.notes.spend(notes, on);
+        Ok(available)
+    }
+
+    fn query(&self, query: &Query) -> Fact {
+        let state = &*self.state;
+        match query {
+            Query::Accounts(ids) => {
+                Fact::Accounts(ids.iter().map(|&id| state.account(id)).collect())
+            }
+            Query::Channels(ids) => {
+                Fact::Channels(ids.iter().map(|&id| state.channel(id)).collect())
+            }
+            Query::Notes(serials) => Fact::Notes(
+                serials.iter().map(|&(era, key)| state.notes.is_spent(era, key)).collect(),
+            ),
+        }
+    }
+}
+
+/// Tries each item, and lists the places of those that were refused.
+fn refusals<T>(items: &[T], mut run: impl FnMut(&T) -> Result<(), Refusal>) -> Vec<(u16, Refusal)> {
+    items.iter().zip(0..).filter_map(|(item, place)| Some((place, run(item).err()?))).collect()
+}

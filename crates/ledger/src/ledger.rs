@@ -1,0 +1,177 @@
+//! The whole state, and what can be read from it.
+
+use tollgate_protocol::{
+    AccountId, AccountState, Amount, Beacon, Blinded, ChannelId, ChannelState, Checkpoint,
+    Denomination, Digest, Epoch, Generation, Network, PublicKey, Role, Supply,
+};
+
+use crate::Candidate;
+use crate::accounts::{Accounts, Now};
+use crate::books::Books;
+use crate::channels::Channels;
+use crate::clock::Clock;
+use crate::measurement::Measurer;
+use crate::notes::Notes;
+use crate::stakes::{Entry, Stakes};
+
+/// A network's state after some block. Every read here takes about one cache miss.
+#[derive(Debug)]
+pub struct Ledger {
+    pub(crate) network: Network,
+    pub(crate) state: State,
+}
+
+/// How much a ledger holds, which is what its memory grows with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Census {
+    /// Accounts that are not forgotten.
+    pub accounts: usize,
+    /// Channels, open or lately closed.
+    pub channels: usize,
+    /// Fingerprints of notes issued and of notes spent.
+    pub notes: usize,
+}
+
+state! {
+    #[derive(Default)]
+    pub(crate) struct State {
+        pub checkpoint: Option<Checkpoint>,
+        /// The root of the last settled epoch.
+        pub root: Option<Digest>,
+        pub clock: Clock,
+        pub issued: Amount,
+        pub fees: Amount,
+        pub burned: Amount,
+        pub validators: Vec<Candidate>,
+        pub stakes: Stakes,
+        pub measurer: Measurer,
+        pub books: Books,
+        pub accounts: Accounts,
+        pub notes: Notes,
+        pub channels: Channels,
+    }
+}
+
+impl Ledger {
+    /// The ledger before the first block. A network whose genesis names a snapshot starts from
+    /// [`Self::inherit`] instead.
+    pub fn new(network: &Network) -> Self {
+        let (genesis, mut state) = (network.genesis(), State::default());
+        let now = Now { params: network.params(), epoch: Epoch(0) };
+        for allocation in &genesis.accounts {
+            state.accounts.credit(now, allocation.account, allocation.amount);
+        }
+        for founder in &genesis.validators {
+            let entry = Entry::Validator { endpoint: None };
+            state.stakes.enter(founder.account(), entry, now.params.validator_stake);
+        }
+        state.validators = state.stakes.elect(&[]);
+        state.issued = state.supply().total();
+        Self { network: network.clone(), state }
+    }
+
+    /// The checkpoint of the last block executed.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        self.state.checkpoint
+    }
+
+    /// Whether an epoch has ended and not settled. Blocks should then follow each other quickly.
+    pub fn in_grace(&self) -> bool {
+        self.state.clock.in_grace()
+    }
+
+    /// The beacon that may be signed and is not in the log yet.
+    pub fn awaited_beacon(&self) -> Option<Beacon> {
+        self.state.measurer.awaited()
+    }
+
+    /// Who should be the validators, in order of id.
+    pub fn validators(&self) -> &[Candidate] {
+        &self.state.validators
+    }
+
+    /// An account's balance, nonce and bonds.
+    pub fn account(&self, id: AccountId) -> AccountState {
+        self.state.account(id)
+    }
+
+    /// A key's stake in a role, unless it does not have that role or is leaving it.
+    pub fn stake(&self, key: PublicKey, role: Role) -> Option<Amount> {
+        self.state.stakes.active(role, key.into())
+    }
+
+    /// Whether the transaction with this digest is an order that ran, and has not expired.
+    pub fn has_executed(&self, order: Digest) -> bool {
+        self.state.accounts.has_executed(order)
+    }
+
+    /// A channel, unless it never existed or is forgotten.
+    pub fn channel(&self, id: ChannelId) -> Option<ChannelState> {
+        self.state.channel(id)
+    }
+
+    /// Whether a note has been spent. Nothing is known of generations that are over.
+    pub fn is_spent(&self, generation: Generation, key: PublicKey) -> bool {
+        self.state.notes.is_spent(generation, key)
+    }
+
+    /// The size in which the mint should sign this blinded note, if it has been paid for.
+    pub fn issued_note(&self, blinded: &Blinded) -> Option<Denomination> {
+        self.state.notes.issued(blinded)
+    }
+
+    /// Where the money is.
+    pub fn supply(&self) -> Supply {
+        self.state.supply()
+    }
+
+    /// All the money that there is, as the genesis fixed it.
+    pub fn issued(&self) -> Amount {
+        self.state.issued
+    }
+
+    /// How many records it holds.
+    pub fn census(&self) -> Census {
+        let State { accounts, channels, notes, .. } = &self.state;
+        Census { accounts: accounts.len(), channels: channels.len(), notes: notes.len() }
+    }
+}
+
+impl State {
+    pub fn account(&self, id: AccountId) -> AccountState {
+        let roles = [Role::Relay, Role::Seat, Role::Validator];
+        AccountState {
+            balance: self.accounts.balance(id),
+            next_nonce: self.accounts.next_nonce(id),
+            bonds: roles.into_iter().filter_map(|role| self.stakes.bond(role, id)).collect(),
+        }
+    }
+
+    pub fn channel(&self, id: ChannelId) -> Option<ChannelState> {
+        self.channels.state(&self.books, id)
+    }
+
+    pub fn supply(&self) -> Supply {
+        Supply {
+            accounts: self.accounts.total(),
+            notes: self.notes.outstanding(),
+            escrow: self.channels.escrow(),
+            held: self.books.owed(),
+            staked: self.stakes.total(),
+            fees: self.fees,
+            burned: self.burned,
+        }
+    }
+
+    /// Whether every running total equals the sum of its records, and all of them what was issued.
+    pub fn adds_up(&self) -> bool {
+        let Supply { accounts, notes, escrow, held, staked, fees, burned } = self.supply();
+        let wide = |amount: Amount| u128::from(amount.0);
+        let parts = [accounts, notes, escrow, held, staked, fees, burned];
+        parts.into_iter().map(wide).sum::<u128>() == wide(self.issued)
+            && self.accounts.recount() == wide(accounts)
+            && self.channels.recount() == wide(escrow)
+            && self.books.recount() == wide(held)
+            && self.stakes.recount() == wide(staked)
+    }
+}

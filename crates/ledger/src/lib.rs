@@ -1,0 +1,49 @@
+//! The state machine that every validator runs over the log.
+//!
+//! [`Ledger::execute`] takes a finalized [`Block`] and gives one outcome for each transaction, the
+//! checkpoint for the validators to certify, and the [`Event`]s that they must act on. It is a pure
+//! function of the log: integers only, no clock but the block's, no randomness but the beacon's,
+//! and no order but that of the log or of keys. Signatures are checked before it runs.
+//!
+//! Money is in exactly one of these places, and moves only along the arrows:
+//!
+//! ```text
+//!   staked ◀──▶ accounts ◀──▶ notes ──▶ escrow ──▶ held ──▶ accounts   (paid, or a probe's refund)
+//!     │          ▲    ▲         │        │  │       │ │
+//!     │          │    └─────────┼────────┘  ▼       ▼ │                (change)
+//!     │          └─ seats' pay ─┴────────────  fees   ▼
+//!     └──────────────────────────────────────────▶ burned
+//! ```
+//!
+//! `docs/ledger.md` gives the rules in full.
+
+#![deny(clippy::float_arithmetic, clippy::disallowed_types, clippy::disallowed_methods)]
+
+/// Marks a part of the replicated state, which snapshots copy and encode.
+macro_rules! state {
+    ($($item:item)*) => {$(
+        #[derive(Clone, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
+        $item
+    )*};
+}
+
+mod accounts;
+mod block;
+mod books;
+mod channels;
+mod clock;
+mod execute;
+mod ledger;
+mod measurement;
+mod notes;
+mod orders;
+mod preload;
+mod settle;
+mod snapshot;
+mod stakes;
+mod table;
+
+pub use block::{Block, Candidate, Event, Executed, Settlement};
+pub use ledger::{Census, Ledger};
+pub use preload::Preload;
+pub use snapshot::{BadSnapshot, Snapshot};

@@ -1,0 +1,60 @@
+//! What an account can do.
+//!
+//! Only an order that succeeds uses up its nonce. One that was refused could still run later, if
+//! someone sent it again, until it expires or another order takes that nonce.
+
+use tollgate_protocol::{AccountId, Action, Amount, Digest, Fact, Order, Refusal};
+
+use crate::execute::Run;
+use crate::stakes::Entry;
+
+impl Run<'_> {
+    pub fn order(&mut self, name: Digest, id: AccountId, order: &Order) -> Result<Fact, Refusal> {
+        if !self.state.accounts.has_executed(name) {
+            self.state.accounts.check_turn(self.now, id, order)?;
+            self.act(id, &order.action)?;
+            self.state.accounts.end_turn(self.now, id, name);
+        }
+        Ok(Fact::Accounts(vec![self.state.account(id)]))
+    }
+
+    fn act(&mut self, id: AccountId, action: &Action) -> Result<(), Refusal> {
+        let (now, state) = (self.now, &mut *self.state);
+        match *action {
+            // Orders that take no money would let anyone fill the ledger with accounts.
+            Action::Transfer { amount: Amount::ZERO, .. } => Err(Refusal::Malformed),
+            Action::Withdraw(ref requests) if requests.is_empty() => Err(Refusal::Malformed),
+            Action::Transfer { to, amount } => {
+                state.accounts.debit(now, id, amount)?;
+                state.accounts.credit(now, to, amount);
+                Ok(())
+            }
+            Action::Withdraw(ref requests) => {
+                state.accounts.debit(now, id, state.notes.quote(requests)?)?;
+                state.notes.issue(now.params.generation(now.epoch), requests);
+                Ok(())
+            }
+            Action::Relay { stake, claim, tag } => {
+                self.bond(id, Entry::Relay { claim, tag }, stake)
+            }
+            Action::Seat { stake, link } => self.bond(id, Entry::Seat { link }, stake),
+            Action::Validator { ref endpoint, .. } if endpoint.id.account() != id => {
+                Err(Refusal::Malformed)
+            }
+            Action::Validator { stake, ref endpoint } => {
+                self.bond(id, Entry::Validator { endpoint: Some(endpoint.clone().into()) }, stake)
+            }
+            Action::Unbond(role) => {
+                // This epoch's duties are still its own, so the delay starts with the next.
+                state.stakes.leave(role, id, now.epoch.next().plus(now.params.unbond_epochs))
+            }
+        }
+    }
+
+    fn bond(&mut self, id: AccountId, entry: Entry, stake: Amount) -> Result<(), Refusal> {
+        let missing = self.state.stakes.shortfall(self.params, entry.role(), id, stake)?;
+        self.state.accounts.debit(self.now, id, missing)?;
+        self.state.stakes.enter(id, entry, missing);
+        Ok(())
+    }
+}

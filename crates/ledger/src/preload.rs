@@ -1,0 +1,48 @@
+//! A network that is born busy: the snapshot for a genesis to name.
+
+use tollgate_protocol::{AddressTag, Amount, Network, Rate, RelayId, SeatId, Terms};
+
+use crate::stakes::Entry;
+use crate::{Ledger, Snapshot};
+
+/// A ledger before its first block, with members, channels and notes put straight in. Their money is
+/// issued on top of the genesis's, in the open: every node checks the snapshot's digest.
+#[derive(Debug)]
+pub struct Preload(Ledger);
+
+impl Preload {
+    /// Starts from a network that is like the one to be founded, but names no snapshot yet.
+    pub fn new(draft: &Network) -> Self {
+        Self(Ledger::new(draft))
+    }
+
+    /// Adds a relay with the least stake.
+    pub fn relay(&mut self, id: RelayId, claim: Rate, tag: AddressTag) {
+        let stake = self.0.network.params().relay_stake;
+        self.0.state.stakes.enter(id.account(), Entry::Relay { claim, tag }, stake);
+    }
+
+    /// Adds a seat.
+    pub fn seat(&mut self, id: SeatId, stake: Amount, link: Rate) {
+        self.0.state.stakes.enter(id.account(), Entry::Seat { link }, stake);
+    }
+
+    /// Adds an open channel, unless there is one of that id.
+    pub fn channel(&mut self, terms: Terms) {
+        let Ledger { network, state } = &mut self.0;
+        if state.channel(terms.id).is_none() {
+            state.channels.open(network.params(), &mut state.books, terms);
+        }
+    }
+
+    /// Backs notes that the mint has signed beforehand.
+    pub fn notes(&mut self, worth: Amount) {
+        self.0.state.notes.inherit(worth);
+    }
+
+    /// The snapshot, whose digest goes into the genesis.
+    pub fn finish(mut self) -> Snapshot {
+        self.0.state.issued = self.0.supply().total();
+        self.0.snapshot()
+    }
+}

@@ -1,0 +1,73 @@
+//! The end of an epoch's grace: scores, pay, everything that falls due, and the next roster.
+//!
+//! The next roster is frozen only now, and no seat can probe before its draw. So no byte of a probe
+//! can be saved in an earlier epoch than its report, where the relay would get to keep the pay.
+
+use tollgate_protocol::merkle::Tree;
+use tollgate_protocol::{Digest, Epoch, EpochSummary, Payout, Role};
+
+use crate::clock::Span;
+use crate::execute::Run;
+use crate::ledger::State;
+use crate::{Event, Settlement};
+
+impl Run<'_> {
+    pub fn settle(&mut self, span: Span) {
+        let State { measurer, books, stakes, accounts, fees, burned, .. } = self.state;
+        let scored = measurer.settle(self.params, *fees);
+        for (seat, pay) in scored.seat_pay {
+            *fees -= pay;
+            accounts.credit(self.now, seat.account(), pay);
+        }
+        for seat in scored.slashed {
+            *burned += stakes.slash(Role::Seat, seat.account());
+        }
+        let payouts =
+            books.settle(self.params, span.end.ms_since(span.start), &scored.scores, |id| {
+                stakes.bond(Role::Relay, id.account()).is_some()
+            });
+        for &Payout { relay, amount, fee, burned_bytes, .. } in &payouts {
+            accounts.credit(self.now, relay.account(), amount);
+            *fees += fee;
+            *burned += burned_bytes.price();
+        }
+        self.expire(span.epoch);
+
+        let measurements = scored.measurements;
+        let (payout_tree, measurement_tree) = (Tree::new(&payouts), Tree::new(&measurements));
+        let summary = EpochSummary {
+            epoch: span.epoch,
+            start_ms: span.start,
+            end_ms: span.end,
+            previous: self.state.root.unwrap_or(Digest::ZERO),
+            payouts: payout_tree.root(),
+            probes: measurement_tree.root(),
+            supply: self.state.supply(),
+        };
+        self.state.root = Some(summary.root());
+        let settled = Settlement { summary, payouts, measurements, payout_tree, measurement_tree };
+        self.events.push(Event::Settled(Box::new(settled)));
+
+        let elected = self.state.stakes.elect(&self.state.validators);
+        if elected != self.state.validators {
+            self.state.validators.clone_from(&elected);
+            self.events.push(Event::Validators(elected));
+        }
+        self.freeze();
+    }
+
+    pub fn freeze(&mut self) {
+        let roster = self.state.stakes.roster(self.now.epoch);
+        self.events.push(Event::Frozen(self.state.measurer.freeze(self.params, roster)));
+    }
+
+    fn expire(&mut self, settled: Epoch) {
+        while let Some(change) = self.state.channels.expire(&mut self.state.books, settled) {
+            self.refund(change);
+        }
+        for (account, stake) in self.state.stakes.release(settled.next()) {
+            self.state.accounts.credit(self.now, account, stake);
+        }
+        self.state.burned += self.state.accounts.expire(settled);
+    }
+}

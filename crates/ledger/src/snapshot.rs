@@ -1,0 +1,121 @@
+//! The whole state as bytes, the same on every validator that has run the same blocks.
+//!
+//! A snapshot is a header and then the state in Borsh. Its digest is the BLAKE3 hash of exactly
+//! those bytes. Taking one copies no channel, account or note: it shares their pages with the
+//! ledger, which goes on running while another thread writes it out.
+
+use std::io::{self, BufReader, BufWriter, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{Checkpoint, Digest, Network};
+
+use crate::Ledger;
+use crate::ledger::State;
+
+/// The ledger as it was after one block.
+#[derive(Clone, Debug)]
+pub struct Snapshot(State);
+
+/// Why bytes did not give a ledger.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum BadSnapshot {
+    #[error("the snapshot is cut short or garbled: {0}")]
+    Unreadable(#[from] io::Error),
+    #[error("this is not a snapshot, or is of a version that this program does not read")]
+    Format,
+    #[error("the money in the snapshot does not add up")]
+    Unbalanced,
+    #[error("this is not the snapshot that the network's genesis names")]
+    NotTheGenesis,
+}
+
+const HEADER: [u8; 16] = *b"tollgate/state/1";
+const BUFFER_BYTES: usize = 256 << 10;
+
+impl Snapshot {
+    /// The last block that it includes.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        self.0.checkpoint
+    }
+
+    /// Writes it out, and returns its digest. Syncing is the caller's to do.
+    pub fn write(&self, to: impl Write) -> io::Result<Digest> {
+        let mut to = BufWriter::with_capacity(BUFFER_BYTES, Hashing::new(to));
+        (HEADER, &self.0).serialize(&mut to)?;
+        to.flush()?;
+        Ok(to.get_ref().digest())
+    }
+}
+
+impl Ledger {
+    /// The state as it is now. Until it is dropped, each page that the ledger changes is held twice.
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot(self.state.clone())
+    }
+
+    /// Reads a snapshot, to the reader's end. Believe it only if the digest is one that you trust.
+    pub fn restore(network: &Network, from: impl Read) -> Result<(Self, Digest), BadSnapshot> {
+        let mut from = BufReader::with_capacity(BUFFER_BYTES, Hashing::new(from));
+        if <[u8; 16]>::deserialize_reader(&mut from)? != HEADER {
+            return Err(BadSnapshot::Format);
+        }
+        let state: State = borsh::from_reader(&mut from)?;
+        if !state.adds_up() {
+            return Err(BadSnapshot::Unbalanced);
+        }
+        state.accounts.warm();
+        state.notes.warm();
+        state.channels.warm();
+        Ok((Self { network: network.clone(), state }, from.get_ref().digest()))
+    }
+
+    /// The ledger before the first block, for a network whose genesis names a snapshot.
+    pub fn inherit(network: &Network, from: impl Read) -> Result<Self, BadSnapshot> {
+        let (mut ledger, digest) = Self::restore(network, from)?;
+        if network.genesis().snapshot != Some(digest) {
+            return Err(BadSnapshot::NotTheGenesis);
+        }
+        // The new log counts its blocks from the start.
+        if let Some(checkpoint) = &mut ledger.state.checkpoint {
+            checkpoint.height = 0;
+        }
+        Ok(ledger)
+    }
+}
+
+/// Hashes all that passes through.
+struct Hashing<T> {
+    inner: T,
+    hasher: blake3::Hasher,
+}
+
+impl<T> Hashing<T> {
+    fn new(inner: T) -> Self {
+        Self { inner, hasher: blake3::Hasher::new() }
+    }
+
+    fn digest(&self) -> Digest {
+        Digest(self.hasher.finalize().into())
+    }
+}
+
+impl<T: Write> Write for Hashing<T> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.inner.write(bytes)?;
+        self.hasher.update(&bytes[..written]);
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.inner.flush()
+    }
+}
+
+impl<T: Read> Read for Hashing<T> {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let read = self.inner.read(bytes)?;
+        self.hasher.update(&bytes[..read]);
+        Ok(read)
+    }
+}

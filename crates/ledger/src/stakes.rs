@@ -1,0 +1,169 @@
+//! Who is a relay, a seat or a validator, and what each has bonded.
+//!
+//! A bond can rise at once but falls only whole: its owner leaves the role, and the stake stays at
+//! risk for `unbond_epochs` more. Bonding again within that time calls the leaving off.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use tollgate_protocol::{
+    AccountId, AddressTag, Amount, Bond, Endpoint, Epoch, Params, Rate, Refusal, Role, Roster,
+    RosterRelay, RosterSeat,
+};
+
+use crate::Candidate;
+
+state! {
+    /// Every bond.
+    #[derive(Default)]
+    pub struct Stakes {
+        members: BTreeMap<(Role, AccountId), Member>,
+        total: Amount,
+    }
+
+    /// What a member says about itself.
+    #[allow(missing_docs, reason = "the fields are those of the actions")]
+    pub enum Entry {
+        Relay { claim: Rate, tag: AddressTag },
+        Seat { link: Rate },
+        Validator { endpoint: Option<Box<Endpoint>> },
+    }
+
+    struct Member {
+        entry: Entry,
+        stake: Amount,
+        returns: Option<Epoch>,
+    }
+}
+
+impl Stakes {
+    /// Certificates need a share from two thirds, and key ceremonies grow with the square.
+    const MOST_VALIDATORS: usize = 32;
+    /// With fewer, not even one could fail.
+    const FEWEST_VALIDATORS: usize = 4;
+
+    /// The sum of all bonds.
+    pub fn total(&self) -> Amount {
+        self.total
+    }
+
+    /// The same, counted afresh.
+    pub fn recount(&self) -> u128 {
+        self.members.values().map(|member| u128::from(member.stake.0)).sum()
+    }
+
+    /// An account's bond in a role, even if it is leaving.
+    pub fn bond(&self, role: Role, id: AccountId) -> Option<Bond> {
+        let &Member { stake, returns, .. } = self.members.get(&(role, id))?;
+        Some(Bond { role, stake, returns })
+    }
+
+    /// An account's stake in a role that it is not leaving.
+    pub fn active(&self, role: Role, id: AccountId) -> Option<Amount> {
+        self.bond(role, id).filter(|bond| bond.returns.is_none()).map(|bond| bond.stake)
+    }
+
+    /// What an account must add for its bond to be at least `stake`.
+    pub fn shortfall(
+        &self,
+        params: &Params,
+        role: Role,
+        id: AccountId,
+        stake: Amount,
+    ) -> Result<Amount, Refusal> {
+        let least = match role {
+            Role::Relay => params.relay_stake,
+            Role::Seat => params.seat_stake,
+            Role::Validator => params.validator_stake,
+        };
+        if stake < least {
+            return Err(Refusal::TooLittleStake { least });
+        }
+        Ok(stake.saturating_sub(self.bond(role, id).map_or(Amount::ZERO, |bond| bond.stake)))
+    }
+
+    /// Takes on or renews a role, with so much more stake.
+    pub fn enter(&mut self, id: AccountId, entry: Entry, added: Amount) {
+        let role = entry.role();
+        let stake = self.bond(role, id).map_or(Amount::ZERO, |bond| bond.stake) + added;
+        self.members.insert((role, id), Member { entry, stake, returns: None });
+        self.total += added;
+    }
+
+    /// Leaves a role. The stake is due back when the epoch `returns` begins.
+    pub fn leave(&mut self, role: Role, id: AccountId, returns: Epoch) -> Result<(), Refusal> {
+        if role == Role::Validator
+            && self.active(role, id).is_some()
+            && self.serving(role).count() <= Self::FEWEST_VALIDATORS
+        {
+            return Err(Refusal::TooFewValidators);
+        }
+        let member = self.members.get_mut(&(role, id)).ok_or(Refusal::NotBonded)?;
+        member.returns.get_or_insert(returns);
+        Ok(())
+    }
+
+    /// Ends a role for a proven fault, and returns the stake that is forfeit.
+    pub fn slash(&mut self, role: Role, id: AccountId) -> Amount {
+        let stake = self.members.remove(&(role, id)).map_or(Amount::ZERO, |member| member.stake);
+        self.total -= stake;
+        stake
+    }
+
+    /// Gives up the stakes that are due back in this epoch.
+    pub fn release(&mut self, epoch: Epoch) -> Vec<(AccountId, Amount)> {
+        let due = |_: &_, member: &mut Member| member.returns.is_some_and(|when| when <= epoch);
+        let released: Vec<_> =
+            self.members.extract_if(.., due).map(|((_, id), member)| (id, member.stake)).collect();
+        self.total -= released.iter().map(|&(_, stake)| stake).sum();
+        released
+    }
+
+    /// All relays and seats that are not leaving.
+    pub fn roster(&self, epoch: Epoch) -> Roster {
+        let mut roster = Roster { epoch, relays: Vec::new(), seats: Vec::new() };
+        for (id, member) in self.serving(Role::Relay).chain(self.serving(Role::Seat)) {
+            let (key, stake) = (id.key(), member.stake);
+            match member.entry {
+                Entry::Relay { claim, tag } => {
+                    roster.relays.push(RosterRelay::new(key.into(), claim, tag));
+                }
+                Entry::Seat { link } => roster.seats.push(RosterSeat::new(key.into(), stake, link)),
+                Entry::Validator { .. } => {}
+            }
+        }
+        roster
+    }
+
+    /// The validators with the most stake, in order of id. A tie goes to one that is `sitting`.
+    pub fn elect(&self, sitting: &[Candidate]) -> Vec<Candidate> {
+        let mut chosen: Vec<_> = (self.serving(Role::Validator))
+            .filter_map(|(id, member)| {
+                let Entry::Validator { endpoint } = &member.entry else { return None };
+                let endpoint = endpoint.as_deref().cloned();
+                Some(Candidate { id: id.key().into(), stake: member.stake, endpoint })
+            })
+            .collect();
+        chosen.sort_by_key(|it| Reverse((it.stake, sitting.iter().any(|other| other.id == it.id))));
+        chosen.truncate(Self::MOST_VALIDATORS);
+        chosen.sort_by_key(|candidate| candidate.id);
+        chosen
+    }
+
+    fn serving(&self, role: Role) -> impl Iterator<Item = (AccountId, &Member)> {
+        (self.members.range((role, AccountId([0; 32]))..=(role, AccountId([u8::MAX; 32]))))
+            .filter(|(_, member)| member.returns.is_none())
+            .map(|(&(_, id), member)| (id, member))
+    }
+}
+
+impl Entry {
+    /// The role that it is an entry for.
+    pub fn role(&self) -> Role {
+        match self {
+            Self::Relay { .. } => Role::Relay,
+            Self::Seat { .. } => Role::Seat,
+            Self::Validator { .. } => Role::Validator,
+        }
+    }
+}
