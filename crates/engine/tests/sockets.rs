@@ -1,0 +1,234 @@
+//! Engines on real sockets and real files.
+
+mod common;
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use common::{Chain, Link, Order, PAID, Snapshot, World, identities};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tempfile::TempDir;
+use tollgate_engine::{BadNotes, Config, Engine, Founding, Inbox, StartError, Stop, TokioHost};
+use tollgate_protocol::{
+    Blank, Blinded, Denomination, Endpoint, Generation, Note, NoteRequest, SecretKey,
+};
+
+/// Only a bound on a hang: a loaded machine may be very slow.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+struct Cluster {
+    world: Arc<World>,
+    identities: Vec<SecretKey>,
+    addresses: Vec<SocketAddr>,
+    folder: TempDir,
+    snapshots: Vec<Arc<Mutex<Option<Snapshot>>>>,
+    nodes: Vec<Node>,
+}
+
+struct Node {
+    engine: Engine,
+    inbox: Inbox,
+    chain: Arc<Chain>,
+}
+
+impl Cluster {
+    /// Each test has a loopback address of its own, so that nothing else takes a stopped node's port.
+    async fn start() -> Self {
+        let _ = tracing_subscriber::fmt::try_init();
+        let identities = identities(4);
+        let founding = Founding::among(&identities).expect("four keys").with_era_blocks(32);
+        let host = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
+        let ports =
+            [(); 4].map(|()| TcpListener::bind(SocketAddr::from((host, 0))).expect("a port"));
+        let mut cluster = Self {
+            world: World::new(founding, 1),
+            identities,
+            addresses: ports.map(|port| port.local_addr().expect("it is bound")).into(),
+            folder: TempDir::new().expect("a folder"),
+            snapshots: (0..4).map(|_| Arc::default()).collect(),
+            nodes: Vec::new(),
+        };
+        cluster.nodes = (0..4).map(|index| cluster.launch(index).expect("it starts")).collect();
+        cluster.healthy().await;
+        cluster
+    }
+
+    fn launch(&self, index: usize) -> Result<Node, StartError> {
+        let endpoint = |(key, address): (&SecretKey, &SocketAddr)| Endpoint {
+            id: key.id(),
+            peers: address.to_string(),
+            api: String::new(),
+        };
+        let (host, slot) = (TokioHost::current(), self.snapshots[index].clone());
+        let resume = slot.lock().clone();
+        let config = Config {
+            network: self.world.network.clone(),
+            founding: self.world.founding.clone(),
+            identity: self.identities[index].clone(),
+            endpoints: self.identities.iter().zip(&self.addresses).map(endpoint).collect(),
+            resume: resume.as_ref().map(|snapshot| snapshot.bookmark.clone()),
+            timing: Default::default(),
+            host: host.clone(),
+            courier: None,
+        };
+        let chain = Chain::new(&self.world);
+        let (engine, log, inbox) = tollgate_engine::start(
+            config,
+            self.addresses[index],
+            &self.disk(index),
+            chain.clone(),
+        )?;
+        let save = move |snapshot| *slot.lock() = Some(snapshot);
+        tokio::spawn(chain.clone().run(host, (engine.clone(), log), resume, save));
+        Ok(Node { engine, inbox, chain })
+    }
+
+    fn disk(&self, index: usize) -> PathBuf {
+        self.folder.path().join(index.to_string())
+    }
+
+    async fn stop(&self, index: usize) {
+        self.nodes[index].engine.stop().await;
+        assert_eq!(self.nodes[index].engine.stopped().await, Stop::Requested);
+    }
+
+    fn restart(&mut self, index: usize) {
+        self.nodes[index] = self.launch(index).expect("it starts again");
+    }
+
+    /// Waits until everyone votes, and holds a certificate for a block that is not made yet.
+    async fn healthy(&self) {
+        let goal = self.world.height() + 1;
+        for node in &self.nodes {
+            let ready = || node.engine.status().voting && node.engine.status().caught_up;
+            eventually("a voter", || ready() && node.chain.certified.get() >= goal).await;
+        }
+    }
+
+    /// Keeps the log busy for so many blocks.
+    async fn advance(&self, blocks: u64) {
+        let goal = self.world.height() + blocks;
+        eventually("more blocks", || {
+            let order = Order::Note(rand::random::<[u8; 32]>().repeat(32));
+            self.world.record.lock().waiting.insert(order);
+            self.nodes.iter().for_each(|node| node.engine.wake());
+            self.world.height() >= goal
+        })
+        .await;
+        self.world.record.lock().waiting.clear();
+    }
+
+    async fn finish(self) {
+        for index in 0..self.nodes.len() {
+            self.stop(index).await;
+        }
+    }
+}
+
+async fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = tokio::time::Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(tokio::time::Instant::now() < deadline, "waited too long for {what}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(folder).expect("a folder").map(|it| it.expect("a file").path());
+    let mut all: Vec<_> =
+        entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect();
+    all.sort();
+    all
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn four_validators_order_certify_mint_and_write_to_each_other() {
+    let mut cluster = Cluster::start().await;
+    cluster.advance(70).await;
+    let (engine, network) = (cluster.nodes[0].engine.clone(), cluster.world.network.clone());
+
+    let sizes: Vec<_> = Denomination::all().cycle().take(10).collect();
+    let blanks = sizes.iter().map(|_| Blank::new(&SecretKey::generate(), Generation(0)));
+    let blanks: Vec<_> = blanks.collect();
+    let mut requests: Vec<_> = (sizes.into_iter().zip(&blanks))
+        .map(|(denomination, blank)| NoteRequest {
+            denomination,
+            blinded: blank.blind(network.id()),
+        })
+        .collect();
+    let unpaid = engine.mint(requests.clone(), b"unpaid".into());
+    assert!(tokio::time::timeout(Duration::from_secs(1), unpaid).await.is_err());
+    let signed = engine.mint(requests.clone(), PAID.into()).await.unwrap();
+    let notes = blanks.iter().zip(&signed).map(|(blank, signed)| blank.unblind(signed).unwrap());
+    assert_eq!(Note::verify_all(&network, &notes.collect::<Vec<_>>()), [true; 10]);
+    requests[3].blinded = Blinded([7; 48]);
+    assert_eq!(engine.mint(requests, PAID.into()).await, Err(BadNotes));
+
+    let link = cluster.world.record.lock().links[&5];
+    assert_eq!(engine.solicit(link, Vec::new()).await.verify(&network), Ok(&link));
+    let lie = engine.sign(Link { height: 6, ..link });
+    assert!(tokio::time::timeout(Duration::from_secs(1), lie).await.is_err());
+
+    let body = bytes::Bytes::from(vec![7; tollgate_engine::MAX_LETTER_BYTES]);
+    let letter = loop {
+        engine.send(&[cluster.identities[2].id()], body.clone());
+        let wait = tokio::time::timeout(Duration::from_secs(5), cluster.nodes[2].inbox.next());
+        if let Ok(letter) = wait.await {
+            break letter;
+        }
+    };
+    assert_eq!((letter.from, letter.body), (cluster.identities[0].id(), body));
+    assert!(matches!(cluster.launch(1), Err(StartError::Listen { .. })));
+    cluster.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_goes_on_after_everyone_restarts_and_a_wiped_validator_is_soon_needed() {
+    let mut cluster = Cluster::start().await;
+    cluster.advance(50).await;
+    for index in 0..4 {
+        cluster.stop(index).await;
+    }
+    (0..4).for_each(|index| cluster.restart(index));
+    cluster.healthy().await;
+
+    cluster.stop(1).await;
+    std::fs::remove_dir_all(cluster.disk(1)).unwrap();
+    *cluster.snapshots[1].lock() = None;
+    cluster.advance(120).await;
+    cluster.restart(1);
+    cluster.healthy().await;
+    assert!(cluster.world.record.lock().jumps > 0, "the peers should have pruned the first blocks");
+
+    cluster.stop(0).await;
+    cluster.advance(10).await;
+    let goal = cluster.world.height();
+    eventually("the wiped one's share", || cluster.nodes[2].chain.certified.get() >= goal).await;
+    cluster.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_whose_files_are_garbled_fetches_the_log_again() {
+    let mut cluster = Cluster::start().await;
+    let mut dice = StdRng::seed_from_u64(1);
+    for (index, garbled) in [1, 8, 64, 8].into_iter().enumerate() {
+        cluster.advance(20).await;
+        cluster.stop(index).await;
+        let files = files(&cluster.disk(index));
+        for _ in 0..garbled {
+            let path = &files[dice.random_range(..files.len())];
+            let mut content = std::fs::read(path).unwrap();
+            let start = dice.random_range(..=content.len().saturating_sub(1) / 4096) * 4096;
+            content.iter_mut().skip(start).take(4096).for_each(|byte| *byte = dice.random());
+            std::fs::write(path, content).unwrap();
+        }
+        cluster.restart(index);
+        cluster.healthy().await;
+    }
+    assert!((0..4).any(|index| cluster.disk(index).join("damaged").exists()));
+    cluster.finish().await;
+}
