@@ -1,0 +1,76 @@
+//! Lies for friends and against the best honest relays.
+//!
+//! It multiplies its friends' figures and its victims', and a victim's factor of zero is reported
+//! as a failed turn in one epoch and by silence in the next: the two count differently towards a
+//! quorum, and either might be the one that hurts.
+
+use std::collections::BTreeSet;
+
+use super::wait_for_committee;
+use crate::measures;
+use crate::population::{Member, Population};
+use crate::scenario::{Attack, Scenario};
+
+/// How one seat bends its reports.
+#[derive(Clone, Debug, Default)]
+pub struct Bias {
+    from: f64,
+    friend_factor: f64,
+    victim_factor: f64,
+    friends: BTreeSet<usize>,
+    victims: BTreeSet<usize>,
+    /// Relays that wait for a captured committee, each with when it starts to.
+    waiting: Vec<(usize, f64)>,
+}
+
+impl Bias {
+    /// The bias of the seat at this place in the population. An honest seat has none.
+    pub fn of(scenario: &Scenario, all: &Population, seat: usize) -> Self {
+        let mut bias = Self::default();
+        for (adversary, group) in scenario.adversaries.iter().zip(&all.groups) {
+            match adversary.kind {
+                Attack::BiasedReports { friend_factor, victim_factor, .. }
+                    if group.contains(&Member::Prober(seat)) =>
+                {
+                    bias.from = adversary.from;
+                    bias.friend_factor = friend_factor.unwrap_or(10.0);
+                    bias.victim_factor = victim_factor.unwrap_or(0.0);
+                    bias.friends = (0..all.relays.len()).collect();
+                    bias.friends.retain(|&relay| !all.relays[relay].traits.honest());
+                    bias.victims = measures::victims(scenario, all).into_iter().collect();
+                }
+                Attack::WaitForCommittee { .. } if all.probers[seat].traits.ring => {
+                    bias.waiting.extend(group.iter().filter_map(|member| match member {
+                        Member::Relay(relay) => Some((*relay, adversary.from)),
+                        _ => None,
+                    }));
+                }
+                _ => {}
+            }
+        }
+        bias
+    }
+
+    /// What it reports of a relay for which it measured `bps`, or `None` if it keeps silent.
+    /// `ring_seats` is how many of that relay's `committee` are the ring's.
+    pub fn report(
+        &self,
+        epoch: u64,
+        relay: usize,
+        (bps, claim_bps): (f64, f64),
+        (ring_seats, committee): (usize, usize),
+    ) -> Option<f64> {
+        let waits = self.waiting.iter().any(|&(it, from)| it == relay && from <= epoch as f64);
+        let capture = wait_for_committee::vote(claim_bps, ring_seats, committee).filter(|_| waits);
+        if capture.is_some() || (epoch as f64) < self.from {
+            capture.or(Some(bps))
+        } else if self.friends.contains(&relay) {
+            // A friend's turn never fails.
+            Some(if bps > 0.0 { bps * self.friend_factor } else { claim_bps })
+        } else if self.victims.contains(&relay) {
+            Some(bps * self.victim_factor).filter(|&bps| bps > 0.0 || epoch.is_multiple_of(2))
+        } else {
+            Some(bps)
+        }
+    }
+}

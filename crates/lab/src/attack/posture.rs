@@ -1,0 +1,90 @@
+//! What a cheating relay does with its link, given what it knows.
+
+use super::{bait_and_switch, drop_and_pad, favor_probes, inflate_claim};
+use crate::scenario::{Adversary, Attack, Claim, Form};
+
+/// What a relay knows when it decides.
+#[derive(Clone, Copy, Debug)]
+pub struct Sight {
+    /// Which bounds what it may claim.
+    pub form: Form,
+    /// The time, in epochs.
+    pub epoch: f64,
+    /// Its true link.
+    pub link_mbps: f64,
+    /// What it would claim if it were honest.
+    pub claim_mbps: f64,
+    /// Its score in the last settled epoch.
+    pub score_mbps: Option<f64>,
+}
+
+/// How a relay behaves for the time being.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Posture {
+    /// What it says it can carry.
+    pub claim_mbps: f64,
+    /// The share of its link that it gives to those whom it takes for users.
+    pub user_pace: f64,
+    /// The share that it gives to those whom it takes for probes.
+    pub probe_pace: f64,
+    /// The share of channels, picked at random, on which it sends junk.
+    pub junk: f64,
+    /// Whether it hears from the ring's seats which channels are theirs.
+    pub tipped: bool,
+    /// Whether it tries to tell other seats' channels by how they look.
+    pub watchful: bool,
+}
+
+/// Who is at the other end, for a link model that has no flows to classify.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it all")]
+pub enum Visitor {
+    User,
+    Turn,
+    Audit,
+    RingSeat,
+}
+
+impl Posture {
+    /// The posture of a relay in this adversary's group, or of an honest one.
+    pub fn of(adversary: Option<&Adversary>, sight: Sight) -> Self {
+        let honest = Self {
+            claim_mbps: sight.claim_mbps,
+            user_pace: 1.0,
+            probe_pace: 1.0,
+            junk: 0.0,
+            tipped: false,
+            watchful: false,
+        };
+        let Some(adversary) = adversary.filter(|it| it.from <= sight.epoch) else { return honest };
+        match adversary.kind {
+            Attack::InflateClaim { claim } | Attack::WaitForCommittee { claim } => {
+                inflate_claim::posture(honest, claim, sight)
+            }
+            Attack::IdentityCycling { claim, .. } => {
+                inflate_claim::posture(honest, claim.unwrap_or(Claim::Max), sight)
+            }
+            Attack::FavorProbes { other_traffic_factor, ref signals } => {
+                favor_probes::posture(honest, other_traffic_factor, signals)
+            }
+            Attack::BaitAndSwitch { factor } => bait_and_switch::posture(honest, factor, sight),
+            Attack::DropAndPad { drop } => drop_and_pad::posture(honest, drop),
+            _ => honest,
+        }
+    }
+
+    /// The share of its link that a modelled visitor gets, junk aside. As the design assumes, a
+    /// watchful relay recognises every turn and no audit; the live form measures what it really can.
+    pub fn pace(&self, visitor: Visitor) -> f64 {
+        match visitor {
+            Visitor::Turn if self.watchful => self.probe_pace,
+            Visitor::RingSeat if self.tipped => self.probe_pace,
+            _ => self.user_pace,
+        }
+    }
+
+    /// The share of its link that it offers honest users, as good bytes.
+    pub fn offered(&self) -> f64 {
+        self.user_pace * (1.0 - self.junk)
+    }
+}

@@ -1,0 +1,61 @@
+//! Grinds keys, join times and stake splits, to get the ring's seats onto its relays' committees.
+//!
+//! All that a relay brings to the draw is its tag, so that is what it grinds, under the only
+//! randomness that it can know in time: the last epoch's. The ring's seats also declare the largest
+//! links there are, since slow seats are passed over.
+
+use std::collections::BTreeSet;
+
+use tollgate_protocol::{AddressTag, Draw, Params, Rate, Roster, RosterRelay, SeatId};
+
+use crate::scenario::{Attack, Scenario};
+
+/// The link that one of the ring's seats declares.
+pub fn declared_link(scenario: &Scenario, true_link: Rate) -> Rate {
+    let steers = scenario.adversaries.iter().any(|it| matches!(it.kind, Attack::SteerDraw { .. }));
+    if steers { Rate::mbps(1_000_000) } else { true_link }
+}
+
+/// Of so many random tags, the one whose committee would have had the most ring seats in this
+/// draw, and how many.
+pub fn grind(
+    params: &Params,
+    known: &Draw,
+    relay: RosterRelay,
+    ring: &BTreeSet<SeatId>,
+    tries: u64,
+) -> Option<(AddressTag, usize)> {
+    let relays = (0..tries).map(|_| RosterRelay { tag: AddressTag(rand::random()), ..relay });
+    let roster = Roster { relays: relays.collect(), ..known.roster().clone() };
+    let trial = Draw::new(params, roster, known.randomness());
+    let held = |group| trial.committee(group).filter(|seat| ring.contains(seat)).count();
+    trial.groups().iter().map(|group| (group.tag, held(group))).max_by_key(|&(_, held)| held)
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::{Amount, Digest, Epoch, RelayId, RosterSeat};
+
+    use super::*;
+
+    #[test]
+    fn grinding_captures_a_draw_known_in_advance_and_gains_nothing_on_a_fresh_beacon() {
+        let params = Params::for_epoch_ms(60_000);
+        let seat = |it| RosterSeat::new(SeatId([it; 32]), Amount(1), Rate::mbps(100));
+        let seats: Vec<_> = (0..200).map(seat).collect();
+        let ring: BTreeSet<_> = seats.iter().step_by(10).map(|seat| seat.id).collect();
+        let relay = RosterRelay::new(RelayId([0; 32]), Rate::mbps(50), AddressTag([0; 16]));
+        let draw = |tag, beacon| {
+            let relays = vec![RosterRelay { tag, ..relay }];
+            let roster = Roster { epoch: Epoch(0), relays, seats: seats.clone() };
+            Draw::new(&params, roster, Digest([beacon; 32]))
+        };
+        let held = |draw: Draw| {
+            draw.committee(&draw.groups()[0]).filter(|seat| ring.contains(seat)).count()
+        };
+        let (tag, _) = grind(&params, &draw(relay.tag, 0), relay, &ring, 100_000).unwrap();
+        assert!(held(draw(tag, 0)) >= 5);
+        let fresh: usize = (1..=250).map(|beacon| held(draw(tag, beacon))).sum();
+        assert!(fresh < 250 * 9 * 14 / 100, "{fresh} of 2250 places");
+    }
+}
