@@ -119,7 +119,10 @@ impl Run<'_> {
         self.state.accounts.credit(self.now, channel.account(), amount - odd);
     }
 
-    fn reports(&mut self, seat: SeatId, Reports { epoch, reports, .. }: &Reports) -> Fact {
+    fn reports(&mut self, seat: SeatId, Reports { epoch, revealed, reports }: &Reports) -> Fact {
+        if let Err(refusal) = self.state.measurer.reveal(seat, *epoch, *revealed) {
+            return Fact::Refused(refusal);
+        }
         let refused = refusals(reports, |report| {
             let most = self.state.measurer.report(self.params, seat, *epoch, report)?;
             self.net_probes(seat, report, most);

@@ -45,5 +45,6 @@ mod table;
 
 pub use block::{Block, Candidate, Event, Executed, Settlement};
 pub use ledger::{Census, Ledger};
+pub use measurement::{Discrepancy, replay_scores};
 pub use preload::Preload;
 pub use snapshot::{BadSnapshot, Snapshot};

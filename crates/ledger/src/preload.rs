@@ -22,6 +22,11 @@ impl Preload {
         self.0.state.stakes.enter(id.account(), Entry::Relay { claim, tag }, stake);
     }
 
+    /// Gives a relay a level that two committees are taken to have confirmed.
+    pub fn score(&mut self, id: RelayId, level: Rate) {
+        self.0.state.measurer.inherit(id, level);
+    }
+
     /// Adds a seat.
     pub fn seat(&mut self, id: SeatId, stake: Amount, link: Rate) {
         self.0.state.stakes.enter(id.account(), Entry::Seat { link }, stake);

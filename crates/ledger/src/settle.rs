@@ -26,7 +26,8 @@ impl Run<'_> {
             books.settle(self.params, span.end.ms_since(span.start), &scored.scores, |id| {
                 stakes.bond(Role::Relay, id.account()).is_some()
             });
-        for &Payout { relay, amount, fee, burned_bytes, .. } in &payouts {
+        for &Payout { relay, amount, fee, paid_bytes, burned_bytes, .. } in &payouts {
+            measurer.earned(relay, paid_bytes);
             accounts.credit(self.now, relay.account(), amount);
             *fees += fee;
             *burned += burned_bytes.price();

@@ -12,8 +12,8 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    AddressTag, Amount, BadCertificate, Certified, Digest, Epoch, Network, Params, Rate, RelayId,
-    Revealed, SeatId, Statement,
+    AddressTag, Amount, BadCertificate, ByteCount, Certified, Digest, Epoch, Network, Params, Rate,
+    RelayId, Revealed, SeatId, Statement,
 };
 
 document! {
@@ -123,6 +123,14 @@ impl RosterRelay {
     /// A relay that nothing is known about yet.
     pub fn new(id: RelayId, claim: Rate, tag: AddressTag) -> Self {
         Self { id, claim, tag, expected: claim, auditors: 0, priority: 0 }
+    }
+
+    /// The most that one seat's visit may carry and have refunded: room for the longest turn on the
+    /// longest path, and for the longest audit.
+    pub fn allowance(&self, params: &Params, audit: bool) -> ByteCount {
+        const RAMP_MS: u64 = 1_000;
+        let audit_ms = if audit { 4 * params.audit_ms } else { 0 };
+        self.expected.over_ms(3 * params.turn_ms + RAMP_MS + audit_ms)
     }
 }
 

@@ -132,6 +132,8 @@ document! {
         WrongEpoch,
         #[error("the seat was not drawn for that relay")]
         NotDrawn,
+        #[error("the seat's secret is not on the chain of its earlier ones")]
+        FalseSecret,
         #[error("the network would be left with too few validators")]
         TooFewValidators,
     }

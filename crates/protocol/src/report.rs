@@ -218,6 +218,9 @@ impl Statement for Probe {
 }
 
 impl Report {
+    /// The most channels that one report may name.
+    pub const MAX_CHANNELS: usize = 2;
+
     pub(crate) fn gather(&self, seat: SeatId, epoch: Epoch, batch: &mut SignatureBatch) {
         for ProbeChannel { receipt, signature } in &self.channels {
             receipt.verify_in(batch);

@@ -1,120 +1,226 @@
-//! Rosters, draws, reports and scores. A score is what a majority of its committee measured.
+//! Measurement: from a roster, through a draw and the seats' reports, to scores.
+//!
+//! Each epoch passes through [`Measurer::freeze`], [`Measurer::draw`], any number of
+//! [`Measurer::report`]s, and [`Measurer::settle`]. The rule that turns votes into a score is in
+//! [`score`], which needs nothing but published rows, so anyone can check it with [`replay_scores`].
+//!
+//! A seat is paid the same for every report, whatever it says. It loses stake for one thing only,
+//! which no crash or bad link can cause: signing two secrets that are not on one chain.
 
-use std::collections::BTreeMap;
+mod brief;
+mod score;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    Amount, Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Measurement, Params, Rate,
-    Reason, Refusal, RelayId, Report, Roster, RosterRelay, SeatId, Track, Vote,
+    Amount, Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Finding, Measurement, Params,
+    Rate, Refusal, RelayId, Report, Revealed, Roster, SeatId, TurnSecret, Vote,
 };
 
-state! {
-    /// The measuring of the epoch that is not settled yet.
-    #[derive(Default)]
-    pub struct Measurer {
-        roster: Option<Arc<Roster>>,
-        awaited: Option<Beacon>,
-        draw: Option<Arc<Draw>>,
-        votes: BTreeMap<(RelayId, SeatId), Vote>,
-    }
+use self::brief::Standing;
+use self::score::Evidence;
+pub use self::score::{Discrepancy, replay_scores};
+
+/// All that the ledger keeps for measurement.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Measurer {
+    round: Round,
+    /// Of the relays on the last settled roster.
+    standings: Arc<BTreeMap<RelayId, Standing>>,
+    /// Of the seats on the newest roster.
+    revealed: BTreeMap<SeatId, Revealed>,
+    /// Seats that broke their word in this round.
+    faulty: BTreeSet<SeatId>,
 }
 
 /// What an epoch's measuring came to.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Scored {
-    /// In order of relay.
+    /// One for each relay on the roster, in order.
     pub measurements: Vec<Measurement>,
-    /// The scores that stand, each with the epoch that measured it.
+    /// Each score that stands, and the epoch that measured it.
     pub scores: BTreeMap<RelayId, (Rate, Epoch)>,
-    /// Out of the fees.
+    /// Out of the fees, and never more than them.
     pub seat_pay: Vec<(SeatId, Amount)>,
-    /// Seats that were proven at fault.
+    /// Seats with a provable fault.
     pub slashed: Vec<SeatId>,
 }
 
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+enum Round {
+    #[default]
+    Settled,
+    Frozen(Arc<Roster>, Beacon),
+    /// The ballots are a committee's worth for each relay on the roster, end to end.
+    Drawn(Arc<Draw>, Vec<Option<Ballot>>),
+}
+
+/// A [`Vote`] whose seat is known from where it is kept.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+struct Ballot {
+    bps: Rate,
+    finding: Finding,
+    audit_bps: Option<Rate>,
+    at_ms: u32,
+}
+
 impl Measurer {
-    /// The most that one turn is taken to move, in milliseconds at the relay's claim.
-    const TURN_MS: u64 = 10_000;
-
-    /// Begins an epoch.
-    pub fn freeze(&mut self, _: &Params, roster: Roster) -> Arc<Roster> {
-        self.awaited = Some(roster.beacon());
-        self.roster.insert(Arc::new(roster)).clone()
+    /// Begins an epoch with all who are bonded, and adds to the roster what earlier epochs found.
+    pub fn freeze(&mut self, params: &Params, mut roster: Roster) -> Arc<Roster> {
+        for relay in &mut roster.relays {
+            brief::fill_in(params, relay, self.standings.get(&relay.id));
+        }
+        self.revealed.retain(|&seat, _| roster.seat_place(seat).is_some());
+        for seat in &mut roster.seats {
+            seat.revealed = self.revealed.get(&seat.id).copied();
+        }
+        let roster = Arc::new(roster);
+        self.round = Round::Frozen(roster.clone(), roster.beacon());
+        roster
     }
 
-    /// The beacon that the draw is waiting for.
+    /// What the validators have to sign before anyone can be measured.
     pub fn awaited(&self) -> Option<Beacon> {
-        self.awaited
+        let Round::Frozen(_, beacon) = self.round else { return None };
+        Some(beacon)
     }
 
-    /// Draws the committees, unless they are drawn already.
+    /// Draws the committees with a beacon whose certificate has been checked. A repeat gives `None`.
     pub fn draw(
         &mut self,
         params: &Params,
         beacon: &Certified<Beacon>,
     ) -> Result<Option<DrawProof>, Refusal> {
-        let roster = self.roster.as_deref().filter(|it| it.epoch == beacon.unverified().epoch);
-        let roster = roster.ok_or(Refusal::WrongEpoch)?;
-        Ok(self.awaited.take_if(|awaited| awaited == beacon.unverified()).map(|_| {
-            let randomness = beacon.signature().randomness();
-            self.draw = Some(Arc::new(Draw::new(params, roster.clone(), randomness)));
-            DrawProof { roster: roster.clone(), beacon: beacon.clone() }
-        }))
+        match &self.round {
+            Round::Frozen(roster, awaited) if awaited == beacon.unverified() => {
+                let roster = Roster::clone(roster);
+                let ballots = vec![None; roster.relays.len() * params.committee_seats as usize];
+                let draw = Draw::new(params, roster.clone(), beacon.signature().randomness());
+                self.round = Round::Drawn(Arc::new(draw), ballots);
+                Ok(Some(DrawProof { roster, beacon: beacon.clone() }))
+            }
+            Round::Drawn(draw, _) if draw.roster().epoch == beacon.unverified().epoch => Ok(None),
+            _ => Err(Refusal::WrongEpoch),
+        }
     }
 
-    /// Takes a seat's first report on a relay, and returns the most that it may get back for it.
-    pub fn report(
+    /// The committees of the epoch being measured, once they are drawn.
+    fn committees(&self) -> Option<&Arc<Draw>> {
+        let Round::Drawn(draw, _) = &self.round else { return None };
+        Some(draw)
+    }
+
+    /// Takes the secret that comes with a seat's reports, which are refused if it is false.
+    pub fn reveal(
         &mut self,
-        _: &Params,
         seat: SeatId,
         epoch: Epoch,
-        &Report { relay, bps, finding, audit_bps, at_ms, .. }: &Report,
-    ) -> Result<ByteCount, Refusal> {
-        let draw = self.draw.as_deref().filter(|draw| draw.roster().epoch == epoch);
-        let draw = draw.ok_or(Refusal::WrongEpoch)?;
-        let place = draw.place(seat, relay).and(draw.roster().relay_place(relay));
-        let claim = draw.roster().relays[place.ok_or(Refusal::NotDrawn)?].claim;
-        if self.votes.contains_key(&(relay, seat)) {
-            return Ok(ByteCount::ZERO);
+        secret: Option<TurnSecret>,
+    ) -> Result<(), Refusal> {
+        let draw = self.committees().filter(|draw| draw.roster().epoch == epoch);
+        draw.ok_or(Refusal::WrongEpoch)?.roster().seat_place(seat).ok_or(Refusal::NotDrawn)?;
+        let Some(epoch) = epoch.previous() else { return Ok(()) };
+        let revealed = Revealed { epoch, secret: secret.ok_or(Refusal::Malformed)? };
+        let earlier = self.revealed.insert(seat, revealed);
+        if earlier.is_some_and(|earlier| revealed.contradicts(earlier)) {
+            self.faulty.insert(seat);
         }
-        self.votes.insert((relay, seat), Vote { seat, bps, finding, audit_bps, at_ms });
-        Ok(claim.over_ms(Self::TURN_MS))
+        if self.faulty.contains(&seat) { Err(Refusal::FalseSecret) } else { Ok(()) }
     }
 
-    /// Ends the epoch.
-    pub fn settle(&mut self, _: &Params, _fees: Amount) -> Scored {
-        let mut scored = Scored::default();
-        if let Some(draw) = &self.draw {
-            for relay in &draw.roster().relays {
-                let row = self.measure(draw, relay);
-                scored
-                    .scores
-                    .extend(row.capacity_bps.map(|bps| (row.relay, (bps, draw.roster().epoch))));
-                scored.measurements.push(row);
-            }
+    /// Counts a report, and returns the most bytes that it may name as a probe's. A seat's first
+    /// word on a relay stands, and a second may name nothing.
+    pub fn report(
+        &mut self,
+        params: &Params,
+        seat: SeatId,
+        epoch: Epoch,
+        report: &Report,
+    ) -> Result<ByteCount, Refusal> {
+        let Round::Drawn(draw, ballots) = &mut self.round else { return Err(Refusal::WrongEpoch) };
+        if draw.roster().epoch != epoch {
+            return Err(Refusal::WrongEpoch);
         }
-        *self = Self::default();
+        if report.channels.len() > Report::MAX_CHANNELS {
+            return Err(Refusal::Oversized);
+        }
+        let relay = draw.roster().relay_place(report.relay).ok_or(Refusal::NotDrawn)?;
+        let place = draw.place(seat, report.relay).ok_or(Refusal::NotDrawn)?;
+        let ballot = &mut ballots[relay * params.committee_seats as usize + place];
+        if ballot.is_some() {
+            return Ok(ByteCount::ZERO);
+        }
+        let audits = draw.group_of(report.relay).is_some_and(|it| place < it.auditors.into());
+        let Report { bps, finding, audit_bps, at_ms, .. } = *report;
+        *ballot = Some(Ballot { bps, finding, audit_bps: audit_bps.filter(|_| audits), at_ms });
+        Ok(draw.roster().relays[relay].allowance(params, audits))
+    }
+
+    /// Ends the epoch: scores every relay on its roster, and shares out `fees` among the seats.
+    pub fn settle(&mut self, params: &Params, fees: Amount) -> Scored {
+        let mut reports = BTreeMap::<SeatId, u64>::new();
+        let evidence = |relay: RelayId, votes| Evidence {
+            votes,
+            before: self.standings.get(&relay).map(|it| it.track.clone()).unwrap_or_default(),
+        };
+        let (epoch, verdicts) = match std::mem::take(&mut self.round) {
+            Round::Settled => return Scored::default(),
+            Round::Frozen(roster, _) => {
+                (roster.epoch, score::undrawn(&roster, |relay| evidence(relay, Vec::new())))
+            }
+            Round::Drawn(draw, ballots) => {
+                let verdicts = score::epoch(params, &draw, |place, committee| {
+                    let ballots = &ballots[place * params.committee_seats as usize..];
+                    let cast = committee.iter().zip(ballots);
+                    let votes: Vec<_> =
+                        cast.filter_map(|(&it, ballot)| ballot.map(|b| b.by(it))).collect();
+                    for vote in &votes {
+                        *reports.entry(vote.seat).or_default() += 1;
+                    }
+                    evidence(draw.roster().relays[place].id, votes)
+                });
+                (draw.roster().epoch, verdicts)
+            }
+        };
+        let mut scored = Scored::default();
+        let mut standings = BTreeMap::new();
+        for (row, track) in verdicts {
+            standings
+                .insert(row.relay, Standing::after(&row, track, self.standings.get(&row.relay)));
+            scored.scores.extend(row.capacity_bps.map(|score| (row.relay, (score, epoch))));
+            scored.measurements.push(row);
+        }
+        self.standings = Arc::new(standings);
+        scored.slashed = std::mem::take(&mut self.faulty).into_iter().collect();
+        reports.retain(|seat, _| scored.slashed.binary_search(seat).is_err());
+        let each = fees.0.checked_div(reports.values().sum()).unwrap_or(0);
+        scored.seat_pay =
+            reports.into_iter().map(|(it, count)| (it, Amount(each * count))).collect();
         scored
     }
 
-    fn measure(&self, draw: &Draw, &RosterRelay { id, claim, .. }: &RosterRelay) -> Measurement {
-        let committee: Vec<_> =
-            draw.group_of(id).iter().flat_map(|it| draw.committee(it)).collect();
-        let reports: Vec<_> =
-            committee.iter().filter_map(|&seat| self.votes.get(&(id, seat)).copied()).collect();
-        let mut figures: Vec<_> = reports.iter().map(|vote| vote.bps).collect();
-        figures.sort_unstable_by(|a, b| b.cmp(a));
-        let capacity_bps = figures.get(committee.len() / 2).map(|&bps| bps.min(claim));
-        let reason = if capacity_bps.is_some() { Reason::Majority } else { Reason::NoQuorum };
-        let before = Track::default();
-        Measurement {
-            relay: id,
-            committee,
-            reports,
-            capacity_bps,
-            reason,
-            claim_bps: claim,
-            before,
+    /// Takes a relay's level as confirmed, for a network that is carried over from another.
+    pub fn inherit(&mut self, relay: RelayId, level: Rate) {
+        Arc::make_mut(&mut self.standings).insert(relay, Standing::confirmed(level));
+    }
+
+    /// Notes what a relay was paid for the epoch just settled. When seats run short, those that
+    /// earn most are measured first; it touches neither their scores nor their draws.
+    pub fn earned(&mut self, relay: RelayId, paid: ByteCount) {
+        if let Some(standing) = Arc::make_mut(&mut self.standings).get_mut(&relay) {
+            standing.earned = paid;
         }
     }
 }
+
+impl Ballot {
+    fn by(self, seat: SeatId) -> Vote {
+        let Self { bps, finding, audit_bps, at_ms } = self;
+        Vote { seat, bps, finding, audit_bps, at_ms }
+    }
+}
+
+#[cfg(test)]
+mod tests;

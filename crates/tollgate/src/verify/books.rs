@@ -1,10 +1,12 @@
-//! The rules that published epochs must obey, checked without the ledger's code or its state.
+//! The rules that published epochs must obey, checked without the ledger's state. Only the replay
+//! of draws and scores shares its code.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tollgate_ledger::{Discrepancy, replay_scores};
 use tollgate_protocol::{
     Amount, ByteCount, Digest, DrawProof, Epoch, EpochSummary, Measurement, Network, Payout, Rate,
-    RelayId,
+    RelayId, Track,
 };
 
 /// What an auditor carries from one epoch to the next.
@@ -12,6 +14,8 @@ pub struct Books {
     network: Network,
     last: Option<EpochSummary>,
     relays: BTreeMap<RelayId, Standing>,
+    /// What each relay's next measurement must start from.
+    tracks: BTreeMap<RelayId, Track>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -32,8 +36,12 @@ pub enum Breach {
     Supply,
     #[error("its rows are out of order, or name a relay twice")]
     Order,
-    #[error("relay {0}'s committee is not the one that was drawn")]
-    Committee(RelayId),
+    #[error("it has committees, and no certified draw")]
+    Undrawn,
+    #[error(transparent)]
+    Replay(#[from] Discrepancy),
+    #[error("relay {0}'s score rests on a past that it did not have")]
+    Track(RelayId),
     #[error("relay {0} has a score that no majority of its committee measured")]
     Score(RelayId),
     #[error("relay {0}'s row does not add up to what was signed")]
@@ -46,7 +54,7 @@ pub enum Breach {
 
 impl Books {
     pub fn new(network: Network) -> Self {
-        Self { network, last: None, relays: BTreeMap::new() }
+        Self { network, last: None, relays: BTreeMap::new(), tracks: BTreeMap::new() }
     }
 
     /// Checks the next epoch, whose certificate and Merkle roots the caller has verified.
@@ -61,11 +69,8 @@ impl Books {
         let sorted = payouts.is_sorted_by(|a, b| a.relay < b.relay)
             && measurements.is_sorted_by(|a, b| a.relay < b.relay);
         require(sorted, Breach::Order)?;
+        self.replay(measurements, draw)?;
         for measurement in measurements {
-            let relay = measurement.relay;
-            let listed = |draw: &DrawProof| draw.roster.relays.iter().any(|it| it.id == relay);
-            let drawn = measurement.committee.is_empty() || draw.as_ref().is_some_and(listed);
-            require(drawn, Breach::Committee(relay))?;
             self.enter_score(summary.epoch, measurement)?;
         }
         for row in payouts {
@@ -95,6 +100,23 @@ impl Books {
             (None, None) => genesis.issued(),
         };
         require(summary.supply.total() == issued, Breach::Supply)
+    }
+
+    fn replay(&mut self, rows: &[Measurement], draw: Option<DrawProof>) -> Result<(), Breach> {
+        let inherited = self.last.is_none() && self.network.genesis().snapshot.is_some();
+        for row in rows.iter().filter(|_| !inherited) {
+            let before = self.tracks.remove(&row.relay).unwrap_or_default();
+            require(row.before == before, Breach::Track(row.relay))?;
+        }
+        let tracks = match draw.map(|proof| proof.verify(&self.network)) {
+            Some(Ok(draw)) => replay_scores(self.network.params(), &draw, rows)?,
+            None if rows.iter().all(|row| row.committee.is_empty()) => {
+                rows.iter().map(|row| row.before.clone()).collect()
+            }
+            _ => return Err(Breach::Undrawn),
+        };
+        self.tracks = rows.iter().map(|row| row.relay).zip(tracks).collect();
+        Ok(())
     }
 
     fn enter_score(&mut self, epoch: Epoch, measurement: &Measurement) -> Result<(), Breach> {
