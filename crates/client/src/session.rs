@@ -1,0 +1,85 @@
+//! One relay's tunnel, paid from a wallet. Users' traffic and probes both go through this, so that
+//! a relay sees no difference between them.
+
+use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
+use tollgate_tunnel::{Funding, Options, Rejection, Target, Tunnel, TunnelError};
+
+use crate::{Change, Wallet};
+
+/// A tunnel whose totals its wallet hears of. Clones share it.
+#[derive(Clone)]
+pub struct Session {
+    tunnel: Tunnel,
+    wallet: Wallet,
+}
+
+impl Session {
+    /// Connects to a relay. Nothing can be carried until a channel is [attached](Self::attach).
+    pub async fn connect(
+        wallet: &Wallet,
+        contact: &Contact,
+        options: &Options,
+    ) -> Result<Self, TunnelError> {
+        let tunnel = Tunnel::connect(contact, &observed(wallet, options)).await?;
+        Ok(Self::adopt(wallet, tunnel))
+    }
+
+    /// Connects to a relay by way of this one, which carries only ciphertext and is paid for it.
+    pub async fn extend(&self, next: &Contact, options: &Options) -> Result<Self, TunnelError> {
+        let stream = self.tunnel.open_early(&Target::Relay(next.clone())).await?;
+        let tunnel = Tunnel::over(stream, next, &observed(&self.wallet, options)).await?;
+        Ok(Self::adopt(&self.wallet, tunnel))
+    }
+
+    /// Adds a channel, to be used when those before it are spent, and returns the total from which
+    /// it resumes. One that the relay will never take is given back.
+    pub async fn attach(&self, funding: Funding) -> Result<ByteCount, TunnelError> {
+        let id = funding.key.id();
+        let resumed = self.tunnel.attach(self.wallet.network(), funding).await;
+        match &resumed {
+            Ok(total) => self.wallet.resume(id, *total),
+            Err(TunnelError::Rejected(Rejection::Closed | Rejection::Expired)) => {
+                self.wallet.give_back(id, Change::Notes);
+            }
+            Err(_) => {}
+        }
+        resumed
+    }
+
+    /// Has the relay close one channel, and the wallet collect its change.
+    pub async fn release_channel(&self, id: ChannelId, change: Change) -> Result<(), TunnelError> {
+        self.wallet.give_back(id, change);
+        self.tunnel.release(id).await
+    }
+
+    /// Pays what is owed, gives every channel back, and hangs up. If the relay is not there to be
+    /// told, the channels stay open for another time.
+    pub async fn release(&self, change: Change) {
+        // The answer brings the last acknowledgement of uploads, which is paid like any other.
+        if self.tunnel.ping().await.is_ok() {
+            let open = self.tunnel.status().channels.into_iter().map(|channel| channel.terms.id);
+            let open = open.filter(|id| self.wallet.funding(*id).is_some());
+            futures::future::join_all(open.map(|id| self.release_channel(id, change))).await;
+        }
+        self.tunnel.close().await;
+    }
+
+    /// For streams, receipts, pings, and closing with the channels kept.
+    pub fn tunnel(&self) -> &Tunnel {
+        &self.tunnel
+    }
+
+    /// The relay at the other end.
+    pub fn relay(&self) -> RelayId {
+        self.tunnel.relay()
+    }
+
+    /// For a tunnel whose observer already tells this wallet.
+    pub(crate) fn adopt(wallet: &Wallet, tunnel: Tunnel) -> Self {
+        Self { tunnel, wallet: wallet.clone() }
+    }
+}
+
+fn observed(wallet: &Wallet, options: &Options) -> Options {
+    Options { observer: Some(wallet.observer(options.observer.clone())), ..options.clone() }
+}

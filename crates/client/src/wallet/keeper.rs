@@ -1,0 +1,201 @@
+//! The wallet's background task. Nothing that it does is urgent, so it does each thing at a random
+//! moment, which keeps one act from being linked to another by its time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep, timeout_at};
+use tollgate_protocol::{ChannelId, Epoch, Generation, Spend};
+
+use super::book::{Slot, Stage};
+use super::{Core, State, WalletError, stock, withdraw};
+
+/// The longest that a signed total stays off the disk. Relays and the ledger have it meanwhile.
+const SAVE_EVERY: Duration = Duration::from_secs(20);
+/// The pause after a failure, and between rounds when there is always more to do.
+const RETRY: Duration = Duration::from_secs(4);
+const REST: Duration = Duration::from_millis(200);
+/// For how many epochs the wallet goes by its own clock before it asks the ledger.
+const EPOCHS_UNASKED: u32 = 6;
+
+pub(super) async fn run(core: Arc<Core>) {
+    let epoch = Duration::from_millis(core.uplink.network().params().epoch_ms);
+    let mut keeper = Keeper {
+        core: &core,
+        epoch,
+        checks: BTreeMap::new(),
+        restock: None,
+        renew: None,
+        review: Instant::now() + EPOCHS_UNASKED * epoch,
+    };
+    // While the wallet was shut, totals may have risen on another device, and channels closed.
+    for channel in core.state.lock().book.channels.values() {
+        if !matches!(channel.stage, Stage::Closed) {
+            let check = Check { due: Instant::now() + within(RETRY), pause: keeper.first_pause() };
+            keeper.checks.insert(channel.terms.id, check);
+        }
+    }
+    let chores = async {
+        loop {
+            match keeper.round().await {
+                Ok(()) => {
+                    sleep(REST).await;
+                    let _ = timeout_at(keeper.next_due(), core.chores.notified()).await;
+                }
+                Err(error) => {
+                    tracing::debug!("the wallet's chores will be tried again: {error}");
+                    sleep(RETRY / 4 + within(RETRY)).await;
+                }
+            }
+        }
+    };
+    let saving = async {
+        loop {
+            sleep(SAVE_EVERY / 2 + within(SAVE_EVERY / 2)).await;
+            if core.unsaved.load(SeqCst)
+                && let Err(error) = core.save().await
+            {
+                tracing::warn!("the wallet cannot be saved, and so cannot open channels: {error}");
+            }
+        }
+    };
+    tokio::join!(chores, saving);
+}
+
+struct Keeper<'a> {
+    core: &'a Core,
+    epoch: Duration,
+    checks: BTreeMap<ChannelId, Check>,
+    restock: Option<Instant>,
+    renew: Option<Instant>,
+    review: Instant,
+}
+
+/// When to next ask about a channel, and how long to wait after that.
+struct Check {
+    due: Instant,
+    pause: Duration,
+}
+
+impl Keeper<'_> {
+    async fn round(&mut self) -> Result<(), WalletError> {
+        let core = self.core;
+        core.conclude_abandoned().await?;
+        core.collect_blanks().await?;
+        if core.state.lock().book.gifts.iter().any(|(_, left)| left.0 > 0) {
+            let _turn = core.account.lock().await;
+            core.empty_gifts().await?;
+        }
+        core.catch_up().await?;
+        if self.review <= Instant::now() {
+            core.read_account(core.key.id()).await?;
+            self.review = Instant::now() + EPOCHS_UNASKED * self.epoch;
+        }
+        let Some(epoch) = core.uplink.latest().map(|checkpoint| checkpoint.epoch) else {
+            return Ok(());
+        };
+        let current = core.uplink.network().params().generation(epoch);
+        core.state.lock().book.expire(epoch, current);
+        self.restock().await?;
+        self.check_channels().await?;
+        core.empty_purses().await?;
+        self.renew(epoch, current).await
+    }
+
+    async fn restock(&mut self) -> Result<(), WalletError> {
+        let core = self.core;
+        let plan = |state: &State, budget| stock::restock(&state.held(), &state.expected, budget);
+        let wanted = || {
+            let state = core.state.lock();
+            !plan(&state, state.book.account).is_empty()
+        };
+        if !wanted() {
+            self.restock = None;
+            return Ok(());
+        }
+        // With nothing in hand, waiting would only push the withdrawal up against the next opening.
+        let bare = core.state.lock().book.notes.is_empty();
+        let due = *self.restock.get_or_insert_with(|| Instant::now() + within(self.epoch / 4));
+        if bare || due <= Instant::now() {
+            while wanted() {
+                let _turn = core.account.lock().await;
+                core.withdraw(&core.key, None, plan).await?;
+            }
+            self.restock = None;
+        }
+        Ok(())
+    }
+
+    /// Asks about each channel alone, since one question about two would link them.
+    async fn check_channels(&mut self) -> Result<(), WalletError> {
+        let (now, first_pause, mut due) = (Instant::now(), self.first_pause(), Vec::new());
+        for channel in self.core.state.lock().book.channels.values() {
+            let id = channel.terms.id;
+            if matches!(channel.stage, Stage::Returning(_)) {
+                let check =
+                    Check { due: now + first_pause + within(first_pause), pause: first_pause };
+                self.checks.entry(id).or_insert(check);
+            }
+            if self.checks.get(&id).is_some_and(|check| check.due <= now) {
+                due.push((id, channel.slot));
+            }
+        }
+        let core = self.core;
+        let read =
+            |(id, slot): (ChannelId, Slot)| async move { (id, core.read_channel(slot).await) };
+        let mut reads = stream::iter(due).map(read).buffer_unordered(withdraw::CHORES_AT_ONCE);
+        while let Some((id, read)) = reads.next().await {
+            read?;
+            let stage = core.state.lock().book.channels.get(&id).map(|it| it.stage.clone());
+            if let (Some(Check { pause, .. }), Some(Stage::Returning(_))) =
+                (self.checks.remove(&id), stage)
+            {
+                let pause = (pause * 2).min(EPOCHS_UNASKED * self.epoch);
+                self.checks.insert(id, Check { due: now + pause + within(pause), pause });
+            }
+        }
+        Ok(())
+    }
+
+    /// Exchanges notes that are in their last generation, or that have been shown.
+    async fn renew(&mut self, epoch: Epoch, current: Generation) -> Result<(), WalletError> {
+        let worn = |state: &State| -> Vec<Slot> {
+            let worn = |slot: &&Slot| slot.generation < current || state.book.shown.contains(slot);
+            state.book.notes.keys().filter(worn).take(Spend::MAX_NOTES).copied().collect()
+        };
+        let any = || !worn(&self.core.state.lock()).is_empty();
+        if !any() {
+            self.renew = None;
+            return Ok(());
+        }
+        // Everyone's notes age at once, so the work is spread, unless time is getting short.
+        let length = self.core.uplink.network().params().generation_epochs;
+        let late = 4 * (epoch.0 % length) >= length;
+        let spread = if late { 1 } else { u32::try_from(length / 8).unwrap_or(u32::MAX).max(1) };
+        let wait = within(self.epoch.saturating_mul(spread) / 4);
+        if *self.renew.get_or_insert_with(|| Instant::now() + wait) <= Instant::now() {
+            while any() {
+                self.core.exchange(worn, None).await?;
+            }
+            self.renew = None;
+        }
+        Ok(())
+    }
+
+    /// About how long a relay takes to close a channel.
+    fn first_pause(&self) -> Duration {
+        self.epoch / 8
+    }
+
+    fn next_due(&self) -> Instant {
+        let checks = self.checks.values().map(|check| check.due);
+        checks.chain(self.restock).chain(self.renew).fold(self.review, Instant::min)
+    }
+}
+
+fn within(span: Duration) -> Duration {
+    span.mul_f32(rand::random())
+}

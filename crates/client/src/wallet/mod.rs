@@ -1,0 +1,355 @@
+//! Turns an account's balance into channels, by way of blind notes, and takes the change back.
+//!
+//! ```text
+//! account ──withdraw──▶ notes ──spend──▶ channel ──close──▶ the channel key's account
+//!                         ▲                                            │
+//!                         └──────────────────withdraw──────────────────┘
+//! ```
+//!
+//! Four rules keep money safe through crashes, old backups and clones:
+//!
+//! 1. Every one-time key follows from the wallet's key, a generation and a counter.
+//! 2. What is about to be sent is on disk first, and every transaction is safe to repeat.
+//! 3. Only the ledger's certified word makes the wallet give anything up. Silence changes nothing.
+//! 4. When the ledger refuses a note as spent or issued, the wallet's record is out of date, and it
+//!    reads the truth back from the ledger.
+//!
+//! Any call may be dropped halfway. One background task finishes what was begun, keeps notes in
+//! stock, renews them before they expire, and collects change.
+
+mod book;
+mod keeper;
+mod recover;
+mod size;
+mod spend;
+mod stock;
+mod store;
+mod withdraw;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::{Notify, OnceCell, Semaphore};
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tollgate_node::files::FileError;
+use tollgate_protocol::{
+    AccountId, Amount, ByteCount, ChannelId, Denomination, Discover, Epoch, Network, Purpose,
+    RelayId, SecretKey, Signed,
+};
+use tollgate_tunnel::{Funding, Observer};
+use tollgate_uplink::{CallError, Uplink};
+
+pub use self::book::{Balance, Change};
+use self::book::{Book, Slot, Stage};
+pub use self::size::ChannelSize;
+use self::store::Store;
+use crate::Gift;
+
+/// One key's money. Clones share it, and its background task ends with the last of them.
+#[derive(Clone)]
+pub struct Wallet {
+    core: Arc<Core>,
+    _keeper: Arc<DropGuard>,
+}
+
+/// One of a wallet's channels, as `/v1/channels` shows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct ChannelRecord {
+    /// Its one-time key.
+    pub id: ChannelId,
+    /// Whom it pays.
+    pub relay: RelayId,
+    /// The most that it can pay for.
+    pub deposit_bytes: ByteCount,
+    /// The highest total signed on it.
+    pub signed_bytes: ByteCount,
+    /// The first epoch in which it is not served.
+    pub expires: Epoch,
+    /// Whether it can still be used.
+    pub open: bool,
+}
+
+/// Why a wallet could not do something. Nothing is lost by any of these.
+#[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum WalletError {
+    #[error(
+        "empty wallet: that takes {needed} of credit, and there is {available}; \
+         redeem a gift, or have credit sent to this wallet's account"
+    )]
+    Empty { needed: Amount, available: Amount },
+    #[error("spent gift: its credit has already been taken; ask for a new one")]
+    SpentGift,
+    #[error("another copy of this wallet keeps spending its notes; give each device its own")]
+    Contested,
+    #[error("the data folder belongs to another key or network; choose another folder")]
+    ForeignFolder,
+    #[error(transparent)]
+    Ledger(#[from] CallError),
+    #[error(transparent)]
+    File(#[from] Arc<FileError>),
+}
+
+impl Wallet {
+    /// Opens the wallet of `key`'s account, with its record in `folder`, which it locks. It waits
+    /// for nothing but the disk. A record that is missing, old or damaged is rebuilt.
+    pub fn open(key: SecretKey, folder: &Path, uplink: Uplink) -> Result<Self, WalletError> {
+        let (store, book) = Store::open(folder, uplink.network().id(), key.id())?;
+        let core = Arc::new(Core {
+            key,
+            uplink,
+            store,
+            state: Mutex::new(State { book, busy: BTreeSet::new(), expected: BTreeMap::new() }),
+            account: tokio::sync::Mutex::new(()),
+            recovery: tokio::sync::Mutex::new(()),
+            withdrawals: Semaphore::new(withdraw::AT_ONCE),
+            looked_ahead: OnceCell::new(),
+            unsaved: AtomicBool::new(false),
+            chores: Notify::new(),
+            stop: CancellationToken::new(),
+        });
+        tokio::spawn(core.stop.clone().run_until_cancelled_owned(keeper::run(core.clone())));
+        Ok(Self { _keeper: Arc::new(core.stop.clone().drop_guard()), core })
+    }
+
+    /// The balance as last saved in a folder, which a running client may be using.
+    pub fn saved_balance(folder: &Path) -> Result<Balance, WalletError> {
+        Ok(Store::read(folder)?.as_ref().map(Book::balance).unwrap_or_default())
+    }
+
+    /// Keeps notes in stock for this many channels of one size, so that opening one does not follow
+    /// a withdrawal. A pass costs [`Self::pass_size`].
+    pub fn expect(&self, size: ChannelSize, count: usize) {
+        if self.core.state.lock().expected.insert(size, count) != Some(count) {
+            self.core.chores.notify_one();
+        }
+    }
+
+    /// Opens a channel. If the ledger does not answer, the next call for the same relay and size
+    /// takes up the same spend; failing that, the channel turns up in [`Self::open_to`].
+    pub async fn open_channel(
+        &self,
+        relay: RelayId,
+        size: ChannelSize,
+    ) -> Result<Funding, WalletError> {
+        for _ in 0..spend::ATTEMPTS {
+            let slot = self.core.spend(size, Purpose::Channel(relay)).await?;
+            let id = self.core.key_of(slot).id();
+            // An old backup can repeat an opening whose channel has since been closed.
+            if let Some(funding) = self.funding(id) {
+                return Ok(funding);
+            }
+        }
+        Err(WalletError::Contested)
+    }
+
+    /// The open channels to one relay, oldest first.
+    pub fn open_to(&self, relay: RelayId) -> Vec<Funding> {
+        let mut open = self.channels();
+        open.retain(|channel| channel.open && channel.relay == relay);
+        open.iter().filter_map(|channel| self.funding(channel.id)).collect()
+    }
+
+    /// What it takes to use a channel, while it is open.
+    pub fn funding(&self, id: ChannelId) -> Option<Funding> {
+        let channel = self.core.state.lock().book.channels.get(&id)?.clone();
+        let Stage::Open(proof) = channel.stage else { return None };
+        Some(Funding { key: self.core.key_of(channel.slot), proof: *proof, signed: channel.signed })
+    }
+
+    /// Stops using a channel, and collects its change once it closes: soon if its relay has been
+    /// asked to close it, and otherwise when it expires.
+    pub fn give_back(&self, id: ChannelId, change: Change) {
+        if let Some(channel) = self.core.state.lock().book.channels.get_mut(&id)
+            && !matches!(channel.stage, Stage::Closed)
+        {
+            channel.stage = Stage::Returning(change);
+        }
+        self.core.save_later();
+        self.core.chores.notify_one();
+    }
+
+    /// Buys a pass, and returns the request that shows its relays.
+    pub async fn buy_pass(&self) -> Result<Signed<Discover>, WalletError> {
+        loop {
+            let bought = self.core.state.lock().book.passes.pop_first();
+            if let Some((slot, pass)) = bought {
+                self.core.save_later();
+                let key = self.core.key_of(slot);
+                return Ok(Signed::new(self.network().id(), &key, Discover { pass }));
+            }
+            self.core.spend(self.pass_size(), Purpose::Pass).await?;
+        }
+    }
+
+    /// The notes that a pass takes.
+    pub fn pass_size(&self) -> ChannelSize {
+        ChannelSize::covering(self.network().params().pass_fee.buys())
+    }
+
+    /// Takes a gift: what is [expected](Self::expect) as notes, and the rest into the account.
+    /// Taking the same one again does nothing.
+    pub async fn redeem(&self, gift: Gift) -> Result<(), WalletError> {
+        self.core.redeem(gift).await
+    }
+
+    /// Reads everything back from the ledger, as far as half a year on the usual schedule.
+    pub async fn restore(&self) -> Result<Balance, WalletError> {
+        self.core.recover(26).await?;
+        Ok(self.balance())
+    }
+
+    /// The balance, after asking the ledger about the account.
+    pub async fn refresh(&self) -> Result<Balance, WalletError> {
+        self.core.read_account(self.account()).await?;
+        Ok(self.balance())
+    }
+
+    /// Tells the wallet of each total that a tunnel signs, and then tells `next`.
+    pub fn observer(&self, next: Option<Observer>) -> Observer {
+        let core = Arc::downgrade(&self.core);
+        Arc::new(move |terms, total| {
+            core.upgrade().inspect(|core| core.spent(terms.id, total));
+            next.iter().for_each(|next| next(terms, total));
+        })
+    }
+
+    /// Takes note of a total that was signed earlier, and that a relay has shown.
+    pub fn resume(&self, id: ChannelId, total: ByteCount) {
+        if self.core.state.lock().book.raise(id, total) > ByteCount::ZERO {
+            self.core.save_later();
+        }
+    }
+
+    /// Where the money is, as far as is known.
+    pub fn balance(&self) -> Balance {
+        self.core.state.lock().book.balance()
+    }
+
+    /// Every channel, spent ones too, oldest first.
+    pub fn channels(&self) -> Vec<ChannelRecord> {
+        let state = self.core.state.lock();
+        let mut channels: Vec<_> = state.book.channels.values().collect();
+        channels.sort_by_key(|it| (it.terms.expires, it.terms.deposit, it.slot));
+        let record = |channel: &book::Channel| ChannelRecord {
+            id: channel.terms.id,
+            relay: channel.terms.relay,
+            deposit_bytes: channel.terms.deposit,
+            signed_bytes: channel.signed,
+            expires: channel.terms.expires,
+            open: matches!(channel.stage, Stage::Open(_)),
+        };
+        channels.into_iter().map(record).collect()
+    }
+
+    /// What was signed in each recent epoch.
+    pub fn spending(&self) -> BTreeMap<Epoch, ByteCount> {
+        self.core.state.lock().book.spending.clone()
+    }
+
+    /// The epoch that it should be by now, if the ledger has kept its schedule since it last spoke.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.core.likely_epoch()
+    }
+
+    /// Where to send this wallet credit.
+    pub fn account(&self) -> AccountId {
+        self.core.key.id()
+    }
+
+    /// Its way to the ledger.
+    pub fn uplink(&self) -> &Uplink {
+        &self.core.uplink
+    }
+
+    /// The network that it is on.
+    pub fn network(&self) -> &Network {
+        self.core.uplink.network()
+    }
+
+    /// Ends the background task and saves the newest totals. Without it nothing is lost but time.
+    pub async fn stop(&self) -> Result<(), WalletError> {
+        self.core.stop.cancel();
+        self.core.save().await
+    }
+}
+
+struct Core {
+    key: SecretKey,
+    uplink: Uplink,
+    store: Store,
+    state: Mutex<State>,
+    /// Held while notes are fetched for a need, so that many needs make one withdrawal.
+    account: tokio::sync::Mutex<()>,
+    recovery: tokio::sync::Mutex<()>,
+    withdrawals: Semaphore,
+    looked_ahead: OnceCell<()>,
+    unsaved: AtomicBool,
+    chores: Notify,
+    stop: CancellationToken,
+}
+
+struct State {
+    book: Book,
+    /// Blanks and intents that some call is working on.
+    busy: BTreeSet<Slot>,
+    expected: BTreeMap<ChannelSize, usize>,
+}
+
+impl State {
+    fn held(&self) -> Vec<(Slot, Denomination)> {
+        self.book.notes.iter().map(|(slot, note)| (*slot, note.denomination)).collect()
+    }
+}
+
+/// Keeps others off some slots until it is dropped, which must be outside the state's lock.
+struct Claim<'a> {
+    core: &'a Core,
+    slots: Vec<Slot>,
+}
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        let mut state = self.core.state.lock();
+        for slot in &self.slots {
+            state.busy.remove(slot);
+        }
+        let State { book, .. } = &*state;
+        if self.slots.iter().any(|it| book.intents.contains_key(it) || book.blanks.contains_key(it))
+        {
+            self.core.chores.notify_one();
+        }
+    }
+}
+
+impl Core {
+    fn key_of(&self, slot: Slot) -> SecretKey {
+        let path = (self.uplink.network().id(), slot);
+        SecretKey::from_seed(self.key.derive("tollgate/wallet/1", &path))
+    }
+
+    fn claim(&self, state: &mut State, slots: Vec<Slot>) -> Claim<'_> {
+        state.busy.extend(&slots);
+        Claim { core: self, slots }
+    }
+
+    fn spent(&self, id: ChannelId, total: ByteCount) {
+        let epoch = self.likely_epoch();
+        let book = &mut self.state.lock().book;
+        let more = book.raise(id, total);
+        if let Some(epoch) = epoch {
+            *book.spending.entry(epoch).or_default() += more;
+        }
+        self.save_later();
+    }
+
+    fn likely_epoch(&self) -> Option<Epoch> {
+        let (latest, now) = (self.uplink.latest()?, self.uplink.now()?);
+        let length = self.uplink.network().params().epoch_ms;
+        Some(latest.epoch.plus(now.ms_since(latest.epoch_ends).div_ceil(length)))
+    }
+}

@@ -1,0 +1,82 @@
+//! The book on disk. Calls that ask for a save at about the same time share one write.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use tollgate_node::files::{self, FileError, FolderLock, Problem};
+use tollgate_protocol::{AccountId, NetworkId};
+
+use super::book::Book;
+use super::{Core, WalletError};
+
+pub(super) struct Store {
+    asked: AtomicU64,
+    file: Arc<tokio::sync::Mutex<File>>,
+}
+
+struct File {
+    path: PathBuf,
+    /// The last request that a finished write has covered.
+    covered: u64,
+    _lock: FolderLock,
+}
+
+impl Store {
+    const NAME: &str = "wallet";
+    const FORMAT: u32 = 1;
+
+    pub fn open(
+        folder: &Path,
+        network: NetworkId,
+        account: AccountId,
+    ) -> Result<(Self, Book), WalletError> {
+        let lock = FolderLock::take(folder).map_err(Arc::new)?;
+        let book = match Self::read(folder) {
+            Ok(book) => book.unwrap_or_else(|| Book::new(network, account)),
+            Err(error) if matches!(error.problem, Problem::Damaged) => {
+                tracing::warn!("{error}; reading the wallet back from the ledger");
+                Book { behind: true, ..Book::new(network, account) }
+            }
+            Err(error) => return Err(error.into()),
+        };
+        if book.owner != (network, account) {
+            return Err(WalletError::ForeignFolder);
+        }
+        let file = File { path: folder.join(Self::NAME), covered: 0, _lock: lock };
+        Ok((Self { asked: AtomicU64::new(0), file: Arc::new(file.into()) }, book))
+    }
+
+    pub fn read(folder: &Path) -> Result<Option<Book>, Arc<FileError>> {
+        Ok(files::load(&folder.join(Self::NAME), Self::FORMAT)?)
+    }
+}
+
+impl Core {
+    /// Returns once the book, as it is now or later, would survive a power cut. A failure leaves the
+    /// previous file whole, so the caller has only to hold back what it was about to send.
+    pub(super) async fn save(&self) -> Result<(), WalletError> {
+        let request = self.store.asked.fetch_add(1, SeqCst) + 1;
+        // The guard goes with the write, so that dropping this call cannot let two writes overlap.
+        let mut file = self.store.file.clone().lock_owned().await;
+        if file.covered >= request {
+            return Ok(());
+        }
+        let covered = self.store.asked.load(SeqCst);
+        self.unsaved.store(false, SeqCst);
+        let (book, path) = (self.state.lock().book.clone(), file.path.clone());
+        let write = tokio::task::spawn_blocking(move || {
+            files::save(&file.path, Store::FORMAT, &book).map(|()| file.covered = covered)
+        });
+        let written = write
+            .await
+            .unwrap_or_else(|lost| Err(FileError::at(&path)(std::io::Error::from(lost))));
+        Ok(written.inspect_err(|_| self.save_later()).map_err(Arc::new)?)
+    }
+
+    /// For changes that the ledger or a relay would tell again.
+    pub(super) fn save_later(&self) {
+        self.unsaved.store(true, SeqCst);
+    }
+}

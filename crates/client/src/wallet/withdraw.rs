@@ -1,0 +1,236 @@
+//! Turning balances into notes: the wallet's own account, gifts, and the change of channels.
+
+use futures::{StreamExt, stream};
+use tollgate_protocol::{
+    AccountId, AccountState, Action, Amount, Blank, Denomination, Epoch, Fact, NoteRequest, Order,
+    Query, Refusal, SecretKey, Signed, Transaction,
+};
+use tollgate_uplink::CallError;
+
+use super::book::Slot;
+use super::spend::ATTEMPTS;
+use super::{Change, ChannelSize, Core, State, WalletError, stock};
+use crate::Gift;
+
+/// Withdrawals under way at one time. It bounds the gaps that recovery has to look across.
+pub(super) const AT_ONCE: usize = 4;
+/// Ledger calls that the wallet's chores keep under way at one time.
+pub(super) const CHORES_AT_ONCE: usize = 16;
+
+/// An account, and an epoch in which it was so.
+pub(super) type Reading = (AccountState, Epoch);
+
+impl Core {
+    /// Withdraws the notes that `plan` chooses for the payer's balance, and returns what is left.
+    /// `guess` saves a read, and does no harm if it is wrong.
+    pub(super) async fn withdraw(
+        &self,
+        payer: &SecretKey,
+        mut guess: Option<Reading>,
+        plan: impl Fn(&State, Amount) -> Vec<Denomination>,
+    ) -> Result<Amount, WalletError> {
+        for _ in 0..ATTEMPTS {
+            let (account, epoch) = match guess.take() {
+                Some(guess) => guess,
+                None => self.read_account(payer.id()).await?,
+            };
+            let sizes = plan(&self.state.lock(), account.balance);
+            if sizes.is_empty() {
+                return Ok(account.balance);
+            }
+            match self.buy_notes(payer, account.next_nonce, epoch, &sizes).await {
+                Err(WalletError::Ledger(CallError::Refused(refusal))) => {
+                    // Another copy of this order may have been first, or another copy of the wallet.
+                    self.collect_blanks().await?;
+                    if refusal == Refusal::IssuedNote {
+                        self.state.lock().book.behind = true;
+                        self.catch_up().await?;
+                    }
+                }
+                outcome => return outcome,
+            }
+        }
+        Err(WalletError::Contested)
+    }
+
+    /// Fetches the notes of withdrawals that were cut short.
+    pub(super) async fn collect_blanks(&self) -> Result<(), WalletError> {
+        let slots: Vec<_> = {
+            let state = self.state.lock();
+            state.book.blanks.keys().filter(|slot| !state.busy.contains(slot)).copied().collect()
+        };
+        for slots in slots.chunks(AT_ONCE * stock::MOST_NOTES) {
+            self.find_notes(slots).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes in whichever of these notes have been paid for, and says whether any had.
+    pub(super) async fn find_notes(&self, slots: &[Slot]) -> Result<bool, WalletError> {
+        let found = self.uplink.find_notes(&self.blanks(slots)).await?;
+        let found: Vec<_> =
+            slots.iter().zip(found).filter_map(|(at, it)| Some((*at, it?))).collect();
+        let book = &mut self.state.lock().book;
+        for (slot, note) in &found {
+            book.receive(*slot, *note);
+            self.save_later();
+        }
+        Ok(!found.is_empty())
+    }
+
+    pub(super) async fn read_account(&self, id: AccountId) -> Result<Reading, WalletError> {
+        let answer = self.uplink.submit(Transaction::query(Query::Accounts(vec![id]))).await?;
+        Ok((self.note_account(id, answer.fact)?, answer.checkpoint.epoch))
+    }
+
+    pub(super) async fn redeem(&self, gift: Gift) -> Result<(), WalletError> {
+        let _turn = self.account.lock().await;
+        if self.state.lock().book.gifts.iter().any(|(taken, _)| *taken == gift) {
+            return Ok(());
+        }
+        let checkpoint = match self.uplink.latest() {
+            Some(checkpoint) => checkpoint,
+            None => self.uplink.tip().await?,
+        };
+        let before = self.state.lock().book.balance().notes;
+        let untouched = AccountState { balance: gift.amount(), ..AccountState::default() };
+        let plan = |state: &State, budget| stock::restock(&state.held(), &state.expected, budget);
+        let guess = Some((untouched, checkpoint.epoch));
+        let guess = guess.filter(|_| !plan(&self.state.lock(), gift.amount()).is_empty());
+        let left = self.withdraw(&gift.key(), guess, plan).await?;
+        let book = &mut self.state.lock().book;
+        if left == Amount::ZERO && book.balance().notes <= before {
+            return Err(WalletError::SpentGift);
+        }
+        book.gifts.push((gift, left));
+        self.save_later();
+        self.chores.notify_one();
+        Ok(())
+    }
+
+    /// Moves what is left of gifts out of their givers' reach.
+    pub(super) async fn empty_gifts(&self) -> Result<(), WalletError> {
+        let gifts = self.state.lock().book.gifts.clone();
+        for (gift, _) in gifts.into_iter().filter(|(_, left)| *left > Amount::ZERO) {
+            self.bring_home(&gift.key()).await?;
+            let (account, _) = self.read_account(self.key.id()).await?;
+            let book = &mut self.state.lock().book;
+            book.account = account.balance;
+            book.gifts.iter_mut().filter(|it| it.0 == gift).for_each(|it| it.1 = Amount::ZERO);
+            self.save_later();
+        }
+        Ok(())
+    }
+
+    pub(super) async fn empty_purses(&self) -> Result<(), WalletError> {
+        let claim = {
+            let mut state = self.state.lock();
+            let idle = state.book.purses.keys().filter(|slot| !state.busy.contains(slot));
+            let idle = idle.copied().collect();
+            self.claim(&mut state, idle)
+        };
+        let work = stream::iter(claim.slots.clone()).map(|slot| self.empty_purse(slot, None));
+        work.buffer_unordered(CHORES_AT_ONCE).collect::<Vec<_>>().await.into_iter().collect()
+    }
+
+    /// Empties a one-time account. `needed` is a size that its notes should be able to make up.
+    pub(super) async fn empty_purse(
+        &self,
+        slot: Slot,
+        needed: Option<ChannelSize>,
+    ) -> Result<(), WalletError> {
+        let Some((_, change)) = self.state.lock().book.purses.get(&slot).copied() else {
+            return Ok(());
+        };
+        let key = self.key_of(slot);
+        let plan = |_: &State, balance: Amount| {
+            let needed = needed.filter(|size| size.value() <= balance);
+            let rest = balance - needed.map_or(Amount::ZERO, ChannelSize::value);
+            let sizes = needed.into_iter().flat_map(ChannelSize::notes);
+            sizes.chain(Denomination::split(rest)).take(stock::MOST_NOTES).collect()
+        };
+        let has_a_note = |left| Denomination::split(left).next().is_some();
+        match change {
+            Change::Notes => while has_a_note(self.withdraw(&key, None, plan).await?) {},
+            Change::Account => self.bring_home(&key).await?,
+        }
+        self.state.lock().book.purses.remove(&slot);
+        self.save_later();
+        Ok(())
+    }
+
+    /// Sends all of another key's balance to the wallet's account.
+    async fn bring_home(&self, key: &SecretKey) -> Result<(), WalletError> {
+        let (AccountState { balance, next_nonce, .. }, epoch) = self.read_account(key.id()).await?;
+        if balance > Amount::ZERO {
+            let action = Action::Transfer { to: self.key.id(), amount: balance };
+            self.order(key, next_nonce, epoch.plus(Order::LIFE_EPOCHS), action).await?;
+        }
+        Ok(())
+    }
+
+    async fn buy_notes(
+        &self,
+        payer: &SecretKey,
+        nonce: u64,
+        epoch: Epoch,
+        sizes: &[Denomination],
+    ) -> Result<Amount, WalletError> {
+        let _permit = self.withdrawals.acquire().await;
+        let (network, params) = (self.uplink.network().id(), self.uplink.network().params());
+        let generation = params.generation(epoch);
+        let claim = {
+            let state = &mut *self.state.lock();
+            let slots = state.book.allot(generation, sizes.len(), &state.busy);
+            self.claim(state, slots)
+        };
+        let (saved, (blanks, requests)) = tokio::join!(self.save(), async {
+            let blanks = self.blanks(&claim.slots);
+            let request = |(blank, size): (&Blank, &Denomination)| NoteRequest {
+                denomination: *size,
+                blinded: blank.blind(network),
+            };
+            let requests = blanks.iter().zip(sizes).map(request).collect();
+            (blanks, requests)
+        });
+        saved?;
+        // A relay can pass off an old epoch as the present. The order then expires, where it would
+        // otherwise have bought notes that had.
+        let next_generation = Epoch((generation.0 + 1).saturating_mul(params.generation_epochs));
+        let valid_through = epoch.plus(Order::LIFE_EPOCHS).min(next_generation);
+        let account = self.order(payer, nonce, valid_through, Action::Withdraw(requests)).await?;
+        for (slot, size) in claim.slots.iter().zip(sizes) {
+            self.state.lock().book.blanks.entry(*slot).and_modify(|paid| *paid = Some(*size));
+        }
+        let notes = self.uplink.notes(&blanks).await?;
+        let book = &mut self.state.lock().book;
+        claim.slots.iter().zip(notes).for_each(|(slot, note)| book.receive(*slot, note));
+        self.save_later();
+        Ok(account.balance)
+    }
+
+    async fn order(
+        &self,
+        key: &SecretKey,
+        nonce: u64,
+        valid_through: Epoch,
+        action: Action,
+    ) -> Result<AccountState, CallError> {
+        let order = Order { nonce, valid_through, action };
+        let order = Transaction::Order(Signed::new(self.uplink.network().id(), key, order));
+        self.note_account(key.id(), self.uplink.submit(order).await?.fact)
+    }
+
+    fn note_account(&self, id: AccountId, fact: Fact) -> Result<AccountState, CallError> {
+        let Fact::Accounts(accounts) = fact else { return Err(CallError::Forged) };
+        let account = accounts.into_iter().next().ok_or(CallError::Forged)?;
+        if id == self.key.id() {
+            self.state.lock().book.account = account.balance;
+        }
+        Ok(account)
+    }
+
+    pub(super) fn blanks(&self, slots: &[Slot]) -> Vec<Blank> {
+        slots.iter().map(|slot| Blank::new(&self.key_of(*slot), slot.generation)).collect()
+    }
+}
