@@ -4,6 +4,7 @@
 //! notes, from outside the system, what really happened. The [`measures`] follow from those notes
 //! alone, and end in a [`report`]. `docs/lab.md` is the guide.
 
+pub mod attack;
 pub mod dice;
 pub mod measures;
 pub mod population;
