@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Certified, Descriptor, Discover, Epoch, Fact, Locate, Network, Payout, Rate, RelayId, SeatId,
-    Signed, Statement, Timestamp, Transaction,
+    BadListing, Certified, Descriptor, Discover, Epoch, Fact, Locate, Network, Payout, Rate,
+    RelayId, SeatId, Signed, Statement, Timestamp, Transaction,
 };
 
 use crate::sample::{Candidate, Ring};
@@ -61,7 +61,7 @@ impl Directory {
         self.ring = Some(ring);
     }
 
-    /// Takes a bonded relay's descriptor, unless a newer one is known. `now` is the ledger's time.
+    /// Takes a bonded relay's descriptor, unless one as new is known. `now` is the ledger's time.
     pub fn announce(
         &mut self,
         descriptor: Signed<Descriptor>,
@@ -69,15 +69,21 @@ impl Directory {
         now: Timestamp,
     ) -> Result<(), RpcError> {
         let relay = descriptor.signer();
-        let known = self.entries.get(&relay).map(|entry| &entry.descriptor);
-        let serial = descriptor.unverified().serial;
-        if !is_bonded(relay) || known.is_some_and(|known| known.unverified().serial > serial) {
+        let known = self.entries.get(&relay).map(|entry| entry.descriptor.unverified());
+        let new = descriptor.unverified();
+        if !is_bonded(relay) {
             return Err(RpcError::Forbidden);
         }
-        if known != Some(&descriptor) {
-            let checked = descriptor.verify_descriptor(&self.network);
-            checked.map_err(|error| RpcError::Malformed(error.to_string()))?;
+        match known {
+            // Anyone who was given a descriptor can repeat it, so only a new one is a sign of life.
+            Some(known) if known.serial >= new.serial => return Ok(()),
+            // Most announcements change nothing, and the line's certificate is the costly check.
+            Some(known) if known.contact == new.contact && known.line == new.line => {
+                descriptor.verify(self.network.id()).map_err(|_| BadListing::Descriptor)
+            }
+            _ => descriptor.verify_descriptor(&self.network),
         }
+        .map_err(|error| RpcError::Malformed(error.to_string()))?;
         self.entries.insert(relay, Entry { descriptor, heard: now });
         if let Some(ring) = &mut self.ring {
             ring.insert(relay);

@@ -87,15 +87,14 @@ fn a_seat_locates_only_the_relays_that_it_is_drawn_for() {
 }
 
 #[test]
-fn nobody_can_announce_for_another_relay_from_another_line_or_from_the_past() {
+fn nobody_can_announce_for_another_relay_from_another_line_or_without_stake() {
     let mut world = World::new();
     let (relay, other) = (world.relays[0].clone(), world.relays[1].clone());
-    let honest = world.descriptor(&relay);
+    let honest = Descriptor { serial: 2, ..world.descriptor(&relay) };
     let elsewhere = world.authority.certify(Line::of([192, 0, 2, 2].into()));
     for (signer, descriptor, bonded) in [
         (&other, honest.clone(), true),
         (&relay, Descriptor { line: elsewhere, ..honest.clone() }, true),
-        (&relay, Descriptor { serial: 0, ..honest.clone() }, true),
         (&relay, honest, false),
     ] {
         let descriptor = world.sign(signer, descriptor);
@@ -111,4 +110,15 @@ fn relays_that_leave_or_go_quiet_are_forgotten() {
     assert_eq!(world.directory.known(), 11);
     world.directory.settle(&[], |_| true, Timestamp(u64::MAX));
     assert_eq!(world.directory.known(), 0);
+}
+
+#[test]
+fn repeating_a_departed_relays_descriptor_does_not_keep_it_listed() {
+    let (mut world, later) = (World::new(), Timestamp(u64::MAX));
+    for (relay, serial) in world.relays.clone().iter().zip(0..3) {
+        let descriptor = world.sign(relay, Descriptor { serial, ..world.descriptor(relay) });
+        world.directory.announce(descriptor, |_| true, later).unwrap();
+    }
+    world.directory.settle(&[], |_| true, later);
+    assert_eq!(world.directory.entries.keys().collect::<Vec<_>>(), [&world.relays[2].id()]);
 }

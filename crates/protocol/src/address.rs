@@ -55,7 +55,7 @@ message! {
         pub exit: bool,
         /// The validators' certificate over its line, from which its tag follows.
         pub line: Certified<Line>,
-        /// A higher one replaces a lower.
+        /// A higher one replaces a lower. Each announcement raises it, to show that the relay lives.
         pub serial: u64,
     }
 
