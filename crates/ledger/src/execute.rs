@@ -177,7 +177,14 @@ impl Run<'_> {
         let (id, fee) = (notes[0].key.into(), self.params.open_fee);
         if let Some(channel) = self.state.channel(id) {
             let worth: Amount = notes.iter().map(|note| note.denomination.value()).sum();
-            let same = channel.terms.relay == relay && channel.terms.deposit.price() + fee == worth;
+            let generation = self.params.generation(self.now.epoch);
+            let gone = |note: &Note| {
+                !note.generation.is_live_in(generation)
+                    || self.state.notes.is_spent(note.generation, note.key)
+            };
+            let same = channel.terms.relay == relay
+                && channel.terms.deposit.price() + fee == worth
+                && notes.iter().all(gone);
             return if same {
                 Ok(Fact::Channels(vec![Some(channel)]))
             } else {

@@ -65,7 +65,7 @@ impl Ledger {
             let entry = Entry::Validator { endpoint: None };
             state.stakes.enter(founder.account(), entry, now.params.validator_stake);
         }
-        state.validators = state.stakes.elect(&[]);
+        state.validators = state.stakes.candidates();
         state.issued = state.supply().total();
         Self { network: network.clone(), state }
     }

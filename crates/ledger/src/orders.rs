@@ -3,7 +3,7 @@
 //! Only an order that succeeds uses up its nonce. One that was refused could still run later, if
 //! someone sent it again, until it expires or another order takes that nonce.
 
-use tollgate_protocol::{AccountId, Action, Amount, Digest, Fact, Order, Refusal};
+use tollgate_protocol::{AccountId, Action, Amount, Digest, Fact, Order, Refusal, Role};
 
 use crate::execute::Run;
 use crate::stakes::Entry;
@@ -43,6 +43,9 @@ impl Run<'_> {
             }
             Action::Validator { stake, ref endpoint } => {
                 self.bond(id, Entry::Validator { endpoint: Some(endpoint.clone().into()) }, stake)
+            }
+            Action::Unbond(Role::Validator) if !state.stakes.can_spare(&state.validators, id) => {
+                Err(Refusal::TooFewValidators)
             }
             Action::Unbond(role) => {
                 // This epoch's duties are still its own, so the delay starts with the next.

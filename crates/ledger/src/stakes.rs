@@ -92,12 +92,6 @@ impl Stakes {
 
     /// Leaves a role. The stake is due back when the epoch `returns` begins.
     pub fn leave(&mut self, role: Role, id: AccountId, returns: Epoch) -> Result<(), Refusal> {
-        if role == Role::Validator
-            && self.active(role, id).is_some()
-            && self.serving(role).count() <= Self::FEWEST_VALIDATORS
-        {
-            return Err(Refusal::TooFewValidators);
-        }
         let member = self.members.get_mut(&(role, id)).ok_or(Refusal::NotBonded)?;
         member.returns.get_or_insert(returns);
         Ok(())
@@ -135,19 +129,40 @@ impl Stakes {
         roster
     }
 
-    /// The validators with the most stake, in order of id. A tie goes to one that is `sitting`.
+    /// The validators to follow those `sitting`, in order of id.
+    ///
+    /// Each has one vote, so a vote must not come cheaper than it did for those who have one: a
+    /// newcomer needs their median stake, and only one gets in at a time. When there is no room, the
+    /// one with the least stake makes way for one with more.
     pub fn elect(&self, sitting: &[Candidate]) -> Vec<Candidate> {
-        let mut chosen: Vec<_> = (self.serving(Role::Validator))
-            .filter_map(|(id, member)| {
-                let Entry::Validator { endpoint } = &member.entry else { return None };
-                let endpoint = endpoint.as_deref().cloned();
-                Some(Candidate { id: id.key().into(), stake: member.stake, endpoint })
-            })
-            .collect();
-        chosen.sort_by_key(|it| Reverse((it.stake, sitting.iter().any(|other| other.id == it.id))));
-        chosen.truncate(Self::MOST_VALIDATORS);
+        let (mut chosen, standing): (Vec<_>, Vec<_>) =
+            self.candidates().into_iter().partition(|it| sitting.iter().any(|one| one.id == it.id));
+        chosen.sort_by_key(|candidate| Reverse(candidate.stake));
+        let median = chosen.get(chosen.len() / 2).map_or(Amount::ZERO, |it| it.stake);
+        let richest = standing.into_iter().max_by_key(|candidate| candidate.stake);
+        chosen.extend(richest.filter(|newcomer| newcomer.stake >= median));
+        chosen.sort_by_key(|candidate| Reverse(candidate.stake));
+        chosen.truncate(Self::MOST_VALIDATORS.max(sitting.len()));
         chosen.sort_by_key(|candidate| candidate.id);
         chosen
+    }
+
+    /// All who stand as validators, in order of id.
+    pub fn candidates(&self) -> Vec<Candidate> {
+        let candidate = |(id, member): (AccountId, &Member)| {
+            let Entry::Validator { endpoint } = &member.entry else { return None };
+            let endpoint = endpoint.as_deref().cloned();
+            Some(Candidate { id: id.key().into(), stake: member.stake, endpoint })
+        };
+        self.serving(Role::Validator).filter_map(candidate).collect()
+    }
+
+    /// Whether enough of those `sitting` would stay if this account left.
+    pub fn can_spare(&self, sitting: &[Candidate], id: AccountId) -> bool {
+        let sitting = sitting.iter().map(|validator| validator.id.account());
+        let staying: Vec<_> =
+            sitting.filter(|&it| self.active(Role::Validator, it).is_some()).collect();
+        staying.len() > Self::FEWEST_VALIDATORS || !staying.contains(&id)
     }
 
     fn serving(&self, role: Role) -> impl Iterator<Item = (AccountId, &Member)> {

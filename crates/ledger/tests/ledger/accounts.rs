@@ -1,0 +1,107 @@
+//! Orders, and stake.
+
+use tollgate_ledger::Event;
+use tollgate_protocol::*;
+
+use crate::world::*;
+
+fn pay(to: &SecretKey, amount: u64) -> Action {
+    Action::Transfer { to: to.id(), amount: Amount(amount) }
+}
+
+#[test]
+fn a_repeated_order_is_answered_again_and_a_rival_for_its_nonce_is_refused() {
+    let (mut world, friend) = (World::new(), user(9));
+    let [first, rival] = [5, 6].map(|amount| world.order(&user(0), pay(&friend, amount)));
+    let fact = world.submit(first.clone());
+    assert!(matches!(fact, Fact::Accounts(_)));
+    assert_eq!(world.submit(first), fact);
+    assert_eq!(world.submit(rival), Fact::Refused(Refusal::WrongNonce { expected: 1 }));
+    assert_eq!(world.balance(&friend), Amount(5));
+}
+
+#[test]
+fn an_overdraft_is_refused_and_uses_no_nonce() {
+    let mut world = World::new();
+    let refusal = Refusal::InsufficientFunds { needed: Amount(u64::MAX), available: RICH };
+    assert_eq!(world.act(&user(0), pay(&user(1), u64::MAX)), Fact::Refused(refusal));
+    assert_eq!(world.ledger.account(user(0).id()).next_nonce, 0);
+}
+
+#[test]
+fn an_empty_account_is_forgotten_and_its_old_order_never_runs_again() {
+    let (mut world, friend) = (World::new(), user(9));
+    world.act(&user(0), pay(&friend, 100));
+    let order = world.order(&friend, pay(&user(1), 100));
+    world.submit(order.clone());
+    while world.ledger.account(friend.id()).next_nonce > 0 {
+        world.skip(1);
+    }
+    world.act(&user(0), pay(&friend, 100));
+    assert_eq!(world.submit(order), Fact::Refused(Refusal::OrderExpired));
+    assert_eq!(world.balance(&friend), Amount(100));
+}
+
+#[test]
+fn dust_is_burned_after_two_idle_generations_and_a_notes_worth_is_kept() {
+    let mut world = World::new();
+    world.act(&user(0), pay(&user(8), 65_535));
+    world.act(&user(0), pay(&user(9), 65_536));
+    world.skip(2 * params().generation_epochs + Order::LIFE_EPOCHS);
+    assert_eq!(world.balance(&user(8)), Amount(65_535));
+    world.skip(1);
+    assert_eq!([world.balance(&user(8)), world.balance(&user(9))], [Amount(0), Amount(65_536)]);
+    assert_eq!(world.ledger.supply().burned, Amount(65_535));
+}
+
+#[test]
+fn stake_comes_back_whole_and_only_after_the_delay() {
+    let mut world = World::new();
+    let stake = params().relay_stake;
+    let refusal = Fact::Refused(Refusal::TooLittleStake { least: stake });
+    let tag = AddressTag([0; 16]);
+    assert_eq!(
+        world.act(&relay(0), Action::Relay { stake: Amount(1), claim: SPEED, tag }),
+        refusal
+    );
+    world.act(&relay(0), Action::Unbond(Role::Relay));
+    world.skip(params().unbond_epochs);
+    assert_eq!(world.balance(&relay(0)), RICH - stake);
+    let Some(Event::Frozen(roster)) = world.events.last() else { panic!("no roster") };
+    assert_eq!(roster.relay_place(relay(0).id()), None);
+    world.skip(1);
+    assert_eq!(world.balance(&relay(0)), RICH);
+}
+
+#[test]
+fn bonding_again_calls_the_leaving_off_and_takes_no_more() {
+    let mut world = World::new();
+    world.act(&relay(0), Action::Unbond(Role::Relay));
+    world.act(&relay(0), world.relay_entry(0));
+    world.skip(params().unbond_epochs + 2);
+    assert_eq!(world.ledger.stake(relay(0).public(), Role::Relay), Some(params().relay_stake));
+    assert_eq!(world.balance(&relay(0)), RICH - params().relay_stake);
+}
+
+#[test]
+fn validators_join_one_at_each_settlement_and_may_leave() {
+    let (mut world, newcomer) = (World::new(), user(1));
+    let stand = |id| Action::Validator {
+        stake: params().validator_stake,
+        endpoint: Endpoint { id, peers: "a:1".into(), api: "a:2".into() },
+    };
+    assert_eq!(world.act(&newcomer, stand(user(2).id())), Fact::Refused(Refusal::Malformed));
+    world.act(&newcomer, stand(newcomer.id()));
+    assert_eq!(world.ledger.validators().len(), 4);
+    world.skip(1);
+    world.act(&user(2), stand(user(2).id()));
+    world.act(&user(0), stand(user(0).id()));
+    world.skip(3);
+    world.act(&newcomer, Action::Unbond(Role::Validator));
+    world.skip(1);
+    let sizes = world.events.iter().filter_map(|event| match event {
+        Event::Validators(set) => Some(set.len()),
+        _ => None,
+    });
+    assert_eq!(sizes.collect::<Vec<_>>(), [5, 6, 7, 6]);
+}

@@ -1,0 +1,100 @@
+//! What is paid, held and burned.
+
+use tollgate_protocol::*;
+
+use crate::world::*;
+
+fn paid_held_burned(row: Option<Payout>) -> [u64; 3] {
+    let row = row.unwrap();
+    [row.paid_bytes.0, row.held_bytes.0, row.burned_bytes.0]
+}
+
+#[test]
+fn pay_stops_at_the_cap_less_the_fee_and_the_rest_waits_for_the_next() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    let before = world.balance(&relay(0));
+    world.claim(&key, CAP + 500).unwrap();
+    assert_eq!(paid_held_burned(world.row(true)), [CAP, 500, 0]);
+    assert_eq!(world.balance(&relay(0)) - before, Amount(CAP - CAP / 50));
+    assert_eq!(paid_held_burned(world.row(true)), [500, 0, 0]);
+}
+
+#[test]
+fn spare_cap_keeps_for_a_few_epochs_only() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    for _ in 0..6 {
+        world.row(true);
+    }
+    world.claim(&key, 10 * CAP).unwrap();
+    assert_eq!(paid_held_burned(world.row(true))[0], (params().cap_epochs + 1) * CAP);
+}
+
+#[test]
+fn a_relay_that_left_is_paid_for_its_last_receipts_from_spare_cap() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    world.act(&relay(0), Action::Unbond(Role::Relay));
+    world.row(true);
+    world.skip(params().unbond_epochs + 4);
+    world.claim(&key, CAP).unwrap();
+    assert_eq!(paid_held_burned(world.row(false)), [CAP, 0, 0]);
+}
+
+#[test]
+fn a_withheld_score_pays_nothing_and_burns_nothing_however_long_it_lasts() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    world.claim(&key, 900).unwrap();
+    for _ in 0..3 * params().hold_epochs {
+        assert_eq!(paid_held_burned(world.row(false)), [0, 900, 0]);
+    }
+    assert_eq!(paid_held_burned(world.row(true)), [900, 0, 0]);
+}
+
+#[test]
+fn what_the_whole_horizon_of_caps_cannot_cover_is_burned() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    world.claim(&key, 8 * CAP).unwrap();
+    for _ in 0..params().hold_epochs {
+        world.row(true);
+    }
+    assert_eq!(paid_held_burned(world.row(true)), [CAP, 0, 3 * CAP]);
+    assert_eq!(world.ledger.supply().burned, Amount(3 * CAP));
+}
+
+#[test]
+fn the_row_of_a_relay_that_left_unscored_does_not_stay_for_ever() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    world.claim(&key, 900).unwrap();
+    world.act(&relay(0), Action::Unbond(Role::Relay));
+    world.skip(params().unbond_epochs + params().hold_epochs + 2);
+    assert_eq!((world.row(false), world.ledger.supply().burned), (None, Amount(900)));
+}
+
+#[test]
+fn a_partitions_whole_backlog_is_paid_at_once_when_the_queued_reports_arrive() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    world.draw();
+    world.time = world.time.plus_ms(5 * EPOCH_MS);
+    world.idle(EPOCH_MS / 3);
+    world.claim(&key, 5 * CAP).unwrap();
+    assert_eq!(paid_held_burned(world.row(true)), [5 * CAP, 0, 0]);
+}
+
+#[test]
+fn a_relay_that_is_always_full_loses_none_of_a_backlog_whose_epoch_was_withheld() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    world.time = world.time.plus_ms(2 * EPOCH_MS);
+    world.claim(&key, 3 * CAP).unwrap();
+    assert_eq!(paid_held_burned(world.row(false)), [0, 3 * CAP, 0]);
+    for epoch in 1..=3 * params().hold_epochs {
+        world.claim(&key, (3 + epoch) * CAP).unwrap();
+        assert_eq!(paid_held_burned(world.row(true)), [CAP, 3 * CAP, 0]);
+    }
+}

@@ -1,0 +1,113 @@
+//! Claims, closing, expiry and probes.
+
+use tollgate_protocol::*;
+
+use crate::world::*;
+
+#[test]
+fn only_the_highest_receipt_counts_and_each_bad_one_is_named_without_sinking_the_rest() {
+    let mut world = World::new();
+    let (key, Terms { id, deposit, .. }) = world.open();
+    let receipts = vec![
+        world.receipt(&key, 700),
+        Receipt { total: ByteCount(9_000), ..world.receipt(&key, 1) },
+        world.receipt(&key, u64::MAX),
+        world.receipt(&user(9), 5),
+        world.receipt(&key, 900),
+        world.receipt(&key, 900),
+        world.receipt(&key, 800),
+    ];
+    use Refusal::*;
+    let refused = vec![(1, BadSignature), (2, OverDeposit { deposit }), (3, UnknownChannel)];
+    let fact = world.submit(world.claims(&user(9), receipts, &[]));
+    assert_eq!(fact, Fact::Saved { epoch: Epoch(0), refused });
+    assert_eq!(world.ledger.channel(id).unwrap().saved, ByteCount(900));
+    assert_eq!(world.row(false).unwrap().signed_bytes, ByteCount(900));
+}
+
+#[test]
+fn only_its_relay_closes_a_channel_and_the_change_goes_to_its_key_once() {
+    let mut world = World::new();
+    let (key, Terms { id, deposit, .. }) = world.open();
+    for stranger in [key.clone(), relay(1)] {
+        world.submit(world.claims(&stranger, Vec::new(), &[id]));
+    }
+    assert!(!world.ledger.channel(id).unwrap().closed);
+    let closing = world.claims(&relay(0), vec![world.receipt(&key, 1)], &[id, id]);
+    let fact = world.submit(closing.clone());
+    assert_eq!(world.submit(closing), fact);
+    assert_eq!(world.claim(&key, 2), Err(Refusal::ClosedChannel));
+    world.skip(params().closed_epochs);
+    assert_eq!(world.ledger.channel(id).unwrap().saved, ByteCount(1));
+    world.skip(1);
+    assert_eq!(world.ledger.channel(id), None);
+    assert_eq!(world.balance(&key), deposit.price() - size(0).value());
+}
+
+#[test]
+fn a_spent_channel_closes_itself() {
+    let mut world = World::new();
+    let (key, Terms { id, deposit, .. }) = world.open();
+    assert_eq!(world.claim(&key, deposit.0), Ok(Epoch(0)));
+    assert!(world.ledger.channel(id).unwrap().closed);
+    assert_eq!(world.ledger.supply().escrow, Amount::ZERO);
+}
+
+#[test]
+fn a_channel_takes_claims_to_the_end_of_its_windows_last_grace_and_is_refunded_after() {
+    let mut world = World::new();
+    let (key, Terms { deposit, expires, .. }) = world.open();
+    let last = expires.plus(params().claim_epochs - 1);
+    world.skip(last.0);
+    while !world.ledger.in_grace() {
+        world.idle(500);
+    }
+    assert_eq!(world.claim(&key, 65_536), Ok(last));
+    assert_eq!(world.balance(&key), Amount::ZERO);
+    world.skip(1);
+    assert_eq!(world.balance(&key), deposit.price() - Amount(65_536));
+    assert_eq!(world.claim(&key, 70_000), Err(Refusal::UnknownChannel));
+}
+
+#[test]
+fn a_halt_of_any_length_refunds_nothing_that_is_still_owed() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    world.time = world.time.plus_ms(1_000 * EPOCH_MS);
+    world.idle(EPOCH_MS / 3);
+    assert_eq!(world.claim(&key, 5_000), Ok(Epoch(0)));
+    assert_eq!(world.balance(&key), Amount::ZERO);
+}
+
+#[test]
+fn a_probe_earns_the_relay_nothing_but_what_was_saved_in_earlier_epochs_is_kept() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    world.claim(&key, 1_000).unwrap();
+    world.skip(1);
+    world.draw();
+    world.claim(&key, 3_000).unwrap();
+    let report = world.report(0, 0, SPEED, &[(&key, 5_000), (&key, 5_000)]);
+    let rival = world.report(1, 0, SPEED, &[(&key, 5_000)]);
+    let before = world.balance(&seat(0));
+    world.block(vec![report.clone(), report, rival]);
+    assert!(world.balance(&seat(0)) >= before + Amount(4_000));
+    let row = world.row(false).unwrap();
+    let figures = [row.signed_bytes, row.probe_bytes, row.held_bytes];
+    assert_eq!(figures, [4_000, 4_000, 1_000].map(ByteCount));
+}
+
+#[test]
+fn a_seat_gets_back_no_more_than_a_turn_and_nothing_from_another_relays_channel() {
+    let mut world = World::new();
+    let (key, Terms { deposit, .. }) = world.open();
+    world.draw();
+    world.claim(&key, 1_000).unwrap();
+    let before = world.balance(&seat(1));
+    world.submit(world.report(1, 1, SPEED, &[(&key, 1_000)]));
+    assert_eq!(world.balance(&seat(1)), before);
+    world.submit(world.report(0, 0, SPEED, &[(&key, deposit.0)]));
+    let row = world.row(false).unwrap();
+    assert_eq!(row.signed_bytes, deposit);
+    assert!(row.probe_bytes < deposit && row.probe_bytes > ByteCount::ZERO, "{row:?}");
+}

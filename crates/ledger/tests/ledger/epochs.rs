@@ -1,0 +1,129 @@
+//! When epochs end and settle.
+
+use tollgate_protocol::*;
+
+use crate::world::*;
+
+const LIAR: u8 = 3;
+
+/// A world whose first epoch has just ended, and that moment.
+fn at_the_end(mut world: World) -> (World, Timestamp) {
+    let end = world.ledger.checkpoint().unwrap().epoch_ends;
+    world.idle(end.ms_since(world.time));
+    assert!(world.ledger.in_grace());
+    (world, end)
+}
+
+/// Runs a block every 100 ms until the grace is over, and returns how long it lasted.
+fn grace_ms(world: World, mut block: impl FnMut(&mut World, u8)) -> u64 {
+    let (mut world, end) = at_the_end(world);
+    for founder in (0..4).cycle() {
+        world.time = world.time.plus_ms(100);
+        block(&mut world, founder);
+        if !world.ledger.in_grace() {
+            break;
+        }
+    }
+    world.time.ms_since(end)
+}
+
+#[test]
+fn epochs_abut_and_each_names_the_root_of_the_one_before() {
+    let mut world = World::new();
+    let (first, second) = (world.settle().summary, world.settle().summary);
+    assert_eq!(first.end_ms.ms_since(first.start_ms), EPOCH_MS);
+    assert_eq!((second.start_ms, second.previous), (first.end_ms, first.root()));
+}
+
+#[test]
+fn a_claim_in_the_grace_counts_in_the_epoch_that_ended_and_a_later_one_in_the_next() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    let (mut world, _) = at_the_end(world);
+    assert_eq!(world.claim(&key, 100), Ok(Epoch(0)));
+    assert_eq!(world.row(false).unwrap().signed_bytes, ByteCount(100));
+    assert_eq!(world.claim(&key, 130), Ok(Epoch(1)));
+    assert_eq!(world.row(false).unwrap().signed_bytes, ByteCount(30));
+}
+
+#[test]
+fn a_liar_who_makes_every_block_cannot_end_the_grace_before_an_honest_one_has_had_its_say() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    let (mut world, _) = at_the_end(world);
+    for _ in 0..2 * params().max_grace_ms / 500 {
+        world.time = world.time.plus_ms(500);
+        world.block_by(LIAR, false, Vec::new());
+    }
+    let censored = world.claims(&relay(0), vec![world.receipt(&key, 100)], &[]);
+    world.block_by(0, false, vec![censored]);
+    assert_eq!(world.settled[0].payouts[0].signed_bytes, ByteCount(100));
+}
+
+#[test]
+fn a_liar_who_cries_backlog_and_shows_none_delays_nothing() {
+    let lasted = grace_ms(World::new(), |world, by| drop(world.block_by(by, by == LIAR, vec![])));
+    assert!((params().grace_ms..=params().grace_ms + 200).contains(&lasted), "{lasted}");
+}
+
+#[test]
+fn a_liar_who_denies_a_backlog_cannot_cut_it_off_but_the_bound_does() {
+    let lasted = grace_ms(World::new(), |world, by| drop(world.block_by(by, by != LIAR, vec![])));
+    assert!((params().max_grace_ms..=params().max_grace_ms + 100).contains(&lasted), "{lasted}");
+}
+
+#[test]
+fn one_validators_real_backlog_drains_although_the_others_have_none() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    let mut batches = 0..7;
+    grace_ms(world, |world, by| {
+        let batch = if by == 0 { batches.next() } else { None };
+        let claims = batch.map(|batch| {
+            let receipts = (1..=256).map(|step| world.receipt(&key, 256 * batch + step));
+            world.claims(&relay(0), receipts.collect(), &[])
+        });
+        world.block_by(by, by == 0 && !batches.is_empty(), claims.into_iter().collect());
+    });
+    assert!(batches.is_empty());
+}
+
+#[test]
+fn the_grace_starts_again_after_a_lost_leader_but_only_once() {
+    let params = Params { max_grace_ms: 10_000, ..params() };
+    let lasted = grace_ms(World::with(params.clone()), |world, by| match by {
+        0 => world.time = world.time.plus_ms(2_000),
+        _ => drop(world.block_by(by, false, Vec::new())),
+    });
+    assert!((2_000 + params.grace_ms..=5_000).contains(&lasted), "{lasted}");
+}
+
+#[test]
+fn an_outage_stretches_one_epoch_and_the_next_is_as_long_as_ever() {
+    let mut world = World::new();
+    world.draw();
+    world.time = world.time.plus_ms(10 * EPOCH_MS - 500);
+    let lengths =
+        [(); 2].map(|()| world.settle().summary).map(|it| it.end_ms.ms_since(it.start_ms));
+    assert_eq!(lengths, [10 * EPOCH_MS + EPOCH_MS / 2, EPOCH_MS]);
+}
+
+#[test]
+fn an_outage_in_a_grace_leaves_time_for_the_claims_that_it_held_up() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    let (mut world, _) = at_the_end(world);
+    world.time = world.time.plus_ms(3 * EPOCH_MS);
+    world.idle(params().grace_ms);
+    assert_eq!(world.claim(&key, 1), Ok(Epoch(0)));
+}
+
+#[test]
+fn a_network_that_stumbles_at_every_block_still_settles() {
+    let mut world = World::new();
+    for _ in 0..30 {
+        world.time = world.time.plus_ms(EPOCH_MS);
+        world.block(Vec::new());
+    }
+    assert!(world.settled.len() >= 5, "{}", world.settled.len());
+}

@@ -1,0 +1,13 @@
+//! The ledger from outside: really signed transactions in, outcomes and settled epochs out.
+
+#![allow(clippy::unwrap_used, reason = "a helper that fails is a test that fails")]
+
+mod accounts;
+mod caps;
+mod channels;
+mod epochs;
+mod model;
+mod notes;
+mod random;
+mod snapshots;
+mod world;

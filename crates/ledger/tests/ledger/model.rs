@@ -1,0 +1,125 @@
+//! What the ledger should have done, worked out the slow and obvious way from what it was sent.
+
+use std::collections::BTreeMap;
+
+use tollgate_ledger::{Ledger, Settlement};
+use tollgate_protocol::*;
+
+#[derive(Default)]
+pub struct Model {
+    pub channels: BTreeMap<ChannelId, Channel>,
+    relays: BTreeMap<RelayId, Relay>,
+    /// The highest figure that each seat has sent in the epoch that is not settled.
+    votes: BTreeMap<(RelayId, SeatId), Rate>,
+    last: Option<EpochSummary>,
+}
+
+pub struct Channel {
+    pub state: ChannelState,
+    /// The last epoch after whose settlement it must be gone, and before which it must be there.
+    last_epoch: Epoch,
+}
+
+#[derive(Default)]
+struct Relay {
+    /// Since the last settlement.
+    saved: u64,
+    held: u64,
+    /// All its caps less all its pay, in thousandths of a bit.
+    room: u128,
+}
+
+impl Model {
+    /// The epoch in which claims count.
+    pub fn epoch(&self) -> Epoch {
+        self.last.as_ref().map_or(Epoch(0), |summary| summary.epoch.next())
+    }
+
+    pub fn open(&mut self, params: &Params, terms: Terms) {
+        let state = ChannelState { terms, saved: ByteCount::ZERO, closed: false };
+        let last_epoch = terms.expires.plus(params.claim_epochs - 1);
+        assert!(self.channels.insert(terms.id, Channel { state, last_epoch }).is_none());
+    }
+
+    pub fn claim(&mut self, params: &Params, receipt: &Receipt) -> Result<(), Refusal> {
+        let channel = self.channels.get_mut(&receipt.channel).ok_or(Refusal::UnknownChannel)?;
+        let ChannelState { terms: Terms { id, relay, deposit, .. }, saved, closed } = channel.state;
+        match receipt.total {
+            total if total > deposit => return Err(Refusal::OverDeposit { deposit }),
+            total if total > saved && closed => return Err(Refusal::ClosedChannel),
+            total => channel.state.saved = saved.max(total),
+        }
+        self.relays.entry(relay).or_default().saved += (channel.state.saved - saved).0;
+        if receipt.total == deposit {
+            self.close(params, relay, id);
+        }
+        Ok(())
+    }
+
+    pub fn close(&mut self, params: &Params, by: RelayId, id: ChannelId) {
+        let forgotten = self.epoch().plus(params.closed_epochs);
+        if let Some(channel) = self.channels.get_mut(&id).filter(|it| it.state.terms.relay == by) {
+            channel.state.closed = true;
+            channel.last_epoch = channel.last_epoch.min(forgotten);
+        }
+    }
+
+    pub fn vote(&mut self, relay: RelayId, seat: SeatId, bps: Rate) {
+        let vote = self.votes.entry((relay, seat)).or_default();
+        *vote = bps.max(*vote);
+    }
+
+    /// Promises 1, 2 and 4 for an epoch's rows, and that it follows the one before.
+    pub fn settle(&mut self, params: &Params, Settlement { summary, payouts, .. }: &Settlement) {
+        assert_eq!(summary.epoch, self.epoch());
+        if let Some(last) = &self.last {
+            assert_eq!((summary.previous, summary.start_ms), (last.root(), last.end_ms));
+        }
+        let length_ms = u128::from(summary.end_ms.ms_since(summary.start_ms));
+        for row in payouts {
+            let relay = self.relays.entry(row.relay).or_default();
+            assert_eq!(row.signed_bytes.0, std::mem::take(&mut relay.saved), "lost or doubled");
+            assert!(row.probe_bytes <= row.signed_bytes);
+            let gone = row.probe_bytes + row.paid_bytes + row.burned_bytes;
+            relay.held = relay.held + row.signed_bytes.0 - gone.0;
+            assert_eq!(row.held_bytes.0, relay.held);
+            assert_eq!(row.amount + row.fee, row.paid_bytes.price());
+            assert_eq!(row.fee.0, row.paid_bytes.0 * params.fee_ppm / 1_000_000);
+
+            let cap = u128::from(row.capacity_bps.unwrap_or_default().0) * length_ms;
+            let room = (relay.room + cap).checked_sub(8_000 * u128::from(row.paid_bytes.0));
+            relay.room = room.expect("paid over the cap");
+            let held_back = row.held_bytes + row.burned_bytes > ByteCount::ZERO;
+            assert!(
+                !held_back || u128::from(row.paid_bytes.0) >= cap / 8_000,
+                "held under the cap"
+            );
+            if let Some(score) = row.capacity_bps {
+                let backs = |(&(relay, _), &bps): (&(_, _), _)| relay == row.relay && bps >= score;
+                let backers = self.votes.iter().filter(|&vote| backs(vote)).count();
+                assert!(2 * backers > params.committee_seats as usize, "no majority for {row:?}");
+            }
+        }
+        for (id, relay) in &self.relays {
+            let has_row = payouts.iter().any(|row| row.relay == *id);
+            assert!(has_row || (relay.saved, relay.held) == (0, 0), "{id} has no row");
+        }
+        self.channels.retain(|_, channel| channel.last_epoch > summary.epoch);
+        self.votes.clear();
+        self.last = Some(summary.clone());
+    }
+
+    /// Every channel is as the model has it, and the money adds up.
+    pub fn check(&self, ledger: &Ledger) {
+        assert_eq!(ledger.census().channels, self.channels.len());
+        let mut escrow = Amount::ZERO;
+        for (&id, Channel { state, .. }) in &self.channels {
+            assert_eq!(ledger.channel(id), Some(*state));
+            if !state.closed {
+                escrow += (state.terms.deposit - state.saved).price();
+            }
+        }
+        assert_eq!(ledger.supply().escrow, escrow);
+        assert_eq!(ledger.supply().total(), ledger.issued());
+    }
+}

@@ -1,0 +1,87 @@
+//! Withdrawing and spending notes.
+
+use tollgate_protocol::*;
+
+use crate::world::*;
+
+#[test]
+fn each_kind_of_spend_can_be_repeated_and_its_note_buys_nothing_else() {
+    let mut world = World::new();
+    let uses = [Purpose::Channel(relay(0).id()), Purpose::Pass, Purpose::Deposit(user(9).id())];
+    let rivals = [Purpose::Channel(relay(1).id()), Purpose::Deposit(user(8).id())];
+    for purpose in uses {
+        let note = [world.note(size(3))];
+        let fact = world.submit(world.spend(&note, purpose));
+        assert!(!matches!(fact, Fact::Refused(_)), "{fact:?}");
+        let supply = world.ledger.supply();
+        assert_eq!(world.submit(world.spend(&note, purpose)), fact);
+        for other in uses.into_iter().chain(rivals).filter(|&other| other != purpose) {
+            assert_eq!(world.submit(world.spend(&note, other)), Fact::Refused(Refusal::SpentNote));
+        }
+        assert_eq!(world.ledger.supply(), supply);
+    }
+}
+
+#[test]
+fn a_note_listed_twice_counts_for_nothing_and_is_still_good() {
+    let mut world = World::new();
+    let (note, deposit) = (world.note(size(2)), Purpose::Deposit(user(9).id()));
+    let twice = world.spend(&[note.clone(), note.clone()], deposit);
+    assert_eq!(world.submit(twice), Fact::Refused(Refusal::SpentNote));
+    world.submit(world.spend(&[note], deposit));
+    assert_eq!(world.balance(&user(9)), size(2).value());
+}
+
+#[test]
+fn an_opening_with_other_notes_behind_the_first_is_not_taken_for_a_repeat() {
+    let mut world = World::new();
+    let [first, second, third] = [(); 3].map(|()| world.note(size(2)));
+    let channel = Purpose::Channel(relay(0).id());
+    world.submit(world.spend(&[first.clone(), second], channel));
+    let rival = world.spend(&[first, third], channel);
+    assert_eq!(world.submit(rival), Fact::Refused(Refusal::SpentNote));
+}
+
+#[test]
+fn a_refused_opening_spends_nothing() {
+    let mut world = World::new();
+    let note = [world.note(size(1))];
+    let unknown = world.submit(world.spend(&note, Purpose::Channel(user(9).id())));
+    assert_eq!(unknown, Fact::Refused(Refusal::UnknownRelay));
+    let all_fee = world.submit(world.spend(&note, Purpose::Channel(relay(0).id())));
+    assert!(matches!(all_fee, Fact::Refused(Refusal::InsufficientFunds { .. })));
+    assert!(!world.ledger.is_spent(Generation(0), note[0].0.key));
+}
+
+#[test]
+fn a_blinded_note_is_issued_in_one_size_only() {
+    let mut world = World::new();
+    let request = |power| NoteRequest { denomination: size(power), blinded: Blinded([1; 48]) };
+    let refused = Fact::Refused(Refusal::IssuedNote);
+    assert_eq!(world.act(&user(0), Action::Withdraw(vec![request(0), request(6)])), refused);
+    world.act(&user(0), Action::Withdraw(vec![request(0)]));
+    assert_eq!(world.act(&user(1), Action::Withdraw(vec![request(6)])), refused);
+    assert_eq!(world.ledger.issued_note(&Blinded([1; 48])), Some(size(0)));
+}
+
+#[test]
+fn a_generation_is_dropped_whole_and_its_spent_notes_do_not_come_back_to_life() {
+    let mut world = World::new();
+    let [early, late] = [(); 2].map(|()| [world.note(size(2))]);
+    let deposit = Purpose::Deposit(user(9).id());
+    world.submit(world.spend(&early, deposit));
+    world.skip(2 * params().generation_epochs - 1);
+    world.submit(world.spend(&late, deposit));
+    world.skip(1);
+    assert_eq!(world.ledger.census().notes, 0);
+    assert_eq!(world.submit(world.spend(&early, deposit)), Fact::Refused(Refusal::ExpiredNote));
+    assert_eq!(world.balance(&user(9)), size(2).value() + size(2).value());
+}
+
+#[test]
+fn a_mint_that_signs_unpaid_notes_cannot_add_to_the_supply() {
+    let (mut world, key) = (World::new(), user(9));
+    let note = world.authority.note(&key, Generation(0), size(6));
+    let spend = world.spend(&[(note, key.clone())], Purpose::Deposit(key.id()));
+    assert_eq!(world.submit(spend), Fact::Refused(Refusal::ForgedNote));
+}

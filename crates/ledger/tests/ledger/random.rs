@@ -1,0 +1,258 @@
+//! Random operations, hostile ones among them, with the promises checked after each.
+
+use std::collections::BTreeSet;
+
+use proptest::prelude::*;
+use proptest::sample::Index;
+use tollgate_ledger::Ledger;
+use tollgate_protocol::*;
+
+use crate::model::Model;
+use crate::world::*;
+
+#[derive(Clone, Debug)]
+enum Step {
+    Open {
+        relay: u32,
+        power: usize,
+    },
+    /// Spends a note again, or a new one, on a deposit or a pass.
+    Spend {
+        old: Option<Index>,
+        pass: bool,
+    },
+    Claim {
+        by: u32,
+        receipts: Vec<(Index, Total, bool)>,
+        close: Option<Index>,
+    },
+    /// The first so many seats report, and the first of them names a channel.
+    Measure {
+        relay: u32,
+        mbps: Vec<u64>,
+        probe: (Index, Total),
+    },
+    Transfer {
+        from: u32,
+        to: u32,
+        amount: u64,
+    },
+    Leave(u32),
+    Return(u32),
+    Replay(Index),
+    /// One block so much later: an outage, if it is long.
+    Jump {
+        ms: u64,
+        founder: u8,
+        backlog: bool,
+    },
+    Settle,
+    /// From here on a ledger restored from a snapshot runs alongside.
+    Restore,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Total {
+    Thousandths(u64),
+    Overflowing,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let total = || {
+        let shares = prop_oneof![8 => 0..1100u64, 1 => Just(1000)];
+        prop_oneof![12 => shares.prop_map(Total::Thousandths), 1 => Just(Total::Overflowing)]
+    };
+    let (index, relay) = (any::<Index>, || 0..RELAYS);
+    let receipts = prop::collection::vec((index(), total(), prop::bool::weighted(0.1)), 0..5);
+    let amount = prop_oneof![0..100_000u64, any::<u64>(), Just(RICH.0)];
+    let ms = prop_oneof![4 => 0..3_000u64, 1 => 0..4 * EPOCH_MS];
+    prop_oneof![
+        4 => (relay(), 1..7usize).prop_map(|(relay, power)| Step::Open { relay, power }),
+        2 => any::<(Option<Index>, bool)>().prop_map(|(old, pass)| Step::Spend { old, pass }),
+        8 => (relay(), receipts, prop::option::weighted(0.2, index()))
+            .prop_map(|(by, receipts, close)| Step::Claim { by, receipts, close }),
+        5 => (relay(), prop::collection::vec(1..30u64, 3..=9), (index(), total()))
+            .prop_map(|(relay, mbps, probe)| Step::Measure { relay, mbps, probe }),
+        1 => (1..5u32, 1..5u32, amount)
+            .prop_map(|(from, to, amount)| Step::Transfer { from, to, amount }),
+        1 => relay().prop_map(Step::Leave),
+        2 => relay().prop_map(Step::Return),
+        4 => index().prop_map(Step::Replay),
+        4 => (ms, 0..4u8, any::<bool>())
+            .prop_map(|(ms, founder, backlog)| Step::Jump { ms, founder, backlog }),
+        4 => Just(Step::Settle),
+        1 => Just(Step::Restore),
+    ]
+}
+
+struct Trial {
+    world: World,
+    model: Model,
+    channels: Vec<(SecretKey, ByteCount)>,
+    notes: Vec<(Note, SecretKey)>,
+    sent: Vec<Transaction>,
+    /// Transactions that have taken effect, and so must never again.
+    done: BTreeSet<Digest>,
+    spent: BTreeSet<PublicKey>,
+}
+
+impl Trial {
+    fn new() -> Self {
+        let params = Params { channel_epochs: 3, hold_epochs: 2, generation_epochs: 3, ..params() };
+        let (model, channels, notes, sent, done, spent) = Default::default();
+        let mut trial =
+            Self { world: World::with(params), model, channels, notes, sent, done, spent };
+        trial.take(Step::Open { relay: 0, power: 5 });
+        trial
+    }
+
+    fn take(&mut self, step: Step) {
+        let world = &mut self.world;
+        match step {
+            Step::Open { relay: to, power } => {
+                let note = self.note(power);
+                self.send(self.world.spend(&[note], Purpose::Channel(relay(to).id())));
+            }
+            Step::Spend { old, pass } => {
+                let note =
+                    old.map(|old| old.get(&self.notes).clone()).unwrap_or_else(|| self.note(2));
+                let purpose = if pass { Purpose::Pass } else { Purpose::Deposit(user(4).id()) };
+                self.send(self.world.spend(&[note], purpose));
+            }
+            Step::Claim { by, receipts, close } => {
+                let receipt = |(channel, total, forged)| {
+                    let (key, total) = self.total(channel, total);
+                    let receipt = self.world.receipt(key, total);
+                    Receipt { total: ByteCount(total ^ u64::from(forged)), ..receipt }
+                };
+                let receipts = receipts.into_iter().map(receipt).collect();
+                let close: Vec<_> = close.iter().map(|it| it.get(&self.channels).0.id()).collect();
+                self.send(self.world.claims(&relay(by), receipts, &close));
+            }
+            Step::Measure { relay, mbps, probe } => {
+                world.draw();
+                for (seat, mbps) in (0..).zip(mbps) {
+                    self.catch_up();
+                    let named = [self.total(probe.0, probe.1)];
+                    let named = &named[..usize::from(seat == 0)];
+                    self.send(self.world.report(seat, relay, Rate::mbps(mbps), named));
+                }
+            }
+            Step::Transfer { from, to, amount } => {
+                let action = Action::Transfer { to: user(to).id(), amount: Amount(amount) };
+                self.send(self.world.order(&user(from), action));
+            }
+            Step::Leave(who) => {
+                self.send(self.world.order(&relay(who), Action::Unbond(Role::Relay)))
+            }
+            Step::Return(who) => {
+                self.send(self.world.order(&relay(who), self.world.relay_entry(who)))
+            }
+            Step::Replay(which) => self.send(which.get(&self.sent).clone()),
+            Step::Jump { ms, founder, backlog } => {
+                world.time = world.time.plus_ms(ms);
+                world.block_by(founder, backlog, Vec::new());
+            }
+            Step::Settle => drop(world.settle()),
+            Step::Restore => world.twin = Some(self::restored(world)),
+        }
+        self.catch_up();
+        self.model.check(&self.world.ledger);
+        // Restoring counts every record afresh, and holds the sums against the running totals.
+        restored(&self.world);
+    }
+
+    fn note(&mut self, power: usize) -> (Note, SecretKey) {
+        let note = self.world.note(size(power));
+        self.catch_up();
+        self.notes.push(note.clone());
+        note
+    }
+
+    fn total(&self, channel: Index, total: Total) -> (&SecretKey, u64) {
+        let (key, deposit) = channel.get(&self.channels);
+        match total {
+            Total::Thousandths(share) => (key, deposit.0 * share / 1000),
+            Total::Overflowing => (key, u64::MAX),
+        }
+    }
+
+    fn send(&mut self, transaction: Transaction) {
+        let (supply, settled) = (self.world.ledger.supply(), self.world.settled.len());
+        let fact = self.world.submit(transaction.clone());
+        let refused = matches!(fact, Fact::Refused(_));
+        let batch = matches!(fact, Fact::Saved { .. });
+        let repeat = !refused && !batch && !self.done.insert(transaction.digest());
+        if (refused || repeat) && self.world.settled.len() == settled {
+            assert_eq!(self.world.ledger.supply(), supply, "money moved for {fact:?}");
+        }
+        if !refused && !repeat {
+            self.follow(&transaction, &fact);
+        }
+        self.sent.push(transaction);
+    }
+
+    /// Does in the model what the transaction should have done.
+    fn follow(&mut self, transaction: &Transaction, fact: &Fact) {
+        let (params, model) = (self.world.params(), &mut self.model);
+        match transaction {
+            Transaction::Spend(spend) => {
+                let key = spend.notes[0].key;
+                assert!(self.spent.insert(key), "a note was spent twice");
+                if let Some(&ChannelState { terms, .. }) = fact.channel(key.into()) {
+                    assert_eq!(terms.deposit.price() + params.open_fee, spend.value());
+                    model.open(params, terms);
+                    let (_, key) = self.notes.iter().find(|(note, _)| note.key == key).unwrap();
+                    self.channels.push((key.clone(), terms.deposit));
+                }
+            }
+            Transaction::Claims(claims) => {
+                let Claims { receipts, close } = claims.unverified();
+                let refusal = |(place, receipt): (u16, &Receipt)| {
+                    let genuine = receipt.verify(self.world.id()).or(Err(Refusal::BadSignature));
+                    Some((place, genuine.and_then(|it| model.claim(params, &it)).err()?))
+                };
+                let refused = (0..).zip(receipts).filter_map(refusal).collect();
+                assert_eq!(*fact, Fact::Saved { epoch: model.epoch(), refused });
+                close.iter().for_each(|&id| model.close(params, claims.signer(), id));
+            }
+            Transaction::Reports(reports) => {
+                let Report { relay, bps, channels, .. } = &reports.unverified().reports[0];
+                if *fact == (Fact::Saved { epoch: model.epoch(), refused: Vec::new() }) {
+                    model.vote(*relay, reports.signer(), *bps);
+                    for ProbeChannel { receipt, .. } in channels {
+                        let known = model.channels.get(&receipt.channel);
+                        if known.is_some_and(|channel| channel.state.terms.relay == *relay) {
+                            model.claim(params, receipt).ok();
+                        }
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn catch_up(&mut self) {
+        for settlement in &self.world.settled[self.model.epoch().0 as usize..] {
+            self.model.settle(self.world.params(), settlement);
+        }
+    }
+}
+
+fn restored(world: &World) -> Ledger {
+    Ledger::restore(world.authority.network(), &bytes_of(&world.ledger)[..]).unwrap().0
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn the_promises_hold_after_every_step(steps in prop::collection::vec(step(), 1..200)) {
+        let mut trial = Trial::new();
+        trial.take(Step::Restore);
+        steps.into_iter().for_each(|step| trial.take(step));
+        // Promise 3: the same log gives the same state, wherever a validator took it up.
+        let World { ledger, twin, .. } = trial.world;
+        prop_assert!(bytes_of(&ledger) == bytes_of(&twin.unwrap()));
+    }
+}

@@ -1,0 +1,263 @@
+//! A ledger with a few relays and seats, on a clock that the test turns.
+
+use tollgate_ledger::{Block, Event, Executed, Ledger, Settlement};
+use tollgate_protocol::testing::Authority;
+use tollgate_protocol::*;
+
+pub const EPOCH_MS: u64 = 12_000;
+pub const RICH: Amount = Amount(10_000_000_000_000);
+/// Under the starter level, so that a first score is not held down.
+pub const SPEED: Rate = Rate::mbps(8);
+/// What one epoch at [`SPEED`] allows.
+pub const CAP: u64 = 12_000_000;
+pub const SEATS: u32 = 9;
+pub const RELAYS: u32 = 3;
+
+pub fn key(kind: &str, index: u32) -> SecretKey {
+    SecretKey::from_seed(Digest::of(kind, &index).0)
+}
+
+pub fn relay(index: u32) -> SecretKey {
+    key("relay", index)
+}
+
+pub fn seat(index: u32) -> SecretKey {
+    key("seat", index)
+}
+
+pub fn user(index: u32) -> SecretKey {
+    key("user", index)
+}
+
+/// The denominations are 64 KiB times four to this power.
+pub fn size(power: usize) -> Denomination {
+    Denomination::all().nth(power).unwrap()
+}
+
+/// The usual rules, with deadlines that a test can wait for.
+pub fn params() -> Params {
+    Params {
+        channel_epochs: 20,
+        claim_epochs: 2,
+        closed_epochs: 2,
+        cap_epochs: 2,
+        hold_epochs: 4,
+        unbond_epochs: 2,
+        generation_epochs: 5,
+        ..Params::for_epoch_ms(EPOCH_MS)
+    }
+}
+
+pub struct World {
+    pub authority: Authority,
+    pub ledger: Ledger,
+    pub time: Timestamp,
+    pub settled: Vec<Settlement>,
+    pub events: Vec<Event>,
+    /// Runs every block too, once a test has set it, and must agree on each.
+    pub twin: Option<Ledger>,
+    height: u64,
+    keys_made: u32,
+}
+
+impl World {
+    pub fn new() -> Self {
+        Self::with(params())
+    }
+
+    /// The relays and seats bond in the first block, so they are on the roster of epoch 0.
+    pub fn with(params: Params) -> Self {
+        let owners = (0..RELAYS).map(relay).chain((0..SEATS).map(seat)).chain((0..3).map(user));
+        let accounts = owners.map(|key| Allocation { account: key.id(), amount: RICH }).collect();
+        let authority = Authority::new(params.clone(), accounts);
+        let mut world = Self {
+            ledger: Ledger::new(authority.network()),
+            authority,
+            time: Timestamp(1_000_000),
+            settled: Vec::new(),
+            events: Vec::new(),
+            twin: None,
+            height: 0,
+            keys_made: 0,
+        };
+        let relays = (0..RELAYS).map(|index| world.order(&relay(index), world.relay_entry(index)));
+        let entry = Action::Seat { stake: params.seat_stake, link: Rate::mbps(1000) };
+        let seats = (0..SEATS).map(|index| world.order(&seat(index), entry.clone()));
+        let bonds = relays.chain(seats).collect();
+        world.block(bonds);
+        world
+    }
+
+    pub fn id(&self) -> NetworkId {
+        self.authority.network().id()
+    }
+
+    pub fn params(&self) -> &Params {
+        self.authority.network().params()
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.ledger.checkpoint().map_or(Epoch(0), |checkpoint| checkpoint.epoch)
+    }
+
+    pub fn balance(&self, owner: &SecretKey) -> Amount {
+        self.ledger.account(owner.id()).balance
+    }
+
+    pub fn relay_entry(&self, index: u32) -> Action {
+        let tag = AddressTag([index as u8; 16]);
+        Action::Relay { stake: self.params().relay_stake, claim: Rate::mbps(100), tag }
+    }
+
+    /// A block at the present time, by the founder with this number.
+    pub fn block_by(&mut self, founder: u8, backlog: bool, txs: Vec<Transaction>) -> Executed {
+        self.height += 1;
+        let block = Block {
+            height: self.height,
+            time: self.time,
+            proposer: ValidatorId([founder; 32]),
+            committee: 4,
+            backlog,
+            transactions: &Transaction::check_all(self.authority.network(), txs),
+        };
+        let executed = self.ledger.execute(&block);
+        if let Some(twin) = &mut self.twin {
+            assert_eq!(twin.execute(&block).checkpoint, executed.checkpoint);
+            assert_eq!(twin.supply(), self.ledger.supply());
+        }
+        for event in &executed.events {
+            match event {
+                Event::Settled(settlement) => self.settled.push((**settlement).clone()),
+                other => self.events.push(other.clone()),
+            }
+        }
+        executed
+    }
+
+    pub fn block(&mut self, transactions: Vec<Transaction>) -> Executed {
+        self.block_by((self.height % 4) as u8, false, transactions)
+    }
+
+    pub fn submit(&mut self, transaction: Transaction) -> Fact {
+        self.block(vec![transaction]).outcomes.remove(0).fact
+    }
+
+    /// An empty block every half second, for so long.
+    pub fn idle(&mut self, ms: u64) {
+        for _ in 0..ms / 500 {
+            self.time = self.time.plus_ms(500);
+            self.block(Vec::new());
+        }
+    }
+
+    /// Idles until the next epoch settles.
+    pub fn settle(&mut self) -> Settlement {
+        let before = self.settled.len();
+        while self.settled.len() == before {
+            self.idle(500);
+        }
+        self.settled[before].clone()
+    }
+
+    pub fn skip(&mut self, epochs: u64) {
+        (0..epochs).for_each(|_| drop(self.settle()));
+    }
+
+    /// Settles an epoch, scored at [`SPEED`] or withheld, and returns the first relay's row.
+    pub fn row(&mut self, scored: bool) -> Option<Payout> {
+        if scored {
+            self.measure();
+        }
+        self.settle().payouts.into_iter().find(|row| row.relay == relay(0).id())
+    }
+
+    pub fn draw(&mut self) {
+        if let Some(beacon) = self.ledger.awaited_beacon() {
+            let drawn = self.submit(Transaction::Beacon(self.authority.certify(beacon)));
+            assert_eq!(drawn, Fact::Drawn(beacon.epoch));
+        }
+    }
+
+    /// Every seat finds [`SPEED`] at the first relay.
+    pub fn measure(&mut self) {
+        self.draw();
+        let reports = (0..SEATS).map(|index| self.report(index, 0, SPEED, &[])).collect();
+        self.block(reports);
+    }
+
+    /// A seat's report on a relay, naming these channels and their totals as its probes.
+    pub fn report(&self, by: u32, on: u32, bps: Rate, paid: &[(&SecretKey, u64)]) -> Transaction {
+        let (epoch, relay) = (Epoch(self.settled.len() as u64), relay(on).id());
+        let probe = Probe { seat: seat(by).id(), relay, epoch };
+        let name = |&(key, total): &(&SecretKey, u64)| ProbeChannel {
+            receipt: self.receipt(key, total),
+            signature: key.sign(self.id(), &probe),
+        };
+        let (channels, finding) = (paid.iter().map(name).collect(), Finding::Measured);
+        let report = Report { relay, bps, finding, audit_bps: None, at_ms: 0, channels };
+        let revealed = epoch.previous().map(|epoch| TurnSecret::of(self.id(), &seat(by), epoch));
+        let reports = Reports { epoch, revealed, reports: vec![report] };
+        Transaction::Reports(Signed::new(self.id(), &seat(by), reports))
+    }
+
+    pub fn order(&self, by: &SecretKey, action: Action) -> Transaction {
+        let nonce = self.ledger.account(by.id()).next_nonce;
+        let order = Order { nonce, valid_through: self.epoch().plus(Order::LIFE_EPOCHS), action };
+        Transaction::Order(Signed::new(self.id(), by, order))
+    }
+
+    pub fn act(&mut self, by: &SecretKey, action: Action) -> Fact {
+        self.submit(self.order(by, action))
+    }
+
+    /// The first user pays for a note of this generation.
+    pub fn note(&mut self, denomination: Denomination) -> (Note, SecretKey) {
+        self.keys_made += 1;
+        let key = key("note", self.keys_made);
+        let blank = Blank::new(&key, self.params().generation(self.epoch()));
+        let request = NoteRequest { denomination, blinded: blank.blind(self.id()) };
+        self.act(&user(0), Action::Withdraw(vec![request]));
+        assert_eq!(self.ledger.issued_note(&request.blinded), Some(denomination));
+        (blank.unblind(&self.authority.mint(request)).unwrap(), key)
+    }
+
+    pub fn spend(&self, notes: &[(Note, SecretKey)], purpose: Purpose) -> Transaction {
+        Transaction::Spend(Spend::new(self.id(), notes, purpose))
+    }
+
+    /// A channel of 256 MiB, less the fee, to the first relay.
+    pub fn open(&mut self) -> (SecretKey, Terms) {
+        let note = [self.note(size(6))];
+        let fact = self.submit(self.spend(&note, Purpose::Channel(relay(0).id())));
+        let [(_, key)] = note;
+        let terms = fact.channel(key.id()).unwrap().terms;
+        (key, terms)
+    }
+
+    pub fn receipt(&self, channel: &SecretKey, total: u64) -> Receipt {
+        *Receipt::sign(self.id(), channel, ByteCount(total))
+    }
+
+    pub fn claims(
+        &self,
+        by: &SecretKey,
+        receipts: Vec<Receipt>,
+        close: &[ChannelId],
+    ) -> Transaction {
+        Transaction::Claims(Signed::new(self.id(), by, Claims { receipts, close: close.into() }))
+    }
+
+    /// The first relay submits one receipt, and learns the epoch in which it counts.
+    pub fn claim(&mut self, channel: &SecretKey, total: u64) -> Result<Epoch, Refusal> {
+        match self.submit(self.claims(&relay(0), vec![self.receipt(channel, total)], &[])) {
+            Fact::Saved { epoch, refused } => refused.first().map_or(Ok(epoch), |it| Err(it.1)),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+pub fn bytes_of(ledger: &Ledger) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    ledger.snapshot().write(&mut bytes).unwrap();
+    bytes
+}
