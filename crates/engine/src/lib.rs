@@ -28,7 +28,10 @@ mod net;
 mod runner;
 mod shared;
 mod signing;
+#[cfg(feature = "simulation")]
+pub mod simulation;
 mod watch;
+pub mod wire;
 
 pub use application::{Application, Letter, Subject};
 pub use block::{Block, MAX_PAYLOAD_BYTES};
@@ -37,16 +40,8 @@ pub use committee::{Committee, MAX_VALIDATORS};
 pub use config::{Config, StartError, Stop, Timing};
 pub use handle::{Engine, Inbox, Log, Status};
 pub use host::{Host, TokioHost};
-pub use keys::{BadFounding, Founding};
+pub use keys::{BadFounding, Ceremony, CeremonyError, Founding};
 pub use net::MAX_LETTER_BYTES;
 pub use runner::start;
 pub use signing::BadNotes;
 pub use watch::Watch;
-
-/// What passes between validators, for whoever shapes, records or tests it.
-pub mod wire {
-    pub use crate::block::{Framed, Greeting};
-    pub use crate::committee::{peer_key, signing_key, validator_id};
-    pub use crate::consensus::{Scheme, Vote, vote_namespace};
-    pub use crate::net::{Courier, Lane, Transport};
-}

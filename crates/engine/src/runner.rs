@@ -3,11 +3,13 @@
 use std::net::{SocketAddr, TcpListener};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
+use parking_lot::Mutex;
+use tokio::runtime::{Handle, Id};
 
 use crate::failure::{Failure, panic_text};
 use crate::net::tcp;
@@ -18,6 +20,11 @@ use crate::{Application, Config, Engine, Inbox, Log, StartError, Stop, consensus
 const THREADS: usize = 3;
 /// A fresh log that is damaged again this soon points at the disk, or at a bug.
 const TRUST_AFTER: Duration = Duration::from_secs(10);
+
+const THREAD_NAME: &str = "engine";
+
+/// The runtimes of the engines in this process.
+static RUNTIMES: Mutex<Vec<Id>> = Mutex::new(Vec::new());
 
 /// Starts an engine that listens for validators at `listen`, and keeps its files under `folder`.
 ///
@@ -33,9 +40,10 @@ pub fn start(
     TcpListener::bind(listen).map_err(|cause| StartError::Listen { address: listen, cause })?;
     fs::create_dir_all(folder)
         .map_err(|cause| StartError::Folder { path: folder.into(), cause })?;
+    claim_panics();
     let shared = Shared::start(config, application)?;
     let (inner, folder) = (shared.clone(), folder.to_owned());
-    let thread = std::thread::Builder::new().name("engine".into()).spawn(move || {
+    let thread = std::thread::Builder::new().name(THREAD_NAME.into()).spawn(move || {
         let why = supervise(&inner, listen, &folder);
         if why != Stop::Requested {
             tracing::error!("{why}");
@@ -76,6 +84,7 @@ fn supervise(shared: &Arc<Shared>, listen: SocketAddr, folder: &Path) -> Stop {
 fn run(shared: &Arc<Shared>, listen: SocketAddr, log: PathBuf) -> Result<(), Failure> {
     let config = tcp::runtime_config().with_worker_threads(THREADS).with_storage_directory(log);
     runtime::Runner::new(config).start(|context| async move {
+        RUNTIMES.lock().push(Handle::current().id());
         let switchboard = shared.switchboard.clone();
         let (transport, connections) = tcp::start(
             &context,
@@ -89,10 +98,28 @@ fn run(shared: &Arc<Shared>, listen: SocketAddr, log: PathBuf) -> Result<(), Fai
         tokio::select! {
             biased;
             () = shared.stopping.until(|stopping| *stopping) => Ok(()),
-            failure = consensus::run(context.child("consensus"), shared.clone(), "v1") => Err(failure),
+            failure = consensus::run(context.child("consensus"), shared.clone()) => Err(failure),
             () = connections => Err(Failure::Other("the network stopped".into())),
         }
     })
+}
+
+/// Commonware reports a bad disk by panicking, and [`supervise`] deals with that. So those panics,
+/// and no others, are kept from the process's own hook, which would end it.
+fn claim_panics() {
+    static CLAIMED: Once = Once::new();
+    CLAIMED.call_once(|| {
+        let others = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            let in_engine = std::thread::current().name() == Some(THREAD_NAME)
+                || Handle::try_current().is_ok_and(|it| RUNTIMES.lock().contains(&it.id()));
+            if in_engine && panic.location().is_some_and(|at| at.file().contains("commonware-")) {
+                tracing::warn!("{panic}");
+            } else {
+                others(panic);
+            }
+        }));
+    });
 }
 
 /// Keeps the latest damaged log, for whoever wants to know what happened.

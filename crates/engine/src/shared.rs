@@ -51,6 +51,8 @@ pub(crate) struct Progress {
     /// The first block seen with this run's greeting in it.
     pub greeted: Option<u64>,
     pub voting: bool,
+    /// Simplex's view in this era, and its leader.
+    pub view: u64,
     pub leader: Option<ValidatorId>,
     pub needs_snapshot: bool,
 }

@@ -1,5 +1,6 @@
 //! The `tollgate` program: every kind of node, and the commands that people run beside them.
 
+mod found;
 mod output;
 mod verify;
 
@@ -30,6 +31,7 @@ Set TOLLGATE_LOG=tollgate=debug for more detail in the logs.";
 
 #[derive(Subcommand)]
 enum Command {
+    Found(found::Arguments),
     Verify(verify::Arguments),
     /// Print a shell's completions.
     #[command(after_help = "Example:\n  source <(tollgate completions bash)")]
@@ -55,6 +57,7 @@ fn main() -> ExitCode {
 fn run(command: Command, output: Output) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Runtime::new;
     match command {
+        Command::Found(arguments) => found::run(arguments, output),
         Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),
         Command::Completions { shell } => {
             let mut script = Vec::new();

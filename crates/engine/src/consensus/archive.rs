@@ -24,7 +24,7 @@ use commonware_utils::acknowledgement::Exact;
 use commonware_utils::{Acknowledgement, NZDuration, NZU64, NZUsize};
 use parking_lot::Mutex;
 
-use super::{BUFFER_BYTES, MAILBOX, Marshal, Run, Runtime, Scheme, vote_namespace};
+use super::{BUFFER_BYTES, FORMAT, MAILBOX, Marshal, Run, Runtime, Scheme, vote_namespace};
 use crate::MAX_VALIDATORS;
 use crate::block::Framed;
 use crate::committee::signing_key;
@@ -66,7 +66,7 @@ pub(super) async fn open<E: Runtime>(
         provider: Committees(shared.clone()),
         epocher: FixedEpocher::new(at.era_blocks()),
         start: Start::Genesis(Digested::precomputed(genesis.clone(), genesis.digest())),
-        partition_prefix: format!("{}-marshal", run.prefix),
+        partition_prefix: format!("{FORMAT}-marshal"),
         mailbox_size: MAILBOX,
         view_retention: ViewDelta::new(16),
         prunable_items_per_section: NZU64!(64),
@@ -102,7 +102,7 @@ pub(super) async fn open<E: Runtime>(
         peer_provider: backfill.clone(),
         blocker: backfill.clone(),
         mailbox_size: MAILBOX,
-        fetch_timeout: NZDuration!(2 * shared.timing.leader_timeout),
+        fetch_timeout: NZDuration!(4 * shared.timing.leader_timeout),
         fetch_retry_delay: Duration::from_millis(100),
         priority_requests: false,
         priority_responses: false,
@@ -174,7 +174,7 @@ pub(super) async fn prune(run: &Run, marshal: &Marshal) -> Infallible {
 }
 
 fn archive_config<C>(run: &Run, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
-    let partition = |part| format!("{}-{name}-{part}", run.prefix);
+    let partition = |part| format!("{FORMAT}-{name}-{part}");
     prunable::Config {
         translator: EightCap,
         metadata_partition: partition("metadata"),

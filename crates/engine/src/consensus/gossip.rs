@@ -34,7 +34,7 @@ const STALLED: Duration = Duration::from_millis(500);
 const STRANDED: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct Report {
+pub(crate) struct Report {
     pub finalized: u64,
     pub oldest: u64,
     pub voting: bool,
@@ -52,7 +52,7 @@ pub(super) struct Heard {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Message {
+pub(crate) enum Gossip {
     Report(Report),
     Floor { finalization: Vec<u8>, block: Vec<u8> },
 }
@@ -84,7 +84,7 @@ pub(super) async fn gossip(run: &Run, marshal: &Marshal) -> Infallible {
         loop {
             let parcel = shared.switchboard.queue(Lane::Reports).pop().await;
             match parcel.decode() {
-                Some(Message::Report(mut report)) => {
+                Some(Gossip::Report(mut report)) => {
                     if let Some((_, votes)) = &mut report.echo {
                         votes.retain(|vote| vote.len() <= Lane::Votes.max_bytes());
                         votes.truncate(KEPT_VOTES);
@@ -93,7 +93,7 @@ pub(super) async fn gossip(run: &Run, marshal: &Marshal) -> Infallible {
                     let heard = Heard { report, at: shared.host.uptime() };
                     run.heard.update(|all| all.insert(parcel.from, heard));
                 }
-                Some(Message::Floor { finalization, block }) => {
+                Some(Gossip::Floor { finalization, block }) => {
                     take_floor(run, marshal, finalization, block);
                 }
                 None => {}
@@ -154,7 +154,7 @@ fn report(
             echo: echo.map(|greeting| (greeting, switchboard.witness.lock().votes_of(peer))),
             wants_floor: floor.filter(|(asked, _)| *asked == peer).map(|(_, height)| height),
         };
-        send(run, peer, &Message::Report(report));
+        send(run, peer, &Gossip::Report(report));
     }
 }
 
@@ -203,7 +203,7 @@ async fn give_floor(run: &Run, marshal: &Marshal, to: ValidatorId, at_most: u64)
         {
             let (finalization, block) =
                 (finalization.encode().into(), block.inner().encode().into());
-            return send(run, to, &Message::Floor { finalization, block });
+            return send(run, to, &Gossip::Floor { finalization, block });
         }
     }
 }
@@ -228,6 +228,6 @@ fn take_floor(run: &Run, marshal: &Marshal, finalization: Vec<u8>, block: Vec<u8
     })
 }
 
-fn send(run: &Run, to: ValidatorId, message: &Message) {
+fn send(run: &Run, to: ValidatorId, message: &Gossip) {
     run.shared.switchboard.send(Lane::Reports, &[to], codec::encode(message).into());
 }

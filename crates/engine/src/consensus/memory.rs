@@ -16,12 +16,12 @@ use commonware_utils::sequence::U64;
 use tokio::sync::Mutex;
 use tollgate_protocol::codec;
 
-use super::{BUFFER_BYTES, Run, Runtime, Scheme, Vote};
+use super::{BUFFER_BYTES, FORMAT, Run, Runtime, Scheme, Vote};
 use crate::MAX_VALIDATORS;
 use crate::failure::Failure;
 
-/// The last era in which simplex was started.
-const ERA: U64 = U64::new(0);
+/// The last two eras in which simplex was started.
+const ERAS: U64 = U64::new(0);
 const WITNESS: U64 = U64::new(1);
 const SAVE_WITNESS_EVERY: Duration = Duration::from_secs(1);
 
@@ -42,13 +42,13 @@ pub(super) struct Past {
     pub votes: Vec<Vote>,
 }
 
-pub(super) fn journal_partition(run: &Run, era: u64) -> String {
-    format!("{}-votes-{era}", run.prefix)
+pub(super) fn journal_partition(era: u64) -> String {
+    format!("{FORMAT}-votes-{era}")
 }
 
 impl<E: Runtime> Memory<E> {
     pub async fn open(context: E, run: &Run) -> Result<Self, Failure> {
-        let partition = format!("{}-notes", run.prefix);
+        let partition = format!("{FORMAT}-notes");
         let config = metadata::Config { partition, codec_config: (RangeCfg::new(..=1 << 20), ()) };
         let notes =
             Notes::init(context.child("notes"), config).await.map_err(Failure::of_storage)?;
@@ -74,7 +74,7 @@ impl<E: Runtime> Memory<E> {
 
     /// Reads the newest journal. Simplex must not be running.
     pub async fn past(&self, run: &Run) -> Result<Past, Failure> {
-        let Some(era) = self.era().await else { return Ok(Past::default()) };
+        let Some((era, _)) = self.eras().await else { return Ok(Past::default()) };
         let mut past =
             Past { settled: Round::new(Epoch::new(era), View::zero()), votes: Vec::new() };
         self.replay(run, era, |entry| match entry {
@@ -86,6 +86,18 @@ impl<E: Runtime> Memory<E> {
         })
         .await?;
         Ok(past)
+    }
+
+    /// Waits until a simplex that was aborted has let go of its journal.
+    pub async fn released(&self, run: &Run) {
+        loop {
+            run.shared.host.sleep(Duration::from_millis(100)).await;
+            // Any other failure will come again, to the next simplex.
+            if !matches!(self.past(run).await, Err(Failure::Damaged(why)) if why.contains("AlreadyOpen"))
+            {
+                return;
+            }
+        }
     }
 
     /// Writes forgotten votes back into an era's journal, so that simplex stands by them.
@@ -103,21 +115,22 @@ impl<E: Runtime> Memory<E> {
         journal.sync_all().await.map(drop).map_err(Failure::of_storage)
     }
 
-    /// Notes that votes are about to be cast in an era, and drops the journal of the one before.
-    pub async fn enter(&self, run: &Run, era: u64) -> Result<(), Failure> {
-        let before = self.era().await;
-        if before < Some(era) {
-            self.note(ERA, codec::encode(&era)).await?;
-            if let Some(before) = before {
+    /// Notes that votes are about to be cast in an era, and drops an old journal: not the last,
+    /// whose simplex may still be stopping, but the one before.
+    pub async fn enter(&self, era: u64) -> Result<(), Failure> {
+        let (last, older) = self.eras().await.unzip();
+        if last < Some(era) {
+            if let Some(older) = older.flatten() {
                 // There is none if the validator stopped right after it entered that era.
-                let _ = self.context.remove(&journal_partition(run, before), None).await;
+                let _ = self.context.remove(&journal_partition(older), None).await;
             }
+            self.note(ERAS, codec::encode(&(era, last))).await?;
         }
         Ok(())
     }
 
-    async fn era(&self) -> Option<u64> {
-        codec::decode(self.notes.lock().await.as_ref()?.get(&ERA)?, 8).ok()
+    async fn eras(&self) -> Option<(u64, Option<u64>)> {
+        codec::decode(self.notes.lock().await.as_ref()?.get(&ERAS)?, 17).ok()
     }
 
     async fn note(&self, key: U64, value: Vec<u8>) -> Result<(), Failure> {
@@ -134,7 +147,7 @@ impl<E: Runtime> Memory<E> {
         mut each: impl FnMut(Entry),
     ) -> Result<Journal<E, Entry>, Failure> {
         let config = variable::Config {
-            partition: journal_partition(run, era),
+            partition: journal_partition(era),
             compression: None,
             codec_config: MAX_VALIDATORS,
             page_cache: run.pages.clone(),

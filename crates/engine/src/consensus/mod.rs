@@ -30,6 +30,7 @@ use commonware_utils::NZUsize;
 use rand::CryptoRng;
 use tollgate_protocol::{NetworkId, ValidatorId};
 
+pub(crate) use self::gossip::Gossip;
 use self::gossip::Heard;
 use self::memory::Memory;
 pub(crate) use self::witness::Witness;
@@ -45,6 +46,8 @@ pub type Vote = types::Vote<Scheme, Digest>;
 type Finalization = types::Finalization<Scheme, Digest>;
 type Marshal = marshal::core::Mailbox<Scheme, Standard<Framed>>;
 
+/// Begins the name of every storage partition, and so versions them all.
+const FORMAT: &str = "v1";
 const BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
 const MAILBOX: NonZeroUsize = NZUsize!(256);
 
@@ -55,8 +58,6 @@ impl<E: Spawner + Metrics + CryptoRng + Clock + Storage> Runtime for E {}
 /// One life of the parts with a disk.
 struct Run {
     shared: Arc<Shared>,
-    /// Begins the name of every storage partition.
-    prefix: String,
     pages: CacheRef,
     greeting: Greeting,
     /// Each peer's latest report.
@@ -69,11 +70,10 @@ pub fn vote_namespace(network: NetworkId) -> Vec<u8> {
 }
 
 /// Orders blocks until something fails.
-pub(crate) async fn run<E: Runtime>(context: E, shared: Arc<Shared>, prefix: &str) -> Failure {
+pub(crate) async fn run<E: Runtime>(context: E, shared: Arc<Shared>) -> Failure {
     let greeting = *shared.host.random().first_chunk().expect("32 bytes hold 16");
     let pages = CacheRef::new(paged::page_size(4096), NZUsize!(512));
-    let run =
-        Arc::new(Run { shared, prefix: prefix.into(), pages, greeting, heard: Watch::default() });
+    let run = Arc::new(Run { shared, pages, greeting, heard: Watch::default() });
     let opened = async {
         let memory = Memory::open(context.child("memory"), &run).await?;
         Ok((memory, archive::open(&context, &run).await?))

@@ -1,4 +1,8 @@
 //! Runs simplex in each era whose committee this validator is in.
+//!
+//! Simplex's timeouts are fixed, and ours are short so that a dead leader costs little. If slow
+//! links or disks make every view miss them, nothing would ever be final. So simplex is then
+//! restarted with its timeouts doubled, and each era that ends halves them again.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -21,13 +25,12 @@ use parking_lot::Mutex;
 use super::builder::Builder;
 use super::memory::{Memory, journal_partition};
 use super::{BUFFER_BYTES, MAILBOX, Marshal, Run, Runtime, Scheme, guard, vote_namespace};
-use crate::block::Framed;
 use crate::committee::signing_key;
 use crate::failure::Failure;
 use crate::net::{Lane, Link};
 use crate::{Bookmark, Committee};
 
-type Automaton<E> = Inline<E, Scheme, Builder, Framed, FixedEpocher>;
+const MAX_DOUBLINGS: u32 = 4;
 
 /// Passes simplex's news on to the marshal, and notes whose turn it is.
 #[derive(Clone)]
@@ -48,28 +51,54 @@ pub(super) async fn vote<E: Runtime>(
 ) -> Result<Infallible, Failure> {
     let shared = &run.shared;
     guard::clear(run, memory).await?;
-    let eras = FixedEpocher::new(shared.position.read(Bookmark::era_blocks));
-    let automaton =
-        Inline::new(context.child("inline"), Builder(run.clone()), marshal.clone(), eras);
+    let mut doublings = 0;
     loop {
         let at = shared.position.get();
         let era_over = shared.position.until(|now| now.era() != at.era());
-        let namespace = vote_namespace(shared.network.id());
-        let scheme =
-            Scheme::signer(&namespace, at.committee().keys(), signing_key(&shared.identity));
+        let (namespace, key) = (vote_namespace(shared.network.id()), signing_key(&shared.identity));
+        let scheme = Scheme::signer(&namespace, at.committee().keys(), key);
         let (Some(scheme), Some(floor)) = (scheme, floor(run, marshal, &at).await) else {
             shared.progress.update(|progress| (progress.voting, progress.leader) = (false, None));
             era_over.await;
             continue;
         };
-        memory.enter(run, at.era()).await?;
-        let mut simplex = start(&context, run, &automaton, &at, scheme, floor);
+        memory.enter(at.era()).await?;
+        let timeout = shared.timing.leader_timeout * (1 << doublings);
+        let mut simplex = start(context.child("era"), run, marshal, &at, scheme, floor, timeout);
         shared.progress.update(|progress| progress.voting = true);
-        tracing::debug!(era = at.era(), members = at.committee().members().len(), "voting");
         tokio::select! {
             biased;
-            () = era_over => simplex.abort(),
+            () = era_over => {
+                simplex.abort();
+                doublings = u32::saturating_sub(doublings, 1);
+            }
+            () = too_hasty(run, at.committee(), timeout), if doublings < MAX_DOUBLINGS => {
+                tracing::warn!(?timeout, "every view times out, so the timeouts are doubled");
+                simplex.abort();
+                memory.released(run).await;
+                doublings += 1;
+            }
             _ = &mut simplex => return Err(Failure::Other("simplex stopped".into())),
+        }
+    }
+}
+
+/// Ends once views have been going by with nothing final, for more than faulty leaders can explain.
+/// In a partition no views go by.
+async fn too_hasty(run: &Run, committee: &Committee, timeout: Duration) {
+    let (shared, views) = (&run.shared, committee.max_faults() as u64 + 3);
+    loop {
+        let (finalized, view) = shared.progress.read(|now| (now.finalized, now.view));
+        let fruitless = async {
+            // Simplex skips some views at once, and a validator that was away jumps over many.
+            shared.host.sleep(timeout * 3 / 2 * views as u32).await;
+            shared.progress.until(|now| now.view.abs_diff(view) >= views).await;
+            shared.host.sleep(2 * timeout).await;
+        };
+        tokio::select! {
+            biased;
+            () = shared.progress.until(|now| now.finalized != finalized) => {}
+            () = fruitless => return,
         }
     }
 }
@@ -87,15 +116,18 @@ async fn floor(run: &Run, marshal: &Marshal, at: &Bookmark) -> Option<Floor<Sche
 }
 
 fn start<E: Runtime>(
-    context: &E,
+    context: E,
     run: &Arc<Run>,
-    automaton: &Automaton<E>,
+    marshal: &Marshal,
     at: &Bookmark,
     scheme: Scheme,
     floor: Floor<Scheme, Digest>,
+    leader_timeout: Duration,
 ) -> Handle<()> {
     let (shared, era) = (&run.shared, at.era());
     let link = |lane| Link::in_era(&shared.switchboard, lane, era);
+    let (builder, eras) = (Builder(run.clone()), FixedEpocher::new(at.era_blocks()));
+    let automaton = Inline::new(context.child("inline"), builder, marshal.clone(), eras);
     let rotation = RoundRobin::<Sha256>::default();
     let reporter = Follower {
         marshal: automaton.clone(),
@@ -104,18 +136,17 @@ fn start<E: Runtime>(
         elector: elector::Config::<Scheme>::build(rotation.clone(), &at.committee().keys()),
         round: Arc::default(),
     };
-    let leader_timeout = shared.timing.leader_timeout;
     let certification_timeout = leader_timeout * 3 / 2;
     let config = simplex::Config {
         scheme,
         elector: rotation,
         blocker: link(Lane::Votes),
         automaton: automaton.clone(),
-        relay: automaton.clone(),
+        relay: automaton,
         reporter,
         track_historical_votes: false,
         strategy: Sequential,
-        partition: journal_partition(run, era),
+        partition: journal_partition(era),
         mailbox_size: MAILBOX,
         epoch: Epoch::new(era),
         floor,
@@ -153,7 +184,8 @@ impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for Follower<R> 
         if let Some(ended) = ended.filter(|ended| *ended >= *round) {
             *round = Round::new(ended.epoch(), ended.view().next());
             let leader = self.committee.members()[usize::from(self.elector.elect(*round, ()))];
-            self.run.shared.progress.update(|progress| progress.leader = Some(leader));
+            let view = round.view().get();
+            self.run.shared.progress.update(|now| (now.view, now.leader) = (view, Some(leader)));
         }
         self.marshal.report(activity)
     }

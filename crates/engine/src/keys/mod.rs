@@ -10,6 +10,7 @@
 //! Because the envelopes are public, a validator stores no share. It opens its shares from the
 //! founding file or the log whenever it starts, so no number of lost disks can lose a key.
 
+mod ceremony;
 mod dealer;
 mod founding;
 mod reshare;
@@ -27,8 +28,10 @@ use commonware_cryptography::bls12381::primitives::variant::MinSig;
 use commonware_parallel::Sequential;
 use tollgate_protocol::{Denomination, SecretKey, ValidatorId};
 
+pub(crate) use self::ceremony::Turn;
+pub use self::ceremony::{Ceremony, CeremonyError};
 pub use self::founding::{BadFounding, Founding};
-pub(crate) use self::reshare::reshare;
+pub(crate) use self::reshare::{Message, reshare};
 pub(crate) use self::round::{Dealing, Round};
 use crate::Committee;
 

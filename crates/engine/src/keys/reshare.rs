@@ -17,7 +17,7 @@ const REPEAT_EVERY: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Message {
+pub(crate) enum Message {
     Offer(Offer),
     Acceptance(Acceptance),
 }

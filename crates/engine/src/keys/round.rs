@@ -43,21 +43,21 @@ pub(crate) struct Round {
 
 /// From a dealer to one player, in private.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Offer {
+pub(crate) struct Offer {
     pub commitments: ByKey,
     pub secrets: ByKey,
 }
 
 /// A player's answer to a sound offer.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Acceptance {
+pub(crate) struct Acceptance {
     pub acknowledgements: ByKey,
     pub envelope: Envelope,
 }
 
 /// An offer's secrets, which their player has sealed for itself and vouches for.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Envelope {
+pub(crate) struct Envelope {
     sealed: Vec<u8>,
     signature: Signature,
 }
@@ -206,7 +206,7 @@ impl Round {
 impl Envelope {
     const MAX_SEALED_BYTES: usize = 64 * KEY_COUNT;
 
-    pub fn is_from(&self, player: ValidatorId, deal: Deal) -> bool {
+    pub(super) fn is_from(&self, player: ValidatorId, deal: Deal) -> bool {
         // Without a limit, one player could make every dealing too big for a block.
         self.sealed.len() <= Self::MAX_SEALED_BYTES
             && player.key().verify(deal.scope(), &Sealed(&self.sealed), &self.signature).is_ok()

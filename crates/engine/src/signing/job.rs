@@ -28,7 +28,7 @@ pub struct BadNotes;
 
 /// What a validator says when asked to sign.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) enum Reply {
+pub(crate) enum Reply {
     /// Each point times its share, from the sharing of this round.
     Part { round: u64, values: Vec<ThresholdSignature> },
     /// A statement's finished signature.

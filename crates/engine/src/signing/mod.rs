@@ -70,7 +70,7 @@ struct State {
 type Replies = Watch<BTreeMap<ValidatorId, Reply>>;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Message {
+pub(crate) enum Message {
     Ask { subject: Subject, evidence: Vec<u8> },
     Reply { id: Digest, reply: Reply },
 }

@@ -43,7 +43,7 @@ pub enum Order {
     },
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Snapshot {
     pub bookmark: Bookmark,
     link: Link,
@@ -64,6 +64,7 @@ pub struct Record {
     /// Orders that are not final yet. Every leader sees them.
     pub waiting: BTreeSet<Order>,
     pub links: BTreeMap<u64, Link>,
+    pub proposers: BTreeMap<u64, ValidatorId>,
     bookmarks: BTreeMap<u64, Digest>,
     /// Stands in for fetching a certified snapshot from a peer.
     newest: Option<Snapshot>,
@@ -169,6 +170,7 @@ impl Chain {
         state.link = link;
         let mut record = self.world.record.lock();
         assert_eq!(*record.links.entry(link.height).or_insert(link), link, "the log forked");
+        record.proposers.insert(block.height, block.proposer);
         for order in orders(block) {
             record.waiting.remove(&order);
             if let Order::Nominate { serial, validators } = order {

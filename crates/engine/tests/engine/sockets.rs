@@ -1,13 +1,11 @@
 //! Engines on real sockets and real files.
 
-mod common;
-
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use common::{Chain, Link, Order, PAID, Snapshot, World, identities};
+use crate::chain::{Chain, Link, Order, PAID, Snapshot, World, identities};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};

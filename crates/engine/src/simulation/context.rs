@@ -1,0 +1,227 @@
+//! A simulated machine's two faces: a [`Host`] for our code, and a runtime for Commonware's.
+
+use std::convert::Infallible;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use commonware_runtime::signal::Signal;
+use commonware_runtime::telemetry::metrics::{Metric, Registered};
+use commonware_runtime::{
+    BlobVersion, Clock, Error, Handle, Metrics, Name, Spawner, Storage, Supervisor, deterministic,
+};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::{RngExt, TryCryptoRng, TryRng};
+use tollgate_protocol::Timestamp;
+
+use super::START;
+use super::disk::{Disk, OpenFile};
+use crate::Host;
+
+/// One life of a machine. Once halted, it starts nothing, and its timers never fire.
+pub(super) struct SimulatedHost {
+    context: Mutex<Option<deterministic::Context>>,
+    clock_error_ms: Arc<AtomicI64>,
+    last_seen: Mutex<Duration>,
+}
+
+/// The deterministic runtime, with one machine's disk in place of its storage.
+pub(super) struct WithDisk {
+    pub inner: deterministic::Context,
+    pub disk: Disk,
+    pub host: Arc<dyn Host>,
+}
+
+impl SimulatedHost {
+    pub fn new(context: deterministic::Context, clock_error_ms: Arc<AtomicI64>) -> Arc<Self> {
+        Arc::new(Self {
+            context: Mutex::new(Some(context)),
+            clock_error_ms,
+            last_seen: Mutex::default(),
+        })
+    }
+
+    pub fn halt(&self) {
+        self.context.lock().take();
+    }
+
+    pub fn context(&self) -> Option<deterministic::Context> {
+        Some(self.context.lock().as_ref()?.child("task"))
+    }
+}
+
+impl Host for SimulatedHost {
+    fn now(&self) -> Timestamp {
+        let true_ms = (START + self.uptime()).as_millis() as u64;
+        Timestamp(true_ms.saturating_add_signed(self.clock_error_ms.load(Ordering::Relaxed)))
+    }
+
+    fn uptime(&self) -> Duration {
+        let mut last = self.last_seen.lock();
+        if let Some(context) = &*self.context.lock() {
+            *last = context
+                .current()
+                .duration_since(SystemTime::UNIX_EPOCH + START)
+                .unwrap_or_default();
+        }
+        *last
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        match &*self.context.lock() {
+            Some(context) => context.sleep(duration).boxed(),
+            None => std::future::pending().boxed(),
+        }
+    }
+
+    fn random(&self) -> [u8; 32] {
+        self.context.lock().as_mut().map(RngExt::random).unwrap_or_default()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        if let Some(context) = self.context() {
+            context.spawn(|_| task);
+        }
+    }
+
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn(Box::pin(async { work() }));
+    }
+}
+
+impl WithDisk {
+    fn map(self, change: impl FnOnce(deterministic::Context) -> deterministic::Context) -> Self {
+        Self { inner: change(self.inner), ..self }
+    }
+}
+
+impl Storage for WithDisk {
+    type Blob = OpenFile;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(OpenFile, u64, BlobVersion), Error> {
+        let (file, size) = self.disk.open(&self.host, partition, name).await?;
+        Ok((file, size, *versions.end()))
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.disk.unlink(partition, name)
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        self.disk.scan(partition)
+    }
+}
+
+impl Supervisor for WithDisk {
+    fn name(&self) -> Name {
+        self.inner.name()
+    }
+
+    fn child(&self, label: &'static str) -> Self {
+        Self { inner: self.inner.child(label), disk: self.disk.clone(), host: self.host.clone() }
+    }
+
+    fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
+        self.map(|inner| inner.with_attribute(key, value))
+    }
+}
+
+impl Spawner for WithDisk {
+    fn shared(self, blocking: bool) -> Self {
+        self.map(|inner| inner.shared(blocking))
+    }
+
+    fn dedicated(self) -> Self {
+        self.map(Spawner::dedicated)
+    }
+
+    fn spawn<F, Fut, T>(self, task: F) -> Handle<T>
+    where
+        F: FnOnce(Self) -> Fut + Send + 'static,
+        Fut: Future<Output = T> + Send + 'static,
+        T: Send + 'static,
+    {
+        let Self { inner, disk, host } = self;
+        inner.spawn(|inner| task(Self { inner, disk, host }))
+    }
+
+    fn stop(
+        self,
+        value: i32,
+        timeout: Option<Duration>,
+    ) -> impl Future<Output = Result<(), Error>> + Send {
+        self.inner.stop(value, timeout)
+    }
+
+    fn stopped(&self) -> Signal {
+        self.inner.stopped()
+    }
+}
+
+impl Metrics for WithDisk {
+    fn register<N: Into<String>, H: Into<String>, M: Metric>(
+        &self,
+        name: N,
+        help: H,
+        metric: M,
+    ) -> Registered<M> {
+        self.inner.register(name, help, metric)
+    }
+
+    fn encode(&self) -> String {
+        self.inner.encode()
+    }
+}
+
+impl Clock for WithDisk {
+    fn current(&self) -> SystemTime {
+        self.inner.current()
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
+        self.inner.sleep(duration)
+    }
+
+    fn sleep_until(
+        &self,
+        deadline: SystemTime,
+    ) -> impl Future<Output = ()> + Send + 'static + use<> {
+        self.inner.sleep_until(deadline)
+    }
+}
+
+impl governor::clock::Clock for WithDisk {
+    type Instant = SystemTime;
+
+    fn now(&self) -> SystemTime {
+        self.current()
+    }
+}
+
+impl governor::clock::ReasonablyRealtime for WithDisk {}
+
+impl TryRng for WithDisk {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        self.inner.try_next_u32()
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        self.inner.try_next_u64()
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
+        self.inner.try_fill_bytes(bytes)
+    }
+}
+
+impl TryCryptoRng for WithDisk {}

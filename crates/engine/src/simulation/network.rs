@@ -1,0 +1,158 @@
+//! The simulated wires between machines, and the watch kept on the votes that cross them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_codec::DecodeExt;
+use commonware_consensus::Roundable;
+use commonware_consensus::types::Round;
+use commonware_cryptography::blake3::Digest;
+use tollgate_protocol::ValidatorId;
+
+use super::{Machine, Simulation};
+use crate::Host;
+use crate::consensus::Vote;
+use crate::net::{Lane, Transport};
+
+/// How the wires behave. Messages between two machines keep their order, as on TCP.
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    /// The least time that a message takes.
+    pub delay: Duration,
+    /// Up to this much more.
+    pub jitter: Duration,
+    /// How many messages in a thousand are lost.
+    pub loss_per_mille: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Network {
+    weather: Weather,
+    /// From which machine to which nothing passes.
+    cut: BTreeSet<(usize, usize)>,
+    last_arrival: BTreeMap<(usize, usize), Duration>,
+    dishonest: BTreeSet<ValidatorId>,
+    stances: BTreeMap<(ValidatorId, Round), Stance>,
+    contradictions: usize,
+}
+
+/// What a validator has said in one view.
+#[derive(Default)]
+struct Stance {
+    notarized: Option<Digest>,
+    /// The block that it finalized, or none if it voted to skip the view.
+    decided: Option<Option<Digest>>,
+}
+
+pub(super) struct Wire {
+    pub simulation: Simulation,
+    pub from: Machine,
+}
+
+impl Default for Weather {
+    fn default() -> Self {
+        let (delay, jitter) = (Duration::from_millis(10), Duration::from_millis(5));
+        Self { delay, jitter, loss_per_mille: 0 }
+    }
+}
+
+impl Simulation {
+    /// Changes how every wire behaves.
+    pub fn set_weather(&self, weather: Weather) {
+        self.0.network.lock().weather = weather;
+    }
+
+    /// Loses all that some machines send to others, but not the other way, until [`Self::heal`].
+    pub fn cut(&self, from: &[Machine], to: &[Machine]) {
+        let pairs = from.iter().flat_map(|from| to.iter().map(|to| (from.place(), to.place())));
+        self.0.network.lock().cut.extend(pairs);
+    }
+
+    /// Cuts both ways between two sides.
+    pub fn partition(&self, one: &[Machine], other: &[Machine]) {
+        self.cut(one, other);
+        self.cut(other, one);
+    }
+
+    /// Ends every cut.
+    pub fn heal(&self) {
+        self.0.network.lock().cut.clear();
+    }
+
+    /// Says that a validator is Byzantine: it may contradict itself, and counts as a fault.
+    pub fn excuse(&self, validator: ValidatorId) {
+        self.0.network.lock().dishonest.insert(validator);
+    }
+
+    /// Whether a validator has not been excused.
+    pub fn is_honest(&self, validator: ValidatorId) -> bool {
+        !self.0.network.lock().dishonest.contains(&validator)
+    }
+
+    /// How often the dishonest have been seen to contradict themselves.
+    pub fn contradictions(&self) -> usize {
+        self.0.network.lock().contradictions
+    }
+
+    /// When a message sent now would arrive, if it does.
+    fn arrival(&self, path: (usize, usize)) -> Option<Duration> {
+        let network = &mut *self.0.network.lock();
+        let Weather { delay, jitter, loss_per_mille } = network.weather;
+        if network.cut.contains(&path) || self.roll(0..1000) < loss_per_mille {
+            return None;
+        }
+        let due = self.0.host.uptime() + delay + self.roll(Duration::ZERO..=jitter);
+        let last = network.last_arrival.entry(path).or_default();
+        // Further apart than one pass over the tasks, whose order is random.
+        *last = due.max(*last + Duration::from_micros(50));
+        Some(*last)
+    }
+}
+
+impl Transport for Wire {
+    fn send(&self, lane: Lane, to: &[ValidatorId], body: Bytes) {
+        let (host, from) = (&self.simulation.0.host, self.from.id());
+        for machine in self.simulation.machines().into_iter().filter(|it| to.contains(&it.id())) {
+            // A message belongs to one connection, so no later life of its recipient gets it.
+            let Some(connection) = machine.switchboard() else { continue };
+            let Some(due) = self.simulation.arrival((self.from.place(), machine.place())) else {
+                continue;
+            };
+            let (delay, body) = (host.sleep(due - host.uptime()), body.clone());
+            let simulation = self.simulation.clone();
+            host.spawn(Box::pin(async move {
+                delay.await;
+                if machine
+                    .switchboard()
+                    .is_some_and(|now| std::sync::Arc::ptr_eq(&now, &connection))
+                {
+                    if lane == Lane::Votes {
+                        simulation.0.network.lock().observe(from, &body);
+                    }
+                    connection.receive(lane, from, body);
+                }
+            }));
+        }
+    }
+}
+
+impl Network {
+    fn observe(&mut self, voter: ValidatorId, body: &Bytes) {
+        let Ok(vote) = Vote::decode(body.slice(body.len().min(8)..)) else { return };
+        let stance = self.stances.entry((voter, vote.round())).or_default();
+        let consistent = match &vote {
+            Vote::Notarize(it) => agrees(&mut stance.notarized, it.proposal.payload),
+            Vote::Finalize(it) => agrees(&mut stance.decided, Some(it.proposal.payload)),
+            Vote::Nullify(_) => agrees(&mut stance.decided, None),
+        };
+        if !consistent {
+            assert!(self.dishonest.contains(&voter), "{voter:.6} contradicted itself: {vote:?}");
+            self.contradictions += 1;
+        }
+    }
+}
+
+fn agrees<T: Copy + PartialEq>(said: &mut Option<T>, says: T) -> bool {
+    *said.get_or_insert(says) == says
+}

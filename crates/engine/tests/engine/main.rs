@@ -1,0 +1,7 @@
+//! The engine's tests, in one program: it is slow to link.
+
+mod chain;
+mod scenarios;
+mod sockets;
+mod stage;
+mod storms;

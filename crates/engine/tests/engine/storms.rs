@@ -1,0 +1,100 @@
+//! Random faults from a seed. `TOLLGATE_SEEDS=0..2000` runs many, and `TOLLGATE_SEEDS=17..18` with
+//! `RUST_LOG=info` and `--nocapture` retells one.
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use tollgate_engine::simulation::{Liar, Simulation};
+
+use crate::chain::Order;
+use crate::stage::{Stage, seconds};
+
+/// What one storm came to.
+#[derive(Debug, PartialEq)]
+struct Tale {
+    blocks: u64,
+    jumps: usize,
+    lies: usize,
+    recovery: Duration,
+}
+
+/// The application and the simulation check safety as they go. This checks that all is well after.
+fn weather(seed: u64) -> (Tale, String) {
+    Simulation::run(seed, async |simulation| {
+        let founders = if seed % 4 == 3 { 7 } else { 4 };
+        let (has_liar, changes_committee) = (seed.is_multiple_of(3), seed % 5 < 2);
+        let mut stage = Stage::new(&simulation, founders);
+        let liar = || Some(Arc::new(Liar(simulation.clone())) as _).filter(|_| has_liar);
+        stage.enter(0, liar());
+        (1..founders + usize::from(changes_committee)).for_each(|it| stage.enter(it, None));
+        if has_liar {
+            stage.enter(0, liar());
+        }
+        stage.all_well(seconds(30)).await;
+
+        let mut committee = stage.world.founding.validators();
+        let clients = async {
+            let change_at = simulation.roll(0..200);
+            for serial in 0_u64..200 {
+                simulation.wait(Duration::from_millis(simulation.roll(0..300))).await;
+                stage.world.record.lock().waiting.insert(Order::Note(serial.to_le_bytes().into()));
+                stage.actors.iter().for_each(|actor| actor.engine().wake());
+                if changes_committee && serial == change_at {
+                    let leaver = simulation.roll(0..=founders + 1);
+                    committee = stage.nominate(1, (0..=founders).filter(|&it| it != leaver));
+                }
+            }
+        };
+        futures::join!(simulation.storm(seconds(30), (founders - 1) / 3), clients);
+
+        let recovery = stage.all_well(seconds(40)).await;
+        stage.committee_becomes(&committee, seconds(90)).await;
+        let ordered = || stage.world.record.lock().waiting.is_empty();
+        simulation.expect("every order to be final", seconds(120), ordered).await;
+        stage.all_well(seconds(30)).await;
+        let record = stage.world.record.lock();
+        let (&blocks, last) = record.links.last_key_value().expect("there are blocks");
+        assert!(last.time <= simulation.host().now().plus_ms(1_500), "the log's clock ran ahead");
+        Tale { blocks, jumps: record.jumps, lies: simulation.contradictions(), recovery }
+    })
+}
+
+fn seeds() -> Range<u64> {
+    let Ok(range) = std::env::var("TOLLGATE_SEEDS") else { return 0..12 };
+    let (first, end) = range.split_once("..").expect("TOLLGATE_SEEDS looks like 0..2000");
+    first.parse().expect("a first seed")..end.parse().expect("a seed to stop at")
+}
+
+#[test]
+fn no_storm_forks_the_log_makes_a_validator_vote_twice_or_stops_it_for_good() {
+    let _ = tracing_subscriber::fmt::try_init();
+    let tell = |seed| {
+        (
+            seed,
+            catch_unwind(|| weather(seed).0).inspect_err(|_| println!("seed {seed} failed")).ok(),
+        )
+    };
+    let tales: Vec<_> = seeds().into_par_iter().map(tell).collect();
+    let failed: Vec<_> = tales.iter().filter(|it| it.1.is_none()).map(|it| it.0).collect();
+    let mut tales: Vec<Tale> = tales.into_iter().filter_map(|it| it.1).collect();
+    tales.sort_by_key(|tale| tale.recovery);
+    println!(
+        "{} storms passed: {} blocks, {} jumps, {} lies; well again after {:.1?} (median), {:.1?} (worst)",
+        tales.len(),
+        tales.iter().map(|tale| tale.blocks).sum::<u64>(),
+        tales.iter().map(|tale| tale.jumps).sum::<usize>(),
+        tales.iter().map(|tale| tale.lies).sum::<usize>(),
+        tales.get(tales.len() / 2).map(|tale| tale.recovery),
+        tales.last().map(|tale| tale.recovery),
+    );
+    assert_eq!(failed, [0; 0], "these seeds failed");
+}
+
+#[test]
+fn a_seed_replays_its_storm_exactly() {
+    let (first, second) = rayon::join(|| weather(6), || weather(6));
+    assert_eq!(first, second);
+}

@@ -1,0 +1,140 @@
+//! `tollgate found`: the key ceremony that starts a network, with no dealer.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use indicatif::ProgressBar;
+use serde::{Deserialize, Serialize};
+use tollgate_engine::{Ceremony, Founding};
+use tollgate_node::{config, files};
+use tollgate_protocol::testing::Authority;
+use tollgate_protocol::{
+    Allocation, Digest, Endpoint, Genesis, Network, NetworkFile, NetworkId, Params, ValidatorId,
+};
+
+use crate::output::Output;
+
+/// Found a network together with its other first validators.
+///
+/// Every founder runs this at about the same time, with the same plan. They make the network's key
+/// and the mint's keys between them, so that nobody ever holds one whole. Each ends with the same
+/// two public files: `network.toml` for every node, and `founding.bin` for validators.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    /// This validator's key file, which is made if there is none. Keep it safe: it opens the shares.
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// What the founders have agreed. Without it, this only prints the id to put in a plan.
+    #[arg(long, value_name = "FILE")]
+    plan: Option<PathBuf>,
+    /// Where to listen. By default, every interface at this founder's port in the plan.
+    #[arg(long, value_name = "ADDRESS")]
+    listen: Option<SocketAddr>,
+    /// Where to write the two files.
+    #[arg(long, value_name = "FOLDER", default_value = ".")]
+    out: PathBuf,
+    /// How long to wait for the others.
+    #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
+    wait: Duration,
+}
+
+const EXAMPLES: &str = r#"Examples:
+  tollgate found --key validator.key                    Print this founder's id
+  tollgate found --key validator.key --plan plan.toml   Hold the ceremony
+
+A plan:
+  name = "driftway"
+  epoch_ms = 600000       # or a whole [params] table, as in a network file
+  founders = [
+    { id = "3b6a…", peers = "v1.example.org:7000", api = "v1.example.org:7001" },
+    …
+  ]
+  accounts = [{ account = "9c1e…", amount = 1000000000000000 }]"#;
+
+/// What the founders agree on beforehand.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    pub name: String,
+    /// For the usual rules, with epochs this long.
+    pub epoch_ms: Option<u64>,
+    /// For other rules.
+    pub params: Option<Params>,
+    pub founders: Vec<Endpoint>,
+    #[serde(default)]
+    pub accounts: Vec<Allocation>,
+}
+
+#[derive(Serialize)]
+struct Founded {
+    network: NetworkId,
+    network_file: PathBuf,
+    founding_file: PathBuf,
+}
+
+pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let Arguments { key, plan, listen, out, wait } = arguments;
+    let identity = files::read_or_create_key(&key)?;
+    let me: ValidatorId = identity.id();
+    let Some(plan) = plan else { return output.show(&serde_json::json!({ "id": me }), me) };
+    let plan: Plan = config::load(&plan)?;
+    let draft = plan.draft()?;
+    let (network_file, founding_file) = (out.join("network.toml"), out.join("founding.bin"));
+    for file in [&network_file, &founding_file] {
+        ensure!(!file.exists(), "{} exists, and would be replaced", file.display());
+    }
+    files::create_folder(&out)?;
+
+    let ceremony =
+        Ceremony::new(identity, &draft.validators, Digest::of("tollgate/plan/1", &draft))?;
+    let listen = listen.map_or_else(|| plan.listen_address(me), Ok)?;
+    let (scratch, progress) = (tempfile::tempdir_in(&out)?, ProgressBar::new_spinner());
+    let founding = ceremony.hold(listen, &plan.founders, scratch.path(), wait, |awaited| {
+        let awaited: Vec<_> = awaited.iter().map(|founder| format!("{founder:.8}")).collect();
+        progress.set_message(format!("waiting for {}", awaited.join(", ")));
+        progress.tick();
+    });
+    progress.finish_and_clear();
+    let founding: Founding = founding?;
+
+    let genesis = Genesis { key: founding.key(), mint: founding.mint(), ..draft };
+    let network = Network::new(genesis.clone())?.id();
+    files::write(&founding_file, &founding.to_bytes())?;
+    config::save(&network_file, &NetworkFile { genesis, endpoints: plan.founders })?;
+    let text = format!(
+        "Founded network {network}.\nGive {} to every node, and {} to every validator.",
+        network_file.display(),
+        founding_file.display(),
+    );
+    output.show(&Founded { network, network_file, founding_file }, text)
+}
+
+impl Plan {
+    /// The genesis with stand-in keys, checked now so that no ceremony is held for a bad one.
+    fn draft(&self) -> anyhow::Result<Genesis> {
+        let params = match (self.epoch_ms, &self.params) {
+            (Some(epoch_ms), None) => Params::for_epoch_ms(epoch_ms),
+            (None, Some(params)) => params.clone(),
+            _ => anyhow::bail!("the plan must have either epoch_ms or [params]"),
+        };
+        let genesis = Genesis {
+            name: self.name.clone(),
+            params,
+            validators: self.founders.iter().map(|founder| founder.id).collect(),
+            accounts: self.accounts.clone(),
+            ..Authority::default().network().genesis().clone()
+        };
+        Network::new(genesis.clone())?;
+        Ok(genesis)
+    }
+
+    fn listen_address(&self, me: ValidatorId) -> anyhow::Result<SocketAddr> {
+        let peers = self.founders.iter().find(|founder| founder.id == me).map(|it| &it.peers[..]);
+        let (host, port) = peers.and_then(|peers| peers.rsplit_once(':')).unwrap_or_default();
+        let any = if host.starts_with('[') { "[::]" } else { "0.0.0.0" };
+        format!("{any}:{port}").parse().context("this founder's `peers` must be host:port")
+    }
+}

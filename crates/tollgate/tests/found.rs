@@ -1,0 +1,79 @@
+//! The key ceremony, between real processes.
+
+use std::fs;
+use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use tollgate_engine::Founding;
+use tollgate_node::config;
+
+fn found(folder: &Path, founder: usize, arguments: &[&str]) -> Child {
+    Command::new(env!("CARGO_BIN_EXE_tollgate"))
+        .current_dir(folder)
+        .args(["found", "--key", &format!("{founder}.key"), "--out", &founder.to_string()])
+        .args(arguments)
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .expect("the program starts")
+}
+
+/// Writes a plan, and returns each founder's address. The host is this process's own, so that no
+/// other test takes a port meanwhile.
+fn plan(folder: &Path, founders: usize, test: u8) -> Vec<String> {
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let bind =
+        |_| TcpListener::bind(SocketAddr::from(([127, high, low, test], 0))).expect("a port");
+    let ports: Vec<_> = (0..founders).map(bind).collect();
+    let addresses: Vec<_> =
+        ports.iter().flat_map(|it| it.local_addr()).map(|it| it.to_string()).collect();
+    let mut plan = String::from("name = 'test'\nepoch_ms = 30000\n");
+    for (founder, address) in addresses.iter().enumerate() {
+        let id = found(folder, founder, &[]).wait_with_output().expect("it ends").stdout;
+        let id = String::from_utf8_lossy(&id);
+        plan += &format!("[[founders]]\nid = '{}'\npeers = '{address}'\napi = ''\n", id.trim());
+    }
+    fs::write(folder.join("plan.toml"), plan).expect("the plan is written");
+    addresses
+}
+
+#[test]
+fn four_founders_end_with_the_same_two_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let start = |(founder, address): (usize, &String)| {
+        found(folder, founder, &["--plan", "plan.toml", "--listen", address, "--wait", "2m"])
+    };
+    for founder in plan(folder, 4, 41).iter().enumerate().map(start).collect::<Vec<_>>() {
+        let output = founder.wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+    let files = |founder: usize| {
+        ["network.toml", "founding.bin"]
+            .map(|name| fs::read(folder.join(format!("{founder}/{name}"))).unwrap())
+    };
+    assert!((1..4).all(|founder| files(founder) == files(0)));
+    let (network, endpoints) = config::load_network(&folder.join("0/network.toml")).unwrap();
+    let founding = Founding::from_bytes(&files(0)[1]).unwrap();
+    assert_eq!(
+        (founding.key(), &founding.mint()),
+        (network.genesis().key, &network.genesis().mint)
+    );
+    assert_eq!(endpoints.len(), 4);
+}
+
+#[test]
+fn a_founder_left_alone_says_whom_it_waited_for_and_writes_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let address = &plan(folder.path(), 2, 42)[0];
+    let alone =
+        found(folder.path(), 0, &["--plan", "plan.toml", "--listen", address, "--wait", "1s"]);
+    let output = alone.wait_with_output().unwrap();
+    let absent = found(folder.path(), 1, &[]).wait_with_output().unwrap().stdout;
+    assert!(!output.status.success());
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains(&*String::from_utf8_lossy(&absent[..8]))
+    );
+    assert_eq!(fs::read_dir(folder.path().join("0")).unwrap().count(), 0);
+}
