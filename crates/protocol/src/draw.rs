@@ -38,6 +38,8 @@ document! {
         pub tag: AddressTag,
         /// What earlier committees found. It sizes the turns, so that a claim does not.
         pub expected: Rate,
+        /// No committee has measured it yet, so `expected` is a guess.
+        pub newcomer: bool,
         /// How many of its committee also audit it.
         pub auditors: u8,
         /// A seat that cannot fit in all its turns leaves out the lowest.
@@ -122,7 +124,7 @@ impl Roster {
 impl RosterRelay {
     /// A relay that nothing is known about yet.
     pub fn new(id: RelayId, claim: Rate, tag: AddressTag) -> Self {
-        Self { id, claim, tag, expected: claim, auditors: 0, priority: 0 }
+        Self { id, claim, tag, expected: claim, newcomer: true, auditors: 0, priority: 0 }
     }
 
     /// The most that one seat's visit may carry and have refunded: room for the longest turn on the

@@ -219,7 +219,12 @@ impl Statement for Probe {
 
 impl Report {
     /// The most channels that one report may name.
-    pub const MAX_CHANNELS: usize = 2;
+    pub const MAX_CHANNELS: usize = 4;
+
+    /// A turn that got nowhere.
+    pub fn failed(relay: RelayId, finding: Finding, at_ms: u32) -> Self {
+        Self { relay, bps: Rate::ZERO, finding, audit_bps: None, at_ms, channels: Vec::new() }
+    }
 
     pub(crate) fn gather(&self, seat: SeatId, epoch: Epoch, batch: &mut SignatureBatch) {
         for ProbeChannel { receipt, signature } in &self.channels {

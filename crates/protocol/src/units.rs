@@ -110,6 +110,12 @@ impl Rate {
         Self(mbps.saturating_mul(1_000_000))
     }
 
+    /// This times `part` over `whole`, rounded down. Of a whole of nothing, it is nothing.
+    pub fn part(self, part: Self, whole: Self) -> Self {
+        let scaled = (u128::from(self.0) * u128::from(part.0)).checked_div(whole.0.into());
+        Self(u64::try_from(scaled.unwrap_or(0)).unwrap_or(u64::MAX))
+    }
+
     /// The whole bytes that pass at this rate in so many milliseconds.
     pub fn over_ms(self, ms: u64) -> ByteCount {
         ByteCount(u64::try_from(u128::from(self.0) * u128::from(ms) / 8_000).unwrap_or(u64::MAX))

@@ -2,6 +2,7 @@
 
 mod found;
 mod output;
+mod prober;
 mod verify;
 
 use std::process::ExitCode;
@@ -32,6 +33,7 @@ Set TOLLGATE_LOG=tollgate=debug for more detail in the logs.";
 #[derive(Subcommand)]
 enum Command {
     Found(found::Arguments),
+    Prober(prober::Arguments),
     Verify(verify::Arguments),
     /// Print a shell's completions.
     #[command(after_help = "Example:\n  source <(tollgate completions bash)")]
@@ -58,6 +60,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Runtime::new;
     match command {
         Command::Found(arguments) => found::run(arguments, output),
+        Command::Prober(arguments) => runtime()?.block_on(prober::run(arguments, output)),
         Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -41,8 +41,9 @@ pub(super) fn fill_in(params: &Params, relay: &mut RosterRelay, standing: Option
         found => found,
     };
     relay.expected = found.min(relay.claim).max(SLOWEST);
+    relay.newcomer = last == Rate::ZERO;
     relay.auditors = match standing {
-        _ if params.audit_ms == 0 || last == Rate::ZERO => 0,
+        _ if params.audit_ms == 0 || relay.newcomer => 0,
         Some(standing) if is_suspect(&standing.track) => 3,
         _ => 1,
     };

@@ -1,0 +1,117 @@
+//! What an operator decides.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tollgate_node::files::FileError;
+use tollgate_protocol::{Amount, Rate};
+
+/// A seat's configuration, `prober.toml`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The network file.
+    pub network: PathBuf,
+    /// The seat's key, which is also the account that pays for its channels.
+    pub key: PathBuf,
+    /// Where it keeps its wallet.
+    pub data: PathBuf,
+    /// Where the page, the metrics and the JSON are served, if anywhere.
+    pub api: Option<SocketAddr>,
+    /// The address to reach validators and other measurers from, if this machine has several.
+    pub source: Option<IpAddr>,
+    /// What to bond, if more than the network's least. It is the seat's weight in draws.
+    pub stake: Option<Amount>,
+    /// Where this process serves as an origin, if it does.
+    pub listen: Option<SocketAddr>,
+    /// This process as a measurer. With no link it only directs the others.
+    pub measurer: MeasurerConfig,
+    /// The seat's other measurers.
+    pub hosts: Vec<RemoteMeasurer>,
+}
+
+/// How one machine measures.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MeasurerConfig {
+    /// What it can really download. Too high a figure lowers honest relays' scores.
+    pub link_mbps: f64,
+    /// Addresses to visit relays from, each in turn. A relay can learn one that it sees twice.
+    pub sources: Vec<IpAddr>,
+    /// The seat's hosts to fetch from, as relays reach them. By default, `listen`.
+    pub origins: Vec<SocketAddr>,
+}
+
+/// Another machine of the same seat.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RemoteMeasurer {
+    /// Where it listens.
+    pub address: SocketAddr,
+    /// What it can really download.
+    pub link_mbps: f64,
+}
+
+/// The configuration of such a machine. It needs neither the seat's key nor the validators.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostConfig {
+    /// The network file.
+    pub network: PathBuf,
+    /// The key that a seat's hosts share.
+    pub key: PathBuf,
+    /// Where it takes orders, and serves as an origin.
+    pub listen: SocketAddr,
+    /// As in [`MeasurerConfig`].
+    #[serde(default)]
+    pub sources: Vec<IpAddr>,
+    /// As in [`MeasurerConfig`].
+    #[serde(default)]
+    pub origins: Vec<SocketAddr>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            network: "network.toml".into(),
+            key: "prober.key".into(),
+            data: "data".into(),
+            api: None,
+            source: None,
+            stake: None,
+            listen: None,
+            measurer: MeasurerConfig::default(),
+            hosts: Vec::new(),
+        }
+    }
+}
+
+impl Config {
+    /// Reads a file, whose paths are relative to itself.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let mut config: Self = tollgate_node::config::load(path)?;
+        beside(path, [&mut config.network, &mut config.key, &mut config.data]);
+        Ok(config)
+    }
+}
+
+impl HostConfig {
+    /// Reads a file, whose paths are relative to itself.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let mut config: Self = tollgate_node::config::load(path)?;
+        beside(path, [&mut config.network, &mut config.key]);
+        Ok(config)
+    }
+}
+
+/// Nonsense, such as a negative figure, is no link at all.
+pub(crate) fn rate(mbps: f64) -> Rate {
+    Rate((mbps * 1e6) as u64)
+}
+
+fn beside<const N: usize>(file: &Path, paths: [&mut PathBuf; N]) {
+    for path in paths {
+        *path = file.parent().unwrap_or(Path::new("")).join(&path);
+    }
+}

@@ -1,0 +1,168 @@
+//! A seat's measurers, and how much of each one's link is in use.
+//!
+//! The [`Plan`](crate::Plan) books the link ahead, but fetches overrun. So each also takes its room
+//! here before it starts, and waits if there is none.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Duration, Instant};
+use tollgate_protocol::{Rate, Report};
+
+use crate::measurer::Measurer;
+
+/// All the machines of one seat.
+pub struct Fleet(Vec<Machine>);
+
+/// One measurer and its link.
+pub struct Machine {
+    pub name: String,
+    pub link: Rate,
+    pub measurer: Arc<dyn Measurer>,
+    /// In kilobits a second.
+    free: Semaphore,
+    lost: Mutex<Option<Instant>>,
+}
+
+/// The machines that make one visit, in the fleet's order.
+pub struct Crew<'a> {
+    /// Each with the part of its link that it gives.
+    pub shares: Vec<(&'a Machine, Rate)>,
+}
+
+/// A crew's room on its links, until this is dropped.
+pub struct Room<'a> {
+    /// What the crew could have taken in when it began: its room, and all that nobody else had.
+    pub ceiling: Rate,
+    _permits: Vec<SemaphorePermit<'a>>,
+}
+
+impl Fleet {
+    pub fn new(mut machines: Vec<Machine>) -> Self {
+        machines.retain(|machine| kbps(machine.link) > 0);
+        Self(machines)
+    }
+
+    pub fn machines(&self) -> &[Machine] {
+        &self.0
+    }
+
+    /// What they can pull together.
+    pub fn link(&self) -> Rate {
+        self.0.iter().map(|machine| machine.link).fold(Rate::ZERO, Rate::saturating_add)
+    }
+
+    /// One machine if any has the `room`, since each leg costs a channel; or else the fastest few.
+    pub fn crew(&self, room: Rate) -> Crew<'_> {
+        let mut places: Vec<_> = (0..self.0.len()).filter(|&it| self.0[it].is_up()).collect();
+        places.shuffle(&mut rand::rng());
+        places.sort_by_key(|&place| std::cmp::Reverse(self.0[place].link.min(room)));
+        let mut together = Rate::ZERO;
+        places.truncate(Report::MAX_CHANNELS);
+        places.retain(|&place| {
+            let needed = together < room;
+            together =
+                together.saturating_add(if needed { self.0[place].link } else { Rate::ZERO });
+            needed
+        });
+        places.sort_unstable();
+        let share = |place: usize| {
+            let machine = &self.0[place];
+            (machine, machine.link.part(room.min(together), together))
+        };
+        Crew { shares: places.into_iter().map(share).collect() }
+    }
+}
+
+impl Machine {
+    /// How long a machine that did not answer is left alone.
+    const REST: Duration = Duration::from_secs(10);
+
+    pub fn new(name: String, link: Rate, measurer: Arc<dyn Measurer>) -> Self {
+        let free = Semaphore::new(kbps(link) as usize);
+        Self { name, link, measurer, free, lost: Mutex::new(None) }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.lost.lock().is_none_or(|lost| lost.elapsed() > Self::REST)
+    }
+
+    pub fn note_lost(&self) {
+        *self.lost.lock() = Some(Instant::now());
+    }
+
+    /// What fetches have taken of its link just now.
+    pub fn busy(&self) -> Rate {
+        Rate((u64::from(kbps(self.link)) - self.free.available_permits() as u64) * 1000)
+    }
+}
+
+impl<'a> Crew<'a> {
+    /// What it has been given in all.
+    pub fn link(&self) -> Rate {
+        self.shares.iter().map(|(_, share)| *share).sum()
+    }
+
+    /// Waits for its room. Every crew takes machines in the same order, so none can deadlock.
+    pub async fn room(&self) -> Room<'a> {
+        let mut permits = Vec::new();
+        for (machine, share) in &self.shares {
+            permits.extend(machine.free.acquire_many(kbps(*share)).await);
+        }
+        let spare = self.shares.iter().map(|(machine, _)| machine.link - machine.busy());
+        Room { ceiling: self.link() + spare.sum(), _permits: permits }
+    }
+}
+
+fn kbps(rate: Rate) -> u32 {
+    u32::try_from(rate.0 / 1000).unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::measurer::{Errand, Leg, Lost};
+
+    struct Absent;
+
+    #[async_trait::async_trait]
+    impl Measurer for Absent {
+        async fn begin(&self, _: Errand) -> Result<Box<dyn Leg>, Lost> {
+            Err(Lost)
+        }
+    }
+
+    fn fleet(links: &[u64]) -> Fleet {
+        let machine = |&mbps| Machine::new(String::new(), Rate::mbps(mbps), Arc::new(Absent));
+        Fleet::new(links.iter().map(machine).collect())
+    }
+
+    fn shares(fleet: &Fleet, mbps: u64) -> Vec<u64> {
+        fleet.crew(Rate::mbps(mbps)).shares.iter().map(|(_, share)| share.0 / 1_000_000).collect()
+    }
+
+    #[test]
+    fn one_machine_goes_alone_when_it_can_and_several_share_by_their_links() {
+        let fleet = fleet(&[20, 60, 10]);
+        assert_eq!(shares(&fleet, 50), [50]);
+        assert_eq!(shares(&fleet, 72), [18, 54]);
+        assert_eq!(shares(&fleet, 500), [20, 60, 10]);
+        fleet.machines()[1].note_lost();
+        assert_eq!(shares(&fleet, 50), [20, 10]);
+    }
+
+    #[tokio::test]
+    async fn a_fetch_waits_until_the_link_has_room_for_it() {
+        let fleet = fleet(&[100]);
+        let (first, second) = (fleet.crew(Rate::mbps(60)), fleet.crew(Rate::mbps(60)));
+        let room = first.room().await;
+        assert_eq!(room.ceiling, Rate::mbps(100));
+        assert!(second.room().now_or_never().is_none());
+        drop(room);
+        assert!(second.room().now_or_never().is_some());
+    }
+}

@@ -1,0 +1,117 @@
+//! A measurer on another machine: both ends of the connection that carries one leg's orders.
+//!
+//! The two clocks are never compared. A trace counts from when its order arrived, and the seat adds
+//! half the time that the order and its answer spent on the way.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::time::{Instant, timeout};
+use tollgate_protocol::Finding;
+use tollgate_tunnel::tls::{self, Identity};
+use tollgate_tunnel::{Transport, tcp};
+
+use super::{Errand, Fetched, Leg, Limits, Local, Lost, Measurer};
+use crate::host::{Purpose, greet, receive, send};
+
+/// Another of the seat's hosts.
+pub struct Remote {
+    pub address: SocketAddr,
+    pub source: Option<IpAddr>,
+    pub identity: Identity,
+}
+
+/// Carries out one errand for the seat at the other end.
+pub async fn obey(mut seat: impl Transport, local: &Local) -> io::Result<()> {
+    /// A seat that has said nothing for longer than any epoch is gone.
+    const ABANDONED: Duration = Duration::from_secs(3_600);
+    let lost = |Lost| io::Error::other("the leg was lost");
+    let errand = timeout(ABANDONED, receive(&mut seat, MOST_BYTES)).await??;
+    let mut leg = local.begin(errand).await.map_err(lost)?;
+    loop {
+        match timeout(ABANDONED, receive(&mut seat, MOST_BYTES)).await {
+            Ok(Ok(Order::Connect)) => {
+                let round_trip = leg.connect().await.map_err(lost)?;
+                send(&mut seat, &round_trip.map(|time| time.as_micros() as u64)).await?;
+            }
+            Ok(Ok(Order::Fetch(limits))) => {
+                let began = Instant::now();
+                let fetched = leg.fetch(limits).await.map_err(lost)?;
+                send(&mut seat, &(fetched, began.elapsed().as_micros() as u64)).await?;
+            }
+            Ok(Err(_)) | Err(_) => {
+                leg.leave().await;
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Hanging up is the order to leave.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Order {
+    Connect,
+    Fetch(Limits),
+}
+
+/// A trace of a minute.
+const MOST_BYTES: usize = 1 << 20;
+/// Beyond what the measurer itself may wait.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[async_trait]
+impl Measurer for Remote {
+    async fn begin(&self, errand: Errand) -> Result<Box<dyn Leg>, Lost> {
+        let reach = async {
+            let stream = tcp::connect(self.address, self.source).await?;
+            let (mut host, _) = tls::connect(stream, self.identity.pin).await?;
+            greet(&mut host, self.identity.knock, Purpose::Errand).await?;
+            send(&mut host, &errand).await.map(|()| host)
+        };
+        let host = timeout(PATIENCE / 5, reach).await.or(Err(Lost))?.or(Err(Lost))?;
+        Ok(Box::new(RemoteLeg(Some(host))))
+    }
+}
+
+struct RemoteLeg<T>(Option<T>);
+
+impl<T: Transport> RemoteLeg<T> {
+    async fn ask<A: BorshDeserialize>(
+        &mut self,
+        order: Order,
+        within: Duration,
+    ) -> Result<A, Lost> {
+        // It is put back only after a whole exchange, so no answer can be taken for a later order's.
+        let mut host = self.0.take().ok_or(Lost)?;
+        let exchange = async {
+            send(&mut host, &order).await?;
+            receive(&mut host, MOST_BYTES).await
+        };
+        let answer = timeout(within, exchange).await.or(Err(Lost))?.or(Err(Lost))?;
+        self.0 = Some(host);
+        Ok(answer)
+    }
+}
+
+#[async_trait]
+impl<T: Transport> Leg for RemoteLeg<T> {
+    async fn connect(&mut self) -> Result<Result<Duration, Finding>, Lost> {
+        let round_trip: Result<u64, Finding> = self.ask(Order::Connect, PATIENCE).await?;
+        Ok(round_trip.map(Duration::from_micros))
+    }
+
+    async fn fetch(&mut self, limits: Limits) -> Result<Fetched, Lost> {
+        let (began, within) =
+            (Instant::now(), Duration::from_millis(limits.patience_ms) + PATIENCE);
+        let (fetched, there_us): (Fetched, u64) = self.ask(Order::Fetch(limits), within).await?;
+        let on_the_way = began.elapsed().saturating_sub(Duration::from_micros(there_us));
+        Ok(Fetched { trace: fetched.trace.delayed(on_the_way / 2), ..fetched })
+    }
+
+    async fn leave(&mut self) {
+        self.0 = None;
+    }
+}

@@ -1,0 +1,90 @@
+//! Where a measurer's bytes come from.
+//!
+//! A seat's own hosts serve them inside TLS. To the relay they are then as fresh, incompressible
+//! and unforgeable as any user's HTTPS, so it cannot send them without really forwarding them.
+//!
+//! A host shakes hands exactly as a relay does, so a relay that is not an exit will forward to it
+//! too. Such a relay's second hop is therefore the seat's own, and nobody else can slow it down.
+
+use std::net::SocketAddr;
+
+use async_trait::async_trait;
+use rand::seq::IndexedRandom;
+use tokio::io::AsyncReadExt;
+use tollgate_protocol::{ByteCount, Contact, Finding, SecretKey};
+use tollgate_tunnel::tls::{self, Identity};
+use tollgate_tunnel::{Target, Tunnel};
+
+use crate::host::{Purpose, greet};
+
+/// Something to download through a relay.
+#[async_trait]
+pub trait Origin: Send + Sync + 'static {
+    /// Fetches `size` bytes that the relay could not have made up. `arrived` is told of each piece as
+    /// soon as it has been checked. The call may be dropped at any point.
+    async fn fetch(
+        &self,
+        tunnel: &Tunnel,
+        size: ByteCount,
+        arrived: &mut (dyn FnMut(usize) + Send),
+    ) -> Result<(), Finding>;
+}
+
+/// A seat's own hosts, as an origin.
+#[derive(Clone)]
+pub(crate) struct OwnHosts {
+    key: SecretKey,
+    identity: Identity,
+    addresses: Vec<SocketAddr>,
+    as_relay: bool,
+}
+
+impl OwnHosts {
+    pub fn new(key: &SecretKey, addresses: Vec<SocketAddr>) -> Self {
+        Self { key: key.clone(), identity: Identity::of(key), addresses, as_relay: false }
+    }
+
+    /// The same hosts, asked for as second hops.
+    pub fn as_relays(&self) -> Self {
+        Self { as_relay: true, ..self.clone() }
+    }
+
+    fn target(&self) -> Option<Target> {
+        let &address = self.addresses.choose(&mut rand::rng())?;
+        let Identity { pin, knock, .. } = self.identity;
+        let contact = Contact { relay: self.key.id(), address, pin, knock, via: None };
+        Some(if self.as_relay { Target::Relay(contact) } else { address.into() })
+    }
+}
+
+#[async_trait]
+impl Origin for OwnHosts {
+    async fn fetch(
+        &self,
+        tunnel: &Tunnel,
+        size: ByteCount,
+        arrived: &mut (dyn FnMut(usize) + Send),
+    ) -> Result<(), Finding> {
+        let target = self.target().ok_or(Finding::Refused)?;
+        let stream = tunnel.open(&target).await.or(Err(Finding::Refused))?;
+        let (mut stream, _) =
+            tls::connect(stream, self.identity.pin).await.or(Err(Finding::Corrupt))?;
+        let asked = greet(&mut stream, self.identity.knock, Purpose::Download(size)).await;
+        asked.or(Err(Finding::Stalled))?;
+        let (mut left, mut piece) = (size.0, vec![0; 64 << 10]);
+        while left > 0 {
+            match stream.read(&mut piece).await {
+                Ok(0) => return Err(Finding::Stalled),
+                Ok(count) => {
+                    arrived(count);
+                    left = left.saturating_sub(count as u64);
+                }
+                Err(error) if error.kind() == std::io::ErrorKind::InvalidData => {
+                    return Err(Finding::Corrupt);
+                }
+                Err(_) => return Err(Finding::Stalled),
+            }
+        }
+        Ok(())
+    }
+}

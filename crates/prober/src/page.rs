@@ -1,0 +1,170 @@
+//! The seat's page, metrics and JSON.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::response::Html;
+use axum::routing::get;
+use axum::{Json, Router};
+use tollgate_node::chart::{Series, chart};
+use tollgate_node::page::{self, Markup, Tone, badge, figure, html, section, table, text, tiles};
+use tollgate_node::web;
+use tollgate_protocol::{Amount, Bond, Finding, Role};
+
+use crate::seat::Seat;
+use crate::status::{EpochView, View};
+
+pub fn routes(seat: Arc<Seat>) -> Router {
+    let watched = seat.clone();
+    let health = move || watched.status.view().problem.map_or(Ok(()), Err);
+    let common = web::common_routes(seat.status.metrics(), health);
+    let status = async |State(seat): State<Arc<Seat>>| Json(seat.status.view());
+    Router::new()
+        .route("/", get(home))
+        .route("/v1/status", get(status))
+        .with_state(seat)
+        .merge(common)
+}
+
+async fn home(State(seat): State<Arc<Seat>>) -> Html<String> {
+    let view = seat.status.view();
+    let status = match (&view.problem, bond(&view)) {
+        (Some(_), _) => badge(Tone::Bad, "not measuring"),
+        (None, None) => badge(Tone::Warning, "bonding"),
+        (None, Some(Bond { returns: Some(_), .. })) => badge(Tone::Warning, "leaving"),
+        (None, Some(_)) => badge(Tone::Good, "measuring"),
+    };
+    let body = html! {
+        (notices(&seat, &view))
+        (summary(&seat, &view))
+        (schedule(&seat, &view))
+        (measurers(&seat))
+        (reports(&view))
+        (epochs(&view))
+    };
+    page::page("prober", seat.uplink.network(), status, body)
+}
+
+fn bond(view: &View) -> Option<Bond> {
+    view.account.as_ref()?.bonds.iter().find(|bond| bond.role == Role::Seat).copied()
+}
+
+fn notices(seat: &Seat, view: &View) -> Markup {
+    let now = view.epochs.back().cloned().unwrap_or_default();
+    html! {
+        @if let Some(problem) = &view.problem {
+            (page::notice(Tone::Bad, problem, format_args!("This seat's account is {}.", seat.id)))
+        }
+        @if now.left_out > 0 {
+            (page::notice(
+                Tone::Warning,
+                format_args!("There is no room for {} relays in this epoch.", now.left_out),
+                "Each is a report that is not paid. Add a measurer, or bond less.",
+            ))
+        }
+        @if now.failed > now.measured.max(3) {
+            (page::notice(
+                Tone::Bad,
+                "Most visits fail, so the failures are not being reported.",
+                "Check that relays can reach this seat's origins.",
+            ))
+        }
+    }
+}
+
+fn summary(seat: &Seat, view: &View) -> Markup {
+    let now = view.epochs.back().cloned().unwrap_or_default();
+    let (stake, wallet) = (bond(view).map_or(Amount::ZERO, |it| it.stake), seat.wallet.balance());
+    let stake_remark = match bond(view).and_then(|bond| bond.returns) {
+        Some(epoch) => html! { "returns in epoch " (epoch) },
+        None => html! { "seat " (page::id(seat.id)) },
+    };
+    let visited = now.measured + now.failed;
+    tiles([
+        (
+            "Visited",
+            html! { (count("visited", visited)) " of " (count("planned", now.planned)) },
+            html! { "relays in epoch " (now.epoch) },
+        ),
+        (
+            "Link",
+            figure("link", seat.fleet.link(), seat.fleet.link().0),
+            html! { (now.fetched_bytes) " fetched in this epoch" },
+        ),
+        ("Stake", figure("stake", stake, stake.0), stake_remark),
+        (
+            "Credit",
+            figure("credit", wallet.free(), wallet.free().0),
+            html! { "and " (wallet.channels.saturating_add(wallet.returning)) " in channels" },
+        ),
+    ])
+}
+
+fn schedule(seat: &Seat, view: &View) -> Markup {
+    let epoch_ms = seat.uplink.network().params().epoch_ms;
+    let labels: Vec<_> = (0..12).map(|part| format!("{} s", part * epoch_ms / 12_000)).collect();
+    let turns = chart(&labels, &[Series::bars("Turns", view.schedule)], |count| count.to_string());
+    section("Schedule", "When this epoch's turns fall. Whom each is for stays secret.", turns)
+}
+
+fn measurers(seat: &Seat) -> Markup {
+    let rows = seat.fleet.machines().iter().map(|machine| {
+        let state =
+            if machine.is_up() { badge(Tone::Good, "ready") } else { badge(Tone::Bad, "lost") };
+        [text(&machine.name), text(machine.link), text(machine.busy()), state]
+    });
+    section(
+        "Measurers",
+        "A fetch waits until its measurers have room for it.",
+        table(["Host", "Link", "In use", "State"], rows, "There are none."),
+    )
+}
+
+fn reports(view: &View) -> Markup {
+    let rows = view.reports.iter().map(|report| {
+        let finding = match report.finding {
+            Finding::Measured => badge(Tone::Good, "measured"),
+            Finding::SeatLimited => badge(Tone::Warning, "our link was full"),
+            Finding::NotListed => badge(Tone::Bad, "not listed"),
+            Finding::WrongAddress => badge(Tone::Bad, "wrong address"),
+            Finding::Unreachable => badge(Tone::Bad, "unreachable"),
+            Finding::Refused => badge(Tone::Bad, "refused"),
+            Finding::Stalled => badge(Tone::Bad, "stalled"),
+            Finding::Corrupt => badge(Tone::Bad, "corrupt"),
+        };
+        let audit = report.audit_bps.map(text).unwrap_or_default();
+        let (expected, found) = (text(report.expected_bps), text(report.bps));
+        [text(report.epoch), page::id(report.relay), expected, found, audit, finding]
+    });
+    section(
+        "Reports",
+        "The newest first. A seat is paid the same whatever it reports.",
+        table(
+            ["Epoch", "Relay", "Expected", "Found", "Audit", "Turn"],
+            rows,
+            "No visit has ended yet.",
+        ),
+    )
+}
+
+fn epochs(view: &View) -> Markup {
+    let row = |it: &EpochView| {
+        let accepted = count(&format!("accepted-{}", it.epoch), it.acknowledged);
+        let [planned, audits, left_out, failed] =
+            [it.planned, it.audits, it.left_out, it.failed].map(text);
+        [text(it.epoch), planned, audits, left_out, failed, accepted, text(it.fetched_bytes)]
+    };
+    section(
+        "Epochs",
+        "Reports go to the ledger in the last fifth of their epoch, and each one accepted is paid.",
+        table(
+            ["Epoch", "Planned", "Audits", "No room", "Failed", "Accepted", "Fetched"],
+            view.epochs.iter().rev().map(row),
+            "This seat has not been in a draw yet.",
+        ),
+    )
+}
+
+fn count(name: &str, count: usize) -> Markup {
+    page::exact(name, count as u64)
+}

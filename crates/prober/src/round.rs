@@ -1,0 +1,198 @@
+//! One epoch's work: plan, visit, report.
+//!
+//! Reports are held back until the epoch is nearly over. A relay that could count them in would know
+//! when nobody is left to measure it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, mpsc};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tollgate_client::{ChannelSize, WalletError};
+use tollgate_protocol::{
+    Checkpoint, Descriptor, Draw, Epoch, Fact, Locate, Rate, RelayId, Report, Reports, RosterRelay,
+    Signed, Timestamp, Transaction, TurnSecret,
+};
+use tollgate_tunnel::Funding;
+use tollgate_uplink::{Backoff, CallError};
+
+use crate::seat::Seat;
+use crate::{Plan, visit};
+
+/// One pass over a seat's duties. An epoch that an outage stretches gets another, for what is left.
+pub struct Round {
+    pub seat: Arc<Seat>,
+    /// After this no byte may be fetched.
+    pub ends: Instant,
+    draw: Arc<Draw>,
+    /// Where the plan's times count from: an epoch's length before its end.
+    start: Instant,
+    relays: Vec<RelayId>,
+    /// As the directory had them when the round began.
+    listed: OnceCell<BTreeMap<RelayId, Descriptor>>,
+}
+
+/// Does a seat's part in the epoch of this draw.
+pub async fn work(seat: Arc<Seat>, draw: Arc<Draw>) {
+    let (mut done, mut planned_for) = (BTreeSet::new(), Timestamp(0));
+    loop {
+        match seat.uplink.tip().await {
+            Ok(tip) if tip.epoch > draw.roster().epoch => return,
+            Ok(tip) if tip.epoch == draw.roster().epoch && tip.epoch_ends > planned_for => {
+                planned_for = tip.epoch_ends;
+                pass(&seat, &draw, tip, &mut done).await;
+            }
+            _ => sleep(Duration::from_secs(1)).await,
+        }
+    }
+}
+
+async fn pass(seat: &Arc<Seat>, draw: &Arc<Draw>, tip: Checkpoint, done: &mut BTreeSet<RelayId>) {
+    let network = seat.uplink.network();
+    let epoch = Duration::from_millis(network.params().epoch_ms);
+    let left_ms = tip.epoch_ends.ms_since(seat.uplink.now().unwrap_or(tip.time));
+    let ends = Instant::now() + Duration::from_millis(left_ms);
+    let start = ends.checked_sub(epoch).unwrap_or_else(Instant::now);
+    let mut span = Plan::span(network.params());
+    span.start = span.start.max(start.elapsed().as_millis() as u64);
+    let secret = TurnSecret::of(network.id(), &seat.key, tip.epoch);
+    let wanted = |relay: &RosterRelay| !done.contains(&relay.id);
+    let plan = Plan::new(network.params(), draw, (seat.id, secret), span, wanted);
+    seat.status.planned(tip.epoch, network.params().epoch_ms, &plan);
+    let relays = plan.visits.iter().flat_map(|visit| &visit.relays).map(|relay| relay.id).collect();
+    let (seat, draw, listed) = (seat.clone(), draw.clone(), OnceCell::new());
+    let round = Arc::new(Round { seat, ends, draw, start, relays, listed });
+    round.seat.wallet.expect(ChannelSize::FIRST, round.relays.len());
+
+    let (deliver, mut delivered) = mpsc::channel(plan.visits.len().max(1));
+    let gathered = Arc::new(Mutex::new(Gathered::default()));
+    for planned in plan.visits {
+        let (this, deliver, gathered) = (round.clone(), deliver.clone(), gathered.clone());
+        round.seat.spawn(async move {
+            let report = |reports: Vec<Report>| {
+                gathered.lock().count(&reports);
+                this.seat.status.visited(this.epoch(), &planned, &reports);
+                let _ = { deliver }.try_send(reports);
+            };
+            visit::make(&this, &planned, report).await;
+        });
+    }
+    drop(deliver);
+
+    sleep_until(ends - epoch / 5).await;
+    let mut visits = Vec::new();
+    while delivered.recv_many(&mut visits, usize::MAX).await > 0 {
+        let trusted = gathered.lock().is_believable();
+        let reports = visits.drain(..).flatten().filter(|it| trusted || it.bps > Rate::ZERO);
+        let reports: Vec<_> =
+            reports.filter_map(|it| round.seat.conduct.report(tip.epoch, it)).collect();
+        done.extend(reports.iter().map(|report| report.relay));
+        for batch in reports.chunks(Round::REPORTS_AT_ONCE) {
+            round.seat.spawn(round.clone().submit(batch.to_vec()));
+        }
+        sleep_until((Instant::now() + epoch / 40).min(ends)).await;
+    }
+}
+
+/// How many of a round's visits got anything through.
+#[derive(Default)]
+struct Gathered {
+    good: usize,
+    failed: usize,
+}
+
+impl Gathered {
+    fn count(&mut self, reports: &[Report]) {
+        match reports.iter().map(|report| report.bps).max() {
+            Some(Rate::ZERO) => self.failed += 1,
+            Some(_) => self.good += 1,
+            None => {}
+        }
+    }
+
+    /// When most addresses seem to have failed, it is far likelier that the seat or its origin has.
+    fn is_believable(&self) -> bool {
+        self.failed <= self.good.max(3)
+    }
+}
+
+impl Round {
+    /// With every channel that they may name, these still fit in a transaction.
+    const REPORTS_AT_ONCE: usize = 512;
+
+    pub fn epoch(&self) -> Epoch {
+        self.draw.roster().epoch
+    }
+
+    /// When a time in the plan comes.
+    pub fn at(&self, ms: u64) -> Instant {
+        self.start + Duration::from_millis(ms)
+    }
+
+    /// Each relay's descriptor if the directory has one, or `None` where it could not be asked.
+    pub async fn locate(&self, relays: &[RosterRelay]) -> Vec<Option<Option<Descriptor>>> {
+        let listed = self.listed.get_or_try_init(|| self.ask_directory(&self.relays)).await;
+        let known = |id: &RelayId| listed.as_ref().ok().and_then(|listed| listed.get(id));
+        // One that was missing then may have been starting up.
+        let missing: Vec<_> =
+            relays.iter().map(|it| it.id).filter(|it| known(it).is_none()).collect();
+        let late = self.ask_directory(&missing).await;
+        let find = |id: RelayId| match known(&id) {
+            Some(descriptor) => Some(Some(descriptor.clone())),
+            None => late.as_ref().ok().map(|late| late.get(&id).cloned()),
+        };
+        relays.iter().map(|relay| find(relay.id)).collect()
+    }
+
+    /// Opens a channel, trying for as long as the epoch lasts.
+    pub async fn open_channel(&self, relay: RelayId, size: ChannelSize) -> Option<Funding> {
+        let mut backoff = Backoff::default();
+        loop {
+            let opened =
+                timeout_at(self.ends, self.seat.wallet.open_channel(relay, size)).await.ok()?;
+            self.seat.status.set_problem(opened.as_ref().err().map(ToString::to_string));
+            match opened {
+                Err(WalletError::Ledger(CallError::Refused(_))) => return None,
+                Err(_) => backoff.pause().await,
+                Ok(funding) => return Some(funding),
+            }
+        }
+    }
+
+    async fn ask_directory(
+        &self,
+        relays: &[RelayId],
+    ) -> Result<BTreeMap<RelayId, Descriptor>, CallError> {
+        let mut found = BTreeMap::new();
+        for relays in relays.chunks(Transaction::MAX_ITEMS) {
+            let locate = Locate { epoch: self.epoch(), relays: relays.to_vec() };
+            let locate = Signed::new(self.seat.uplink.network().id(), &self.seat.key, locate);
+            found.extend(
+                self.seat.uplink.locate(locate).await?.into_iter().map(|it| (it.contact.relay, it)),
+            );
+        }
+        Ok(found)
+    }
+
+    /// Sends reports until the ledger has them, or their epoch has settled.
+    async fn submit(self: Arc<Self>, reports: Vec<Report>) {
+        let (Seat { uplink, key, status, .. }, epoch) = (&*self.seat, self.epoch());
+        let (network, count) = (uplink.network().id(), reports.len());
+        let revealed = epoch.previous().map(|before| TurnSecret::of(network, key, before));
+        let signed =
+            Transaction::Reports(Signed::new(network, key, Reports { epoch, revealed, reports }));
+        let mut backoff = Backoff::default();
+        while uplink.latest().is_none_or(|tip| tip.settled < Some(epoch)) {
+            match uplink.submit(signed.clone()).await.map(|answer| answer.fact) {
+                Ok(Fact::Saved { refused, .. }) => {
+                    return status.acknowledged(epoch, count.saturating_sub(refused.len()));
+                }
+                Ok(_) | Err(CallError::Refused(_)) => break,
+                Err(_) => backoff.pause().await,
+            }
+        }
+        tracing::warn!(%epoch, count, "reports did not reach the ledger in time");
+    }
+}

@@ -1,0 +1,223 @@
+//! A running seat: its bond, its wallet, and a round of work for every draw.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tollgate_client::{Change, Wallet, WalletError};
+use tollgate_node::web::{self, ListenError};
+use tollgate_protocol::{
+    Action, Amount, ChannelId, Epoch, Rate, RelayId, Report, Role, SeatId, SecretKey,
+};
+use tollgate_tunnel::Observer;
+use tollgate_tunnel::tls::Identity;
+use tollgate_uplink::{Backoff, CallError, Uplink};
+
+use crate::config::rate;
+use crate::fleet::{Fleet, Machine};
+use crate::host::address_of;
+use crate::measurer::Local;
+use crate::measurer::remote::Remote;
+use crate::status::Status;
+use crate::{Config, Host, Origin, host_key, page, round};
+
+/// Starts a seat on the current runtime. It bonds itself if it has to.
+pub fn start(
+    config: &Config,
+    key: SecretKey,
+    uplink: Uplink,
+    hooks: Hooks,
+) -> Result<Prober, StartError> {
+    let api = config.api.map(web::listen).transpose()?;
+    let listener = config.listen.map(web::listen).transpose()?;
+    let listening = listener.as_ref().map(address_of).transpose()?;
+    let (network, hosts_key) = (uplink.network().clone(), host_key(&key));
+    let mut machines = Vec::new();
+    let mut host = None;
+    if rate(config.measurer.link_mbps) > Rate::ZERO || listener.is_some() {
+        let Hooks { origin, signed, .. } = hooks;
+        let local =
+            Arc::new(Local::new(network, &hosts_key, &config.measurer, listening, origin, signed)?);
+        host = listener.map(|it| Host::serve(it, &hosts_key, local.clone())).transpose()?;
+        machines.push(Machine::new("this host".into(), rate(config.measurer.link_mbps), local));
+    }
+    let identity = Identity::of(&hosts_key);
+    machines.extend(config.hosts.iter().map(|host| {
+        let remote =
+            Remote { address: host.address, source: config.source, identity: identity.clone() };
+        Machine::new(host.address.to_string(), rate(host.link_mbps), Arc::new(remote))
+    }));
+    let fleet = Fleet::new(machines);
+    if fleet.link() == Rate::ZERO {
+        return Err(StartError::NoLink);
+    }
+
+    let wallet = Wallet::open(key.clone(), &config.data, uplink.clone())?;
+    // A channel serves one visit. Any that a crash left open is of no more use.
+    for channel in wallet.channels().iter().filter(|channel| channel.open) {
+        wallet.give_back(channel.id, Change::Notes);
+    }
+    let (stop, status) = (CancellationToken::new(), Status::default());
+    let conduct = hooks.conduct.unwrap_or(Arc::new(Plain));
+    let seat = Arc::new(Seat { id: key.id(), key, uplink, wallet, fleet, conduct, status, stop });
+    let api_address = api.as_ref().map(address_of).transpose()?;
+    if let Some(api) = api {
+        tokio::spawn(web::serve(api, page::routes(seat.clone()), seat.stop.clone()));
+    }
+    seat.spawn(seat.clone().run(config.stake.unwrap_or_default()));
+    Ok(Prober { _running: seat.stop.clone().drop_guard(), seat, api: api_address, _host: host })
+}
+
+/// A running seat. It stops when dropped.
+pub struct Prober {
+    seat: Arc<Seat>,
+    api: Option<SocketAddr>,
+    _host: Option<Host>,
+    _running: DropGuard,
+}
+
+/// What a program that embeds a seat can add to it.
+#[derive(Clone, Default)]
+pub struct Hooks {
+    /// What to fetch through exits, in place of the seat's own hosts.
+    pub origin: Option<Arc<dyn Origin>>,
+    /// Told of each total that this process signs.
+    pub signed: Option<Observer>,
+    /// Sees visits and reports.
+    pub conduct: Option<Arc<dyn Conduct>>,
+}
+
+/// Sees what a seat is about to do.
+pub trait Conduct: Send + Sync + 'static {
+    /// A channel has been opened for a visit, and the relay has not seen it yet.
+    fn before_visit(&self, _notice: &Notice) {}
+
+    /// What to sign for a report, if anything.
+    fn report(&self, _epoch: Epoch, report: Report) -> Option<Report> {
+        Some(report)
+    }
+}
+
+/// A visit that is about to be made.
+#[derive(Clone, Copy, Debug)]
+pub struct Notice {
+    /// In which epoch.
+    pub epoch: Epoch,
+    /// To whom.
+    pub relay: RelayId,
+    /// What pays for it.
+    pub channel: ChannelId,
+    /// Whether it goes on after the turn.
+    pub audit: bool,
+    /// When the turn is due.
+    pub turn: Instant,
+}
+
+/// Why a seat or a host could not start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum StartError {
+    #[error("the seat has no link: set measurer.link_mbps, or add a host")]
+    NoLink,
+    #[error(
+        "there is nothing to fetch through relays: set listen to an address that they can reach, \
+         or name one in origins"
+    )]
+    NoOrigin,
+    #[error(transparent)]
+    Listen(#[from] ListenError),
+    #[error("a socket has no address: {0}")]
+    Socket(std::io::Error),
+    #[error(transparent)]
+    Wallet(#[from] WalletError),
+}
+
+impl Prober {
+    /// Its name in the draw.
+    pub fn id(&self) -> SeatId {
+        self.seat.id
+    }
+
+    /// Where its page is served.
+    pub fn api(&self) -> Option<SocketAddr> {
+        self.api
+    }
+
+    /// Stops, and saves the wallet. It stays bonded.
+    pub async fn stop(self) -> Result<(), WalletError> {
+        self.seat.stop.cancel();
+        self.seat.wallet.stop().await
+    }
+}
+
+/// What all of a seat's tasks share.
+pub(crate) struct Seat {
+    pub id: SeatId,
+    pub key: SecretKey,
+    pub uplink: Uplink,
+    pub wallet: Wallet,
+    pub fleet: Fleet,
+    pub conduct: Arc<dyn Conduct>,
+    pub status: Status,
+    stop: CancellationToken,
+}
+
+struct Plain;
+
+impl Conduct for Plain {}
+
+impl Seat {
+    /// Runs a task until the seat stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    async fn run(self: Arc<Self>, stake: Amount) {
+        let mut backoff = Backoff::default();
+        while let Err(error) = self.bond(stake).await {
+            self.status.set_problem(Some(format!("cannot bond: {error}")));
+            backoff.pause().await;
+        }
+        self.status.set_problem(None);
+        let (mut next, mut backoff) = (Epoch(0), Backoff::default());
+        loop {
+            match self.follow(next).await {
+                Ok(epoch) => (next, backoff) = (epoch.next(), Backoff::default()),
+                Err(CallError::Unanswered(tollgate_protocol::rpc::RpcError::NotYet)) => {}
+                Err(error) => {
+                    tracing::debug!(%error, "no draw");
+                    backoff.pause().await;
+                }
+            }
+        }
+    }
+
+    /// Bonds, and declares the link. A seat that its owner is unbonding is left to leave.
+    async fn bond(&self, stake: Amount) -> Result<(), CallError> {
+        let account = self.uplink.account(self.id.account()).await?;
+        let bond = account.bonds.iter().find(|bond| bond.role == Role::Seat);
+        if bond.is_none_or(|bond| bond.returns.is_none()) {
+            let least = self.uplink.network().params().seat_stake;
+            let stake = stake.max(least).max(bond.map_or(least, |bond| bond.stake));
+            let action = Action::Seat { stake, link: self.fleet.link() };
+            self.uplink.submit(self.uplink.sign_order(&self.key, action).await?).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the draw of `next` or a later epoch, and sets to work on it.
+    async fn follow(self: &Arc<Self>, next: Epoch) -> Result<Epoch, CallError> {
+        let unsettled = self.uplink.tip().await?.settled.map_or(Epoch(0), Epoch::next);
+        let epoch = next.max(unsettled);
+        let (proof, network) = (self.uplink.draw(epoch).await?, self.uplink.network().clone());
+        // With 40,000 relays this takes long enough to spoil the timing of a fetch.
+        let draw = tokio::task::spawn_blocking(move || proof.verify(&network)).await;
+        let draw = draw.ok().and_then(Result::ok).ok_or(CallError::Forged)?;
+        self.spawn(round::work(self.clone(), Arc::new(draw)));
+        if let Ok(account) = self.uplink.account(self.id.account()).await {
+            self.status.set_account(account);
+        }
+        Ok(epoch)
+    }
+}

@@ -1,0 +1,146 @@
+//! What a seat shows its operator.
+
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::registry::Registry;
+use serde::Serialize;
+use tollgate_protocol::{AccountState, ByteCount, Epoch, Finding, Rate, RelayId, Report};
+
+use crate::{Plan, Visit};
+
+/// A seat's recent work. None of it is saved, and none of it is an address.
+#[derive(Default)]
+pub struct Status {
+    view: Mutex<View>,
+    reports: Family<[(&'static str, String); 1], Counter>,
+    acknowledged: Counter,
+    left_out: Counter,
+    bytes: Counter,
+}
+
+/// The status at one moment, as `/v1/status` gives it.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct View {
+    /// What stops the seat from working, if anything does.
+    pub problem: Option<String>,
+    /// As of the last draw.
+    pub account: Option<AccountState>,
+    /// Oldest first.
+    pub epochs: VecDeque<EpochView>,
+    /// Newest first.
+    pub reports: VecDeque<ReportView>,
+    /// How many turns fall in each twelfth of the epoch. Whom they are for stays secret.
+    pub schedule: [u64; 12],
+}
+
+/// One epoch's counts, in relays.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct EpochView {
+    pub epoch: Epoch,
+    pub planned: usize,
+    pub audits: usize,
+    pub left_out: usize,
+    pub measured: usize,
+    pub failed: usize,
+    pub acknowledged: usize,
+    pub fetched_bytes: ByteCount,
+}
+
+/// One finished visit to one relay.
+#[derive(Clone, Debug, Serialize)]
+pub struct ReportView {
+    pub epoch: Epoch,
+    pub relay: RelayId,
+    pub expected_bps: Rate,
+    pub bps: Rate,
+    pub finding: Finding,
+    pub audit_bps: Option<Rate>,
+}
+
+impl Status {
+    const EPOCHS: usize = 24;
+    const REPORTS: usize = 40;
+
+    pub fn view(&self) -> View {
+        self.view.lock().clone()
+    }
+
+    pub fn metrics(&self) -> Registry {
+        let mut registry = Registry::with_prefix("tollgate_prober");
+        registry.register("reports", "Visits finished, by finding", self.reports.clone());
+        registry.register(
+            "acknowledged",
+            "Reports that the ledger took",
+            self.acknowledged.clone(),
+        );
+        registry.register(
+            "left_out",
+            "Relays that the link had no room for",
+            self.left_out.clone(),
+        );
+        registry.register("fetched_bytes", "Downloaded through relays", self.bytes.clone());
+        registry
+    }
+
+    pub fn set_problem(&self, problem: Option<String>) {
+        let mut view = self.view.lock();
+        if let Some(problem) = problem.as_ref().filter(|_| view.problem != problem) {
+            tracing::warn!("{problem}");
+        }
+        view.problem = problem;
+    }
+
+    pub fn set_account(&self, account: AccountState) {
+        self.view.lock().account = Some(account);
+    }
+
+    pub fn planned(&self, epoch: Epoch, epoch_ms: u64, plan: &Plan) {
+        self.left_out.inc_by(plan.left_out as u64);
+        let mut view = self.view.lock();
+        view.schedule = [0; _];
+        let mut counts = view.epochs.pop_back_if(|it| it.epoch == epoch).unwrap_or_default();
+        (counts.epoch, counts.left_out) = (epoch, plan.left_out);
+        counts.planned = counts.measured + counts.failed;
+        for visit in &plan.visits {
+            view.schedule[(12 * visit.fetches[0].at_ms / epoch_ms).min(11) as usize] +=
+                visit.relays.len() as u64;
+            counts.planned += visit.relays.len();
+            counts.audits += usize::from(visit.is_audit()) * visit.relays.len();
+        }
+        view.epochs.push_back(counts);
+        if view.epochs.len() > Self::EPOCHS {
+            view.epochs.pop_front();
+        }
+    }
+
+    pub fn fetched(&self, epoch: Epoch, bytes: ByteCount) {
+        self.bytes.inc_by(bytes.0);
+        self.count(epoch, |counts| counts.fetched_bytes += bytes);
+    }
+
+    pub fn visited(&self, epoch: Epoch, visit: &Visit, reports: &[Report]) {
+        for &Report { relay, bps, finding, audit_bps, .. } in reports {
+            self.reports.get_or_create(&[("finding", format!("{finding:?}"))]).inc();
+            self.count(epoch, |it| {
+                *(if bps.0 > 0 { &mut it.measured } else { &mut it.failed }) += 1
+            });
+            let expected = visit.relays.iter().find(|it| it.id == relay).map(|it| it.expected);
+            let expected_bps = expected.unwrap_or_default();
+            let recent = &mut self.view.lock().reports;
+            recent.push_front(ReportView { epoch, relay, expected_bps, bps, finding, audit_bps });
+            recent.truncate(Self::REPORTS);
+        }
+    }
+
+    pub fn acknowledged(&self, epoch: Epoch, reports: usize) {
+        self.acknowledged.inc_by(reports as u64);
+        self.count(epoch, |counts| counts.acknowledged += reports);
+    }
+
+    fn count(&self, epoch: Epoch, change: impl FnOnce(&mut EpochView)) {
+        self.view.lock().epochs.iter_mut().rfind(|counts| counts.epoch == epoch).map(change);
+    }
+}

@@ -1,0 +1,256 @@
+//! Carrying out one planned visit.
+//!
+//! A seat reports what a relay did, and keeps silent about what it could not find out through a
+//! fault of its own: no channel, no measurer, no time.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tollgate_client::{Change, ChannelSize};
+use tollgate_protocol::{
+    ByteCount, Descriptor, Finding, Line, Probe, ProbeChannel, Rate, Receipt, Report, RosterRelay,
+    SecretKey,
+};
+
+use crate::fleet::{Crew, Machine};
+use crate::measurer::{Errand, Fetched, Leg, Limits, Lost};
+use crate::plan::LEAST_PAUSE_MS;
+use crate::round::Round;
+use crate::tally::{Figure, tally};
+use crate::{Fetch, Notice, Visit};
+
+/// Makes a visit, hands its reports to `deliver`, and then lingers like any user.
+pub async fn make(round: &Round, visit: &Visit, deliver: impl FnOnce(Vec<Report>)) {
+    sleep_until(round.at(visit.connect_ms)).await;
+    let mut parties = Vec::new();
+    let reports =
+        timeout_at(round.ends + Duration::from_secs(1), measure(round, visit, &mut parties));
+    let reports = reports.await.unwrap_or_default();
+    let reported: Vec<_> = reports.iter().map(|report| report.relay).collect();
+    deliver(reports);
+
+    sleep(Duration::from_millis(visit.linger_ms)).await;
+    let leave = parties.iter_mut().flat_map(|party: &mut Party| {
+        // A report has linked the channel to the seat anyway, so its change needs no blinding.
+        let change =
+            if reported.contains(&party.relay.id) { Change::Account } else { Change::Notes };
+        party.legs.iter_mut().map(move |paid| async move {
+            paid.leg.leave().await;
+            round.seat.wallet.give_back(paid.key.id(), change);
+        })
+    });
+    join_all(leave).await;
+}
+
+/// One relay of a visit.
+struct Party<'a> {
+    relay: RosterRelay,
+    legs: Vec<PaidLeg<'a>>,
+    /// The part of its allowance that is left.
+    budget: ByteCount,
+}
+
+struct PaidLeg<'a> {
+    leg: Box<dyn Leg>,
+    machine: &'a Machine,
+    /// The speed that it is expected to see.
+    speed: Rate,
+    key: SecretKey,
+    receipt: Option<Receipt>,
+    /// The shortest round trip so far, or why it is not connected.
+    round_trip: Result<Duration, Finding>,
+}
+
+async fn measure<'a>(round: &'a Round, visit: &Visit, parties: &mut Vec<Party<'a>>) -> Vec<Report> {
+    let turn = visit.fetches[0];
+    let mut reports = Vec::new();
+    let mut found = Vec::new();
+    for (relay, located) in visit.relays.iter().zip(round.locate(&visit.relays).await) {
+        match located.map(|descriptor| check(round, relay, descriptor)) {
+            Some(Ok(descriptor)) => found.push((*relay, descriptor)),
+            Some(Err(finding)) => {
+                reports.push(Report::failed(relay.id, finding, turn.at_ms as u32))
+            }
+            None => {}
+        }
+    }
+    // Anyone can register another's tag. Such a relay is not at this address, and takes no room.
+    let visit = &Visit { relays: found.iter().map(|(relay, _)| *relay).collect(), ..visit.clone() };
+    let crew = round.seat.fleet.crew(visit.room());
+    let opening =
+        found.into_iter().map(|(relay, place)| Party::open(round, visit, &crew, relay, place));
+    parties.extend(join_all(opening).await);
+    join_all(parties.iter_mut().map(Party::connect)).await;
+
+    let Some((at, figures)) = fetch(round, &crew, parties, turn).await else { return reports };
+    let mut audits = vec![None; parties.len()];
+    for (place, &next) in visit.fetches.iter().enumerate().skip(1) {
+        sleep(Duration::from_millis(LEAST_PAUSE_MS)).await;
+        let Some((_, figures)) = fetch(round, &crew, parties, next).await else { break };
+        for (audit, figure) in audits.iter_mut().zip(figures) {
+            // The last fetch is the one that counts, unless the relay has already broken off.
+            let counts = place + 1 == visit.fetches.len() || figure.bps == Rate::ZERO;
+            if counts && figure.finding != Finding::SeatLimited {
+                audit.get_or_insert(figure.bps);
+            }
+        }
+    }
+    for ((party, Figure { bps, finding }), audit_bps) in parties.iter().zip(figures).zip(audits) {
+        if finding != Finding::SeatLimited || bps > Rate::ZERO {
+            let (relay, channels) = (party.relay.id, party.own_up(round));
+            let at_ms = at.duration_since(round.at(0)).as_millis() as u32;
+            reports.push(Report { relay, bps, finding, audit_bps, at_ms, channels });
+        }
+    }
+    reports
+}
+
+/// Whether a relay is where its tag says. Otherwise identities could pass for strangers.
+fn check(
+    round: &Round,
+    relay: &RosterRelay,
+    found: Option<Descriptor>,
+) -> Result<Descriptor, Finding> {
+    let descriptor = found.ok_or(Finding::NotListed)?;
+    let line = descriptor.line.verify(round.seat.uplink.network()).ok();
+    let is_there = line == Some(&Line::of(descriptor.contact.address.ip()));
+    if is_there && descriptor.line.tag() == relay.tag {
+        Ok(descriptor)
+    } else {
+        Err(Finding::WrongAddress)
+    }
+}
+
+/// Fetches from every party at once, and returns when that began and what it showed.
+async fn fetch(
+    round: &Round,
+    crew: &Crew<'_>,
+    parties: &mut [Party<'_>],
+    Fetch { at_ms, link_ms }: Fetch,
+) -> Option<(Instant, Vec<Figure>)> {
+    sleep_until(round.at(at_ms)).await;
+    join_all(parties.iter_mut().map(Party::connect)).await;
+    let room = timeout_at(round.ends, crew.room()).await.ok()?;
+    let began = Instant::now();
+    let deadline_ms = round.ends.checked_duration_since(began)?.as_millis() as u64;
+    let fetched =
+        join_all(parties.iter_mut().map(|party| party.fetch(round, link_ms, deadline_ms))).await;
+    let figures = tally(&fetched, room.ceiling);
+    tracing::debug!(at_ms, link_ms, took = ?began.elapsed(), ?figures, "fetched");
+    Some((began, figures))
+}
+
+impl<'a> Party<'a> {
+    async fn open(
+        round: &Round,
+        visit: &Visit,
+        crew: &Crew<'a>,
+        relay: RosterRelay,
+        Descriptor { contact, exit, .. }: Descriptor,
+    ) -> Self {
+        let (seat, params) = (&round.seat, round.seat.uplink.network().params());
+        let link_ms: u64 = visit.fetches.iter().map(|fetch| fetch.link_ms).sum();
+        let open = async |&(machine, share): &(&'a Machine, Rate)| {
+            let speed = relay.expected.part(share, visit.room());
+            let most = speed.over_ms(link_ms + PaidLeg::LONGEST_RAMP_MS) + params.open_fee.buys();
+            let size = ChannelSize::covering(most).max(ChannelSize::FIRST);
+            let funding = round.open_channel(relay.id, size).await?;
+            let (key, proof) = (funding.key, funding.proof);
+            let (epoch, channel, audit) = (round.epoch(), key.id(), visit.is_audit());
+            let turn = round.at(visit.fetches[0].at_ms).into_std();
+            seat.conduct.before_visit(&Notice { epoch, relay: relay.id, channel, audit, turn });
+            let errand = Errand { contact: contact.clone(), exit, channel_seed: key.seed(), proof };
+            let Ok(leg) = machine.measurer.begin(errand).await else {
+                machine.note_lost();
+                seat.wallet.give_back(channel, Change::Notes);
+                return None;
+            };
+            Some(PaidLeg {
+                leg,
+                machine,
+                speed,
+                key,
+                receipt: None,
+                round_trip: Err(Finding::Unreachable),
+            })
+        };
+        let legs = join_all(crew.shares.iter().map(open)).await.into_iter().flatten().collect();
+        Self { relay, legs, budget: relay.allowance(params, visit.is_audit()) }
+    }
+
+    async fn connect(&mut self) {
+        join_all(self.legs.iter_mut().map(PaidLeg::connect)).await;
+    }
+
+    async fn fetch(
+        &mut self,
+        round: &Round,
+        link_ms: u64,
+        deadline_ms: u64,
+    ) -> (RosterRelay, Vec<Fetched>) {
+        // A known relay may be finishing other bursts, and the size bounds what waiting costs. A
+        // newcomer may just be far slower than it claims.
+        let patience_ms = if self.relay.newcomer { link_ms + 1_000 } else { 4 * link_ms + 5_000 };
+        // A twentieth is kept back for what the origin's own protocol adds.
+        let size = ByteCount(self.budget.0 / 20 * 19 / self.legs.len().max(1) as u64);
+        let limits = Limits { size, patience_ms, deadline_ms };
+        let mut fetched =
+            join_all(self.legs.iter_mut().map(|leg| leg.fetch(link_ms, limits))).await;
+        let planned: Rate = self.legs.iter().map(|paid| paid.speed).sum();
+        for (paid, fetched) in self.legs.iter().zip(&mut fetched) {
+            self.budget = self.budget.saturating_sub(fetched.trace.bytes());
+            round.seat.status.fetched(round.epoch(), fetched.trace.bytes());
+            if let Some(receipt) = paid.receipt {
+                round.seat.wallet.resume(receipt.channel, receipt.total);
+            }
+            if planned.0 < self.relay.expected.0 / 2 && fetched.finding == Finding::Measured {
+                fetched.finding = Finding::SeatLimited;
+            }
+        }
+        (self.relay, fetched)
+    }
+
+    /// Names its channels, so that the relay earns nothing from being measured.
+    fn own_up(&self, round: &Round) -> Vec<ProbeChannel> {
+        let probe = Probe { seat: round.seat.id, relay: self.relay.id, epoch: round.epoch() };
+        let sign = |key: &SecretKey| key.sign(round.seat.uplink.network().id(), &probe);
+        let name = |paid: &PaidLeg| {
+            Some(ProbeChannel { receipt: paid.receipt?, signature: sign(&paid.key) })
+        };
+        self.legs.iter().filter_map(name).collect()
+    }
+}
+
+impl PaidLeg<'_> {
+    /// A connection takes about a round trip's worth of bytes to get up to speed, and that must be
+    /// over within the first third of a fetch.
+    const ROUND_TRIPS: u64 = 4;
+    const LONGEST_RAMP_MS: u64 = 1_400;
+
+    async fn connect(&mut self) {
+        self.round_trip = match self.leg.connect().await {
+            Ok(now) => now.map(|now| self.round_trip.unwrap_or(now).min(now)),
+            Err(Lost) => Err(self.lose()),
+        };
+    }
+
+    async fn fetch(&mut self, link_ms: u64, limits: Limits) -> Fetched {
+        let ramp_ms = match self.round_trip {
+            Ok(round_trip) => Self::ROUND_TRIPS * round_trip.as_millis() as u64,
+            Err(finding) => return Fetched::nothing(finding),
+        };
+        let ramp_ms = ramp_ms.min(Self::LONGEST_RAMP_MS);
+        let size = self.speed.over_ms(link_ms.max(ramp_ms)).min(limits.size);
+        let limits = Limits { size, patience_ms: limits.patience_ms + ramp_ms, ..limits };
+        let fetched =
+            self.leg.fetch(limits).await.unwrap_or_else(|Lost| Fetched::nothing(self.lose()));
+        self.receipt = fetched.receipt.or(self.receipt);
+        fetched
+    }
+
+    fn lose(&self) -> Finding {
+        self.machine.note_lost();
+        Finding::SeatLimited
+    }
+}

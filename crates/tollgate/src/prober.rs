@@ -1,0 +1,120 @@
+//! `tollgate prober`: a seat, and its other machines.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use clap::{Args, Subcommand};
+use serde_json::json;
+use tollgate_node::{config, files, process};
+use tollgate_prober::{Config, Hooks, Host, HostConfig, MeasurerConfig, host_key};
+use tollgate_protocol::SeatId;
+use tollgate_uplink::Uplink;
+
+use crate::output::Output;
+
+/// Measure relays, for a share of the network's fees.
+#[derive(Args)]
+#[command(after_help = "\
+Examples:
+  tollgate prober init --network network.toml --link-mbps 500 --origin 203.0.113.5:8444
+  tollgate prober run --config prober.toml")]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Make a seat's key and configuration, and the key for its other machines.
+    Init {
+        /// The network file.
+        #[arg(long)]
+        network: PathBuf,
+        /// What this machine can really download.
+        #[arg(long)]
+        link_mbps: f64,
+        /// This machine's public address, and a port on which relays can reach it.
+        #[arg(long)]
+        origin: SocketAddr,
+        /// The configuration to write.
+        #[arg(long, default_value = "prober.toml")]
+        config: PathBuf,
+    },
+    /// Run a seat. It bonds its stake if it has not yet.
+    Run {
+        /// Its configuration.
+        #[arg(long, default_value = "prober.toml")]
+        config: PathBuf,
+        /// Serve the page here instead.
+        #[arg(long)]
+        api: Option<SocketAddr>,
+        /// What this machine can download, instead.
+        #[arg(long)]
+        link_mbps: Option<f64>,
+    },
+    /// Run one of a seat's other machines, as a measurer and an origin.
+    Host {
+        /// Its configuration.
+        #[arg(long, default_value = "host.toml")]
+        config: PathBuf,
+    },
+}
+
+pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Result<()> {
+    match command {
+        Command::Init { network, link_mbps, origin, config } => {
+            init(network, link_mbps, origin, config, output)
+        }
+        Command::Run { config, api, link_mbps } => {
+            let mut config = Config::load(&config)?;
+            config.api = api.or(config.api);
+            config.measurer.link_mbps = link_mbps.unwrap_or(config.measurer.link_mbps);
+            let (network, endpoints) = config::load_network(&config.network)?;
+            let uplink = Uplink::direct(network, &endpoints, config.source);
+            let (key, stop) = (files::read_key(&config.key)?, process::stop_signal()?);
+            let prober = tollgate_prober::start(&config, key, uplink, Hooks::default())?;
+            let page = prober.api().map(|api| format!("http://{api}/"));
+            tracing::info!(seat = %prober.id(), page, "the seat is running");
+            stop.await;
+            Ok(prober.stop().await?)
+        }
+        Command::Host { config } => {
+            let (config, stop) = (HostConfig::load(&config)?, process::stop_signal()?);
+            let (network, _) = config::load_network(&config.network)?;
+            let host = Host::start(&config, &files::read_key(&config.key)?, network)?;
+            tracing::info!(address = %host.address(), "the host is running");
+            stop.await;
+            Ok(())
+        }
+    }
+}
+
+fn init(
+    network: PathBuf,
+    link_mbps: f64,
+    origin: SocketAddr,
+    path: PathBuf,
+    output: Output,
+) -> anyhow::Result<()> {
+    anyhow::ensure!(!path.exists(), "{} already exists; edit it, or name another", path.display());
+    let stake = config::load_network(&network)?.0.params().seat_stake;
+    let anywhere = if origin.is_ipv4() { [0u8; 4].into() } else { [0u8; 16].into() };
+    let config = Config {
+        network: std::path::absolute(network)?,
+        api: Some(([127, 0, 0, 1], 8082).into()),
+        listen: Some(SocketAddr::new(anywhere, origin.port())),
+        measurer: MeasurerConfig { link_mbps, origins: vec![origin], sources: Vec::new() },
+        ..Config::default()
+    };
+    let key = files::read_or_create_key(&path.with_file_name(&config.key))?;
+    files::write_key(&path.with_file_name("host.key"), &host_key(&key))?;
+    config::save(&path, &config)?;
+    let (seat, path): (SeatId, _) = (key.id(), path.display());
+    output.show(
+        &json!({ "seat": seat, "least_stake": stake }),
+        format_args!(
+            "Made seat {seat}.\nSend it {stake} to bond, and as much again for its channels. \
+             Then: tollgate prober run --config {path}"
+        ),
+    )
+}
