@@ -1,5 +1,6 @@
 //! The `tollgate` program: every kind of node, and the commands that people run beside them.
 
+mod client;
 mod found;
 mod output;
 mod prober;
@@ -32,6 +33,7 @@ Set TOLLGATE_LOG=tollgate=debug for more detail in the logs.";
 
 #[derive(Subcommand)]
 enum Command {
+    Client(client::Arguments),
     Found(found::Arguments),
     Prober(prober::Arguments),
     Verify(verify::Arguments),
@@ -59,6 +61,11 @@ fn main() -> ExitCode {
 fn run(command: Command, output: Output) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Runtime::new;
     match command {
+        Command::Client(arguments) => {
+            // One thread outruns any user's link, and hands nothing between threads on the way.
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(client::run(arguments, output))
+        }
         Command::Found(arguments) => found::run(arguments, output),
         Command::Prober(arguments) => runtime()?.block_on(prober::run(arguments, output)),
         Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),

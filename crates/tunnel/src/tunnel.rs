@@ -155,6 +155,11 @@ impl Tunnel {
         self.shared.close().await;
     }
 
+    /// Hangs up at once, and signs nothing more.
+    pub fn abort(&self) {
+        self.shared.end(TunnelError::Closed);
+    }
+
     /// The relay at the other end.
     pub fn relay(&self) -> RelayId {
         self.shared.relay

@@ -68,6 +68,12 @@ impl Uplink {
         *self.shared.routes.lock() = routes.into();
     }
 
+    /// Replaces the routes with some that are listed best first.
+    pub fn set_ranked_routes(&self, routes: Vec<Arc<dyn Route>>) {
+        self.set_routes(routes);
+        self.shared.favourite.store(0, Relaxed);
+    }
+
     /// The network that answers are checked against.
     pub fn network(&self) -> &Network {
         &self.shared.network

@@ -122,7 +122,7 @@ impl Keeper<'_> {
         if bare || due <= Instant::now() {
             while wanted() {
                 let _turn = core.account.lock().await;
-                core.withdraw(&core.key, None, plan).await?;
+                core.withdraw(&core.key, core.recent_reading(), plan).await?;
             }
             self.restock = None;
         }

@@ -34,6 +34,7 @@ use std::sync::atomic::AtomicBool;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::{Notify, OnceCell, Semaphore};
+use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_node::files::FileError;
 use tollgate_protocol::{
@@ -103,7 +104,13 @@ impl Wallet {
             key,
             uplink,
             store,
-            state: Mutex::new(State { book, busy: BTreeSet::new(), expected: BTreeMap::new() }),
+            state: Mutex::new(State {
+                book,
+                busy: BTreeSet::new(),
+                expected: BTreeMap::new(),
+                signed: ByteCount::ZERO,
+                reading: None,
+            }),
             account: tokio::sync::Mutex::new(()),
             recovery: tokio::sync::Mutex::new(()),
             withdrawals: Semaphore::new(withdraw::AT_ONCE),
@@ -136,6 +143,7 @@ impl Wallet {
         relay: RelayId,
         size: ChannelSize,
     ) -> Result<Funding, WalletError> {
+        let size = size.max(self.least_size());
         for _ in 0..spend::ATTEMPTS {
             let slot = self.core.spend(size, Purpose::Channel(relay)).await?;
             let id = self.core.key_of(slot).id();
@@ -186,6 +194,11 @@ impl Wallet {
         }
     }
 
+    /// The smallest channel worth opening, of which the fee takes no more than half.
+    pub fn least_size(&self) -> ChannelSize {
+        ChannelSize::covering(ByteCount(self.network().params().open_fee.0.saturating_mul(2)))
+    }
+
     /// The notes that a pass takes.
     pub fn pass_size(&self) -> ChannelSize {
         ChannelSize::covering(self.network().params().pass_fee.buys())
@@ -201,6 +214,11 @@ impl Wallet {
     pub async fn restore(&self) -> Result<Balance, WalletError> {
         self.core.recover(26).await?;
         Ok(self.balance())
+    }
+
+    /// Reads it back only if there is a sign that its record is out of date.
+    pub async fn catch_up(&self) -> Result<(), WalletError> {
+        self.core.catch_up().await
     }
 
     /// The balance, after asking the ledger about the account.
@@ -251,6 +269,11 @@ impl Wallet {
         self.core.state.lock().book.spending.clone()
     }
 
+    /// What has been signed since the wallet was opened.
+    pub fn signed_since_opening(&self) -> ByteCount {
+        self.core.state.lock().signed
+    }
+
     /// The epoch that it should be by now, if the ledger has kept its schedule since it last spoke.
     pub fn epoch(&self) -> Option<Epoch> {
         self.core.likely_epoch()
@@ -298,6 +321,9 @@ struct State {
     /// Blanks and intents that some call is working on.
     busy: BTreeSet<Slot>,
     expected: BTreeMap<ChannelSize, usize>,
+    signed: ByteCount,
+    /// The wallet's own account, as last read. For a moment it saves the next reader a block's wait.
+    reading: Option<(withdraw::Reading, Instant)>,
 }
 
 impl State {
@@ -339,8 +365,9 @@ impl Core {
 
     fn spent(&self, id: ChannelId, total: ByteCount) {
         let epoch = self.likely_epoch();
-        let book = &mut self.state.lock().book;
+        let State { book, signed, .. } = &mut *self.state.lock();
         let more = book.raise(id, total);
+        *signed += more;
         if let Some(epoch) = epoch {
             *book.spending.entry(epoch).or_default() += more;
         }

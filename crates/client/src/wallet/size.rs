@@ -7,7 +7,7 @@ use tollgate_protocol::{Amount, ByteCount, Denomination};
 pub struct ChannelSize(u8);
 
 impl ChannelSize {
-    /// For a wallet that is nearly empty: the opening fee takes a quarter of it.
+    /// One mebibyte. It buys a pass, and a channel only where the opening fee is much less.
     pub const SMALLEST: Self = Self(0);
     /// 64 MiB: the first channel to a relay, for anyone who can afford it, and so the commonest.
     pub const FIRST: Self = Self(3);

@@ -130,7 +130,7 @@ impl Core {
                 Source::Paid => self.collect_blanks().await?,
                 Source::Account => {
                     self.empty_gifts().await?;
-                    self.withdraw(&self.key, None, |state, budget| {
+                    self.withdraw(&self.key, self.recent_reading(), |state, budget| {
                         stock::cover(&state.held(), &state.expected, size, budget)
                     })
                     .await?;

@@ -1,11 +1,14 @@
 //! Turning balances into notes: the wallet's own account, gifts, and the change of channels.
 
+use std::time::Duration;
+
 use futures::{StreamExt, stream};
+use tokio::time::Instant;
 use tollgate_protocol::{
     AccountId, AccountState, Action, Amount, Blank, Denomination, Epoch, Fact, NoteRequest, Order,
     Query, Refusal, SecretKey, Signed, Transaction,
 };
-use tollgate_uplink::CallError;
+use tollgate_uplink::{Answer, CallError};
 
 use super::book::Slot;
 use super::spend::ATTEMPTS;
@@ -80,7 +83,7 @@ impl Core {
 
     pub(super) async fn read_account(&self, id: AccountId) -> Result<Reading, WalletError> {
         let answer = self.uplink.submit(Transaction::query(Query::Accounts(vec![id]))).await?;
-        Ok((self.note_account(id, answer.fact)?, answer.checkpoint.epoch))
+        Ok(self.note_account(id, answer)?)
     }
 
     pub(super) async fn redeem(&self, gift: Gift) -> Result<(), WalletError> {
@@ -218,16 +221,25 @@ impl Core {
     ) -> Result<AccountState, CallError> {
         let order = Order { nonce, valid_through, action };
         let order = Transaction::Order(Signed::new(self.uplink.network().id(), key, order));
-        self.note_account(key.id(), self.uplink.submit(order).await?.fact)
+        Ok(self.note_account(key.id(), self.uplink.submit(order).await?)?.0)
     }
 
-    fn note_account(&self, id: AccountId, fact: Fact) -> Result<AccountState, CallError> {
-        let Fact::Accounts(accounts) = fact else { return Err(CallError::Forged) };
+    fn note_account(&self, id: AccountId, answer: Answer) -> Result<Reading, CallError> {
+        let Fact::Accounts(accounts) = answer.fact else { return Err(CallError::Forged) };
         let account = accounts.into_iter().next().ok_or(CallError::Forged)?;
+        let reading = (account, answer.checkpoint.epoch);
         if id == self.key.id() {
-            self.state.lock().book.account = account.balance;
+            let mut state = self.state.lock();
+            state.book.account = reading.0.balance;
+            state.reading = Some((reading.clone(), Instant::now()));
         }
-        Ok(account)
+        Ok(reading)
+    }
+
+    /// The wallet's own account, if it was read a moment ago.
+    pub(super) fn recent_reading(&self) -> Option<Reading> {
+        let reading = self.state.lock().reading.clone();
+        reading.filter(|(_, at)| at.elapsed() < Duration::from_secs(1)).map(|(reading, _)| reading)
     }
 
     pub(super) fn blanks(&self, slots: &[Slot]) -> Vec<Blank> {

@@ -1,0 +1,116 @@
+//! What a client is told.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tollgate_node::files::FileError;
+use tollgate_protocol::{ByteCount, RelayId};
+use tollgate_tunnel::Observer;
+use tollgate_uplink::Route;
+
+use crate::{ChannelSize, Departure, Invitation};
+
+/// A client's configuration file. It needs `network`, `invite`, or a data folder that has had one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The wallet's key. It is made if it is missing.
+    pub key: PathBuf,
+    /// Notes, channels and known relays. The money can be recovered without it.
+    pub data: PathBuf,
+    /// The network file, for a client that can reach validators.
+    pub network: Option<PathBuf>,
+    /// The way in for a client that can reach only relays.
+    pub invite: Option<Invitation>,
+    /// Where the SOCKS5 proxy listens. Whoever can reach it spends this wallet's credit.
+    pub socks: Option<SocketAddr>,
+    /// Where the HTTP proxy listens, likewise.
+    pub http: Option<SocketAddr>,
+    /// Where the page, metrics and JSON are served.
+    pub api: Option<SocketAddr>,
+    /// The address to connect from, on a machine that has several.
+    pub source: Option<IpAddr>,
+    /// How many paths share the streams. With one, a second stands by.
+    pub relays_at_once: usize,
+    /// How many relays a path goes through.
+    pub hops: Hops,
+    /// Whether to go back to relays that still hold a channel, which saves its opening fee.
+    pub keep_relays: bool,
+    /// Whether the proxies report success before the relay has, which saves a round trip on every
+    /// connection. A destination that fails then shows as a reset, not as an error code.
+    pub optimistic: bool,
+    /// What to prepay at a new relay. It is rounded up to a standard size, and held to an eighth of
+    /// the wallet.
+    pub first_channel_bytes: ByteCount,
+}
+
+/// How many relays a path goes through. Each is paid for every byte.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Hops {
+    /// Any relay, and an exit after it if it is not one.
+    #[default]
+    Auto,
+    /// Exits only: the cheapest, and the easiest to block.
+    One,
+    /// Always two, so that no relay sees both the user's address and the destination.
+    Two,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            key: "wallet.key".into(),
+            data: "data".into(),
+            network: None,
+            invite: None,
+            socks: None,
+            http: None,
+            api: None,
+            source: None,
+            relays_at_once: 1,
+            hops: Hops::Auto,
+            keep_relays: true,
+            optimistic: true,
+            first_channel_bytes: ChannelSize::FIRST.value().buys(),
+        }
+    }
+}
+
+impl Config {
+    /// Reads a configuration file. Paths in it are relative to it.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let config: Self = tollgate_node::config::load(path)?;
+        Ok(config.within(path.parent().unwrap_or(path)))
+    }
+
+    /// The same, with its relative paths taken to be in this folder.
+    pub fn within(self, folder: &Path) -> Self {
+        Self {
+            key: folder.join(&self.key),
+            data: folder.join(&self.data),
+            network: self.network.as_ref().map(|network| folder.join(network)),
+            ..self
+        }
+    }
+}
+
+/// Ways for a program that embeds a client to watch and steer it. Each must be quick.
+#[derive(Clone, Default)]
+pub struct Hooks {
+    /// Multiplies a relay's weight in the choice. Zero rules it out.
+    pub pull: Option<Arc<dyn Fn(RelayId) -> f64 + Send + Sync>>,
+    /// Told of each total before its receipt leaves.
+    pub signed: Option<Observer>,
+    /// Told when a relay is passed over or left, and why.
+    pub left: Option<DepartureHook>,
+    /// Wraps each way to the ledger.
+    pub route: Option<RouteHook>,
+}
+
+/// See [`Hooks::left`].
+pub type DepartureHook = Arc<dyn Fn(RelayId, &Departure) + Send + Sync>;
+/// See [`Hooks::route`].
+pub type RouteHook = Arc<dyn Fn(Arc<dyn Route>) -> Arc<dyn Route> + Send + Sync>;

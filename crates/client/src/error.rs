@@ -1,0 +1,64 @@
+//! What can keep a client from starting or connecting. No error names a destination.
+
+use std::sync::Arc;
+
+use tollgate_node::files::FileError;
+use tollgate_node::web::ListenError;
+use tollgate_protocol::NetworkId;
+use tollgate_tunnel::TunnelError;
+use tollgate_uplink::CallError;
+
+use crate::WalletError;
+
+/// Why a client did not start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum StartError {
+    #[error("no network: give an invitation with --invite, or a network file with --network")]
+    NoNetwork,
+    #[error(
+        "foreign invitation: it is for network {invited:.12}, and this client is on {own:.12}; \
+         use another folder for it"
+    )]
+    ForeignInvitation { invited: NetworkId, own: NetworkId },
+    #[error("foreign invitation: its relays are not on the network that it names; ask for another")]
+    ForeignRelays,
+    #[error("none of the invitation's relays answered ({0}); try again, or ask for a newer one")]
+    Unanswered(String),
+    #[error("bad configuration: relays_at_once must be from 1 to 8")]
+    RelaysAtOnce,
+    #[error(transparent)]
+    Listen(#[from] ListenError),
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Wallet(#[from] WalletError),
+}
+
+/// Why a connection was not made.
+#[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum ConnectError {
+    #[error("no relay: none that is known can be used now, and others are being looked for")]
+    NoRelay,
+    #[error(transparent)]
+    Wallet(#[from] WalletError),
+    #[error(transparent)]
+    Relay(#[from] TunnelError),
+    #[error("the application hung up: {0}")]
+    Application(Arc<std::io::Error>),
+    #[error("the client has stopped")]
+    Stopped,
+}
+
+impl ConnectError {
+    pub(crate) fn is_empty_wallet(&self) -> bool {
+        matches!(self, Self::Wallet(WalletError::Empty { .. }))
+    }
+}
+
+impl From<CallError> for ConnectError {
+    fn from(error: CallError) -> Self {
+        Self::Wallet(error.into())
+    }
+}

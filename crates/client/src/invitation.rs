@@ -1,0 +1,114 @@
+//! One link that takes a user from nothing to a working proxy.
+//!
+//! The network's identity is the hash of its genesis, so the relays can supply the genesis and not
+//! alter it. From there on all that they pass along is certified.
+
+use std::fmt;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tollgate_protocol::{Contact, NetworkId};
+
+use crate::Gift;
+use crate::link::{self, BadLink};
+
+/// A network, a few ways into it, and perhaps some credit. Whoever holds one can block its relays.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Invitation {
+    /// Which network.
+    pub network: NetworkId,
+    /// Three is usual. With an exit among them, the first connection need not wait for a pass.
+    pub relays: Vec<Introduction>,
+    /// For the first to accept.
+    pub gift: Option<Gift>,
+}
+
+/// A relay on someone's word.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Introduction {
+    /// How to reach it.
+    pub contact: Contact,
+    /// Whether it connects to the open internet.
+    pub exit: bool,
+}
+
+impl Invitation {
+    const PREFIX: &str = "tollgate:";
+}
+
+impl fmt::Display for Invitation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&link::encode(Self::PREFIX, self))
+    }
+}
+
+impl FromStr for Invitation {
+    type Err = BadLink;
+
+    fn from_str(text: &str) -> Result<Self, BadLink> {
+        let invitation: Self = link::decode(Self::PREFIX, text)?;
+        if invitation.relays.is_empty() { Err(BadLink::Damaged) } else { Ok(invitation) }
+    }
+}
+
+impl Serialize for Invitation {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Invitation {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        <String as Deserialize>::deserialize(from)?.parse().map_err(serde::de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use tollgate_protocol::{Amount, Digest, Knock, RelayId};
+
+    use super::*;
+
+    pub(crate) fn introduction(number: u8, exit: bool) -> Introduction {
+        let contact = Contact {
+            relay: RelayId([number; 32]),
+            address: ([192, 0, 2, number], 443).into(),
+            pin: Digest([number; 32]),
+            knock: Knock([number; 16]),
+            via: None,
+        };
+        Introduction { contact, exit }
+    }
+
+    fn invitation() -> Invitation {
+        let relays = (0..3).map(|number| introduction(number, number == 0)).collect();
+        Invitation { network: NetworkId([9; 32]), relays, gift: Some(Gift::new(Amount(1 << 30))) }
+    }
+
+    #[test]
+    fn three_relays_and_a_gift_fit_in_a_chat_message_and_survive_line_wrapping() {
+        let invitation = invitation();
+        let mut link = invitation.to_string();
+        assert!(link.len() < 500, "{} characters", link.len());
+        link.insert_str(72, "\r\n  ");
+        assert_eq!(link.parse(), Ok(invitation));
+    }
+
+    #[test]
+    fn any_changed_or_missing_character_is_noticed() {
+        let link = invitation().to_string();
+        for place in Invitation::PREFIX.len()..link.len() {
+            let other = if &link[place..=place] == "A" { "B" } else { "A" };
+            let changed = format!("{}{other}{}", &link[..place], &link[place + 1..]);
+            assert_eq!(changed.parse::<Invitation>(), Err(BadLink::Damaged));
+            assert_eq!(link[..place].parse::<Invitation>(), Err(BadLink::Damaged));
+        }
+    }
+
+    #[test]
+    fn a_gift_is_not_mistaken_for_an_invitation() {
+        let gift = Gift::new(Amount(1)).to_string();
+        assert_eq!(gift.parse::<Invitation>(), Err(BadLink::Prefix(Invitation::PREFIX)));
+    }
+}

@@ -1,0 +1,120 @@
+//! How much to keep prepaid at one relay, and in channels of what size. No sockets and no clock.
+//!
+//! The reserve has two jobs. It must outlast the opening of a successor at the speed of the moment,
+//! so that a download never stalls. And it should carry the usual traffic through a few epochs
+//! without the ledger. Against both, money in a channel is stuck for two days if its relay dies, so
+//! a relay is trusted with more only as it carries more.
+
+use std::time::Duration;
+
+use tollgate_protocol::{Amount, ByteCount, Rate};
+
+use crate::ChannelSize;
+
+/// One client's spending at one relay.
+#[derive(Clone, Debug)]
+pub struct Budget {
+    first: ChannelSize,
+    epoch: Duration,
+    used: u64,
+    /// Bytes a second, over the last second or so.
+    recent: f64,
+    /// Bytes, over the last epoch or so.
+    usual: f64,
+}
+
+impl Budget {
+    /// Several times what an opening takes through a slow relay.
+    const OPENING: Duration = Duration::from_secs(8);
+    const EPOCHS_WITHOUT_LEDGER: f64 = 3.0;
+    const TRUST: u64 = 16;
+
+    /// The size for a new relay: `usual`, unless that is over an eighth of what the wallet has free.
+    pub fn first_size(usual: ChannelSize, free: Amount) -> ChannelSize {
+        ChannelSize::within(Amount(free.0 / 8)).unwrap_or(ChannelSize::SMALLEST).min(usual)
+    }
+
+    /// The budget of a relay that has carried nothing yet.
+    pub fn new(first: ChannelSize, epoch: Duration) -> Self {
+        Self { first, epoch, used: 0, recent: 0.0, usual: 0.0 }
+    }
+
+    /// Takes note of what was carried in a span of time.
+    pub fn record(&mut self, bytes: ByteCount, span: Duration) {
+        let (seconds, carried) = (span.as_secs_f64().max(1e-3), bytes.0 as f64);
+        self.used = self.used.saturating_add(bytes.0);
+        self.recent = (carried / seconds).max(self.recent * (-seconds).exp());
+        self.usual = carried + self.usual * (-seconds / self.epoch.as_secs_f64()).exp();
+    }
+
+    /// The speed of the last second or so.
+    pub fn speed(&self) -> Rate {
+        Rate((8.0 * self.recent) as u64)
+    }
+
+    /// With less than this left, it is time for a successor.
+    pub fn reserve(&self, free: Amount) -> ByteCount {
+        let burst = self.recent * Self::OPENING.as_secs_f64();
+        let wanted = burst.max(self.usual * Self::EPOCHS_WITHOUT_LEDGER) as u64;
+        let limit = self.used.saturating_mul(Self::TRUST).min(free.0 / 4);
+        ByteCount(
+            wanted.min(limit).min(ChannelSize::LARGEST.value().0).max(self.first.value().0 / 2),
+        )
+    }
+
+    /// The successor's size. A wallet that is running out puts half of what it has in each.
+    pub fn next_size(&self, free: Amount) -> ChannelSize {
+        let affordable = ChannelSize::within(Amount(free.0 / 2)).unwrap_or(ChannelSize::SMALLEST);
+        ChannelSize::covering(self.reserve(free)).max(self.first).min(affordable)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RICH: Amount = Amount(100_000_000_000);
+    const EPOCH: Duration = Duration::from_secs(600);
+    const TICK: Duration = Duration::from_millis(100);
+
+    /// The sizes opened, and the ticks spent stalled, when an opening takes two seconds.
+    fn download(rate: Rate, ticks: u32) -> (Vec<ChannelSize>, u32) {
+        let mut budget = Budget::new(ChannelSize::FIRST, EPOCH);
+        let (mut left, mut opening) =
+            (ChannelSize::FIRST.value().buys(), None::<(u32, ChannelSize)>);
+        let (mut sizes, mut stalled) = (Vec::new(), 0);
+        for tick in 0..ticks {
+            left +=
+                opening.take_if(|it| it.0 == tick).map_or(ByteCount(0), |it| it.1.value().buys());
+            let carried = rate.over_ms(100).min(left);
+            stalled += u32::from(carried < rate.over_ms(100));
+            left -= carried;
+            budget.record(carried, TICK);
+            if opening.is_none() && left < budget.reserve(RICH) {
+                sizes.push(opening.insert((tick + 20, budget.next_size(RICH))).1);
+            }
+        }
+        (sizes, stalled)
+    }
+
+    #[test]
+    fn a_long_download_never_stalls_and_moves_up_to_larger_channels() {
+        for mbps in [5, 50, 200] {
+            let (sizes, stalled) = download(Rate::mbps(mbps), 6000);
+            assert_eq!(stalled, 0, "at {mbps} Mbps");
+            assert!(sizes.is_sorted() && sizes.len() < 12, "at {mbps} Mbps: {sizes:?}");
+            assert!(sizes.last() > Some(&ChannelSize::FIRST));
+        }
+    }
+
+    #[test]
+    fn a_day_of_chat_keeps_to_the_first_size() {
+        assert_eq!(download(Rate(20_000), 864_000).0, [ChannelSize::FIRST; 3]);
+    }
+
+    #[test]
+    fn a_small_wallet_starts_small() {
+        let first = |free| Budget::first_size(ChannelSize::FIRST, Amount(free)).value().0 >> 20;
+        assert_eq!([0, 10 << 20, 100 << 20, 500 << 20, 1 << 40].map(first), [1, 1, 4, 16, 64]);
+    }
+}

@@ -1,0 +1,189 @@
+//! Keeps one hop in funds: successors before they are needed, and a fresh channel before one expires.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use tollgate_protocol::{Amount, ByteCount, Epoch, RelayId};
+use tollgate_tunnel::{ChannelUse, Ending, Funding, Status, TunnelError, wire};
+use tollgate_uplink::Backoff;
+
+use super::budget::Budget;
+use super::{Hop, Path};
+use crate::{Change, ChannelSize, ConnectError, Departure, Wallet};
+
+/// The open channels to a relay that have money left, oldest first.
+pub(super) fn usable(wallet: &Wallet, relay: RelayId) -> Vec<Funding> {
+    let mut channels = wallet.channels();
+    channels.retain(|it| it.relay == relay && it.signed_bytes < it.deposit_bytes);
+    channels.iter().filter_map(|channel| wallet.funding(channel.id)).collect()
+}
+
+/// Runs until the hop's tunnel ends.
+pub(super) async fn keep_up(path: &Path, hop: &Hop) {
+    let tunnel = hop.session.tunnel();
+    let ending = async {
+        let status = tunnel.wait_for(|status| status.draining).await;
+        if status.ended.is_none() {
+            path.shun(hop.hold.place, Departure::Draining);
+        }
+        tunnel.wait_for(|_| false).await.ended.unwrap_or(TunnelError::Closed)
+    };
+    let error = tokio::select! {
+        error = ending => error,
+        () = Treasurer::new(path, hop).run() => return,
+    };
+    if let TunnelError::Ended(Ending::Superseded(id) | Ending::Expired(id)) = error
+        && tunnel.receipt(id).is_some()
+    {
+        // If another copy of this wallet has the channel, taking it back would start a tug of war.
+        hop.hold.shared.wallet.give_back(id, Change::Notes);
+    }
+    // The second hop runs through the first, and so ends with it through no fault of its own.
+    match path.first.session.tunnel().status().ended {
+        Some(error) => path.condemn(path.first.hold.place, error.into()),
+        None => path.condemn(hop.hold.place, error.into()),
+    }
+}
+
+struct Treasurer<'a> {
+    path: &'a Path,
+    hop: &'a Hop,
+    wallet: &'a Wallet,
+    budget: Budget,
+    /// What was left at the last look, and when that was.
+    seen: (ByteCount, Instant),
+    /// Channels added only because the relay said that its credit window was shut.
+    pleas: u32,
+}
+
+impl<'a> Treasurer<'a> {
+    /// A channel this close to expiry no longer counts towards the reserve.
+    const LAST_EPOCHS: u64 = 2;
+    const MOST_PLEAS: u32 = 3;
+
+    fn new(path: &'a Path, hop: &'a Hop) -> Self {
+        let shared = &hop.hold.shared;
+        let budget = Budget::new(shared.first_size(), shared.epoch_length());
+        let seen = (hop.session.tunnel().status().remaining, Instant::now());
+        Self { path, hop, wallet: &shared.wallet, budget, seen, pleas: 0 }
+    }
+
+    async fn run(mut self) {
+        let (tunnel, mut backoff) = (self.hop.session.tunnel(), Backoff::default());
+        loop {
+            let status = tunnel.status();
+            self.look(&status);
+            self.tidy(&status).await;
+            if !self.is_short(&status) {
+                self.wait(&status).await;
+                continue;
+            }
+            match self.add_channel(&status).await {
+                Ok(()) => backoff = Backoff::default(),
+                Err(error) => {
+                    let hopeless =
+                        error.is_empty_wallet() || matches!(error, ConnectError::Relay(_));
+                    let stuck = tunnel.status().remaining.0 == 0 || status.starved;
+                    if let ConnectError::Relay(error) = &error {
+                        self.path.shun(self.hop.hold.place, error.clone().into());
+                    }
+                    self.hop.hold.shared.report(error);
+                    if hopeless && stuck {
+                        // The last bytes that were paid for are still on their way to applications.
+                        sleep(Duration::from_secs(1)).await;
+                        return self.path.condemn(self.hop.hold.place, Departure::Unfunded);
+                    }
+                    if hopeless {
+                        let spent = tunnel.wait_for(|status| status.remaining.0 == 0);
+                        timeout(Duration::from_secs(10), spent).await.ok();
+                    }
+                    backoff.pause().await;
+                }
+            }
+        }
+    }
+
+    fn look(&mut self, status: &Status) {
+        let (before, since) = std::mem::replace(&mut self.seen, (status.remaining, Instant::now()));
+        let carried = before.saturating_sub(status.remaining);
+        self.budget.record(carried, since.elapsed());
+        if carried.0 > 0 && !status.starved {
+            self.pleas = self.pleas.saturating_sub(u32::from(carried.0 >= 1 << 20));
+        }
+    }
+
+    /// Waits for enough traffic to be worth another look, or for time to pass.
+    async fn wait(&mut self, status: &Status) {
+        let (tunnel, before) = (self.hop.session.tunnel(), status.remaining.0);
+        let stirred = |now: &Status| now.remaining.0 < before || now.starved != status.starved;
+        if timeout(self.hop.hold.shared.epoch_length() / 2, tunnel.wait_for(stirred)).await.is_ok()
+        {
+            // The idle time before a burst is no part of its speed.
+            self.budget.record(ByteCount::ZERO, self.seen.1.elapsed());
+            self.seen.1 = Instant::now();
+            let step = |now: &Status| now.remaining.0 <= before - before / 8 || now.starved;
+            timeout(Duration::from_millis(500), tunnel.wait_for(step)).await.ok();
+        }
+        if tunnel.status().ended.is_some() {
+            std::future::pending::<()>().await;
+        }
+    }
+
+    fn is_short(&self, status: &Status) -> bool {
+        let live = || status.channels.iter().filter(|it| it.remaining().0 > 0);
+        let lasting: ByteCount =
+            live().filter(|it| !self.is_expiring(it)).map(ChannelUse::remaining).sum();
+        let short =
+            lasting.min(status.remaining) < self.budget.reserve(self.wallet.balance().free());
+        let idle = self.path.condition.borrow().leaving
+            && self.path.traffic.streams.load(super::Relaxed) == 0;
+        (short || status.starved) && !idle && live().count() < wire::MAX_CHANNELS - 1
+    }
+
+    fn is_expiring(&self, channel: &ChannelUse) -> bool {
+        let margin = Self::LAST_EPOCHS.min(self.wallet.network().params().channel_epochs / 2);
+        // By the last certified epoch: a halted ledger expires nothing, however long it takes.
+        let epoch = self.wallet.uplink().latest().map_or(Epoch(0), |checkpoint| checkpoint.epoch);
+        channel.terms.expires <= epoch.plus(margin)
+    }
+
+    /// Gives back channels that are spent, and those near expiry once another can take over.
+    async fn tidy(&self, status: &Status) {
+        let relieved =
+            status.channels.iter().any(|it| it.remaining().0 > 0 && !self.is_expiring(it));
+        for channel in &status.channels {
+            let id = channel.terms.id;
+            if channel.remaining().0 == 0 {
+                self.wallet.give_back(id, Change::Notes);
+            } else if relieved && self.is_expiring(channel) {
+                self.hop.session.release_channel(id, Change::Notes).await.ok();
+            }
+        }
+    }
+
+    async fn add_channel(&mut self, status: &Status) -> Result<(), ConnectError> {
+        let (relay, free) = (self.hop.hold.relay(), self.wallet.balance().free());
+        let mut size = self.budget.next_size(free);
+        if status.starved && status.remaining >= self.budget.reserve(free) {
+            self.pleas += 1;
+            if self.pleas > Self::MOST_PLEAS {
+                return Err(TunnelError::Silent.into());
+            }
+            size = size.min(self.hop.hold.shared.first_size());
+        }
+        let is_new = |it: &Funding| status.channels.iter().all(|old| old.terms.id != it.key.id());
+        let funding = match usable(self.wallet, relay).into_iter().find(is_new) {
+            Some(funding) => funding,
+            None => self.wallet.open_channel(relay, size).await?,
+        };
+        if ChannelSize::within(Amount(free.0 / 8)) >= Some(size.grown()) && size.grown() > size {
+            self.wallet.expect(size.grown(), 1);
+        }
+        self.look(&self.hop.session.tunnel().status());
+        self.hop.session.attach(funding).await?;
+        self.seen = (self.hop.session.tunnel().status().remaining, Instant::now());
+        *self.hop.hold.shared.trouble.lock() = None;
+        self.hop.hold.shared.paths.send_modify(|_| ());
+        Ok(())
+    }
+}

@@ -1,0 +1,234 @@
+//! Building paths, and building another when one is shunned or ends.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout};
+use tollgate_protocol::{Amount, ChannelId, RelayId};
+use tollgate_tunnel::{Funding, Rejection, TunnelError, wire};
+use tollgate_uplink::Backoff;
+
+use super::{Hold, Hop, Path, Traffic, fund};
+use crate::client::Shared;
+use crate::relays::roster::{Entry, Place};
+use crate::{ConnectError, Departure, Hops, Session, WalletError};
+
+/// A relay gets this long to itself before the next is tried as well: a handshake on a long path.
+const HEAD_START: Duration = Duration::from_millis(1200);
+/// How long a second hop gets to answer.
+const SECOND_HOP_PATIENCE: Duration = Duration::from_secs(4);
+/// A wallet with less than this keeps it for the path in use, and has none standing by.
+const TOO_POOR_FOR_A_SPARE: Amount = Amount(32 << 20);
+
+/// Keeps one path up. Streams prefer the lanes with the lowest numbers.
+pub(crate) async fn run(shared: Arc<Shared>, lane: usize) {
+    let (mut backoff, mut old) = (Backoff::default(), None::<Arc<Path>>);
+    loop {
+        if lane >= shared.config.relays_at_once && old.is_none() {
+            wait_until_a_spare_is_affordable(&shared).await;
+        }
+        match build(&shared, lane).await {
+            Ok(path) => {
+                let path = Arc::new(path);
+                *shared.trouble.lock() = None;
+                shared.paths.send_modify(|paths| paths.push(path.clone()));
+                shared.spawn(path.clone().tend());
+                old.take().map(|old| old.change(|it| it.leaving = true));
+                path.until(|it| it.shunned || it.leaving || it.condemned.is_some()).await;
+                (backoff, old) = (Backoff::default(), Some(path));
+            }
+            Err(error) => {
+                let empty = error.is_empty_wallet();
+                shared.report(error);
+                // Each try at an empty wallet is several reads of the ledger.
+                sleep(Duration::from_secs(if empty { 5 } else { 0 })).await;
+                backoff.pause().await;
+            }
+        }
+    }
+}
+
+async fn wait_until_a_spare_is_affordable(shared: &Shared) {
+    shared.ready_funds().await.ok();
+    let has_channels = shared.wallet.channels().iter().any(|channel| channel.open);
+    while !(shared.wallet.balance().free() >= TOO_POOR_FOR_A_SPARE
+        || has_channels && shared.is_desperate())
+    {
+        sleep(Duration::from_secs(2)).await;
+    }
+}
+
+async fn build(shared: &Arc<Shared>, lane: usize) -> Result<Path, ConnectError> {
+    let first = match reach(shared).await {
+        Err(ConnectError::NoRelay) => {
+            shared.discover().await?;
+            reach(shared).await?
+        }
+        first => first?,
+    };
+    shared.access.add_carrier(first.session.tunnel());
+    let second = if first.hold.entry.exit && shared.config.hops != Hops::Two {
+        attach(&first, channels(&first.hold, &first).await?).await?;
+        None
+    } else {
+        Some(extend(&first).await?)
+    };
+    Ok(Path { lane, first, second, traffic: Traffic::default(), condition: Default::default() })
+}
+
+/// Connects to a first hop. A blocked relay is silent, so the next is tried without waiting for it.
+async fn reach(shared: &Arc<Shared>) -> Result<Hop, ConnectError> {
+    let (mut attempts, mut failure) = (FuturesUnordered::new(), ConnectError::NoRelay);
+    let mut overtaken = Vec::<Arc<Hold>>::new();
+    loop {
+        let next = choose(shared, Place::First).map(Arc::new);
+        let head_start = match &next {
+            Some(hold) if hold.entry.contact.via.is_some() => 3 * HEAD_START,
+            _ => HEAD_START,
+        };
+        if let Some(hold) = next {
+            overtaken.push(hold.clone());
+            attempts.push(async move {
+                let connected =
+                    Session::connect(&shared.wallet, &hold.entry.contact, &shared.options).await;
+                (hold.relay(), connected)
+            });
+        }
+        let (relay, connected) = match timeout(head_start, attempts.next()).await {
+            Ok(Some(attempt)) => attempt,
+            Ok(None) => return Err(failure),
+            Err(_) => continue,
+        };
+        let Some(place) = overtaken.iter().position(|hold| hold.relay() == relay) else { continue };
+        let Some(hold) = Arc::into_inner(overtaken.remove(place)) else { continue };
+        match connected {
+            Ok(session) => {
+                overtaken[..place].iter().for_each(|it| it.blame(&TunnelError::Silent.into()));
+                return Ok(Hop { session, hold });
+            }
+            Err(error) => {
+                hold.blame(&error.into());
+                failure = ConnectError::NoRelay;
+            }
+        }
+    }
+}
+
+/// Funds a first hop, and adds an exit to it. Both channels are opened at once.
+async fn extend(first: &Hop) -> Result<Hop, ConnectError> {
+    const EXITS_TRIED: usize = 2;
+    let (shared, mut attached) = (&first.hold.shared, false);
+    let mut failure = ConnectError::NoRelay;
+    for _ in 0..EXITS_TRIED {
+        if !has_idle_exit(shared, first.hold.relay()) {
+            shared.discover().await?;
+        }
+        let hold = choose(shared, Place::Second).ok_or(ConnectError::NoRelay)?;
+        let reached = async {
+            let own = if attached { Vec::new() } else { channels(&first.hold, first).await? };
+            let extended = first.session.extend(&hold.entry.contact, &shared.options);
+            let attach = async { if attached { Ok(()) } else { attach(first, own).await } };
+            let (attach, extended) =
+                tokio::join!(biased; attach, timeout(SECOND_HOP_PATIENCE, extended));
+            attach.map(|()| extended.unwrap_or(Err(TunnelError::Silent)))
+        };
+        let (reached, funding) = tokio::try_join!(reached, channels(&hold, first))?;
+        attached = true;
+        match reached {
+            Ok(session) => {
+                let second = Hop { session, hold };
+                match attach(&second, funding).await {
+                    Ok(()) => return Ok(second),
+                    Err(error) => failure = error,
+                }
+            }
+            Err(error) => {
+                hold.blame(&error.clone().into());
+                failure = error.into();
+            }
+        }
+    }
+    first.hold.blame(&Departure::Stalling);
+    Err(failure)
+}
+
+/// The channels to start with at a relay: those that are open, or else a new one.
+async fn channels(hold: &Hold, carrier: &Hop) -> Result<Vec<Funding>, ConnectError> {
+    /// Two routes' patience, a withdrawal and an opening. The spend goes on without us.
+    const PATIENCE: Duration = Duration::from_secs(12);
+    let shared = &hold.shared;
+    let open = fund::usable(&shared.wallet, hold.relay());
+    if !open.is_empty() {
+        return Ok(open);
+    }
+    let opened = timeout(PATIENCE, async {
+        let size = shared.ready_funds().await?;
+        shared.wallet.open_channel(hold.relay(), size).await
+    });
+    let unanswered = WalletError::Ledger(tollgate_protocol::rpc::RpcError::Unreachable.into());
+    let opened = opened.await.unwrap_or(Err(unanswered)).inspect_err(|error| match error {
+        WalletError::Ledger(tollgate_uplink::CallError::Refused(_)) => {
+            hold.blame(&Departure::NoLedger)
+        }
+        WalletError::Ledger(_) => carrier.hold.blame(&Departure::NoLedger),
+        _ => {}
+    });
+    Ok(vec![opened?])
+}
+
+/// Attaches channels, all in one round trip. One is enough.
+async fn attach(hop: &Hop, channels: Vec<Funding>) -> Result<(), ConnectError> {
+    let offers = channels.into_iter().take(wire::MAX_CHANNELS).map(|it| hop.session.attach(it));
+    let answers = timeout(SECOND_HOP_PATIENCE, futures::future::join_all(offers)).await;
+    let answers = answers.unwrap_or_else(|_| vec![Err(TunnelError::Silent)]);
+    if answers.iter().any(Result::is_ok) {
+        return Ok(());
+    }
+    let error = answers.into_iter().find_map(Result::err).unwrap_or(Rejection::Closed.into());
+    hop.hold.blame(&error.clone().into());
+    Err(error.into())
+}
+
+fn choose(shared: &Arc<Shared>, place: Place) -> Option<Hold> {
+    let (desperate, now) = (shared.is_desperate(), Instant::now());
+    let open = shared
+        .wallet
+        .channels()
+        .into_iter()
+        .filter(|it| it.open && it.signed_bytes < it.deposit_bytes);
+    let funded: Vec<(RelayId, ChannelId)> = open.map(|it| (it.relay, it.id)).collect();
+    let mut roster = shared.access.roster.lock();
+    let exits: Vec<_> =
+        roster.idle(Place::Second, desperate, now).map(|it| it.contact.relay).collect();
+    let pull = |entry: &Entry| {
+        let relay = entry.contact.relay;
+        let fits = match (place, shared.config.hops) {
+            (Place::Second, _) => true,
+            (Place::First, Hops::One) => entry.exit,
+            // With no way out at all, any relay will do to look for an exit through.
+            (Place::First, hops) => {
+                (entry.exit && hops == Hops::Auto)
+                    || desperate
+                    || exits.iter().any(|it| *it != relay)
+            }
+        };
+        f64::from(fits) * shared.hooks.pull.as_ref().map_or(1.0, |pull| pull(relay))
+    };
+    let is_funded = |entry: &Entry| funded.iter().any(|(relay, _)| *relay == entry.contact.relay);
+    // A relay that holds a channel is the only kind that works while the ledger is away.
+    let ledger_away = matches!(*shared.trouble.lock(), Some(ConnectError::Wallet(_)));
+    let kept = (shared.config.keep_relays || ledger_away)
+        .then(|| roster.choose(place, ledger_away, now, |it| f64::from(is_funded(it)) * pull(it)));
+    let entry = kept.flatten().or_else(|| roster.choose(place, desperate, now, pull))?;
+    let standing = roster.standing(entry.contact.relay);
+    Some(Hold { shared: shared.clone(), entry, place, standing, freed: AtomicBool::new(false) })
+}
+
+fn has_idle_exit(shared: &Shared, besides: RelayId) -> bool {
+    let desperate = shared.is_desperate();
+    let roster = shared.access.roster.lock();
+    roster.idle(Place::Second, desperate, Instant::now()).any(|it| it.contact.relay != besides)
+}

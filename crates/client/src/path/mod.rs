@@ -1,0 +1,249 @@
+//! A path: one relay, or two, ready to carry streams.
+//!
+//! Each [`lane`] keeps one path up. Each path has a task that keeps its hops in funds ([`fund`]) and
+//! watches for trouble ([`watch`]). A path that is merely poor is *shunned*: it goes on working until
+//! its lane has built another, and then until its streams are done. One that is dead or cheating is
+//! *condemned*, which ends its streams at once.
+
+pub(crate) mod budget;
+mod fund;
+pub(crate) mod lane;
+pub(crate) mod watch;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use tollgate_protocol::{Rate, RelayId};
+use tollgate_tunnel::Tunnel;
+
+use crate::client::Shared;
+use crate::relays::roster::{Entry, Place};
+use crate::{Change, Departure, Session};
+
+/// How a path is doing, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// Nothing is wrong.
+    Good,
+    /// It works, and a better one is being built.
+    Poor,
+    /// Its channels are spent, and a successor is on its way.
+    Unfunded,
+    /// It has been quiet for too long, and takes no new streams until it answers.
+    Quiet,
+    /// It takes no new streams, and closes after the last.
+    Leaving,
+}
+
+pub(crate) struct Path {
+    pub lane: usize,
+    pub first: Hop,
+    pub second: Option<Hop>,
+    pub traffic: Traffic,
+    condition: tokio::sync::watch::Sender<Condition>,
+}
+
+pub(crate) struct Hop {
+    pub session: Session,
+    pub hold: Hold,
+}
+
+/// What a path's streams tell its watch, without taking a lock.
+#[derive(Default)]
+pub(crate) struct Traffic {
+    pub streams: AtomicUsize,
+    /// Streams that have sent something and had nothing back.
+    pub unanswered: AtomicUsize,
+    pub received: AtomicU64,
+    /// Failures since the last stream that went well.
+    pub strikes: AtomicU32,
+    /// Something was asked of the relay since it was last heard.
+    pub asked: AtomicBool,
+    pub stirred: Notify,
+    pub emptied: Notify,
+    pub round_trip: Mutex<Option<Duration>>,
+    /// The best speed of late, and when it was reached.
+    pub peak: Mutex<Option<(Rate, Instant)>>,
+}
+
+#[derive(Clone, Default, PartialEq)]
+struct Condition {
+    shunned: bool,
+    quiet: bool,
+    leaving: bool,
+    condemned: Option<Departure>,
+}
+
+impl Path {
+    const STRIKES: u32 = 3;
+
+    pub fn hops(&self) -> impl DoubleEndedIterator<Item = &Hop> {
+        std::iter::once(&self.first).chain(&self.second)
+    }
+
+    /// The hop that reaches destinations.
+    pub fn exit(&self) -> &Hop {
+        self.second.as_ref().unwrap_or(&self.first)
+    }
+
+    pub fn tunnel(&self) -> &Tunnel {
+        self.exit().session.tunnel()
+    }
+
+    /// Each relay, and its standing in the roster when it was chosen.
+    pub fn standings(&self) -> Vec<(Place, RelayId, f64)> {
+        self.hops().map(|hop| (hop.hold.place, hop.hold.relay(), hop.hold.standing)).collect()
+    }
+
+    pub fn health(&self) -> Health {
+        let Condition { shunned, quiet, leaving, condemned } = &*self.condition.borrow();
+        let statuses = || self.hops().map(|hop| hop.session.tunnel().status());
+        if *leaving || condemned.is_some() || statuses().any(|it| it.ended.is_some()) {
+            Health::Leaving
+        } else if *quiet {
+            Health::Quiet
+        } else if statuses().any(|it| it.remaining.0 == 0) {
+            Health::Unfunded
+        } else if *shunned {
+            Health::Poor
+        } else {
+            Health::Good
+        }
+    }
+
+    /// Has the path replaced, for the fault of the relay in this place.
+    pub fn shun(&self, place: Place, why: Departure) {
+        if self.change(|it| it.shunned = true) {
+            self.blame(place, &why);
+        }
+    }
+
+    /// Ends the path now, likewise.
+    pub fn condemn(&self, place: Place, why: Departure) {
+        if self.change(|it| it.condemned = it.condemned.take().or(Some(why.clone()))) {
+            self.blame(place, &why);
+        }
+    }
+
+    /// Counts a failure that may have been the destination's.
+    pub fn strike(&self) {
+        if self.traffic.strikes.fetch_add(1, Relaxed) + 1 >= Self::STRIKES {
+            self.shun(self.exit().hold.place, Departure::Stalling);
+        }
+    }
+
+    /// Has the watch check that the relay is still there, unless it is heard from soon.
+    pub fn stir(&self) {
+        if !self.traffic.asked.swap(true, Relaxed) {
+            self.traffic.stirred.notify_one();
+        }
+    }
+
+    /// Waits until a stream that is not open yet had better go elsewhere.
+    pub async fn doubted(&self) {
+        self.until(|it| it.quiet || it.condemned.is_some()).await;
+    }
+
+    pub fn shared(&self) -> &Arc<Shared> {
+        &self.first.hold.shared
+    }
+
+    /// The path's task.
+    async fn tend(self: Arc<Self>) {
+        let shared = self.shared();
+        let funding = futures::future::join_all(self.hops().map(|hop| fund::keep_up(&self, hop)));
+        tokio::select! {
+            _ = funding => {}
+            () = watch::run(&self) => {}
+            () = self.until(|it| it.condemned.is_some()) => {}
+            () = self.drained() => {}
+            () = shared.stopping.cancelled() => {}
+        }
+        let Condition { leaving, condemned, .. } = self.condition.borrow().clone();
+        shared.paths.send_modify(|paths| paths.retain(|path| !Arc::ptr_eq(path, &self)));
+        self.change(|it| it.leaving = true);
+        // The second hop's last words go through the first, so it is closed first.
+        for Hop { session, hold } in self.hops().rev() {
+            shared.access.remove_carrier(hold.relay());
+            match &condemned {
+                Some(Departure::Failed(_)) => session.tunnel().abort(),
+                None if !leaving && !shared.releasing.load(Relaxed) => {
+                    session.tunnel().close().await
+                }
+                _ => session.release(Change::Notes).await,
+            }
+            hold.free();
+        }
+    }
+
+    async fn drained(&self) {
+        self.until(|it| it.leaving).await;
+        while self.traffic.streams.load(Relaxed) > 0 {
+            self.traffic.emptied.notified().await;
+        }
+    }
+
+    async fn until(&self, holds: impl FnMut(&Condition) -> bool) {
+        self.condition.subscribe().wait_for(holds).await.ok();
+    }
+
+    /// Says whether anything changed, and wakes whoever waits for a path if so.
+    fn change(&self, change: impl FnOnce(&mut Condition)) -> bool {
+        let changed = self.condition.send_if_modified(|condition| {
+            let before = condition.clone();
+            change(condition);
+            *condition != before
+        });
+        if changed {
+            self.shared().paths.send_modify(|_| ());
+        }
+        changed
+    }
+
+    fn blame(&self, place: Place, why: &Departure) {
+        self.hops().filter(|hop| hop.hold.place == place).for_each(|hop| hop.hold.blame(why));
+    }
+}
+
+/// Keeps other paths off a relay, since a channel can be on only one connection.
+pub(crate) struct Hold {
+    pub shared: Arc<Shared>,
+    pub entry: Entry,
+    pub place: Place,
+    standing: f64,
+    freed: AtomicBool,
+}
+
+impl Hold {
+    pub fn relay(&self) -> RelayId {
+        self.entry.contact.relay
+    }
+
+    fn blame(&self, why: &Departure) {
+        tracing::info!("leaving relay {:.8}: {why}", self.relay());
+        self.shared.access.roster.lock().rest(self.relay(), self.place, why, Instant::now());
+        self.shared.counts.departures.fetch_add(1, Relaxed);
+        self.shared.hooks.left.iter().for_each(|hook| hook(self.relay(), why));
+    }
+
+    /// Not left to the drop, since an application may keep a dead stream, and so its path, for long.
+    fn free(&self) {
+        if !self.freed.swap(true, Relaxed) {
+            self.shared.access.remove_carrier(self.relay());
+            self.shared.access.roster.lock().free(self.relay());
+        }
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.free();
+    }
+}

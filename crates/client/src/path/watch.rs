@@ -1,0 +1,189 @@
+//! Notices a path that has died, stalls or crawls.
+//!
+//! A blocked relay looks like a quiet destination, so quiet is followed by a ping. It is sent once
+//! after each burst of use, and never on an idle path. From the last byte:
+//!
+//! | After | What happens |
+//! | --- | --- |
+//! | 0.6 to 1.2 s | The relay is pinged. |
+//! | 2 s more | New streams go to another path, and every other path is checked too. |
+//! | 4 s more | The path is condemned, so that applications reconnect. |
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use tollgate_protocol::{ByteCount, Rate};
+use tollgate_tunnel::TunnelError;
+
+use super::Path;
+use crate::Departure;
+
+const TICK: Duration = Duration::from_millis(600);
+const DOUBT: Duration = Duration::from_secs(2);
+const DESPAIR: Duration = Duration::from_secs(4);
+/// How long streams may all go unanswered on a path whose relay is there.
+const BARREN: Duration = Duration::from_secs(6);
+/// For how long one good burst answers for a path's speed.
+const PEAK_LIFE: Duration = Duration::from_secs(20);
+
+/// The speed under which a long transfer is the relay's fault.
+///
+/// A client cannot see who is slow: the relay, the destination, or its own link. So it learns. A
+/// fast transfer raises the floor, and leaving a relay drops the floor below what that one gave, so
+/// that a user on a poor link moves once and not for ever.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Floor {
+    rate: Rate,
+    lowered: Option<Instant>,
+}
+
+impl Default for Floor {
+    fn default() -> Self {
+        Self { rate: Rate(500_000), lowered: None }
+    }
+}
+
+impl Floor {
+    const HIGHEST: Rate = Rate::mbps(4);
+    const STAYS_LOW: Duration = Duration::from_secs(120);
+
+    fn raise(&mut self, seen: Rate, now: Instant) {
+        if self.lowered.is_none_or(|lowered| now >= lowered + Self::STAYS_LOW) {
+            self.rate = self.rate.max(Rate(seen.0 / 8).min(Self::HIGHEST));
+        }
+    }
+
+    fn condemns(&mut self, seen: Rate, now: Instant) -> bool {
+        let slow = seen < self.rate;
+        if slow {
+            *self = Self { rate: Rate(seen.0 / 2), lowered: Some(now) };
+        }
+        slow
+    }
+}
+
+impl Path {
+    /// A stream has spent some seconds waiting on a steady trickle of this speed.
+    pub(crate) fn judge_speed(&self, stream: Rate) {
+        let now = Instant::now();
+        let peak = self.traffic.peak.lock().filter(|(_, at)| now < *at + PEAK_LIFE);
+        let best = peak.map_or(stream, |(peak, _)| peak.max(stream));
+        if self.shared().floor.lock().condemns(best, now) {
+            // Either hop may be the slow one.
+            self.hops().skip(1).for_each(|hop| hop.hold.blame(&Departure::Slow));
+            self.shun(self.first.hold.place, Departure::Slow);
+        }
+    }
+
+    fn note_speed(&self, rate: Rate) {
+        let (now, mut peak) = (Instant::now(), self.traffic.peak.lock());
+        if peak.is_none_or(|(peak, at)| rate >= peak || now >= at + PEAK_LIFE) {
+            *peak = Some((rate, now));
+        }
+        self.shared().floor.lock().raise(rate, now);
+    }
+
+    /// Changes whenever a byte has gone either way.
+    fn progress(&self) -> ByteCount {
+        self.tunnel().status().remaining
+    }
+}
+
+/// Runs until the path is condemned.
+pub(super) async fn run(path: &Path) {
+    let traffic = &path.traffic;
+    let mut progress = path.progress();
+    loop {
+        tokio::select! {
+            () = traffic.stirred.notified() => {}
+            _ = path.tunnel().wait_for(|status| status.remaining != progress) => {}
+        }
+        let (mut fruitful, mut received) = (Instant::now(), traffic.received.load(Relaxed));
+        let mut answered = false;
+        loop {
+            sleep(TICK).await;
+            let more = traffic.received.load(Relaxed) - received;
+            if more > 0 {
+                (fruitful, received) = (Instant::now(), received + more);
+                path.note_speed(Rate(more * 8000 / TICK.as_millis() as u64));
+            }
+            let (asked, before) = (traffic.asked.swap(false, Relaxed), progress);
+            progress = path.progress();
+            if progress != before {
+                answered = false;
+            } else if asked || (!answered && traffic.streams.load(Relaxed) > 0) {
+                if let Err(error) = ping(path).await {
+                    return condemn(path, error).await;
+                }
+                answered = true;
+            } else if traffic.unanswered.load(Relaxed) == 0 {
+                break;
+            }
+            if traffic.unanswered.load(Relaxed) == 0 {
+                fruitful = Instant::now();
+            } else if answered && fruitful.elapsed() >= BARREN {
+                path.shun(path.exit().hold.place, Departure::Stalling);
+                break;
+            }
+        }
+    }
+}
+
+async fn ping(path: &Path) -> Result<(), TunnelError> {
+    let (mut progress, mut pong) = (path.progress(), std::pin::pin!(path.tunnel().ping()));
+    let mut doubted = false;
+    let round_trip = loop {
+        if let Ok(pong) = timeout(if doubted { DESPAIR } else { DOUBT }, &mut pong).await {
+            break pong?;
+        }
+        // On a full link a pong waits behind data, and the data is as good an answer.
+        if std::mem::replace(&mut progress, path.progress()) != progress {
+            path.change(|it| it.quiet = false);
+            return Ok(());
+        }
+        if std::mem::replace(&mut doubted, true) {
+            return Err(TunnelError::Silent);
+        }
+        path.change(|it| it.quiet = true);
+        let others = path.shared().paths.borrow().clone();
+        others.iter().for_each(|other| other.stir());
+    };
+    *path.traffic.round_trip.lock() = Some(round_trip);
+    path.change(|it| it.quiet = false);
+    Ok(())
+}
+
+/// Finds out which hop it was, if that can be done quickly.
+async fn condemn(path: &Path, error: TunnelError) {
+    let first = path.first.session.tunnel();
+    let first_is_there =
+        path.second.is_some() && timeout(2 * TICK, first.ping()).await.is_ok_and(|it| it.is_ok());
+    let hop = if first_is_there { path.exit() } else { &path.first };
+    path.condemn(hop.hold.place, error.into());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_user_on_a_poor_link_moves_once() {
+        let (mut floor, now) = (Floor::default(), Instant::now());
+        let verdicts = [300_000, 280_000, 310_000].map(|bps| floor.condemns(Rate(bps), now));
+        assert_eq!(verdicts, [true, false, false]);
+    }
+
+    #[test]
+    fn a_user_who_has_seen_better_expects_it() {
+        let (mut floor, now) = (Floor::default(), Instant::now());
+        assert!(!floor.condemns(Rate::mbps(2), now));
+        floor.raise(Rate::mbps(40), now);
+        assert!(floor.condemns(Rate::mbps(2), now));
+        floor.raise(Rate::mbps(40), now);
+        assert!(
+            !floor.condemns(Rate::mbps(2), now),
+            "a slow site must not chase it from relay to relay"
+        );
+    }
+}

@@ -1,0 +1,133 @@
+//! An HTTP proxy: `CONNECT`, and plain requests for `http://` addresses.
+//!
+//! Each plain request gets a connection of its own, so that one meant for one site can never follow
+//! another to the wrong site.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http_body_util::{Either, Full};
+use hyper::body::Incoming;
+use hyper::header::{self, HeaderMap, HeaderValue};
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response, StatusCode, Uri, client, server};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::net::TcpStream;
+use tollgate_tunnel::{Denial, Target, TunnelError};
+
+use super::{Promise, REQUEST_PATIENCE};
+use crate::ConnectError;
+use crate::client::Shared;
+use crate::dial::Opening;
+
+type Answer = Response<Either<Incoming, Full<Bytes>>>;
+
+pub(crate) async fn serve(application: TcpStream, shared: Arc<Shared>) -> io::Result<()> {
+    let service = service_fn(|request| {
+        let shared = shared.clone();
+        async move { Ok::<_, Infallible>(answer(request, shared).await) }
+    });
+    server::conn::http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(REQUEST_PATIENCE)
+        .preserve_header_case(true)
+        .auto_date_header(false)
+        .serve_connection(TokioIo::new(application), service)
+        .with_upgrades()
+        .await
+        .map_err(io::Error::other)
+}
+
+async fn answer(request: Request<Incoming>, shared: Arc<Shared>) -> Answer {
+    let (uri, tunnel) = (request.uri(), request.method() == Method::CONNECT);
+    let port = if tunnel {
+        uri.port_u16()
+    } else {
+        uri.port_u16().or(Some(80)).filter(|_| uri.scheme_str() == Some("http"))
+    };
+    let (Some(host), Some(port)) = (uri.host(), port) else {
+        return text(
+            StatusCode::BAD_REQUEST,
+            "this is a proxy: ask it for a whole http:// address",
+        );
+    };
+    let target = Target::Host { host: host.into(), port };
+    let answer = if tunnel {
+        connect(request, target, shared).await
+    } else {
+        forward(request, target, shared).await
+    };
+    answer.unwrap_or_else(|error| text(status_of(&error), error))
+}
+
+async fn connect(
+    request: Request<Incoming>,
+    target: Target,
+    shared: Arc<Shared>,
+) -> Result<Answer, ConnectError> {
+    let promise = Promise::make(&shared, target).await?;
+    shared.clone().serve(async move {
+        let upgraded = hyper::upgrade::on(request).await.ok();
+        if let Some(parts) = upgraded.and_then(|it| it.downcast::<TokioIo<TcpStream>>().ok()) {
+            promise.keep(&shared, parts.io.into_inner(), &parts.read_buf).await.ok();
+        }
+    });
+    Ok(Response::new(Either::Right(Full::default())))
+}
+
+async fn forward(
+    mut request: Request<Incoming>,
+    target: Target,
+    shared: Arc<Shared>,
+) -> Result<Answer, ConnectError> {
+    let connection = shared.dial(&target, &mut Opening::new(tokio::io::empty())).await?;
+    let uri = std::mem::take(request.uri_mut());
+    *request.uri_mut() = uri.path_and_query().cloned().map(Uri::from).unwrap_or_default();
+    let headers = request.headers_mut();
+    strip_hop_headers(headers);
+    let host = uri.authority().and_then(|it| it.as_str().rsplit('@').next());
+    headers.extend(host.and_then(|it| HeaderValue::from_str(it).ok()).map(|it| (header::HOST, it)));
+    headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
+
+    let broken = |error: hyper::Error| TunnelError::Broken(error.to_string());
+    let mut builder = client::conn::http1::Builder::new();
+    let handshake = builder.preserve_header_case(true).handshake(TokioIo::new(connection));
+    let (mut destination, connection) = handshake.await.map_err(broken)?;
+    shared.serve(async move { drop(connection.await) });
+    let mut response = destination.send_request(request).await.map_err(broken)?;
+    strip_hop_headers(response.headers_mut());
+    Ok(response.map(Either::Left))
+}
+
+/// Removes the headers that are about one connection and not about the message (RFC 9110, 7.6.1).
+fn strip_hop_headers(headers: &mut HeaderMap) {
+    const ALWAYS: &str = "connection,keep-alive,proxy-authorization,proxy-connection,te,upgrade";
+    let listed = headers.get_all(header::CONNECTION).iter().filter_map(|value| value.to_str().ok());
+    let names: Vec<_> = listed
+        .chain([ALWAYS])
+        .flat_map(|it| it.split(','))
+        .map(|it| it.trim().to_owned())
+        .collect();
+    for name in names {
+        headers.remove(name);
+    }
+}
+
+fn status_of(error: &ConnectError) -> StatusCode {
+    match error {
+        ConnectError::Relay(TunnelError::Denied(Denial::Forbidden)) => StatusCode::FORBIDDEN,
+        ConnectError::Relay(TunnelError::Denied(Denial::TimedOut)) => StatusCode::GATEWAY_TIMEOUT,
+        ConnectError::Relay(_) => StatusCode::BAD_GATEWAY,
+        _ if error.is_empty_wallet() => StatusCode::PAYMENT_REQUIRED,
+        _ => StatusCode::SERVICE_UNAVAILABLE,
+    }
+}
+
+fn text(status: StatusCode, message: impl std::fmt::Display) -> Answer {
+    let mut response = Response::new(Either::Right(format!("Tollgate: {message}\n").into()));
+    *response.status_mut() = status;
+    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("text/plain"));
+    response
+}

@@ -1,0 +1,87 @@
+//! The local proxies. They pass names on unresolved, and log nothing about any connection.
+
+pub(crate) mod framing;
+pub(crate) mod http;
+mod pipe;
+pub(crate) mod socks;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tollgate_tunnel::Target;
+
+use crate::client::Shared;
+use crate::dial::Opening;
+use crate::{ConnectError, Connection};
+
+/// How long an application may take to say where it wants to go.
+const REQUEST_PATIENCE: Duration = Duration::from_secs(30);
+const MOST_CONNECTIONS: usize = 4096;
+
+pub(crate) async fn serve<F>(
+    listener: TcpListener,
+    shared: Arc<Shared>,
+    handle: impl Fn(TcpStream, Arc<Shared>) -> F,
+) where
+    F: Future<Output = io::Result<()>> + Send + 'static,
+{
+    let room = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+    while let Ok(permit) = room.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((application, _)) => {
+                let connection = handle(application, shared.clone());
+                shared.serve(async move { drop((connection.await, permit)) });
+            }
+            // Out of file descriptors, most likely, until some connection ends.
+            Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+        }
+    }
+}
+
+/// What has been done about a request by the time that the application is told of success.
+enum Promise {
+    Connected(Box<Connection>),
+    Optimistic(Target),
+}
+
+impl Promise {
+    /// Even an optimist waits for there to be a path, so an empty wallet still gets its error.
+    async fn make(shared: &Shared, target: Target) -> Result<Self, ConnectError> {
+        if shared.config.optimistic {
+            return shared.wait_for_path().await.map(|_| Self::Optimistic(target));
+        }
+        let connection = shared.dial(&target, &mut Opening::new(tokio::io::empty())).await?;
+        Ok(Self::Connected(Box::new(connection)))
+    }
+
+    /// Carries the connection to its end. `early` was read from the application along with its
+    /// request. Any failure resets it, so that a cut download cannot pass for a whole one.
+    async fn keep(
+        self,
+        shared: &Shared,
+        mut application: TcpStream,
+        early: &[u8],
+    ) -> io::Result<()> {
+        let carried = async {
+            let (reader, writer) = application.split();
+            let mut opening = Opening::new(early.chain(reader));
+            let connection = match self {
+                Self::Connected(connection) => *connection,
+                Self::Optimistic(target) => {
+                    shared.dial(&target, &mut opening).await.map_err(io::Error::other)?
+                }
+            };
+            let (reader, said) = opening.into_parts();
+            pipe::carry(reader, writer, connection, &said).await
+        };
+        let carried = carried.await;
+        if carried.is_err() {
+            application.set_zero_linger()?;
+        }
+        carried
+    }
+}

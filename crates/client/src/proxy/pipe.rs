@@ -1,0 +1,80 @@
+//! Copies both ways between an application and its connection.
+//!
+//! Downloads go from the tunnel's buffer straight to the application's socket, and are paid for only
+//! once they are there.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader};
+
+use super::framing::Framing;
+use crate::Connection;
+
+const UPLOAD_BUFFER: usize = 32 << 10;
+
+/// Runs until both directions have ended, or either fails. `said` has been sent already.
+pub(super) async fn carry(
+    reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+    mut connection: Connection,
+    said: &[u8],
+) -> io::Result<()> {
+    let mut reader = BufReader::with_capacity(UPLOAD_BUFFER, reader);
+    let (mut upload, mut download) = (Direction::default(), Direction::default());
+    let mut framing = Framing::default();
+    framing.sent(said);
+    let carried = poll_fn(|cx| {
+        let received =
+            download.poll(cx, &mut connection, &mut writer, |it| framing.received(it))?;
+        let sent = upload.poll(cx, &mut reader, &mut connection, |bytes| {
+            framing.sent(bytes);
+            true
+        })?;
+        if received.is_ready() && sent.is_ready() { Poll::Ready(Ok(())) } else { Poll::Pending }
+    });
+    let carried = carried.await;
+    if framing.is_broken() {
+        // A destination could do this too, to chase its visitors from relay to relay. So the relay
+        // is left and goes unpaid for it, but is not branded a cheat.
+        connection.path().strike();
+        connection.path().strike();
+    }
+    carried
+}
+
+#[derive(Default)]
+struct Direction {
+    /// How much of what the source has buffered has been inspected.
+    inspected: usize,
+    ended: bool,
+}
+
+impl Direction {
+    fn poll(
+        &mut self,
+        cx: &mut Context<'_>,
+        from: &mut (impl AsyncBufRead + Unpin),
+        to: &mut (impl AsyncWrite + Unpin),
+        mut inspect: impl FnMut(&[u8]) -> bool,
+    ) -> Poll<io::Result<()>> {
+        while !self.ended {
+            let bytes = ready!(Pin::new(&mut *from).poll_fill_buf(cx))?;
+            if bytes.is_empty() {
+                ready!(Pin::new(&mut *to).poll_shutdown(cx))?;
+                self.ended = true;
+                break;
+            }
+            if !inspect(&bytes[self.inspected..]) {
+                return Poll::Ready(Err(io::ErrorKind::InvalidData.into()));
+            }
+            self.inspected = bytes.len();
+            let written = ready!(Pin::new(&mut *to).poll_write(cx, bytes))?;
+            self.inspected -= written;
+            Pin::new(&mut *from).consume(written);
+        }
+        Poll::Ready(Ok(()))
+    }
+}

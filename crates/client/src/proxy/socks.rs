@@ -1,0 +1,126 @@
+//! SOCKS5 (RFC 1928): `CONNECT`, with no authentication.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr};
+use std::sync::Arc;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tollgate_tunnel::{Denial, Target, TunnelError};
+
+use super::{Promise, REQUEST_PATIENCE};
+use crate::ConnectError;
+use crate::client::Shared;
+
+const VERSION: u8 = 5;
+const NO_AUTHENTICATION: u8 = 0;
+const NO_ACCEPTABLE_METHOD: u8 = 0xff;
+const CONNECT: u8 = 1;
+const LONGEST_REQUEST: usize = 512;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Reply {
+    Succeeded = 0,
+    Failure = 1,
+    NotAllowed = 2,
+    NetworkUnreachable = 3,
+    HostUnreachable = 4,
+    Refused = 5,
+    TimedOut = 6,
+    UnsupportedCommand = 7,
+    UnsupportedAddress = 8,
+}
+
+pub(crate) async fn serve(application: TcpStream, shared: Arc<Shared>) -> io::Result<()> {
+    let mut application = BufReader::with_capacity(LONGEST_REQUEST, application);
+    let promise = match timeout(REQUEST_PATIENCE, read_request(&mut application)).await?? {
+        Ok(target) => Promise::make(&shared, target).await.map_err(|error| Reply::to(&error)),
+        Err(reply) => Err(reply),
+    };
+    let reply = promise.as_ref().err().copied().unwrap_or(Reply::Succeeded);
+    application.write_all(&[VERSION, reply as u8, 0, 1, 0, 0, 0, 0, 0, 0]).await?;
+    let Ok(promise) = promise else { return Ok(()) };
+    let early = application.buffer().to_vec();
+    promise.keep(&shared, application.into_inner(), &early).await
+}
+
+async fn read_request(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+) -> io::Result<Result<Target, Reply>> {
+    if stream.read_u8().await? != VERSION {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    if !read_counted(stream).await?.contains(&NO_AUTHENTICATION) {
+        stream.write_all(&[VERSION, NO_ACCEPTABLE_METHOD]).await?;
+        return Err(io::ErrorKind::Unsupported.into());
+    }
+    stream.write_all(&[VERSION, NO_AUTHENTICATION]).await?;
+
+    let [version, command, _, kind] = stream.read_u32().await?.to_be_bytes();
+    let host = match kind {
+        1 => Ipv4Addr::from_bits(stream.read_u32().await?).to_string(),
+        3 => String::from_utf8_lossy(&read_counted(stream).await?).into_owned(),
+        4 => Ipv6Addr::from_bits(stream.read_u128().await?).to_string(),
+        _ => return Ok(Err(Reply::UnsupportedAddress)),
+    };
+    let port = stream.read_u16().await?;
+    Ok(match (version, command) {
+        (VERSION, CONNECT) => Ok(Target::Host { host, port }),
+        _ => Err(Reply::UnsupportedCommand),
+    })
+}
+
+async fn read_counted(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; stream.read_u8().await?.into()];
+    stream.read_exact(&mut bytes).await?;
+    Ok(bytes)
+}
+
+impl Reply {
+    fn to(error: &ConnectError) -> Self {
+        match error {
+            ConnectError::Relay(TunnelError::Denied(denial)) => match denial {
+                Denial::Forbidden => Self::NotAllowed,
+                Denial::BadTarget | Denial::NoSuchHost => Self::HostUnreachable,
+                Denial::Refused => Self::Refused,
+                Denial::TimedOut => Self::TimedOut,
+                _ => Self::Failure,
+            },
+            _ if error.is_empty_wallet() => Self::NotAllowed,
+            _ => Self::NetworkUnreachable,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn request(bytes: &[u8]) -> io::Result<Result<Target, Reply>> {
+        read_request(&mut tokio::io::join([5, 2, 2, 0].chain(bytes), tokio::io::sink())).await
+    }
+
+    #[tokio::test]
+    async fn every_kind_of_address_is_passed_on_unresolved() {
+        let v6 = [&[5, 1, 0, 4][..], &Ipv6Addr::LOCALHOST.octets(), &[1, 187]].concat();
+        for (bytes, host) in [
+            (&b"\x05\x01\x00\x01\xc0\x00\x02\x01\x01\xbb"[..], "192.0.2.1"),
+            (b"\x05\x01\x00\x03\x0bexample.org\x01\xbb", "example.org"),
+            (&v6, "::1"),
+        ] {
+            assert_eq!(
+                request(bytes).await.unwrap(),
+                Ok(Target::Host { host: host.into(), port: 443 })
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn what_is_not_supported_gets_its_own_reply() {
+        let associate = request(b"\x05\x03\x00\x01\0\0\0\0\0\0").await;
+        assert_eq!(associate.unwrap(), Err(Reply::UnsupportedCommand));
+        assert_eq!(request(b"\x05\x01\x00\x09").await.unwrap(), Err(Reply::UnsupportedAddress));
+        assert!(request(b"\x05\x01\x00\x03\xffcut short").await.is_err());
+    }
+}

@@ -1,0 +1,267 @@
+//! A user's way to the ledger, and to the network's identity, when only relays can be reached.
+//!
+//! Requests go first through the relays already connected, then straight to any validators that are
+//! known, and last through some other relay, in case all of those lie. The [`Uplink`] checks every
+//! answer, so the order is only about time.
+
+use std::net::IpAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rand::seq::{IteratorRandom, SliceRandom};
+use tokio::time::{Instant, timeout};
+use tollgate_node::files::{self, FileError, Problem};
+use tollgate_protocol::rpc::{self, Request, Response, RpcError};
+use tollgate_protocol::{Checkpoint, Contact, Endpoint, Genesis, Network, RelayId};
+use tollgate_tunnel::{Denial, Link, Tunnel, TunnelError};
+use tollgate_uplink::{Backoff, Direct, Route, Uplink};
+
+use super::roster::{Known, Place, Roster};
+use crate::{Config, Invitation, RouteHook, StartError};
+
+/// A client's network, its known relays, and an uplink over them.
+pub struct Access {
+    uplink: Uplink,
+    pub(crate) roster: Arc<Mutex<Roster>>,
+    carriers: Mutex<Vec<(RelayId, Arc<dyn Route>)>>,
+    fallbacks: Vec<Arc<dyn Route>>,
+    hook: Option<RouteHook>,
+}
+
+impl Access {
+    const FILE: &str = "relays";
+    const FORMAT: u32 = 1;
+
+    /// Finds the network from `given`, the configuration's network file, its data folder or its
+    /// invitation, in that order. It writes nothing, so it can run beside a client.
+    pub async fn find(
+        config: &Config,
+        given: Option<(Network, Vec<Endpoint>)>,
+        hook: Option<RouteHook>,
+    ) -> Result<Self, StartError> {
+        let from_file = || config.network.as_deref().map(tollgate_node::config::load_network);
+        let given = given.map(Ok).or_else(from_file).transpose()?;
+        let saved = Self::load(&config.data)?;
+        let (mut greeting, mut endpoints) = (None, Vec::new());
+        let network = match (given, &saved, &config.invite) {
+            (Some((network, given)), ..) => {
+                endpoints = given;
+                network
+            }
+            (None, Some((network, _)), _) => network.clone(),
+            (None, None, Some(invitation)) => {
+                greeting.insert(greet(invitation, config.source).await?).network.clone()
+            }
+            (None, None, None) => return Err(StartError::NoNetwork),
+        };
+        let known = saved.filter(|(saved, _)| saved.id() == network.id()).map(|(_, known)| known);
+        let mut roster = Roster::new(network.params().clone(), known.unwrap_or_default());
+        if let Some(invitation) = &config.invite {
+            if invitation.network != network.id() {
+                let (invited, own) = (invitation.network, network.id());
+                return Err(StartError::ForeignInvitation { invited, own });
+            }
+            invitation.relays.iter().for_each(|relay| roster.introduce(relay.clone()));
+        }
+
+        let (roster, uplink) = (Arc::new(Mutex::new(roster)), Uplink::new(network, Vec::new()));
+        greeting.iter().flat_map(|it| it.tip).for_each(|tip| uplink.observe(tip));
+        let link = Mutex::new(greeting.map(|greeting| (greeting.link, Instant::now())));
+        let scout = Scout { roster: roster.clone(), source: config.source, link: Arc::new(link) };
+        endpoints.shuffle(&mut rand::rng());
+        let direct =
+            |it: &Endpoint| Arc::new(Direct::new(&it.api, config.source)) as Arc<dyn Route>;
+        let fallbacks = endpoints.iter().map(direct).chain([Arc::new(scout) as _]);
+        let fallbacks = fallbacks.map(|route| hooked(hook.as_ref(), route)).collect();
+        let access = Self { uplink, roster, carriers: Mutex::default(), fallbacks, hook };
+        access.change_carriers(|_| ());
+        Ok(access)
+    }
+
+    /// The ledger.
+    pub fn uplink(&self) -> &Uplink {
+        &self.uplink
+    }
+
+    /// An invitation to up to three known relays, or `None` if none is known. It prefers relays that
+    /// have not failed, leads with an exit, and is shortest when none is behind NAT.
+    pub fn invitation(&self) -> Option<Invitation> {
+        let mut relays: Vec<_> = self.roster.lock().known.relays.values().cloned().collect();
+        relays.shuffle(&mut rand::rng());
+        relays.sort_by_key(|it| {
+            (it.rests[0].is_some(), it.contact.via.is_some(), it.score.is_none())
+        });
+        let exit = relays.iter().position(|relay| relay.exit).unwrap_or(0);
+        relays.get_mut(..=exit)?.rotate_right(1);
+        let introduce =
+            |it: super::roster::Entry| crate::Introduction { contact: it.contact, exit: it.exit };
+        let relays = relays.into_iter().take(3).map(introduce).collect();
+        Some(Invitation { network: self.uplink.network().id(), relays, gift: None })
+    }
+
+    pub(crate) fn add_carrier(&self, tunnel: &Tunnel) {
+        let route = hooked(self.hook.as_ref(), Arc::new(Carrier(tunnel.clone())));
+        self.change_carriers(|carriers| carriers.push((tunnel.relay(), route)));
+    }
+
+    pub(crate) fn remove_carrier(&self, relay: RelayId) {
+        if self.carriers.lock().iter().any(|(carrier, _)| *carrier == relay) {
+            self.change_carriers(|carriers| carriers.retain(|(carrier, _)| *carrier != relay));
+        }
+    }
+
+    /// Saves the genesis and the relays, without which a user behind a firewall cannot come back.
+    pub(crate) async fn save(&self, folder: &Path) {
+        let saved = (self.uplink.network().genesis().clone(), self.roster.lock().known.clone());
+        let path = folder.join(Self::FILE);
+        let write = tokio::task::spawn_blocking(move || files::save(&path, Self::FORMAT, &saved));
+        if let Ok(Err(error)) = write.await {
+            tracing::warn!("the list of relays was not saved: {error}");
+        }
+    }
+
+    fn load(folder: &Path) -> Result<Option<(Network, Known)>, FileError> {
+        match files::load::<(Genesis, Known)>(&folder.join(Self::FILE), Self::FORMAT) {
+            Err(error) if matches!(error.problem, Problem::Damaged) => Ok(None),
+            saved => {
+                Ok(saved?.and_then(|(genesis, known)| Some((Network::new(genesis).ok()?, known))))
+            }
+        }
+    }
+
+    fn change_carriers(&self, change: impl FnOnce(&mut Vec<(RelayId, Arc<dyn Route>)>)) {
+        let mut carriers = self.carriers.lock();
+        change(&mut carriers);
+        let routes = carriers.iter().map(|(_, route)| route).chain(&self.fallbacks);
+        self.uplink.set_ranked_routes(routes.cloned().collect());
+    }
+}
+
+fn hooked(hook: Option<&RouteHook>, route: Arc<dyn Route>) -> Arc<dyn Route> {
+    match hook {
+        Some(hook) => hook(route),
+        None => route,
+    }
+}
+
+/// Through a relay that is in use.
+struct Carrier(Tunnel);
+
+#[async_trait]
+impl Route for Carrier {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        self.0.rpc(request).await.map_err(unanswered)
+    }
+}
+
+/// Through any known relay, and a different one every few seconds.
+struct Scout {
+    roster: Arc<Mutex<Roster>>,
+    source: Option<IpAddr>,
+    link: Arc<Mutex<Option<(Link, Instant)>>>,
+}
+
+impl Scout {
+    const KEPT_FOR: Duration = Duration::from_secs(5);
+
+    async fn link(&self) -> Option<Link> {
+        let kept = self.link.lock().clone().filter(|(_, since)| since.elapsed() < Self::KEPT_FOR);
+        if let Some((link, _)) = kept {
+            return Some(link);
+        }
+        let contacts = {
+            let roster = self.roster.lock();
+            let idle = roster.idle(Place::First, true, Instant::now());
+            idle.map(|entry| entry.contact.clone()).sample(&mut rand::rng(), 3)
+        };
+        // Some may be blocked, so the others follow without waiting for a failure.
+        let connect = |(turn, contact): (u32, Contact)| async move {
+            tokio::time::sleep(turn * Duration::from_millis(700)).await;
+            Link::connect(&contact, self.source).await.ok()
+        };
+        let attempts: FuturesUnordered<_> = (0..).zip(contacts).map(connect).collect();
+        let link = attempts.filter_map(std::future::ready).next().await?;
+        *self.link.lock() = Some((link.clone(), Instant::now()));
+        Some(link)
+    }
+}
+
+#[async_trait]
+impl Route for Scout {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let reply = self.link().await.ok_or(RpcError::Unreachable)?.rpc(request).await;
+        let (link, patience) = (self.link.clone(), Self::KEPT_FOR);
+        tokio::spawn(async move {
+            tokio::time::sleep(patience).await;
+            link.lock().take_if(|(_, since)| since.elapsed() >= patience);
+        });
+        reply.inspect_err(|_| *self.link.lock() = None).map_err(unanswered)
+    }
+}
+
+fn unanswered(error: TunnelError) -> RpcError {
+    if error == Denial::Busy.into() { RpcError::Busy } else { RpcError::Unreachable }
+}
+
+/// What an invited relay said at first meeting, checked against the invitation.
+struct Greeting {
+    network: Network,
+    tip: Option<Checkpoint>,
+    link: Link,
+}
+
+/// Asks all of an invitation's relays at once, and takes the first true answer.
+async fn greet(invitation: &Invitation, source: Option<IpAddr>) -> Result<Greeting, StartError> {
+    const PATIENCE: Duration = Duration::from_secs(15);
+    let mut failure = StartError::Unanswered("no answer in time".into());
+    let greet = |contact| async move {
+        let link = Link::connect(contact, source).await.map_err(|error| error.to_string())?;
+        let ask = async |request| {
+            let reply =
+                link.rpc(rpc::encode(&request).into()).await.map_err(|it| it.to_string())?;
+            rpc::decode_reply(&reply).map_err(|it| it.to_string())?.map_err(|it| it.to_string())
+        };
+        let (file, tip) = tokio::join!(ask(Request::Network), ask(Request::Tip));
+        let Response::Network(file) = file? else { return Ok(None) };
+        let network = Network::new(file.genesis).ok().filter(|it| it.id() == invitation.network);
+        Ok::<_, String>(network.map(|network| {
+            let tip = if let Ok(Response::Tip(tip)) = tip {
+                tip.verify(&network).ok().copied()
+            } else {
+                None
+            };
+            Greeting { network, tip, link }
+        }))
+    };
+    let persist = |contact| async move {
+        let mut backoff = Backoff::default();
+        for _ in 0..4 {
+            match greet(contact).await {
+                Err(_) => backoff.pause().await,
+                answer => return answer,
+            }
+        }
+        greet(contact).await
+    };
+    let mut asked: FuturesUnordered<_> =
+        invitation.relays.iter().map(|it| persist(&it.contact)).collect();
+    let first = async {
+        while let Some(answer) = asked.next().await {
+            match answer {
+                Ok(Some(greeting)) => return Some(greeting),
+                Ok(None) => failure = StartError::ForeignRelays,
+                Err(_) if matches!(failure, StartError::ForeignRelays) => {}
+                Err(error) => failure = StartError::Unanswered(error),
+            }
+        }
+        None
+    };
+    let first = timeout(PATIENCE, first).await;
+    first.ok().flatten().ok_or(failure)
+}

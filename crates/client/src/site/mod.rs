@@ -1,0 +1,78 @@
+//! What a client serves to its user: a page, metrics, a health check and JSON.
+
+mod page;
+pub(crate) mod status;
+
+use std::fmt;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::routing::get;
+use axum::{Json, Router};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::DescriptorEncoder;
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use tollgate_node::web;
+
+use crate::ConnectError;
+use crate::client::Shared;
+
+pub(crate) fn routes(shared: Arc<Shared>) -> Router {
+    type Client = State<Arc<Shared>>;
+    let mut registry = Registry::with_prefix("tollgate_client");
+    registry.register_collector(Box::new(Metrics(shared.clone())));
+    let watched = shared.clone();
+    let health = move || match watched.status() {
+        status if status.ready => Ok(()),
+        status => Err(status.trouble.unwrap_or_else(|| ConnectError::NoRelay.to_string())),
+    };
+    Router::new()
+        .route("/", get(async |State(it): Client| page::render(&it.status(), &it.wallet)))
+        .route("/v1/status", get(async |State(it): Client| Json(it.status())))
+        .route("/v1/channels", get(async |State(it): Client| Json(it.wallet.channels())))
+        .with_state(shared)
+        .merge(web::common_routes(registry, health))
+}
+
+struct Metrics(Arc<Shared>);
+
+impl Collector for Metrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let (status, channels) = (self.0.status(), self.0.wallet.channels());
+        let streams: usize = status.paths.iter().map(|path| path.streams).sum();
+        let open = channels.iter().filter(|channel| channel.open).count();
+        for (name, help, value) in [
+            ("ready", "Whether a connection could be made at once.", status.ready.into()),
+            ("credit_bytes", "All of the wallet's credit.", status.balance.total().0),
+            (
+                "prepaid_bytes",
+                "The part of it that is in open channels.",
+                status.balance.channels.0,
+            ),
+            ("channels", "Open channels.", open as u64),
+            ("paths", "Paths that are up.", status.paths.len() as u64),
+            ("streams", "Connections being carried.", streams as u64),
+            ("known_relays", "Relays whose addresses are known.", status.known_relays as u64),
+        ] {
+            encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
+        }
+        for (name, help, value) in [
+            ("signed_bytes", "Bytes paid for.", self.0.wallet.signed_since_opening().0),
+            ("connections", "Connections asked of relays.", status.connections),
+            ("failed_connections", "Connections given up on.", status.failed_connections),
+            ("departures", "Relays left or passed over.", status.departures),
+        ] {
+            let mut counter = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+            counter
+                .encode_counter::<prometheus_client::encoding::NoLabelSet, _, u64>(&value, None)?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Debug for Metrics {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Metrics")
+    }
+}
