@@ -89,6 +89,8 @@ document! {
     pub struct Track {
         /// What the last two committees that reached a figure found, newest first. Zero is none.
         pub measured_bps: [Rate; 2],
+        /// By how much their turns fell short of the majority's figure, for the last three.
+        pub shortfalls_ppm: [u64; 3],
         /// The last few audits, newest first.
         pub audits_bps: Vec<Rate>,
     }

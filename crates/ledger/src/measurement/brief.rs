@@ -16,7 +16,7 @@ pub(super) struct Standing {
 
 impl Standing {
     pub fn confirmed(level: Rate) -> Self {
-        let track = Track { measured_bps: [level; 2], audits_bps: Vec::new() };
+        let track = Track { measured_bps: [level; 2], ..Track::default() };
         Self { track, earned: ByteCount::ZERO, claim: level, withheld: 0 }
     }
 

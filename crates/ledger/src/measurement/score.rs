@@ -3,8 +3,9 @@
 //!
 //! 1. The highest figure that a majority of the committee reached, a missing report being zero, and
 //!    no more than the relay's claim. If that is zero the score is withheld.
-//! 2. No more than the mean of the votes, with none counted above that figure and the lowest left
-//!    out. Otherwise being fast for five turns in nine would be as good as being fast.
+//! 2. Less the share by which turns fell short of that figure, on average. Otherwise being fast for
+//!    five turns in nine would be as good as being fast. Liars cause shortfalls too, so either the
+//!    worst two of this epoch are forgiven, or a tenth of the last four epochs, whichever is less kind.
 //! 3. The relays at one address get no more together than a majority found them to carry at once.
 //! 4. No more than one of the last two committees found, or the starter level if there was none.
 //! 5. No more than an eighth over what most of the last five audits found.
@@ -18,6 +19,8 @@ use tollgate_protocol::{
 
 /// How many audits are remembered.
 const AUDITS: usize = 5;
+/// Shares are in millionths.
+const WHOLE: u64 = 1_000_000;
 
 /// What is known about one relay.
 pub(super) struct Evidence {
@@ -104,7 +107,7 @@ fn blank(relay: &RosterRelay, committee: &[SeatId], evidence: Evidence) -> Measu
 /// Steps 1 and 2.
 fn count_votes(row: &mut Measurement) {
     let seats = row.committee.len();
-    let reached = majority(row.reports.iter().map(|vote| vote.bps), seats);
+    let reached = reached(row);
     let figure = reached.min(row.claim_bps);
     if figure == Rate::ZERO {
         row.reason = match row.reports.len() {
@@ -116,7 +119,14 @@ fn count_votes(row: &mut Measurement) {
     }
     row.capacity_bps = Some(figure);
     row.reason = if figure < reached { Reason::Claim } else { Reason::Majority };
-    lower(row, steady(&row.reports, figure), Reason::Uneven);
+    let (shortfalls, [a, b, c]) = (shortfalls(row), row.before.shortfalls_ppm);
+    let now = mean(&shortfalls[..shortfalls.len().saturating_sub(2)]);
+    let lately = mean(&[mean(&shortfalls), a, b, c]).saturating_sub(WHOLE / 10);
+    lower(row, figure.part(Rate(WHOLE - now.max(lately)), Rate(WHOLE)), Reason::Uneven);
+}
+
+fn reached(row: &Measurement) -> Rate {
+    majority(row.reports.iter().map(|vote| vote.bps), row.committee.len())
 }
 
 /// The highest figure that more than half of so many seats reached.
@@ -126,15 +136,23 @@ fn majority(figures: impl Iterator<Item = Rate>, seats: usize) -> Rate {
     figures.get(seats / 2).copied().unwrap_or(Rate::ZERO)
 }
 
-/// The mean of step 2. A seat that was silent, or whose own link was full, saw nothing slow; nor did
-/// one within a sixth of the majority, since honest turns differ by that much.
-fn steady(votes: &[Vote], figure: Rate) -> Rate {
-    let saw_slow =
-        |vote: &&Vote| vote.finding != Finding::SeatLimited && vote.bps.0 < figure.0 / 6 * 5;
-    let shortfalls = || votes.iter().filter(saw_slow).map(|vote| u128::from(figure.0 - vote.bps.0));
-    let shortfall = shortfalls().sum::<u128>() - shortfalls().max().unwrap_or(0);
-    let mean = shortfall.checked_div(votes.len() as u128 - 1).unwrap_or(0);
-    Rate(figure.0 - u64::try_from(mean).expect("no shortfall exceeds the figure"))
+/// By how many millionths each turn fell short, least first. A seat that was silent, or whose own
+/// link was full, saw nothing slow; nor did one within a sixth, since honest turns differ by that.
+fn shortfalls(row: &Measurement) -> Vec<u64> {
+    let figure = reached(row).min(row.claim_bps);
+    let shortfall = |vote: &Vote| match vote.finding {
+        Finding::SeatLimited => 0,
+        _ if vote.bps.0 >= figure.0 / 6 * 5 => 0,
+        _ => Rate(WHOLE).part(figure - vote.bps, figure).0,
+    };
+    let mut shortfalls: Vec<_> = row.reports.iter().map(shortfall).collect();
+    shortfalls.sort_unstable();
+    shortfalls
+}
+
+fn mean(shares: &[u64]) -> u64 {
+    let sum = shares.iter().map(|&share| share.min(WHOLE)).sum::<u64>();
+    sum.checked_div(shares.len() as u64).unwrap_or(0)
 }
 
 /// Step 3. Without it, identities on one link could each be fast for a different majority.
@@ -159,7 +177,9 @@ fn share_link(rows: &mut [Measurement]) {
 fn weigh_history(params: &Params, mut row: Measurement) -> (Measurement, Track) {
     let [last, before] = row.before.measured_bps;
     let audits = row.reports.iter().filter_map(|vote| vote.audit_bps);
+    let [a, b, c] = row.before.shortfalls_ppm;
     let track = Track {
+        shortfalls_ppm: row.capacity_bps.map_or([a, b, c], |_| [mean(&shortfalls(&row)), a, b]),
         measured_bps: row.capacity_bps.map_or([last, before], |figure| [figure, last]),
         audits_bps: audits.chain(row.before.audits_bps.iter().copied()).take(AUDITS).collect(),
     };

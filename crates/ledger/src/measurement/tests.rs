@@ -110,7 +110,14 @@ fn without_a_majority_the_score_is_withheld_and_the_confirmed_level_keeps() {
 #[test]
 fn being_fast_for_five_turns_in_nine_scores_about_the_average() {
     let votes = [100, 100, 100, 100, 100, 30, 30, 30, 30];
-    assert_eq!(World::established().vote(&votes), (Some(73), Reason::Uneven));
+    assert_eq!(World::established().vote(&votes), (Some(80), Reason::Uneven));
+}
+
+#[test]
+fn failing_two_turns_in_nine_is_forgiven_once_and_not_as_a_habit() {
+    let mut world = World::established();
+    let scores = [(); 4].map(|()| world.vote(&[0, 0, 100, 100, 100, 100, 100, 100, 100]).0);
+    assert_eq!(scores, [100, 98, 93, 87].map(Some));
 }
 
 #[test]
