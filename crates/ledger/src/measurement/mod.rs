@@ -27,7 +27,7 @@ pub use self::score::{Discrepancy, replay_scores};
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Measurer {
     round: Round,
-    /// Of the relays on the last settled roster.
+    /// Of the bonded relays that have been on a roster.
     standings: Arc<BTreeMap<RelayId, Standing>>,
     /// Of the seats on the newest roster.
     revealed: BTreeMap<SeatId, Revealed>,
@@ -69,6 +69,9 @@ struct Ballot {
 impl Measurer {
     /// Begins an epoch with all who are bonded, and adds to the roster what earlier epochs found.
     pub fn freeze(&mut self, params: &Params, mut roster: Roster) -> Arc<Roster> {
+        Arc::make_mut(&mut self.standings).retain(|&relay, _| roster.relay_place(relay).is_some());
+        let epoch = roster.epoch;
+        roster.relays.retain(|it| brief::is_due(params, epoch, it, self.standings.get(&it.id)));
         for relay in &mut roster.relays {
             brief::fill_in(params, relay, self.standings.get(&relay.id));
         }
@@ -185,14 +188,15 @@ impl Measurer {
             }
         };
         let mut scored = Scored::default();
-        let mut standings = BTreeMap::new();
+        let standings = Arc::make_mut(&mut self.standings);
         for (row, track) in verdicts {
-            standings
-                .insert(row.relay, Standing::after(&row, track, self.standings.get(&row.relay)));
-            scored.scores.extend(row.capacity_bps.map(|score| (row.relay, (score, epoch))));
+            let standing = Standing::after(epoch, &row, track, standings.get(&row.relay));
+            standings.insert(row.relay, standing);
             scored.measurements.push(row);
         }
-        self.standings = Arc::new(standings);
+        let live =
+            |(&relay, standing): (_, &Standing)| Some((relay, standing.score(params, epoch)?));
+        scored.scores = standings.iter().filter_map(live).collect();
         scored.slashed = std::mem::take(&mut self.faulty).into_iter().collect();
         reports.retain(|seat, _| scored.slashed.binary_search(seat).is_err());
         let each = fees.0.checked_div(reports.values().sum()).unwrap_or(0);

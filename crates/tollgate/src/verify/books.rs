@@ -106,7 +106,8 @@ impl Books {
         let inherited = self.last.is_none() && self.network.genesis().snapshot.is_some();
         for row in rows.iter().filter(|_| !inherited) {
             let before = self.tracks.remove(&row.relay).unwrap_or_default();
-            require(row.before == before, Breach::Track(row.relay))?;
+            // A relay that left and came back starts afresh.
+            require([before, Track::default()].contains(&row.before), Breach::Track(row.relay))?;
         }
         let tracks = match draw.map(|proof| proof.verify(&self.network)) {
             Some(Ok(draw)) => replay_scores(self.network.params(), &draw, rows)?,
@@ -115,7 +116,7 @@ impl Books {
             }
             _ => return Err(Breach::Undrawn),
         };
-        self.tracks = rows.iter().map(|row| row.relay).zip(tracks).collect();
+        self.tracks.extend(rows.iter().map(|row| row.relay).zip(tracks));
         Ok(())
     }
 
