@@ -1,8 +1,10 @@
 //! The whole state, and what can be read from it.
 
+use std::sync::Arc;
+
 use tollgate_protocol::{
     AccountId, AccountState, Amount, Beacon, Blinded, ChannelId, ChannelState, Checkpoint,
-    Denomination, Digest, Epoch, Generation, Network, PublicKey, Role, Supply,
+    Denomination, Digest, Draw, Epoch, Generation, Network, PublicKey, Role, Supply,
 };
 
 use crate::Candidate;
@@ -83,6 +85,11 @@ impl Ledger {
     /// The beacon that may be signed and is not in the log yet.
     pub fn awaited_beacon(&self) -> Option<Beacon> {
         self.state.measurer.awaited()
+    }
+
+    /// The committees of the epoch being measured, once they are drawn.
+    pub fn draw(&self) -> Option<&Arc<Draw>> {
+        self.state.measurer.committees()
     }
 
     /// Who should be the validators, in order of id.

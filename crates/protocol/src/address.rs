@@ -19,7 +19,7 @@ byte_string! {
 
 message! {
     /// One subscriber's line: an IPv4 address, or an IPv6 /56.
-    #[derive(Copy)]
+    #[derive(Copy, PartialOrd, Ord)]
     pub struct Line(IpAddr);
 
     /// How to reach a relay: all that a client needs to connect.

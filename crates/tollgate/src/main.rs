@@ -4,6 +4,7 @@ mod client;
 mod found;
 mod output;
 mod prober;
+mod validator;
 mod verify;
 
 use std::process::ExitCode;
@@ -36,6 +37,8 @@ enum Command {
     Client(client::Arguments),
     Found(found::Arguments),
     Prober(prober::Arguments),
+    #[command(subcommand)]
+    Validator(validator::Command),
     Verify(verify::Arguments),
     /// Print a shell's completions.
     #[command(after_help = "Example:\n  source <(tollgate completions bash)")]
@@ -68,6 +71,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
         }
         Command::Found(arguments) => found::run(arguments, output),
         Command::Prober(arguments) => runtime()?.block_on(prober::run(arguments, output)),
+        Command::Validator(command) => runtime()?.block_on(validator::run(command)),
         Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -195,12 +195,14 @@ impl Uplink {
     /// The certificate for the line that validators see this node on. A liar can name another
     /// line; pass the one expected, if it is known.
     pub async fn line(&self, expected: Option<Line>) -> Result<Certified<Line>, CallError> {
-        self.ask(&Request::Line, |response| {
-            let Response::Line(line) = response else { return None };
-            let named = *line.verify(self.network()).ok()?;
-            expected.is_none_or(|expected| expected == named).then_some(line)
-        })
-        .await
+        // Each validator signs only what it sees for itself, so they are all asked at once.
+        self.with_patience(std::time::Duration::ZERO)
+            .ask(&Request::Line, |response| {
+                let Response::Line(line) = response else { return None };
+                let named = *line.verify(self.network()).ok()?;
+                expected.is_none_or(|expected| expected == named).then_some(line)
+            })
+            .await
     }
 
     /// Tells every validator where a relay is, and returns how many said that they took note.

@@ -110,7 +110,7 @@ impl Measurer {
     }
 
     /// The committees of the epoch being measured, once they are drawn.
-    fn committees(&self) -> Option<&Arc<Draw>> {
+    pub fn committees(&self) -> Option<&Arc<Draw>> {
         let Round::Drawn(draw, _) = &self.round else { return None };
         Some(draw)
     }

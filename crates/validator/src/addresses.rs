@@ -1,0 +1,127 @@
+//! Relays' addresses: certificates for their lines, and the directory.
+//!
+//! A validator signs a line only when a request reaches it from that line, and never on a peer's
+//! word. So a relay asks all of them, and no liar can have other people's lines signed in order to
+//! learn whose tag is whose.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::RwLock;
+use tollgate_directory::{Directory, DirectorySecret};
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{
+    Certified, Descriptor, Discover, Epoch, Line, Listing, Locate, RelayId, Role, Signed,
+};
+
+use crate::archive::Archive;
+use crate::context::Context;
+use crate::limit::Limit;
+use crate::settled::Settled;
+
+const REMEMBERED_LINES: usize = 1 << 17;
+
+pub struct Addresses {
+    context: Arc<Context>,
+    directory: Arc<RwLock<Directory>>,
+    /// The newest settled epoch, from which listings take their scores.
+    standings: Mutex<Option<Arc<Settled>>>,
+    lines: Mutex<BTreeMap<Line, Certified<Line>>>,
+    signings: Limit<Line>,
+}
+
+impl Addresses {
+    pub fn start(context: Arc<Context>, archive: Arc<Archive>) -> Arc<Self> {
+        let this = Arc::new(Self {
+            directory: Arc::new(RwLock::new(Directory::new(context.network.clone()))),
+            standings: Mutex::default(),
+            lines: Mutex::default(),
+            signings: Limit::new(10, 500),
+            context,
+        });
+        let unlocked = this.clone();
+        this.context.spawn(async move {
+            let secret = unlocked.context.engine.sign(DirectorySecret).await;
+            unlocked.directory.write().await.unlock(&secret);
+        });
+        this.context.spawn(this.clone().follow(archive));
+        this
+    }
+
+    /// The certificate for the line that a request came from.
+    pub async fn line(&self, line: Line) -> Result<Certified<Line>, RpcError> {
+        if let Some(known) = self.lines.lock().get(&line) {
+            return Ok(known.clone());
+        }
+        if !self.signings.allows(line, 1, self.context.now()) {
+            return Err(RpcError::Busy);
+        }
+        let certified = self.context.engine.sign(line).await;
+        let mut lines = self.lines.lock();
+        if lines.len() >= REMEMBERED_LINES {
+            lines.clear();
+        }
+        lines.insert(line, certified.clone());
+        Ok(certified)
+    }
+
+    pub async fn is_bonded(&self, relay: RelayId) -> bool {
+        self.context.ledger.read().await.stake(relay.key(), Role::Relay).is_some()
+    }
+
+    pub async fn announce(&self, descriptor: Signed<Descriptor>) -> Result<(), RpcError> {
+        let (bonded, now) = (self.is_bonded(descriptor.signer()).await, self.context.tip().time);
+        let mut directory = self.directory.clone().write_owned().await;
+        self.context.host.compute(move || directory.announce(descriptor, |_| bonded, now)).await
+    }
+
+    pub async fn discover(&self, request: Signed<Discover>) -> Result<Vec<Listing>, RpcError> {
+        let now = self.context.tip().time;
+        self.list(move |directory| directory.discover(&request, now)).await
+    }
+
+    pub async fn locate(&self, request: Signed<Locate>) -> Result<Vec<Listing>, RpcError> {
+        let draw = self.context.ledger.read().await.draw().cloned();
+        let is_drawn = move |seat, epoch, relay| {
+            let draw = draw.as_ref().filter(|draw| draw.roster().epoch == epoch);
+            draw.is_some_and(|draw| draw.place(seat, relay).is_some())
+        };
+        self.list(move |directory| directory.locate(&request, is_drawn)).await
+    }
+
+    async fn list(
+        &self,
+        pick: impl FnOnce(&Directory) -> Result<Vec<Signed<Descriptor>>, RpcError> + Send + 'static,
+    ) -> Result<Vec<Listing>, RpcError> {
+        let directory = self.directory.clone().read_owned().await;
+        let _worker = self.context.workers.acquire().await;
+        let picked = self.context.host.compute(move || pick(&directory)).await?;
+        let settled = self.standings.lock().clone();
+        let listing = |descriptor: Signed<Descriptor>| {
+            let relay = descriptor.signer();
+            let standing = settled.as_ref().and_then(|it| it.payouts.prove(relay, &it.summary));
+            Listing { descriptor, standing }
+        };
+        Ok(picked.into_iter().map(listing).collect())
+    }
+
+    async fn follow(self: Arc<Self>, archive: Arc<Archive>) {
+        let mut next = Epoch(0);
+        loop {
+            let settled = archive.newest_from(next).await;
+            next = settled.epoch().next();
+            *self.standings.lock() = Some(settled.clone());
+            let mut directory = self.directory.clone().write_owned().await;
+            let ledger = self.context.ledger.clone().read_owned().await;
+            let now = self.context.tip().time;
+            let settle = move || {
+                let is_bonded = |relay: RelayId| ledger.stake(relay.key(), Role::Relay).is_some();
+                directory.settle(settled.payouts.rows(), is_bonded, now);
+                directory.known()
+            };
+            let known = self.context.host.compute(settle).await;
+            self.context.metrics.known_relays.set(known as i64);
+        }
+    }
+}

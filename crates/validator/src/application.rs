@@ -1,0 +1,63 @@
+//! What this validator proposes, votes for and signs when the engine asks.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tollgate_directory::DirectorySecret;
+use tollgate_engine::{Application, Block, Subject, Watch};
+
+use crate::Validator;
+use crate::batch::Payload;
+
+/// How long a validator that is a block behind its asker takes to make up its mind.
+const ENDORSE_WITHIN: Duration = Duration::from_secs(2);
+
+/// The engine needs this before it starts, and the validator needs the engine. Until the validator
+/// exists, and after it is gone, it proposes nothing and abstains.
+#[derive(Default)]
+pub struct Deputy(Watch<Weak<Validator>>);
+
+impl Deputy {
+    pub fn stand_for(&self, validator: &Arc<Validator>) {
+        self.0.set(Arc::downgrade(validator));
+    }
+}
+
+#[async_trait]
+impl Application for Deputy {
+    fn propose(&self, ancestors: &[Block]) -> Bytes {
+        let Some(validator) = self.0.read(Weak::upgrade) else { return Bytes::new() };
+        let Validator { context, spread, intake, .. } = &*validator;
+        let max_liars = context.committee().max_faults();
+        let drained = intake.backlog(|backlog| backlog.drained(max_liars, context.now()));
+        Payload { drained, batches: spread.select(ancestors) }.encode()
+    }
+
+    async fn verify(&self, block: &Block) -> bool {
+        let Some(payload) = Payload::decode(&block.payload) else { return false };
+        self.0.find(Weak::upgrade).await.spread.secure(block, &payload).await
+    }
+
+    async fn endorse(&self, subject: &Subject, evidence: &[u8]) -> bool {
+        let validator = self.0.find(Weak::upgrade).await;
+        let network = validator.context.network.id();
+        let endorses = async {
+            if let Subject::Notes(notes) = subject {
+                validator.mint.endorses(notes, evidence).await
+            } else if let Some(checkpoint) = subject.statement(network) {
+                validator.certifier.endorses(checkpoint).await
+            } else if let Some(summary) = subject.statement(network) {
+                validator.archive.endorses(&summary).await
+            } else if let Some(beacon) = subject.statement(network) {
+                validator.draws.endorses(beacon).await
+            } else if let Some(seal) = subject.statement(network) {
+                validator.snapshots.endorses(seal)
+            } else {
+                subject.statement::<DirectorySecret>(network).is_some()
+            }
+        };
+        validator.context.host.within(ENDORSE_WITHIN, endorses).await.unwrap_or(false)
+    }
+}

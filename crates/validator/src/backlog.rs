@@ -1,0 +1,161 @@
+//! When a leader may say that an epoch's claims have drained, so that its grace can end.
+//!
+//! Under load some claim is always on its way, so "is anything waiting?" would stretch every grace
+//! to its limit. Instead each validator fixes a cutoff soon after the epoch's end, and is *behind*
+//! while a staked sender's claims from before it are not executed. While senders with nothing else
+//! waiting still queue for long, the whole validator is congested, and the cutoff moves along.
+//!
+//! Validators tell each other when they are behind. A word that only liars could be giving is
+//! honoured for just so long: by then relays have turned to other validators.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tollgate_protocol::{Epoch, ValidatorId};
+
+/// A queue this slow for a sender's first transaction is congested.
+const CONGESTED: Duration = Duration::from_millis(250);
+/// How long a peer's word stands unless it is repeated.
+const WORD_LASTS: Duration = Duration::from_millis(1000);
+/// Longer than a relay waits for one validator.
+const LONE_WORD_LASTS: Duration = Duration::from_millis(2000);
+
+#[derive(Default)]
+pub struct Backlog {
+    waiting: BTreeSet<Ticket>,
+    tickets: u64,
+    closing: Option<Closing>,
+}
+
+/// Stands for one transaction of claims or reports, from its arrival to its execution.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket {
+    arrived: Duration,
+    serial: u64,
+}
+
+struct Closing {
+    epoch: Epoch,
+    cutoff: Duration,
+    /// When an honest validator was last surely behind.
+    agreed: Duration,
+    /// When each peer last said that it was.
+    peers: BTreeMap<ValidatorId, Duration>,
+}
+
+impl Backlog {
+    pub fn arrive(&mut self, now: Duration) -> Ticket {
+        self.tickets += 1;
+        let ticket = Ticket { arrived: now, serial: self.tickets };
+        self.waiting.insert(ticket);
+        ticket
+    }
+
+    /// A transaction that had none of its sender's ahead of it has reached the front of the queue.
+    pub fn served_first(&mut self, ticket: Ticket, now: Duration) {
+        if let Some(closing) = &mut self.closing
+            && now > ticket.arrived + CONGESTED
+        {
+            closing.cutoff = closing.cutoff.max(now);
+        }
+    }
+
+    pub fn leave(&mut self, ticket: Ticket) {
+        self.waiting.remove(&ticket);
+    }
+
+    /// Follows the ledger: which epoch has ended and is not settled, if any.
+    pub fn follow(&mut self, epoch: Option<Epoch>, grace: Duration, now: Duration) {
+        if epoch != self.closing.as_ref().map(|closing| closing.epoch) {
+            // The end is seen here a block late, and what comes before the cutoff needs another.
+            let cutoff = now + grace / 2;
+            self.closing = epoch.map(|epoch| Closing {
+                epoch,
+                cutoff,
+                agreed: cutoff,
+                peers: BTreeMap::new(),
+            });
+        }
+    }
+
+    /// Takes note of a committee member's [`Self::word`].
+    pub fn hear(&mut self, peer: ValidatorId, (epoch, behind): (Epoch, bool), now: Duration) {
+        if let Some(closing) = self.closing.as_mut().filter(|closing| closing.epoch == epoch) {
+            if behind {
+                closing.peers.insert(peer, now)
+            } else {
+                closing.peers.remove(&peer)
+            };
+        }
+    }
+
+    /// The closing epoch, and whether this validator is behind with it.
+    pub fn word(&self) -> Option<(Epoch, bool)> {
+        let Closing { epoch, cutoff, .. } = self.closing.as_ref()?;
+        Some((*epoch, self.waiting.first().is_some_and(|oldest| oldest.arrived <= *cutoff)))
+    }
+
+    /// The closing epoch, if there is no reason to keep it open.
+    pub fn drained(&mut self, max_liars: usize, now: Duration) -> Option<Epoch> {
+        let (epoch, behind) = self.word()?;
+        let closing = self.closing.as_mut()?;
+        closing.peers.retain(|_, said| now < *said + WORD_LASTS);
+        if behind || closing.peers.len() > max_liars {
+            closing.agreed = closing.agreed.max(now);
+            return None;
+        }
+        let heeded = !closing.peers.is_empty() && now < closing.agreed + LONE_WORD_LASTS;
+        (now >= closing.cutoff && !heeded).then_some(epoch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EPOCH: Epoch = Epoch(3);
+
+    fn ms(ms: u64) -> Duration {
+        Duration::from_millis(ms)
+    }
+
+    fn closing() -> Backlog {
+        let mut backlog = Backlog::default();
+        backlog.follow(Some(EPOCH), ms(2000), ms(0));
+        backlog
+    }
+
+    #[test]
+    fn claims_that_came_in_time_hold_the_epoch_open_and_later_ones_do_not() {
+        let mut backlog = closing();
+        assert_eq!(backlog.drained(1, ms(500)), None);
+        let early = backlog.arrive(ms(900));
+        backlog.arrive(ms(1100));
+        assert_eq!(backlog.drained(1, ms(5000)), None);
+        backlog.leave(early);
+        assert_eq!(backlog.drained(1, ms(5000)), Some(EPOCH));
+    }
+
+    #[test]
+    fn in_congestion_claims_that_came_late_count_too() {
+        let mut backlog = closing();
+        let (early, late) = (backlog.arrive(ms(900)), backlog.arrive(ms(1100)));
+        backlog.served_first(early, ms(1500));
+        backlog.leave(early);
+        assert_eq!(backlog.drained(1, ms(2000)), None);
+        backlog.leave(late);
+        assert_eq!(backlog.drained(1, ms(2000)), Some(EPOCH));
+    }
+
+    #[test]
+    fn one_validator_delays_an_epoch_briefly_and_two_for_as_long_as_they_say() {
+        let drained_at = |peers: u8, now| {
+            let mut backlog = closing();
+            for peer in 0..peers {
+                backlog.hear(ValidatorId([peer; 32]), (EPOCH, true), ms(now));
+            }
+            backlog.drained(1, ms(now)).is_some()
+        };
+        assert!(!drained_at(1, 2900) && drained_at(1, 3000) && !drained_at(2, 9000));
+    }
+}

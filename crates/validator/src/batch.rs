@@ -1,0 +1,148 @@
+//! Batches of transactions, and the payload by which a block names them.
+//!
+//! Every validator spreads the transactions that it admitted, and leaders order only digests. A
+//! batch can be named by blocks up to its `expires`, so whoever voted for such a block knows how
+//! long to keep it without remembering the vote.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tollgate_engine::MAX_PAYLOAD_BYTES;
+use tollgate_protocol::{Digest, Epoch, Transaction, ValidatorId, codec};
+
+const VERSION: u8 = 1;
+
+/// An encoded batch whose header has been read. Clones are cheap.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    /// Its name.
+    pub digest: Digest,
+    /// The validator that admitted its transactions.
+    pub origin: ValidatorId,
+    /// The height of the last block that may name it.
+    pub expires: u64,
+    /// All of it, the header included.
+    pub bytes: Bytes,
+}
+
+/// How a block names a batch. The size lets a voter refuse an oversized block before fetching it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    /// Which batch.
+    pub digest: Digest,
+    /// Its length in bytes.
+    pub size: u32,
+}
+
+/// What a leader puts in a block.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payload {
+    /// The leader knows of no claims that were in time for this epoch and still wait.
+    pub drained: Option<Epoch>,
+    /// Executed in this order.
+    pub batches: Vec<Entry>,
+}
+
+impl Batch {
+    /// Transactions are added until a batch is this long: 2,500 receipts, which is past the size
+    /// at which checking them together stops getting cheaper.
+    pub const TARGET_BYTES: usize = 256 << 10;
+    /// The longest batch.
+    pub const MAX_BYTES: usize = Self::TARGET_BYTES + Transaction::MAX_BYTES + 128;
+    /// How many blocks a batch has to get into the log: most of a minute at the fastest pace.
+    pub const LIFE_BLOCKS: u64 = 2048;
+
+    const HEADER_BYTES: usize = 1 + 32 + 8;
+
+    /// Seals transactions that were admitted when the log was `height` blocks long.
+    pub fn new(origin: ValidatorId, height: u64, transactions: &[impl AsRef<[u8]>]) -> Self {
+        let expires = height + Self::LIFE_BLOCKS;
+        let mut bytes = codec::encode(&(VERSION, origin, expires, transactions.len() as u32));
+        bytes.reserve_exact(transactions.iter().map(|encoded| encoded.as_ref().len()).sum());
+        transactions.iter().for_each(|encoded| bytes.extend_from_slice(encoded.as_ref()));
+        Self { digest: digest(&bytes), origin, expires, bytes: bytes.into() }
+    }
+
+    /// Reads a batch's header.
+    pub fn parse(bytes: Bytes) -> Option<Self> {
+        let header = bytes.get(..Self::HEADER_BYTES).filter(|_| bytes.len() <= Self::MAX_BYTES)?;
+        let (version, origin, expires): (u8, _, _) = borsh::from_slice(header).ok()?;
+        (version == VERSION).then(|| Self { digest: digest(&bytes), origin, expires, bytes })
+    }
+
+    /// What it holds. A liar's garbage holds nothing, on every validator alike.
+    pub fn transactions(&self) -> Vec<Transaction> {
+        codec::decode(&self.bytes[Self::HEADER_BYTES..], Self::MAX_BYTES).unwrap_or_default()
+    }
+
+    /// How a block names it.
+    pub fn entry(&self) -> Entry {
+        Entry { digest: self.digest, size: self.bytes.len() as u32 }
+    }
+
+    /// Whether a block at this height may name a batch with this expiry. The upper bound keeps a
+    /// liar from making validators store a batch for ever.
+    pub fn is_live(expires: u64, height: u64) -> bool {
+        expires.checked_sub(height).is_some_and(|left| left <= 2 * Self::LIFE_BLOCKS)
+    }
+}
+
+impl Payload {
+    /// The most batches in a block.
+    pub const MAX_BATCHES: usize = 4096;
+    /// The most that a block's batches weigh together: 160,000 receipts.
+    pub const MAX_BYTES: usize = 16 << 20;
+
+    /// Nothing at all for an idle block, which is how the engine knows one.
+    pub fn encode(&self) -> Bytes {
+        if *self == Self::default() { Bytes::new() } else { codec::encode(&(VERSION, self)).into() }
+    }
+
+    /// The payload, if an honest leader could have made it.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        if bytes.is_empty() {
+            return Some(Self::default());
+        }
+        let (version, payload): (u8, Self) = codec::decode(bytes, MAX_PAYLOAD_BYTES).ok()?;
+        let fits = payload.batches.len() <= Self::MAX_BATCHES && payload.size() <= Self::MAX_BYTES;
+        (version == VERSION && fits).then_some(payload)
+    }
+
+    /// What its batches weigh together.
+    pub fn size(&self) -> usize {
+        self.batches.iter().map(|entry| entry.size as usize).sum()
+    }
+}
+
+fn digest(bytes: &[u8]) -> Digest {
+    Digest(blake3::Hasher::new_derive_key("tollgate/batch/1").update(bytes).finalize().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::Query;
+
+    use super::*;
+
+    #[test]
+    fn a_batch_gives_back_its_transactions_and_garbage_gives_none() {
+        let sent = [(); 3].map(|()| Transaction::query(Query::Accounts(Vec::new())));
+        let batch = Batch::new(ValidatorId([1; 32]), 7, &sent.each_ref().map(codec::encode));
+        let parsed = Batch::parse(batch.bytes.clone()).unwrap();
+        assert_eq!((parsed.digest, parsed.expires), (batch.digest, 7 + Batch::LIFE_BLOCKS));
+        assert_eq!(parsed.transactions(), sent);
+
+        let cut = Batch::parse(batch.bytes.slice(..batch.bytes.len() - 1)).unwrap();
+        assert_eq!(cut.transactions(), []);
+        assert!(Batch::parse(batch.bytes.slice(..10)).is_none());
+    }
+
+    #[test]
+    fn a_block_that_names_too_much_is_refused_before_anything_is_fetched() {
+        let named = |count| {
+            let batches = vec![Entry { digest: Digest::ZERO, size: 1 << 20 }; count];
+            Payload::decode(&Payload { drained: None, batches }.encode())
+        };
+        assert!(named(16).is_some());
+        assert!(named(17).is_none());
+    }
+}

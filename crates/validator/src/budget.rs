@@ -1,0 +1,86 @@
+//! A fixed amount of something, such as connections or memory, shared among lines.
+//!
+//! A line may hold no more than is still free. So there is no fixed cap for a carrier's NAT to run
+//! into while the validator is idle, and yet `k` greedy lines always leave a `k + 1`th to others.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tollgate_protocol::Line;
+
+#[derive(Clone)]
+pub struct Budget(Arc<Mutex<Accounts>>);
+
+struct Accounts {
+    capacity: usize,
+    free: usize,
+    held: BTreeMap<Line, usize>,
+}
+
+/// Given back when it is dropped.
+pub struct Grant {
+    budget: Budget,
+    line: Line,
+    amount: usize,
+}
+
+impl Budget {
+    pub fn new(capacity: usize) -> Self {
+        Self(Arc::new(Mutex::new(Accounts { capacity, free: capacity, held: BTreeMap::new() })))
+    }
+
+    pub fn take(&self, line: Line, amount: usize) -> Option<Grant> {
+        let mut grant = Grant { budget: self.clone(), line, amount: 0 };
+        grant.grow(amount).then_some(grant)
+    }
+
+    /// Whether most of it is taken.
+    pub fn is_tight(&self) -> bool {
+        let accounts = self.0.lock();
+        accounts.free < accounts.capacity / 3
+    }
+}
+
+impl Grant {
+    /// Takes more, unless the line has had its share.
+    pub fn grow(&mut self, more: usize) -> bool {
+        let mut accounts = self.budget.0.lock();
+        let held = accounts.held.get(&self.line).copied().unwrap_or(0);
+        let fits = held + 2 * more <= accounts.free;
+        if fits {
+            accounts.held.insert(self.line, held + more);
+            accounts.free -= more;
+            self.amount += more;
+        }
+        fits
+    }
+}
+
+impl Drop for Grant {
+    fn drop(&mut self) {
+        let mut accounts = self.budget.0.lock();
+        accounts.free += self.amount;
+        match accounts.held.get_mut(&self.line) {
+            Some(held) if *held > self.amount => *held -= self.amount,
+            _ => drop(accounts.held.remove(&self.line)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn greedy_lines_leave_room_for_a_newcomer_and_give_all_back() {
+        let (budget, line) = (Budget::new(1000), |last: u8| Line::of([10, 0, 0, last].into()));
+        let grants: Vec<_> =
+            (0..9000).filter_map(|it| budget.take(line((it % 9) as u8), 1)).collect();
+        assert!(budget.is_tight() && budget.take(line(0), 1).is_none());
+        assert!(budget.take(line(9), 40).is_some());
+        drop(grants);
+        let accounts = budget.0.lock();
+        assert_eq!((accounts.free, accounts.held.len()), (1000, 0));
+    }
+}

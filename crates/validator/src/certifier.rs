@@ -1,0 +1,105 @@
+//! Checkpoints: the quorum's word for what a block did.
+//!
+//! A validator signs one only after the block and its batches are on its own disk, so a certificate
+//! means that a quorum could replay the block after a power cut.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tollgate_engine::Watch;
+use tollgate_protocol::merkle::Tree;
+use tollgate_protocol::{Certified, Checkpoint, Outcome, Proof, rpc};
+
+use crate::context::Context;
+use crate::intake::Reply;
+
+/// Well over [`rpc::WAIT_MS`] at the fastest pace, after which nobody waits for a checkpoint.
+const REMEMBERED: usize = 4096;
+const HEARTBEAT_MS: u64 = 1000;
+
+pub struct Certifier {
+    context: Arc<Context>,
+    recent: Mutex<VecDeque<Checkpoint>>,
+    newest: Watch<Option<Certified<Checkpoint>>>,
+}
+
+/// One transaction's place in a certified block. Its proof is put together by whoever waits for it.
+#[derive(Clone)]
+pub struct Answer {
+    block: Arc<(Vec<Outcome>, Tree, Certified<Checkpoint>)>,
+    place: usize,
+}
+
+impl Answer {
+    pub fn proof(&self) -> Proof {
+        let (outcomes, tree, checkpoint) = &*self.block;
+        let path = tree.path(self.place).expect("the tree has a leaf for each outcome");
+        Proof::new(outcomes[self.place].clone(), path, checkpoint.clone())
+    }
+}
+
+impl Certifier {
+    pub fn new(context: Arc<Context>) -> Arc<Self> {
+        Arc::new(Self { context, recent: Mutex::default(), newest: Watch::default() })
+    }
+
+    /// Has the block after `before` certified, if it did anything or a heartbeat is due, and then
+    /// answers those who wait for its outcomes.
+    pub fn certify(
+        self: &Arc<Self>,
+        before: &Checkpoint,
+        checkpoint: Checkpoint,
+        (outcomes, tree): (Vec<Outcome>, Tree),
+        replies: Vec<(usize, Reply)>,
+    ) {
+        let beat = |it: &Checkpoint| (it.time.0 / HEARTBEAT_MS, it.epoch, it.settled);
+        if outcomes.is_empty() && beat(before) == beat(&checkpoint) {
+            return;
+        }
+        let mut recent = self.recent.lock();
+        if recent.len() == REMEMBERED {
+            recent.pop_front();
+        }
+        recent.push_back(checkpoint);
+        drop(recent);
+        // Old blocks need no new certificates. If one does, its seeker asks for an endorsement.
+        if replies.is_empty() && !self.context.engine.status().caught_up {
+            return;
+        }
+        let this = self.clone();
+        let block = (!replies.is_empty()).then_some((outcomes, tree));
+        self.context.spawn(async move {
+            let (context, limit) = (&this.context, Duration::from_millis(rpc::WAIT_MS));
+            let Some(certified) = context.host.within(limit, context.engine.sign(checkpoint)).await
+            else {
+                return;
+            };
+            this.newest.update(|newest| {
+                if newest.as_ref().is_none_or(|it| it.unverified().height < checkpoint.height) {
+                    *newest = Some(certified.clone());
+                }
+            });
+            if let Some((outcomes, tree)) = block {
+                let block = Arc::new((outcomes, tree, certified));
+                for (place, reply) in replies {
+                    reply.send(Ok(Answer { block: block.clone(), place })).ok();
+                }
+            }
+        });
+    }
+
+    /// The newest certified checkpoint, once there is one.
+    pub async fn newest(&self) -> Certified<Checkpoint> {
+        self.newest.find(Option::clone).await
+    }
+
+    /// Whether this validator came to the same checkpoint.
+    pub async fn endorses(&self, checkpoint: Checkpoint) -> bool {
+        self.context.reach(checkpoint.height).await;
+        let recent = self.recent.lock();
+        let place = recent.binary_search_by_key(&checkpoint.height, |it| it.height);
+        place.is_ok_and(|place| recent[place] == checkpoint)
+    }
+}

@@ -1,0 +1,183 @@
+//! A validator on a real machine: its configuration file, and starting it.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use axum::Router;
+use serde::{Deserialize, Serialize};
+use tollgate_engine::wire::Courier;
+use tollgate_engine::{Application, BadFounding, Founding, Stop, Timing, TokioHost};
+use tollgate_ledger::{BadSnapshot, Ledger};
+use tollgate_node::files::{self, FileError, FolderLock};
+use tollgate_node::web::{self, ListenError};
+use tollgate_protocol::Network;
+
+use crate::{Allowance, Folder, Setup, Validator, server};
+
+/// A validator's configuration file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network file.
+    pub network: PathBuf,
+    /// What the network's key ceremony wrote. It is public.
+    pub founding: PathBuf,
+    /// The validator's long-term key: its only secret, and all that needs a backup.
+    pub key: PathBuf,
+    /// The folder for everything else, which can be fetched again from other validators.
+    pub data: PathBuf,
+    /// Where to listen for other validators.
+    pub peers: SocketAddr,
+    /// Where to listen for everyone else.
+    pub api: SocketAddr,
+    /// The ledger to start from, if the genesis names one.
+    pub genesis_snapshot: Option<PathBuf>,
+    /// How many threads may check signatures at once. By default, one for each core.
+    pub workers: Option<NonZeroUsize>,
+    /// How much one line may ask for free.
+    #[serde(default)]
+    pub allowance: Allowance,
+    /// The pace of the log.
+    #[serde(default)]
+    pub timing: Timing,
+}
+
+/// Places where a program that embeds a validator can watch or shape what it does.
+#[derive(Default)]
+pub struct Hooks {
+    /// Stands between the engine and its connections.
+    pub courier: Option<Arc<dyn Courier>>,
+    /// Stands between the engine and the validator.
+    pub application: Option<Wrapper<Arc<dyn Application>>>,
+    /// Stands between the public port and its routes.
+    pub api: Option<Wrapper<Router>>,
+}
+
+/// Takes a part of the validator, and gives what will be used in its place.
+pub type Wrapper<T> = Box<dyn FnOnce(T) -> T + Send>;
+
+/// A validator that is listening. It runs until it is [stopped](Self::stop).
+pub struct Handle {
+    validator: Arc<Validator>,
+    api: SocketAddr,
+    _folder: FolderLock,
+}
+
+/// Why a validator did not start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum StartError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Listen(#[from] ListenError),
+    #[error(transparent)]
+    Engine(#[from] tollgate_engine::StartError),
+    #[error(transparent)]
+    Founding(#[from] BadFounding),
+    #[error(transparent)]
+    Snapshot(#[from] BadSnapshot),
+    #[error("this network's genesis names a snapshot: set genesis_snapshot to a copy of it")]
+    NoSnapshot,
+}
+
+impl Config {
+    /// A validator with its files in one folder, under their usual names.
+    pub fn new(folder: &Path, peers: SocketAddr, api: SocketAddr) -> Self {
+        Self {
+            network: folder.join("network.toml"),
+            founding: folder.join("founding.bin"),
+            key: folder.join("validator.key"),
+            data: folder.join("data"),
+            peers,
+            api,
+            genesis_snapshot: None,
+            workers: None,
+            allowance: Allowance::default(),
+            timing: Timing::default(),
+        }
+    }
+
+    /// Reads a configuration file, whose paths are relative to its own folder.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let mut config: Self = tollgate_node::config::load(path)?;
+        let Self { network, founding, key, data, genesis_snapshot, .. } = &mut config;
+        for file in [network, founding, key, data].into_iter().chain(genesis_snapshot) {
+            *file = path.parent().unwrap_or(path).join(&file);
+        }
+        Ok(config)
+    }
+
+    fn genesis(&self, network: &Network) -> Result<Ledger, StartError> {
+        if network.genesis().snapshot.is_none() {
+            return Ok(Ledger::new(network));
+        }
+        let path = self.genesis_snapshot.as_ref().ok_or(StartError::NoSnapshot)?;
+        Ok(Ledger::inherit(network, File::open(path).map_err(FileError::at(path))?)?)
+    }
+}
+
+/// Starts a validator on the caller's Tokio runtime. It blocks while the newest snapshot is loaded.
+pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
+    let (network, endpoints) = tollgate_node::config::load_network(&config.network)?;
+    let founding = fs::read(&config.founding).map_err(FileError::at(&config.founding))?;
+    let (founding, identity) = (Founding::from_bytes(&founding)?, files::read_key(&config.key)?);
+    let folder = FolderLock::take(&config.data)?;
+    let listener = web::listen(config.api)?;
+    let api = listener.local_addr().map_err(|error| ListenError::Other(config.api, error))?;
+    let host = TokioHost::current();
+    let workers = config.workers.or(std::thread::available_parallelism().ok());
+    let setup = Setup {
+        network: network.clone(),
+        id: identity.id(),
+        endpoints: endpoints.clone(),
+        host: host.clone(),
+        disk: Arc::new(Folder::new(&config.data)),
+        workers: workers.map_or(1, NonZeroUsize::get),
+        allowance: config.allowance,
+    };
+    let launch = |application, resume| {
+        let (network, timing, courier) = (network.clone(), config.timing, hooks.courier);
+        let engine = tollgate_engine::Config {
+            network,
+            founding,
+            identity,
+            endpoints,
+            resume,
+            timing,
+            host,
+            courier,
+        };
+        let application = hooks.application.into_iter().fold(application, |it, wrap| wrap(it));
+        Ok(tollgate_engine::start(engine, config.peers, &config.data.join("engine"), application)?)
+    };
+    let validator = Validator::start(setup, || config.genesis(&network), launch)?;
+    let routes = hooks.api.into_iter().fold(server::routes(&validator), |it, wrap| wrap(it));
+    validator.context.spawn(server::serve(listener, routes, validator.context.clone()));
+    Ok(Handle { validator, api, _folder: folder })
+}
+
+impl Handle {
+    /// The validator itself.
+    pub fn validator(&self) -> &Arc<Validator> {
+        &self.validator
+    }
+
+    /// Where it listens for everyone but validators.
+    pub fn api(&self) -> SocketAddr {
+        self.api
+    }
+
+    /// Waits until it has stopped, which it does by itself only on a failure.
+    pub async fn stopped(&self) -> Stop {
+        self.validator.engine().stopped().await
+    }
+
+    /// Stops it, and lets go of its ports and its folder.
+    pub async fn stop(self) {
+        self.validator.stop().await;
+    }
+}

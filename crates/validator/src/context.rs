@@ -1,0 +1,89 @@
+//! What every part of a running validator shares.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{RwLock, Semaphore};
+use tokio_util::sync::CancellationToken;
+use tollgate_engine::{Committee, Engine, Host, Watch};
+use tollgate_ledger::Ledger;
+use tollgate_protocol::{Checkpoint, Epoch, Network, ValidatorId};
+
+use crate::Disk;
+use crate::letter::Letter;
+use crate::metrics::Metrics;
+
+pub struct Context {
+    pub network: Network,
+    pub me: ValidatorId,
+    pub host: Arc<dyn Host>,
+    pub disk: Arc<dyn Disk>,
+    pub engine: Engine,
+    /// Only the executor writes. Readers wait as tasks, so a long block stalls no thread.
+    pub ledger: Arc<RwLock<Ledger>>,
+    pub progress: Watch<Progress>,
+    /// A permit for each thread that may check signatures.
+    pub workers: Semaphore,
+    pub metrics: Metrics,
+    pub stop: CancellationToken,
+}
+
+/// How far the executor has come.
+#[derive(Clone)]
+pub struct Progress {
+    pub tip: Checkpoint,
+    /// Who votes on the next block.
+    pub committee: Committee,
+    /// When the tip was executed, by [`Host::uptime`].
+    pub executed_at: Duration,
+}
+
+impl Context {
+    /// Runs a task until it ends or the validator stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let stop = self.stop.clone();
+        self.host.spawn(Box::pin(async move {
+            stop.run_until_cancelled(task).await;
+        }));
+    }
+
+    pub fn now(&self) -> Duration {
+        self.host.uptime()
+    }
+
+    pub fn random(&self) -> u128 {
+        let bytes = self.host.random();
+        u128::from_le_bytes(std::array::from_fn(|place| bytes[place]))
+    }
+
+    pub fn tip(&self) -> Checkpoint {
+        self.progress.read(|progress| progress.tip)
+    }
+
+    pub fn committee(&self) -> Committee {
+        self.progress.read(|progress| progress.committee.clone())
+    }
+
+    pub async fn reach(&self, height: u64) {
+        self.progress.until(|progress| progress.tip.height >= height).await;
+    }
+
+    /// The other members of the committee, and the candidates that follow the log.
+    pub fn peers(&self) -> Vec<ValidatorId> {
+        let status = self.engine.status();
+        let mut peers = [status.committee, status.reachable].concat();
+        peers.sort_unstable();
+        peers.dedup();
+        peers.retain(|peer| *peer != self.me);
+        peers
+    }
+
+    pub fn send(&self, to: &[ValidatorId], letter: &Letter) {
+        self.engine.send(to, letter.encode());
+    }
+}
+
+/// The epoch that has ended and is not settled, if there is one.
+pub fn closing(tip: &Checkpoint) -> Option<Epoch> {
+    tip.epoch.previous().filter(|ended| tip.settled < Some(*ended))
+}

@@ -1,0 +1,173 @@
+//! Runs final blocks through the ledger, one at a time, and hands out what follows from each.
+//!
+//! Nothing here waits for a signature or a file of its own making. The log is durable, so whatever
+//! a crash interrupts is done again when the blocks since the last snapshot are replayed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tollgate_engine::{Block, Log, Stop};
+use tollgate_ledger::{Candidate, Event, Executed, Ledger};
+use tollgate_protocol::{Checkpoint, Digest, Epoch, Timestamp};
+
+use crate::Validator;
+use crate::batch::Payload;
+use crate::context::{self, Progress};
+use crate::snapshot::{Manifest, Position};
+use crate::snapshots;
+use crate::spread::Transactions;
+
+const WATCH_EVERY: Duration = Duration::from_millis(300);
+/// Peers may have a block and no longer its batches, which the engine cannot know.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
+
+pub struct Executor {
+    validator: Arc<Validator>,
+    log: Log,
+    /// The weight of the batches executed since the last snapshot.
+    unsaved_bytes: u64,
+}
+
+/// Where a ledger is, even before its first block.
+pub fn tip_of(ledger: &Ledger) -> Checkpoint {
+    ledger.checkpoint().unwrap_or(Checkpoint {
+        height: 0,
+        time: Timestamp(0),
+        epoch: Epoch(0),
+        epoch_ends: Timestamp(0),
+        settled: None,
+        outcomes: Digest::ZERO,
+    })
+}
+
+impl Executor {
+    pub fn new(validator: Arc<Validator>, log: Log) -> Self {
+        Self { validator, log, unsaved_bytes: 0 }
+    }
+
+    pub async fn run(mut self) -> Stop {
+        let validator = self.validator.clone();
+        self.resume().await;
+        loop {
+            let next = async {
+                let block = self.log.next().await?;
+                let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
+                let batches = validator.spread.gather(&block, &payload).await;
+                Ok((block, payload, batches))
+            };
+            tokio::select! {
+                biased;
+                next = next => match next {
+                    Ok((block, payload, batches)) => self.execute(block, payload, batches).await,
+                    Err(stop) => return stop,
+                },
+                (manifest, position) = rescue(&validator) => self.jump(manifest, position).await,
+            }
+        }
+    }
+
+    async fn execute(&mut self, block: Block, payload: Payload, batches: Vec<Transactions>) {
+        let Validator { context, spread, intake, certifier, snapshots, .. } = &*self.validator;
+        let expired = spread.executed(block.height, &payload.batches).await;
+        let (before, committee) = (context.tip(), context.committee().members().len());
+        let backlog = payload.drained.is_none() || payload.drained != context::closing(&before);
+        let (mut ledger, began) = (context.ledger.clone().write_owned().await, context.now());
+        let Block { height, time, proposer, .. } = block;
+        let execute = move || {
+            let transactions: Vec<_> = batches.into_iter().flat_map(Arc::unwrap_or_clone).collect();
+            let transactions = &*transactions;
+            let block =
+                tollgate_ledger::Block { height, time, proposer, committee, backlog, transactions };
+            (ledger.execute(&block), ledger.downgrade())
+        };
+        let (executed, ledger) = context.host.compute(execute).await;
+        let Executed { outcomes, tree, checkpoint, events } = executed;
+        context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
+
+        let replies = intake.claim(outcomes.iter().map(|outcome| outcome.transaction));
+        certifier.certify(&before, checkpoint, (outcomes, tree), replies);
+        let lost = expired.iter().flat_map(|batch| batch.iter().map(|checked| checked.digest));
+        drop(intake.claim(lost));
+        for event in events {
+            self.act_on(event, &ledger);
+        }
+        let nominees: Vec<_> = ledger.validators().iter().map(|candidate| candidate.id).collect();
+        self.log.acknowledge(&nominees);
+        self.publish(checkpoint);
+
+        self.unsaved_bytes += payload.size() as u64;
+        if snapshots::is_due(context.network.params(), &before, &checkpoint, self.unsaved_bytes) {
+            self.unsaved_bytes = 0;
+            let (bookmark, draw) = (self.log.bookmark(), self.validator.draws.current());
+            snapshots
+                .take(Position { bookmark, draw, ledger: ledger.snapshot() }, checkpoint.settled);
+        }
+    }
+
+    fn act_on(&self, event: Event, ledger: &Ledger) {
+        let Validator { context, archive, draws, .. } = &*self.validator;
+        match event {
+            Event::Frozen(_) => draws.set(None, ledger.awaited_beacon()),
+            Event::Drawn(proof) => draws.set(Some(Arc::new(proof)), None),
+            Event::Settled(settlement) => {
+                let (epoch, relays) = (settlement.summary.epoch, settlement.payouts.len());
+                if context.engine.status().caught_up {
+                    tracing::info!(%epoch, relays, "settled");
+                }
+                archive.add(*settlement, draws.current());
+            }
+            Event::Validators(candidates) => self.locate(candidates),
+        }
+    }
+
+    async fn jump(&mut self, manifest: Manifest, position: Position<Ledger>) {
+        let Validator { context, snapshots, draws, .. } = &*self.validator;
+        let Position { bookmark, draw, ledger } = position;
+        tracing::info!(height = bookmark.height(), "going on from a peer's snapshot");
+        snapshots.adopt(manifest).await;
+        draws.set(draw, ledger.awaited_beacon());
+        *context.ledger.write().await = ledger;
+        assert!(self.log.jump(bookmark), "a certified snapshot is of this network, and was later");
+        self.unsaved_bytes = 0;
+        self.resume().await;
+    }
+
+    /// Brings everything into line with a ledger that was loaded instead of executed.
+    async fn resume(&self) {
+        let Validator { context, archive, .. } = &*self.validator;
+        let ledger = context.ledger.read().await;
+        let tip = tip_of(&ledger);
+        archive.expect(tip.settled).await;
+        self.locate(ledger.validators().to_vec());
+        self.publish(tip);
+    }
+
+    fn publish(&self, tip: Checkpoint) {
+        let Validator { context, intake, .. } = &*self.validator;
+        let (committee, now) = (self.log.bookmark().committee().clone(), context.now());
+        let grace = Duration::from_millis(context.network.params().grace_ms);
+        intake.backlog(|backlog| backlog.follow(context::closing(&tip), grace, now));
+        context.progress.set(Progress { tip, committee, executed_at: now });
+    }
+
+    fn locate(&self, mut candidates: Vec<Candidate>) {
+        candidates.sort_by_key(|candidate| std::cmp::Reverse(candidate.stake));
+        let endpoints = candidates.into_iter().filter_map(|candidate| candidate.endpoint);
+        self.validator.context.engine.locate(endpoints.collect());
+    }
+}
+
+/// Ends with a peer's snapshot, if the log alone cannot take this validator further.
+async fn rescue(validator: &Validator) -> (Manifest, Position<Ledger>) {
+    let (context, began) = (&validator.context, validator.context.now());
+    loop {
+        context.host.sleep(WATCH_EVERY).await;
+        let status = context.engine.status();
+        let stuck = status.finalized > status.acknowledged && context.now() > began + STUCK_AFTER;
+        if (status.needs_snapshot || stuck)
+            && let Some(fetched) = validator.snapshots.fetch(status.acknowledged).await
+        {
+            return fetched;
+        }
+    }
+}

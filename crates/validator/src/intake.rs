@@ -1,0 +1,303 @@
+//! From a submitted transaction to a sealed batch, and back to its sender with a proof.
+//!
+//! The cheapest tests come first: its shape, what the ledger already knows, and room in its lane.
+//! Only then are its signatures checked, and only what passes is spread. So a forgery costs one
+//! validator a bounded share of one lane, and the log nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::Shared;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tollgate_protocol::rpc::{self, RpcError};
+use tollgate_protocol::{
+    Body, Checked, Digest, Line, Proof, PublicKey, Refusal, Role, Transaction, Verified, codec,
+};
+
+use crate::backlog::{Backlog, Ticket};
+use crate::batch::Batch;
+use crate::certifier::Answer;
+use crate::context::Context;
+use crate::lane::{Class, Kind, Lane, Sender, Waiting};
+use crate::screen::screen;
+use crate::spread::Spread;
+
+/// How long a forger stays in the slow lane after its last forgery.
+const SUSPICION: Duration = Duration::from_secs(60);
+const MAX_SUSPECTS: usize = 1 << 16;
+
+/// Where a transaction's answer goes. Dropping it tells its senders to try again.
+pub type Reply = oneshot::Sender<Result<Answer, Refusal>>;
+
+pub struct Intake {
+    context: Arc<Context>,
+    spread: Arc<Spread>,
+    state: Mutex<State>,
+    /// One for each of [`Class::ALL`].
+    arrivals: [Notify; 4],
+}
+
+struct State {
+    lanes: [Lane; 4],
+    /// Everything that is queued, being checked, or in a batch of this validator's.
+    open: BTreeMap<Digest, Open>,
+    /// Until when.
+    suspects: BTreeMap<Sender, Duration>,
+    backlog: Backlog,
+}
+
+struct Open {
+    reply: Reply,
+    answer: Shared<oneshot::Receiver<Result<Answer, Refusal>>>,
+    ticket: Option<Ticket>,
+}
+
+impl Intake {
+    pub fn start(context: Arc<Context>, spread: Arc<Spread>, workers: usize) -> Arc<Self> {
+        let (open, suspects, backlog) = Default::default();
+        let state = Mutex::new(State { lanes: Class::ALL.map(Lane::new), open, suspects, backlog });
+        let intake = Arc::new(Self { context, spread, state, arrivals: Default::default() });
+        for class in Class::ALL {
+            for _ in 0..class.threads(workers) {
+                intake.context.spawn(intake.clone().work(class));
+            }
+        }
+        intake
+    }
+
+    /// Logs a transaction that came from outside.
+    pub async fn submit(&self, transaction: Transaction, from: Line) -> Result<Proof, RpcError> {
+        transaction.check_shape().map_err(RpcError::NotAdmitted)?;
+        let signer: Option<(PublicKey, Role)> = match &transaction {
+            Transaction::Claims(claims) => Some((claims.signer(), Role::Relay)),
+            Transaction::Reports(reports) => Some((reports.signer(), Role::Seat)),
+            _ => None,
+        };
+        let staked = {
+            let ledger = self.context.ledger.read().await;
+            let staked = signer.filter(|(key, role)| ledger.stake(*key, *role).is_some());
+            // A relay needs even its refusals certified, to know that it can drop those receipts.
+            if staked.is_none() {
+                screen(&ledger, &transaction).map_err(RpcError::NotAdmitted)?;
+            }
+            staked
+        };
+        let sender = match staked {
+            // Otherwise anyone could use up a relay's turn, or get it suspected.
+            Some(_) if !self.is_authentic(&transaction) => {
+                return Err(RpcError::NotAdmitted(Refusal::BadSignature));
+            }
+            Some((key, _)) => Sender::Staked(key),
+            None => Sender::Stranger(from, Kind::of(&transaction)),
+        };
+        self.log(transaction, sender).await
+    }
+
+    /// Logs a transaction of this validator's own.
+    pub async fn submit_own(&self, transaction: Transaction) -> Result<Proof, RpcError> {
+        self.log(transaction, Sender::Validator).await
+    }
+
+    /// Hands over the replies that wait for any of these transactions, each with its place. It does
+    /// not matter whose batch they were in.
+    pub fn claim(&self, digests: impl Iterator<Item = Digest>) -> Vec<(usize, Reply)> {
+        let mut state = self.state.lock();
+        digests
+            .enumerate()
+            .filter_map(|(place, digest)| Some((place, state.close(digest)?)))
+            .collect()
+    }
+
+    pub fn backlog<R>(&self, with: impl FnOnce(&mut Backlog) -> R) -> R {
+        with(&mut self.state.lock().backlog)
+    }
+
+    fn is_authentic(&self, transaction: &Transaction) -> bool {
+        match transaction {
+            Transaction::Claims(claims) => claims.verify(self.context.network.id()).is_ok(),
+            Transaction::Reports(reports) => reports.verify(self.context.network.id()).is_ok(),
+            _ => false,
+        }
+    }
+
+    async fn log(&self, transaction: Transaction, sender: Sender) -> Result<Proof, RpcError> {
+        let size = borsh::object_length(&transaction).unwrap_or(usize::MAX);
+        if size > Transaction::MAX_BYTES {
+            return Err(RpcError::NotAdmitted(Refusal::Oversized));
+        }
+        let digest = transaction.digest();
+        let answer = self.enqueue(Waiting {
+            transaction,
+            digest,
+            size,
+            sender,
+            ticket: None,
+            first: false,
+        })?;
+        match self.context.host.within(Duration::from_millis(rpc::WAIT_MS), answer).await {
+            Some(Ok(answer)) => answer.map(|answer| answer.proof()).map_err(RpcError::NotAdmitted),
+            Some(Err(_)) | None => Err(RpcError::NotYet),
+        }
+    }
+
+    fn enqueue(
+        &self,
+        mut waiting: Waiting,
+    ) -> Result<Shared<oneshot::Receiver<Result<Answer, Refusal>>>, RpcError> {
+        let (now, digest) = (self.context.now(), waiting.digest);
+        let state = &mut *self.state.lock();
+        if let Some(open) = state.open.get(&digest) {
+            return Ok(open.answer.clone());
+        }
+        let class = match waiting.sender {
+            sender if state.suspects.get(&sender).is_some_and(|until| now < *until) => {
+                Class::Suspect
+            }
+            Sender::Validator | Sender::Staked(_) => Class::Staked,
+            Sender::Stranger(_, Kind::Query) => Class::Reads,
+            Sender::Stranger(..) => Class::Open,
+        };
+        let holds_epoch_open = class == Class::Staked && waiting.sender != Sender::Validator;
+        let ticket = holds_epoch_open.then(|| state.backlog.arrive(now));
+        waiting.ticket = ticket;
+        if !state.lanes[class as usize].push(waiting) {
+            ticket.into_iter().for_each(|ticket| state.backlog.leave(ticket));
+            return Err(RpcError::Busy);
+        }
+        let (reply, answer) = oneshot::channel();
+        let answer = answer.shared();
+        state.open.insert(digest, Open { reply, answer: answer.clone(), ticket });
+        self.context.metrics.queued.set(state.queued());
+        self.arrivals[class as usize].notify_one();
+        Ok(answer)
+    }
+
+    async fn work(self: Arc<Self>, class: Class) {
+        let (context, arrivals) = (&self.context, &self.arrivals[class as usize]);
+        loop {
+            let due_in = self.state.lock().lanes[class as usize].due_in(context.now());
+            match due_in {
+                None => arrivals.notified().await,
+                Some(Duration::ZERO) => {
+                    self.spread.room().await;
+                    let worker = context.workers.acquire().await;
+                    let started = context.now();
+                    let taken = self.state.lock().take(class, started);
+                    if !taken.is_empty() {
+                        // Another thread may find a full batch behind this one.
+                        arrivals.notify_one();
+                        self.seal(taken).await;
+                    }
+                    drop(worker);
+                    let rest = class.rest(context.now() - started);
+                    if !rest.is_zero() {
+                        context.host.sleep(rest).await;
+                    }
+                }
+                Some(linger) => context.host.sleep(linger).await,
+            }
+        }
+    }
+
+    /// Checks transactions, and spreads those that somebody really sent.
+    async fn seal(&self, taken: Vec<Waiting>) {
+        let (network, me) = (self.context.network.clone(), self.context.me);
+        let height = self.context.tip().height;
+        let (batch, admitted, offences) = (self.context.host)
+            .compute(move || {
+                let (senders, transactions): (Vec<_>, Vec<_>) =
+                    taken.into_iter().map(|it| (it.sender, it.transaction)).unzip();
+                let encoded: Vec<_> = transactions.iter().map(codec::encode).collect();
+                let checked = Transaction::check_all(&network, transactions);
+                let (mut kept, mut admitted, mut offences) = (Vec::new(), Vec::new(), Vec::new());
+                for ((checked, encoded), sender) in checked.into_iter().zip(encoded).zip(senders) {
+                    let verdict = judge(&checked);
+                    if verdict != Verdict::Clean {
+                        offences.push((sender, checked.digest, verdict));
+                    }
+                    if !matches!(verdict, Verdict::Refused(_)) {
+                        kept.push(encoded);
+                        admitted.push(checked);
+                    }
+                }
+                (Batch::new(me, height, &kept), admitted, offences)
+            })
+            .await;
+        if !admitted.is_empty() {
+            self.spread.publish(batch, admitted);
+        }
+        let now = self.context.now();
+        self.context.metrics.forgeries.inc_by(offences.len() as u64);
+        let mut state = self.state.lock();
+        for (sender, digest, verdict) in offences {
+            state.suspect(sender, now);
+            if let Verdict::Refused(refusal) = verdict
+                && let Some(reply) = state.close(digest)
+            {
+                reply.send(Err(refusal)).ok();
+            }
+        }
+        self.context.metrics.queued.set(state.queued());
+    }
+}
+
+impl State {
+    fn take(&mut self, class: Class, now: Duration) -> Vec<Waiting> {
+        let Self { lanes, open, suspects, backlog } = self;
+        if lanes[class as usize].due_in(now) != Some(Duration::ZERO) {
+            return Vec::new();
+        }
+        lanes[class as usize].take(now, |waiting| {
+            // What a forger queued before it was found out would poison one batch after another.
+            let suspected = suspects.get(&waiting.sender).is_some_and(|until| now < *until);
+            if suspected && class != Class::Suspect {
+                let dropped = open.remove(&waiting.digest).and_then(|open| open.ticket);
+                dropped.into_iter().for_each(|ticket| backlog.leave(ticket));
+            } else if let Some(ticket) = waiting.ticket.filter(|_| waiting.first) {
+                backlog.served_first(ticket, now);
+            }
+            // It is also gone if it went through another validator meanwhile.
+            open.contains_key(&waiting.digest)
+        })
+    }
+
+    fn close(&mut self, digest: Digest) -> Option<Reply> {
+        let Open { reply, ticket, .. } = self.open.remove(&digest)?;
+        ticket.into_iter().for_each(|ticket| self.backlog.leave(ticket));
+        Some(reply)
+    }
+
+    fn suspect(&mut self, sender: Sender, now: Duration) {
+        if self.suspects.len() >= MAX_SUSPECTS {
+            // Strangers sort last, and their suspicion matters least.
+            self.suspects.pop_last();
+        }
+        self.suspects.insert(sender, now + SUSPICION);
+    }
+
+    fn queued(&self) -> i64 {
+        self.lanes.iter().map(Lane::len).sum::<usize>() as i64
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Clean,
+    /// Some of its receipts are forged, which must not sink the rest.
+    Tainted,
+    Refused(Refusal),
+}
+
+fn judge(checked: &Verified<Checked>) -> Verdict {
+    match &checked.body {
+        Err(refusal) => Verdict::Refused(*refusal),
+        Ok(Body::Claims { receipts, close, .. }) if receipts.iter().any(Option::is_none) => {
+            let worthless = close.is_empty() && receipts.iter().all(Option::is_none);
+            if worthless { Verdict::Refused(Refusal::BadSignature) } else { Verdict::Tainted }
+        }
+        Ok(_) => Verdict::Clean,
+    }
+}

@@ -1,0 +1,144 @@
+//! The JSON API, for people and their scripts. `docs/validator.md` lists its paths.
+//!
+//! What can change, and any claim that something does not exist, is read behind the
+//! [barrier](crate::barrier). So an answer is never older than the question, and a validator that
+//! cannot reach a quorum says 503 instead.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Extension, Json, Router};
+use serde::Serialize;
+use serde_json::{Value, json};
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{ChannelId, Epoch, Line};
+
+use crate::rpc::MEASUREMENT_ROWS;
+use crate::server::Desk;
+use crate::{Settled, Validator};
+
+/// Several blocks across the widest network, and less than a script's usual patience.
+const PATIENCE: Duration = Duration::from_millis(2500);
+
+/// Why there is no answer.
+pub struct Failure(RpcError);
+
+pub fn routes() -> Router<Desk> {
+    Router::new()
+        .route("/v1/status", get(async |desk: State<Desk>| Json(desk.validator.status())))
+        .route("/v1/epochs/{epoch}", get(epoch))
+        .route("/v1/epochs/{epoch}/payouts", get(payouts))
+        .route("/v1/epochs/{epoch}/probes", get(probes))
+        .route("/v1/channels/{id}", get(channel))
+        .route("/v1/supply", get(supply))
+}
+
+async fn epoch(desk: State<Desk>, Path(epoch): Path<Epoch>) -> Result<Json<Value>, Failure> {
+    let validator = &desk.validator;
+    let certified = validator.if_settled(epoch, validator.archive.summary(epoch)).await?;
+    let mut answer = json!(certified.unverified());
+    answer["root"] = json!(certified.unverified().root());
+    answer["certificate"] = json!(certified.signature());
+    Ok(Json(answer))
+}
+
+async fn payouts(
+    desk: State<Desk>,
+    Extension(from): Extension<Line>,
+    Path(epoch): Path<Epoch>,
+) -> Result<Response, Failure> {
+    table(&desk, from, epoch, 1, |settled| settled.payouts.rows()).await
+}
+
+async fn probes(
+    desk: State<Desk>,
+    Extension(from): Extension<Line>,
+    Path(epoch): Path<Epoch>,
+) -> Result<Response, Failure> {
+    table(&desk, from, epoch, MEASUREMENT_ROWS, |settled| settled.probes.rows()).await
+}
+
+async fn channel(desk: State<Desk>, Path(id): Path<ChannelId>) -> Result<Json<Value>, Failure> {
+    desk.validator.freshen().await?;
+    let channel = desk.validator.context.ledger.read().await.channel(id);
+    let channel = channel.ok_or(RpcError::NotFound)?;
+    Ok(Json(json!({
+        "relay": channel.terms.relay,
+        "deposit_bytes": channel.terms.deposit,
+        "saved_bytes": channel.saved,
+        "expires_epoch": channel.terms.expires,
+        "closed": channel.closed,
+    })))
+}
+
+async fn supply(desk: State<Desk>) -> Result<Json<Value>, Failure> {
+    desk.validator.freshen().await?;
+    let ledger = desk.validator.context.ledger.read().await;
+    Ok(Json(json!({ "issued": ledger.issued(), "where": ledger.supply() })))
+}
+
+async fn table<R: Serialize + 'static>(
+    desk: &Desk,
+    from: Line,
+    epoch: Epoch,
+    weight: usize,
+    rows: fn(&Settled) -> &[R],
+) -> Result<Response, Failure> {
+    /// How much longer a row is in JSON.
+    const SWELLING: usize = 3;
+    let validator = &desk.validator;
+    let settled: Arc<_> = validator.if_settled(epoch, validator.archive.get(epoch)).await?;
+    validator.charge_rows(from, rows(&settled).len() * weight * SWELLING)?;
+    let encode = move || serde_json::to_vec(rows(&settled)).expect("rows have only plain fields");
+    let bytes = desk.charge(from, validator.context.host.compute(encode).await)?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], bytes).into_response())
+}
+
+impl Validator {
+    /// Waits until the ledger here has all that was saved anywhere before now.
+    pub(crate) async fn freshen(&self) -> Result<(), RpcError> {
+        let status = self.status();
+        if !status.caught_up || status.stalled {
+            return Err(RpcError::CatchingUp);
+        }
+        let passed = self.context.host.within(PATIENCE, self.barrier.pass()).await;
+        passed.and_then(Result::ok).ok_or(RpcError::CatchingUp)
+    }
+
+    /// Reads something of an epoch, unless that is surely not settled yet.
+    pub(crate) async fn if_settled<T>(
+        &self,
+        epoch: Epoch,
+        read: impl Future<Output = Result<T, RpcError>>,
+    ) -> Result<T, RpcError> {
+        let status = self.status();
+        if !status.caught_up || status.settled_epoch < Some(epoch) {
+            self.freshen().await?;
+            if self.context.ledger.read().await.checkpoint().and_then(|it| it.settled) < Some(epoch)
+            {
+                return Err(RpcError::NotFound);
+            }
+        }
+        self.context.host.within(PATIENCE, read).await.unwrap_or(Err(RpcError::CatchingUp))
+    }
+}
+
+impl From<RpcError> for Failure {
+    fn from(error: RpcError) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let status = match self.0 {
+            RpcError::NotFound => StatusCode::NOT_FOUND,
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        (status, Json(json!({ "error": self.0.to_string() }))).into_response()
+    }
+}

@@ -1,0 +1,64 @@
+//! Rate limits for work that nobody pays for.
+//!
+//! Each source has an allowance, and all of them together a larger one. A source that is over its
+//! own takes nothing from the common one, so it cannot use up everybody else's.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+/// How far ahead of its rate anyone may run.
+const BURST: Duration = Duration::from_secs(5);
+const MAX_SOURCES: usize = 1 << 16;
+
+pub struct Limit<Source> {
+    each_per_s: u32,
+    all_per_s: u32,
+    debts: Mutex<Debts<Source>>,
+}
+
+/// When each will have paid off what it has used.
+struct Debts<Source> {
+    each: BTreeMap<Source, Duration>,
+    all: Duration,
+}
+
+impl<Source: Ord> Limit<Source> {
+    pub fn new(each_per_s: u32, all_per_s: u32) -> Self {
+        let debts = Mutex::new(Debts { each: BTreeMap::new(), all: Duration::ZERO });
+        Self { each_per_s, all_per_s, debts }
+    }
+
+    /// Charges a source for so many units, unless it or everyone is over the limit.
+    pub fn allows(&self, source: Source, units: usize, now: Duration) -> bool {
+        let mut debts = self.debts.lock();
+        let own = debts.each.get(&source).copied().unwrap_or_default();
+        if own.max(debts.all) > now + BURST {
+            return false;
+        }
+        if debts.each.len() >= MAX_SOURCES {
+            debts.each.clear();
+        }
+        let after = |debt: Duration, rate| debt.max(now) + Duration::from_secs(units as u64) / rate;
+        debts.each.insert(source, after(own, self.each_per_s));
+        debts.all = after(debts.all, self.all_per_s);
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_greedy_source_is_held_to_its_rate_and_leaves_the_rest_to_others() {
+        let limit = Limit::new(10, 40);
+        let granted = |source, now| (0..1000).filter(|_| limit.allows(source, 1, now)).count();
+        assert_eq!(granted(1, Duration::ZERO), 51);
+        assert_eq!(granted(1, Duration::from_secs(1)), 10);
+        assert_eq!(granted(2, Duration::from_secs(1)), 51);
+        let crowd: usize = (3..100).map(|source| granted(source, Duration::from_secs(1))).sum();
+        assert!((100..=200).contains(&crowd), "{crowd}");
+    }
+}

@@ -1,0 +1,78 @@
+//! What a validator counts.
+
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use tollgate_ledger::Ledger;
+use tollgate_protocol::Checkpoint;
+use tollgate_protocol::rpc::{Reply, RpcError};
+
+macro_rules! metrics {
+    ($($name:ident: $kind:ty = $help:literal,)*) => {
+        pub struct Metrics {
+            $(pub $name: $kind,)*
+            block_seconds: Histogram,
+        }
+
+        impl Default for Metrics {
+            fn default() -> Self {
+                let block_seconds = Histogram::new(exponential_buckets(0.001, 4.0, 7));
+                Self { $($name: Default::default(),)* block_seconds }
+            }
+        }
+
+        impl Metrics {
+            pub fn registry(&self) -> Registry {
+                let mut registry = Registry::with_prefix("tollgate_validator");
+                $(registry.register(stringify!($name), $help, self.$name.clone());)*
+                registry.register("block_seconds", "Executing a block", self.block_seconds.clone());
+                registry
+            }
+        }
+    };
+}
+
+metrics! {
+    height: Gauge = "The last block executed",
+    settled_epochs: Gauge = "How many epochs have settled",
+    channels: Gauge = "Channels in the ledger",
+    accounts: Gauge = "Accounts in the ledger",
+    transactions: Counter = "Transactions executed",
+    queued: Gauge = "Transactions that wait to be checked",
+    pooled_bytes: Gauge = "Batches that wait to be ordered",
+    forgeries: Counter = "Transactions that came with a forged signature",
+    fetched_batches: Counter = "Batches that had to be asked for",
+    snapshots: Counter = "Certified snapshots written or fetched",
+    minted: Counter = "Blind notes signed for those who asked here",
+    known_relays: Gauge = "Relays whose address is known",
+    connections: Gauge = "Open connections to the public port",
+    replies: Family<[(&'static str, &'static str); 1], Counter> = "Requests, by what came of them",
+}
+
+impl Metrics {
+    pub fn executed(&self, ledger: &Ledger, tip: &Checkpoint, transactions: usize, took: Duration) {
+        let census = ledger.census();
+        self.height.set(tip.height as i64);
+        self.settled_epochs.set(tip.settled.map_or(0, |epoch| epoch.next().0 as i64));
+        self.channels.set(census.channels as i64);
+        self.accounts.set(census.accounts as i64);
+        self.transactions.inc_by(transactions as u64);
+        self.block_seconds.observe(took.as_secs_f64());
+    }
+
+    pub fn answered(&self, reply: &Reply) {
+        let result = match reply {
+            Ok(_) => "answered",
+            Err(RpcError::Busy) => "busy",
+            Err(RpcError::CatchingUp) => "catching_up",
+            Err(RpcError::NotYet) => "not_yet",
+            Err(RpcError::NotFound) => "not_found",
+            Err(_) => "refused",
+        };
+        self.replies.get_or_create(&[("result", result)]).inc();
+    }
+}

@@ -1,0 +1,82 @@
+//! The mint's signatures for notes that the ledger says are paid for.
+//!
+//! Nothing is signed until somebody asks, and nothing has to be kept: a blinded note's signature is
+//! always the same, so it can be made again for a wallet that is being restored.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{BlindSignature, Blinded, NoteRequest, codec};
+
+use crate::context::Context;
+
+/// To make the validators sign a note twice, one must have paid for this many others.
+const REMEMBERED: usize = 1 << 16;
+const SIGNINGS_AT_ONCE: usize = 64;
+
+pub struct Mint {
+    context: Arc<Context>,
+    signings: Semaphore,
+    /// The newer generation, and the older.
+    signed: Mutex<[BTreeMap<Blinded, BlindSignature>; 2]>,
+}
+
+impl Mint {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { context, signings: Semaphore::new(SIGNINGS_AT_ONCE), signed: Mutex::default() }
+    }
+
+    /// What was paid for each of these notes, as far as the ledger here knows.
+    pub async fn paid(&self, notes: &[Blinded]) -> Vec<Option<NoteRequest>> {
+        let ledger = self.context.ledger.read().await;
+        let paid =
+            |&blinded| Some(NoteRequest { denomination: ledger.issued_note(&blinded)?, blinded });
+        notes.iter().map(paid).collect()
+    }
+
+    /// Signs notes that [`Self::paid`] found.
+    pub async fn sign(
+        &self,
+        notes: &[Option<NoteRequest>],
+    ) -> Result<Vec<Option<BlindSignature>>, RpcError> {
+        let _turn = self.signings.acquire().await;
+        let mut signatures: Vec<_> = notes.iter().map(|note| self.recall(note.as_ref()?)).collect();
+        let unsigned = notes.iter().zip(&signatures).filter(|(_, signature)| signature.is_none());
+        let wanted: BTreeMap<_, _> =
+            unsigned.filter_map(|(note, _)| note.map(|note| (note.blinded, note))).collect();
+        if wanted.is_empty() {
+            return Ok(signatures);
+        }
+        let evidence = codec::encode(&self.context.tip().height);
+        let minted = self.context.engine.mint(wanted.values().copied().collect(), evidence).await;
+        let minted = minted.map_err(|error| RpcError::Malformed(error.to_string()))?;
+        self.context.metrics.minted.inc_by(minted.len() as u64);
+        let minted: BTreeMap<_, _> = wanted.into_keys().zip(minted).collect();
+        for (note, signature) in notes.iter().zip(&mut signatures) {
+            *signature = signature.or_else(|| minted.get(&note.as_ref()?.blinded).copied());
+        }
+        let mut signed = self.signed.lock();
+        if signed[0].len() >= REMEMBERED {
+            signed[1] = std::mem::take(&mut signed[0]);
+        }
+        signed[0].extend(minted);
+        Ok(signatures)
+    }
+
+    /// Whether every one of these was paid for, in that size, by the height that the asker names.
+    pub async fn endorses(&self, notes: &[NoteRequest], evidence: &[u8]) -> bool {
+        let Ok(height) = codec::decode(evidence, size_of::<u64>()) else { return false };
+        self.context.reach(height).await;
+        let ledger = self.context.ledger.read().await;
+        notes.iter().all(|note| ledger.issued_note(&note.blinded) == Some(note.denomination))
+    }
+
+    fn recall(&self, note: &NoteRequest) -> Option<BlindSignature> {
+        let signed = self.signed.lock();
+        let found = signed.iter().find_map(|generation| generation.get(&note.blinded));
+        found.copied().filter(|signature| signature.denomination == note.denomination)
+    }
+}

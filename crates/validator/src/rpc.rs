@@ -1,0 +1,164 @@
+//! Answers to [`Request`]s.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
+use tollgate_protocol::{Blinded, DrawProof, Epoch, Line, NetworkFile, Transaction};
+
+use crate::limit::Limit;
+use crate::{Settled, Validator};
+
+/// A measurement has a committee and its votes, so it weighs as much as this many payouts.
+pub const MEASUREMENT_ROWS: usize = 8;
+
+/// How much one line may ask for without paying. All lines together get three times as much.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Allowance {
+    /// Rows of whole tables, of about 100 bytes each.
+    pub rows_per_s: NonZeroU32,
+    /// Requests to the directory, each of which costs a signature check or a pairing.
+    pub lookups_per_s: NonZeroU32,
+}
+
+pub struct Limits {
+    rows: Limit<Line>,
+    lookups: Limit<Line>,
+}
+
+impl Default for Allowance {
+    /// Generous, since a relay or a carrier's NAT speaks for many.
+    fn default() -> Self {
+        let rate = |per_s| NonZeroU32::new(per_s).expect("the defaults are not zero");
+        Self { rows_per_s: rate(2_000_000), lookups_per_s: rate(6_000) }
+    }
+}
+
+impl Limits {
+    pub fn new(allowance: Allowance) -> Self {
+        let limit = |each: NonZeroU32| Limit::new(each.get(), each.get().saturating_mul(3));
+        Self { rows: limit(allowance.rows_per_s), lookups: limit(allowance.lookups_per_s) }
+    }
+}
+
+impl Validator {
+    /// Answers a request that came from this line, within [`rpc::WAIT_MS`].
+    pub async fn answer(&self, request: Request, from: Line) -> Reply {
+        let (context, limit) = (&self.context, Duration::from_millis(rpc::WAIT_MS));
+        let reply = if request == Request::Network || context.engine.status().caught_up {
+            context.host.within(limit, self.dispatch(request, from)).await
+        } else {
+            Some(Err(RpcError::CatchingUp))
+        };
+        let reply = reply.unwrap_or(Err(RpcError::NotYet));
+        context.metrics.answered(&reply);
+        reply
+    }
+
+    /// Charges a line for so many rows of a table.
+    pub(crate) fn charge_rows(&self, from: Line, rows: usize) -> Result<(), RpcError> {
+        self.limits.rows.allows(from, rows, self.context.now()).then_some(()).ok_or(RpcError::Busy)
+    }
+
+    fn charge_lookup(&self, from: Line) -> Result<(), RpcError> {
+        self.limits.lookups.allows(from, 1, self.context.now()).then_some(()).ok_or(RpcError::Busy)
+    }
+
+    async fn dispatch(&self, request: Request, from: Line) -> Reply {
+        Ok(match request {
+            Request::Network => Response::Network(Box::new(self.network_file(from).await?)),
+            Request::Tip => Response::Tip(self.certifier.newest().await),
+            Request::Submit(sent) => Response::Proof(self.intake.submit(sent, from).await?),
+            Request::Mint(notes) => self.mint(&notes, from).await?,
+            Request::Epoch(epoch) => {
+                Response::Epoch(self.archive.summary(self.near(epoch)?).await?)
+            }
+            Request::Payout(epoch, relay) => {
+                let Settled { summary, payouts, .. } = &*self.settled(epoch).await?;
+                Response::Payout(payouts.prove(relay, summary).ok_or(RpcError::NotFound)?.into())
+            }
+            Request::Measurement(epoch, relay) => {
+                let Settled { summary, probes, .. } = &*self.settled(epoch).await?;
+                Response::Measurement(
+                    probes.prove(relay, summary).ok_or(RpcError::NotFound)?.into(),
+                )
+            }
+            Request::Payouts(epoch) => {
+                let Settled { summary, payouts, .. } = &*self.settled(epoch).await?;
+                self.charge_rows(from, payouts.rows().len())?;
+                Response::Payouts(summary.clone(), payouts.rows().to_vec())
+            }
+            Request::Measurements(epoch) => {
+                let Settled { summary, probes, .. } = &*self.settled(epoch).await?;
+                self.charge_rows(from, probes.rows().len() * MEASUREMENT_ROWS)?;
+                Response::Measurements(summary.clone(), probes.rows().to_vec())
+            }
+            Request::Draw(epoch) => {
+                let draw = self.draw(epoch).await?;
+                self.charge_rows(from, draw.roster.relays.len() + draw.roster.seats.len())?;
+                Response::Draw(DrawProof::clone(&draw))
+            }
+            Request::Line => Response::Line(self.addresses.line(from).await?),
+            Request::Announce(descriptor) => {
+                self.charge_lookup(from)?;
+                // A relay announces itself the moment that some validator has shown it its bond.
+                if !self.addresses.is_bonded(descriptor.signer()).await {
+                    self.barrier.pass().await?;
+                }
+                self.addresses.announce(descriptor).await?;
+                Response::Announced
+            }
+            Request::Discover(request) => {
+                self.charge_lookup(from)?;
+                Response::Listings(self.addresses.discover(request).await?)
+            }
+            Request::Locate(request) => {
+                self.charge_lookup(from)?;
+                self.draws.get(self.near(request.unverified().epoch)?).await;
+                Response::Listings(self.addresses.locate(request).await?)
+            }
+        })
+    }
+
+    async fn network_file(&self, from: Line) -> Result<NetworkFile, RpcError> {
+        let genesis = self.context.network.genesis();
+        self.charge_rows(from, genesis.accounts.len())?;
+        let ledger = self.context.ledger.read().await;
+        let configured = |id| self.endpoints.iter().find(|endpoint| endpoint.id == id).cloned();
+        let endpoints = (ledger.validators().iter())
+            .filter_map(|it| it.endpoint.clone().or_else(|| configured(it.id)));
+        Ok(NetworkFile { genesis: genesis.clone(), endpoints: endpoints.collect() })
+    }
+
+    async fn mint(&self, notes: &[Blinded], from: Line) -> Reply {
+        if notes.len() > Transaction::MAX_ITEMS {
+            return Err(RpcError::Malformed("too many notes at once".into()));
+        }
+        self.charge_rows(from, notes.len())?;
+        let mut paid = self.mint.paid(notes).await;
+        // A wallet that is wrongly told "never paid for" could give its money up for lost.
+        if paid.contains(&None) {
+            self.barrier.pass().await?;
+            paid = self.mint.paid(notes).await;
+        }
+        self.mint.sign(&paid).await.map(Response::Minted)
+    }
+
+    async fn settled(&self, epoch: Epoch) -> Result<Arc<Settled>, RpcError> {
+        self.archive.get(self.near(epoch)?).await
+    }
+
+    async fn draw(&self, epoch: Epoch) -> Result<Arc<DrawProof>, RpcError> {
+        match self.draws.get(self.near(epoch)?).await {
+            Some(draw) => Ok(draw),
+            None => self.archive.get(epoch).await?.draw.clone().ok_or(RpcError::NotFound),
+        }
+    }
+
+    /// Requests wait only for what could happen while they do.
+    fn near(&self, epoch: Epoch) -> Result<Epoch, RpcError> {
+        (epoch <= self.context.tip().epoch.next()).then_some(epoch).ok_or(RpcError::NotYet)
+    }
+}

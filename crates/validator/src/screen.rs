@@ -1,0 +1,45 @@
+//! Refusals that cost a lookup or two, for transactions that could only waste the log's time.
+//!
+//! The ledger here may be a block behind, so these are not certified, and a sender that disagrees
+//! asks another validator. Whatever might be a repeat is let through, to get its proof again.
+
+use tollgate_ledger::Ledger;
+use tollgate_protocol::{AccountId, AccountState, Action, Amount, Refusal, Transaction};
+
+/// Why a transaction from a sender with no stake in its role should stay out of the log.
+pub fn screen(ledger: &Ledger, transaction: &Transaction) -> Result<(), Refusal> {
+    match transaction {
+        Transaction::Claims(claims) => {
+            let claims = claims.unverified();
+            let receipts = claims.receipts.iter().map(|receipt| receipt.channel);
+            let mut channels = receipts.chain(claims.close.iter().copied());
+            let known = channels.any(|channel| ledger.channel(channel).is_some());
+            if known { Ok(()) } else { Err(Refusal::UnknownChannel) }
+        }
+        Transaction::Reports(reports) => {
+            // A seat that is leaving still has this epoch's duties.
+            let roster = ledger.draw().map(|draw| draw.roster());
+            let seated = roster.and_then(|roster| roster.seat_place(reports.signer()));
+            seated.map(drop).ok_or(Refusal::NotDrawn)
+        }
+        Transaction::Order(order) => {
+            let unused = ledger.account(order.signer::<AccountId>()) == AccountState::default();
+            if !unused || ledger.has_executed(transaction.digest()) {
+                return Ok(());
+            }
+            let needed = match &order.unverified().action {
+                Action::Unbond(_) => return Err(Refusal::NotBonded),
+                Action::Withdraw(notes) => notes.iter().map(|it| it.denomination.value()).sum(),
+                Action::Transfer { amount: needed, .. }
+                | Action::Relay { stake: needed, .. }
+                | Action::Seat { stake: needed, .. }
+                | Action::Validator { stake: needed, .. } => *needed,
+            };
+            Err(Refusal::InsufficientFunds { needed, available: Amount::ZERO })
+        }
+        Transaction::Beacon(beacon) if ledger.awaited_beacon() != Some(*beacon.unverified()) => {
+            Err(Refusal::WrongEpoch)
+        }
+        Transaction::Beacon(_) | Transaction::Spend(_) | Transaction::Query { .. } => Ok(()),
+    }
+}

@@ -1,0 +1,170 @@
+//! One settled epoch, in memory and as a file.
+//!
+//! The file is `checksum, version, certified summary, zstd(payouts, measurements, draw)`. The
+//! checksum lets a scrub find damage cheaply. What makes a file believable, from this disk or a peer's, is
+//! that its rows hash to the roots under the certificate.
+
+use std::io::Read;
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use tollgate_protocol::merkle::Tree;
+use tollgate_protocol::{
+    Certified, DrawProof, Epoch, EpochSummary, Measurement, Network, Payout, RelayId, Row,
+    RowProof, codec,
+};
+
+const VERSION: u8 = 1;
+const CHECKSUM_BYTES: usize = 32;
+/// Committees name the same seats over and over, which the fastest level already finds.
+const ZSTD_LEVEL: i32 = 1;
+
+/// A settled epoch with all its rows.
+#[derive(Debug)]
+pub struct Settled {
+    /// What the validators certified.
+    pub summary: Certified<EpochSummary>,
+    /// What each relay was paid.
+    pub payouts: Table<Payout>,
+    /// How each relay was measured.
+    pub probes: Table<Measurement>,
+    /// Who was to measure whom, unless the epoch ended before its beacon came.
+    pub draw: Option<Arc<DrawProof>>,
+}
+
+/// Rows in order of relay, and the tree that proves them.
+#[derive(Debug)]
+pub struct Table<R> {
+    rows: Vec<R>,
+    tree: Tree,
+}
+
+impl<R: Row + Clone> Table<R> {
+    pub(crate) fn new(rows: Vec<R>) -> Self {
+        Self { tree: Tree::new(&rows), rows }
+    }
+
+    pub(crate) fn with_tree(rows: Vec<R>, tree: Tree) -> Self {
+        Self { rows, tree }
+    }
+
+    /// All of them.
+    pub fn rows(&self) -> &[R] {
+        &self.rows
+    }
+
+    pub(crate) fn prove(
+        &self,
+        relay: RelayId,
+        summary: &Certified<EpochSummary>,
+    ) -> Option<RowProof<R>> {
+        let place = self.rows.binary_search_by_key(&relay, R::relay).ok()?;
+        Some(RowProof::new(self.rows[place].clone(), self.tree.path(place)?, summary.clone()))
+    }
+
+    fn is_covered_by(&self, summary: &EpochSummary) -> bool {
+        self.tree.root() == R::table(summary)
+    }
+}
+
+impl Settled {
+    /// The longest file, and the most that it may unpack to: several times Driftway's.
+    pub(crate) const MAX_BYTES: usize = 256 << 20;
+    /// Enough of a file for [`Self::summary_of`].
+    pub(crate) const HEAD_BYTES: usize = 1024;
+
+    /// Which epoch it is.
+    pub fn epoch(&self) -> Epoch {
+        self.summary.unverified().epoch
+    }
+
+    pub(crate) fn to_file(&self) -> Vec<u8> {
+        let mut file = codec::encode(&([0u8; CHECKSUM_BYTES], VERSION, &self.summary));
+        let rows = codec::encode(&(&self.payouts.rows, &self.probes.rows, self.draw.as_deref()));
+        zstd::stream::copy_encode(&*rows, &mut file, ZSTD_LEVEL).expect("memory takes any write");
+        let (checksum, content) = file.split_at_mut(CHECKSUM_BYTES);
+        checksum.copy_from_slice(blake3::hash(content).as_bytes());
+        file
+    }
+
+    /// The epoch in a file, if every row of it is what the network certified for that epoch.
+    pub(crate) fn from_file(network: &Network, epoch: Epoch, file: &[u8]) -> Option<Self> {
+        let (summary, packed) = split(network, epoch, file).filter(|_| Self::is_whole(file))?;
+        let (unpacker, mut rows) = (zstd::Decoder::with_buffer(packed).ok()?, Vec::new());
+        unpacker.take(Self::MAX_BYTES as u64).read_to_end(&mut rows).ok()?;
+        let (payouts, probes, draw): (_, Vec<Measurement>, Option<DrawProof>) =
+            codec::decode(&rows, Self::MAX_BYTES).ok()?;
+        let drawn = match &draw {
+            Some(DrawProof { roster, beacon }) => {
+                roster.epoch == epoch && beacon.verify(network) == Ok(&roster.beacon())
+            }
+            None => probes.iter().all(|row| row.committee.is_empty()),
+        };
+        let (payouts, probes) = (Table::new(payouts), Table::new(probes));
+        let roots = summary.unverified();
+        let covered = payouts.is_covered_by(roots) && probes.is_covered_by(roots);
+        (covered && drawn).then(|| Self { summary, payouts, probes, draw: draw.map(Arc::new) })
+    }
+
+    /// The certified summary at the head of that epoch's file.
+    pub(crate) fn summary_of(
+        network: &Network,
+        epoch: Epoch,
+        head: &[u8],
+    ) -> Option<Certified<EpochSummary>> {
+        split(network, epoch, head).map(|(summary, _)| summary)
+    }
+
+    pub(crate) fn is_whole(file: &[u8]) -> bool {
+        let parts = file.split_first_chunk::<CHECKSUM_BYTES>();
+        parts.is_some_and(|(checksum, content)| blake3::hash(content) == *checksum)
+    }
+}
+
+fn split<'a>(
+    network: &Network,
+    epoch: Epoch,
+    file: &'a [u8],
+) -> Option<(Certified<EpochSummary>, &'a [u8])> {
+    let mut rest = file.get(CHECKSUM_BYTES..)?.strip_prefix(&[VERSION])?;
+    let summary = Certified::<EpochSummary>::deserialize(&mut rest).ok()?;
+    (summary.verify(network).ok()?.epoch == epoch).then_some((summary, rest))
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::testing::Authority;
+    use tollgate_protocol::{Digest, Supply, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn a_file_is_believed_only_for_its_own_epoch_with_the_certified_rows() {
+        let authority = Authority::default();
+        let row: Payout = BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap();
+        let summary = authority.certify(EpochSummary {
+            epoch: Epoch(4),
+            start_ms: Timestamp(0),
+            end_ms: Timestamp(1),
+            previous: Digest::ZERO,
+            payouts: Tree::new(&[row]).root(),
+            probes: Tree::new::<Measurement>(&[]).root(),
+            supply: Supply::default(),
+        });
+        let file = |rows| {
+            let (payouts, probes) = (Table::new(rows), Table::new(Vec::new()));
+            Settled { summary: summary.clone(), payouts, probes, draw: None }.to_file()
+        };
+        let read = |epoch, file: &[u8]| Settled::from_file(authority.network(), Epoch(epoch), file);
+
+        let honest = file(vec![row]);
+        assert_eq!(read(4, &honest).unwrap().payouts.rows(), [row]);
+        assert!(read(5, &honest).is_none());
+        assert!(read(4, &file(vec![row, row])).is_none());
+        for place in 0..honest.len() {
+            let mut garbled = honest.clone();
+            garbled[place] ^= 1;
+            assert!(!Settled::is_whole(&garbled) && read(4, &honest[..place]).is_none());
+        }
+    }
+}

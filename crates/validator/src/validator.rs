@@ -1,0 +1,206 @@
+//! The validator's parts, put together on any [`Host`] and [`Disk`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+use tokio::sync::{RwLock, Semaphore};
+use tokio_util::sync::CancellationToken;
+use tollgate_engine::{Application, Bookmark, Engine, Host, Inbox, Log, Watch};
+use tollgate_ledger::Ledger;
+use tollgate_protocol::{Endpoint, Epoch, Network, Timestamp, ValidatorId};
+
+use crate::addresses::Addresses;
+use crate::application::Deputy;
+use crate::archive::Archive;
+use crate::barrier::Barrier;
+use crate::certifier::Certifier;
+use crate::context::{Context, Progress};
+use crate::draws::Draws;
+use crate::executor::{self, Executor};
+use crate::intake::Intake;
+use crate::metrics::Metrics;
+use crate::mint::Mint;
+use crate::peers::Peers;
+use crate::rpc::Limits;
+use crate::snapshot::{self, Manifest, Position};
+use crate::snapshots::Snapshots;
+use crate::spread::Spread;
+use crate::store::Store;
+use crate::{Allowance, Disk, post};
+
+/// With no block for this long, there is no quorum, or this validator is cut off from it.
+const STALLED_AFTER: Duration = Duration::from_secs(5);
+
+/// Who a validator is, and where it runs.
+pub struct Setup {
+    /// The network that it serves.
+    pub network: Network,
+    /// Its name.
+    pub id: ValidatorId,
+    /// Where validators were last known to be.
+    pub endpoints: Vec<Endpoint>,
+    /// Its clock and threads.
+    pub host: Arc<dyn Host>,
+    /// Its files.
+    pub disk: Arc<dyn Disk>,
+    /// How many threads may check signatures at once.
+    pub workers: usize,
+    /// How much one line may ask for free.
+    pub allowance: Allowance,
+}
+
+/// A running validator, without its sockets. [`start`](crate::start) adds those.
+pub struct Validator {
+    pub(crate) context: Arc<Context>,
+    pub(crate) endpoints: Vec<Endpoint>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) spread: Arc<Spread>,
+    pub(crate) intake: Arc<Intake>,
+    pub(crate) certifier: Arc<Certifier>,
+    pub(crate) archive: Arc<Archive>,
+    pub(crate) snapshots: Arc<Snapshots>,
+    pub(crate) draws: Arc<Draws>,
+    pub(crate) addresses: Arc<Addresses>,
+    pub(crate) mint: Mint,
+    pub(crate) barrier: Barrier,
+    pub(crate) limits: Limits,
+}
+
+/// How a validator is doing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Status {
+    /// Who it is.
+    pub id: ValidatorId,
+    /// It has everything that was final when it started, and is not far behind now.
+    pub caught_up: bool,
+    /// The newest epoch that it can show.
+    pub settled_epoch: Option<Epoch>,
+    /// The epoch in which traffic now falls.
+    pub epoch: Epoch,
+    /// When that is due to end.
+    pub epoch_ends_ms: Timestamp,
+    /// The last block executed.
+    pub height: u64,
+    /// That block's time.
+    pub time_ms: Timestamp,
+    /// No block has come for a while.
+    pub stalled: bool,
+    /// It is in the committee, and sure that it will not contradict itself.
+    pub voting: bool,
+    /// Whose turn it is. It changes with every block.
+    pub leader: Option<ValidatorId>,
+    /// Who votes.
+    pub committee: Vec<ValidatorId>,
+    /// Whom it has lately heard from.
+    pub reachable: Vec<ValidatorId>,
+}
+
+impl Validator {
+    /// Reads the disk, which blocks, and goes on from the newest sound snapshot there or else from
+    /// `genesis`. `launch` starts the engine, for this application and from that bookmark.
+    pub fn start<E>(
+        setup: Setup,
+        genesis: impl FnOnce() -> Result<Ledger, E>,
+        launch: impl FnOnce(Arc<dyn Application>, Option<Bookmark>) -> Result<(Engine, Log, Inbox), E>,
+    ) -> Result<Arc<Self>, E> {
+        let Setup { network, id, endpoints, host, disk, workers, allowance } = setup;
+        let (kept, position) = newest_sound(&network, &*disk);
+        let (resume, draw, ledger) = match position {
+            Some(Position { bookmark, draw, ledger }) => (Some(bookmark), draw, ledger),
+            None => (None, None, genesis()?),
+        };
+        let (store, deputy) = (Store::open(disk.clone()), Arc::new(Deputy::default()));
+        let (engine, log, inbox) = launch(deputy.clone(), resume)?;
+
+        let (tip, awaited) = (executor::tip_of(&ledger), ledger.awaited_beacon());
+        let committee = log.bookmark().committee().clone();
+        let context = Arc::new(Context {
+            progress: Watch::new(Progress { tip, committee, executed_at: host.uptime() }),
+            ledger: Arc::new(RwLock::new(ledger)),
+            workers: Semaphore::new(workers.max(1)),
+            metrics: Metrics::default(),
+            stop: CancellationToken::new(),
+            me: id,
+            network,
+            host,
+            disk,
+            engine,
+        });
+        let peers = Arc::new(Peers::new(context.clone()));
+        let spread = Spread::start(context.clone(), peers.clone(), store);
+        let intake = Intake::start(context.clone(), spread.clone(), workers);
+        let archive = Archive::start(context.clone(), peers.clone());
+        let pruned = (peers.clone(), archive.clone(), spread.clone());
+        let validator = Arc::new(Self {
+            snapshots: Snapshots::start(context.clone(), pruned, kept),
+            certifier: Certifier::new(context.clone()),
+            draws: Draws::start(&context, intake.clone()),
+            addresses: Addresses::start(context.clone(), archive.clone()),
+            mint: Mint::new(context.clone()),
+            barrier: Barrier::new(context.clone(), intake.clone()),
+            limits: Limits::new(allowance),
+            context: context.clone(),
+            endpoints,
+            peers,
+            spread,
+            intake,
+            archive,
+        });
+        validator.draws.set(draw, awaited);
+        deputy.stand_for(&validator);
+        context.spawn(post::receive(validator.clone(), inbox));
+        context.spawn(post::tick(validator.clone()));
+        let (executor, stop) = (Executor::new(validator.clone(), log), context.stop.clone());
+        context.spawn(async move {
+            executor.run().await;
+            stop.cancel();
+        });
+        Ok(validator)
+    }
+
+    /// How it is doing now.
+    pub fn status(&self) -> Status {
+        let engine = self.context.engine.status();
+        let Progress { tip, executed_at, .. } = self.context.progress.get();
+        Status {
+            id: self.context.me,
+            caught_up: engine.caught_up && self.archive.is_whole(),
+            settled_epoch: self.archive.newest(),
+            epoch: tip.epoch,
+            epoch_ends_ms: tip.epoch_ends,
+            height: tip.height,
+            time_ms: tip.time,
+            stalled: self.context.now() > executed_at + STALLED_AFTER,
+            voting: engine.voting,
+            leader: engine.leader,
+            committee: engine.committee,
+            reachable: engine.reachable,
+        }
+    }
+
+    /// The engine that it runs on.
+    pub fn engine(&self) -> &Engine {
+        &self.context.engine
+    }
+
+    /// Stops it and its engine. Nothing needs saving first.
+    pub async fn stop(&self) {
+        self.context.stop.cancel();
+        self.context.engine.stop().await;
+    }
+}
+
+/// The snapshots worth keeping, and the last one's state.
+fn newest_sound(network: &Network, disk: &dyn Disk) -> (Vec<Manifest>, Option<Position<Ledger>>) {
+    let mut kept = snapshot::survey(network, disk);
+    while let Some(newest) = kept.last() {
+        if let Some(position) = newest.load(network, disk) {
+            return (kept, Some(position));
+        }
+        tracing::warn!(height = newest.height(), "a snapshot is damaged, and is deleted");
+        snapshot::delete(disk, newest.height());
+        kept.pop();
+    }
+    (kept, None)
+}

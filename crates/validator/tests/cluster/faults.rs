@@ -1,0 +1,149 @@
+//! Validators that stop, lose their disks, lie, join and leave.
+
+use std::fs;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tollgate_engine::{Application, Block, Subject};
+use tollgate_protocol::{Action, Epoch, Role};
+use tollgate_validator::Hooks;
+
+use crate::rig::{Rig, eventually};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_was_saved_is_still_saved_after_every_validator_restarts() {
+    let mut rig = Rig::started(2_000).await;
+    let channel = rig.open_channel().await;
+    let epoch = rig.save(&channel, 100).await;
+    rig.settle(0, epoch).await;
+    let payouts = format!("/v1/epochs/{epoch}/payouts");
+    let before = rig.get(0, &payouts).await;
+    rig.save(&channel, 200).await;
+    for validator in 0..4 {
+        rig.stop(validator).await;
+    }
+    rig.start(0);
+    assert_eq!(rig.http(0, &format!("GET {payouts}"), &[]).await.0, 503);
+    (1..4).for_each(|validator| rig.start(validator));
+    for validator in 0..4 {
+        assert_eq!(rig.saved(validator, &channel).await, Some(200));
+        assert_eq!(rig.get(validator, &payouts).await, before);
+    }
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn without_a_quorum_a_validator_does_not_answer_from_a_state_that_may_be_stale() {
+    let mut rig = Rig::started(60_000).await;
+    let channel = rig.open_channel().await;
+    rig.save(&channel, 100).await;
+    rig.stop(2).await;
+    rig.stop(3).await;
+    let read = format!("GET /v1/channels/{}", channel.public());
+    assert_eq!(rig.http(0, &read, &[]).await.0, 503);
+    rig.start(2);
+    assert_eq!(rig.saved(0, &channel).await, Some(100));
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wiped_validator_gets_back_every_epoch_though_the_log_is_pruned() {
+    let mut rig = Rig::started(2_000).await;
+    let channel = rig.open_channel().await;
+    let epoch = rig.save(&channel, 100).await;
+    rig.stop(3).await;
+    fs::remove_dir_all(rig.data(3)).unwrap();
+    let pruned = async || (rig.metric(0, "snapshots_total").await >= 4).then_some(());
+    eventually("the log to be pruned", pruned).await;
+    let last = rig.save(&channel, 200).await;
+    rig.start(3);
+    assert_eq!(rig.saved(3, &channel).await, Some(200));
+    assert!(rig.metric(3, "transactions_total").await < rig.metric(0, "transactions_total").await);
+    for epoch in epoch..last {
+        let payouts = format!("/v1/epochs/{epoch}/payouts");
+        assert_eq!(rig.get(3, &payouts).await.unwrap(), rig.get(0, &payouts).await.unwrap());
+    }
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn garbled_epochs_snapshots_and_batches_are_fetched_again() {
+    let mut rig = Rig::started(2_000).await;
+    let channel = rig.open_channel().await;
+    let epoch = rig.save(&channel, 100).await;
+    eventually("snapshots", async || (rig.metric(1, "snapshots_total").await >= 2).then_some(()))
+        .await;
+    rig.save(&channel, 200).await;
+    rig.settle(1, epoch).await;
+    rig.stop(1).await;
+    for shelf in ["epochs", "snapshots", "batches"] {
+        for file in fs::read_dir(rig.data(1).join(shelf)).unwrap() {
+            let path = file.unwrap().path();
+            let mut bytes = fs::read(&path).unwrap();
+            bytes.iter_mut().skip(70).step_by(300).for_each(|byte| *byte ^= 1);
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    rig.start(1);
+    assert_eq!(rig.saved(1, &channel).await, Some(200));
+    let payouts = format!("/v1/epochs/{epoch}/payouts");
+    assert_eq!(rig.get(1, &payouts).await.unwrap()[0]["signed_bytes"], 100);
+    rig.finish().await;
+}
+
+/// Proposes nothing, never calls a backlog drained, and signs nothing for anyone.
+struct Obstructive(Arc<dyn Application>);
+
+#[async_trait]
+impl Application for Obstructive {
+    fn propose(&self, _: &[Block]) -> Bytes {
+        Bytes::new()
+    }
+
+    async fn verify(&self, block: &Block) -> bool {
+        self.0.verify(block).await
+    }
+
+    async fn endorse(&self, _: &Subject, _: &[u8]) -> bool {
+        false
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_censors_everything_keeps_no_receipt_out() {
+    let mut rig = Rig::new(2_000, 0);
+    let obstruct = Box::new(|honest| Arc::new(Obstructive(honest)) as _);
+    rig.start_with(0, Hooks { application: Some(obstruct), ..Hooks::default() });
+    (1..4).for_each(|validator| rig.start(validator));
+    rig.bond_relay().await;
+    let epoch = rig.save(&rig.open_channel().await, 100).await;
+    let payout = async || rig.uplink.payout(Epoch(epoch), rig.relay.id()).await.ok();
+    assert_eq!(eventually("a payout", payout).await.0.signed_bytes.0, 100);
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_newcomer_replaces_a_founder_and_certifies_under_the_same_key() {
+    let mut rig = Rig::new(2_000, 1);
+    (0..5).for_each(|validator| rig.start(validator));
+    rig.bond_relay().await;
+    let channel = rig.open_channel().await;
+    let (stake, endpoint) = (rig.network.params().validator_stake, rig.endpoints[4].clone());
+    rig.order(&rig.keys[4], Action::Validator { stake, endpoint }).await;
+    let committee = async |size: usize| {
+        let status = rig.get(4, "/v1/status").await?;
+        (status["committee"].as_array()?.len() == size && status["voting"] == true).then_some(())
+    };
+    eventually("the newcomer to vote", async || committee(5).await).await;
+    rig.order(&rig.keys[0], Action::Unbond(Role::Validator)).await;
+    eventually("the founder to leave", async || committee(4).await).await;
+
+    // Now no quorum can be had without the newcomer.
+    rig.stop(0).await;
+    rig.stop(1).await;
+    rig.save(&channel, 100).await;
+    rig.open_channel().await;
+    assert_eq!(rig.saved(4, &channel).await, Some(100));
+    rig.finish().await;
+}

@@ -1,0 +1,7 @@
+//! Four real validators, as their users see them.
+
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
+mod faults;
+mod rig;
+mod service;

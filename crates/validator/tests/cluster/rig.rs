@@ -1,0 +1,221 @@
+//! Real validators in this process, on real sockets and files, and a user and a relay to serve.
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tollgate_engine::Founding;
+use tollgate_node::{config, files};
+use tollgate_protocol::{
+    Action, AddressTag, Allocation, Amount, Blank, ByteCount, Claims, Denomination, Endpoint,
+    Generation, Genesis, Network, NetworkFile, NoteRequest, Params, Purpose, Rate, Receipt,
+    SecretKey, Signed, Spend, Transaction,
+};
+use tollgate_uplink::{Answer, CallError, Uplink};
+use tollgate_validator::{Config, Handle, Hooks};
+
+/// Far longer than anything takes, even on a loaded machine.
+const GIVE_UP: Duration = Duration::from_secs(120);
+
+pub struct Rig {
+    pub network: Network,
+    pub endpoints: Vec<Endpoint>,
+    pub keys: Vec<SecretKey>,
+    pub uplink: Uplink,
+    pub user: SecretKey,
+    pub relay: SecretKey,
+    configs: Vec<Config>,
+    running: Vec<Option<Handle>>,
+    _folder: TempDir,
+}
+
+/// Tries until it gives something.
+pub async fn eventually<T>(what: &str, attempt: impl AsyncFn() -> Option<T>) -> T {
+    let attempts = async {
+        loop {
+            if let Some(found) = attempt().await {
+                return found;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let found = tokio::time::timeout(GIVE_UP, attempts).await;
+    found.unwrap_or_else(|_| panic!("gave up waiting for {what}"))
+}
+
+impl Rig {
+    /// Four founders, none started yet, and so many funded validators who are not founders.
+    pub fn new(epoch_ms: u64, outsiders: usize) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let keys: Vec<_> = (0..4 + outsiders).map(|_| SecretKey::generate()).collect();
+        let founding = Founding::among(&keys[..4]).unwrap().with_era_blocks(40);
+        let (user, relay) = (SecretKey::generate(), SecretKey::generate());
+        let funded = [&user, &relay].into_iter().chain(&keys[4..]);
+        let genesis = Genesis {
+            name: "test".into(),
+            key: founding.key(),
+            mint: founding.mint(),
+            params: Params::for_epoch_ms(epoch_ms),
+            validators: founding.validators(),
+            accounts: (funded.map(|key| Allocation { account: key.id(), amount: Amount(1 << 50) }))
+                .collect(),
+            snapshot: None,
+        };
+        let configs: Vec<_> = (0..keys.len())
+            .map(|it| Config::new(&folder.path().join(it.to_string()), address(), address()))
+            .collect();
+        let endpoint = |(key, config): (&SecretKey, &Config)| Endpoint {
+            id: key.id(),
+            peers: config.peers.to_string(),
+            api: config.api.to_string(),
+        };
+        let endpoints: Vec<_> = keys.iter().zip(&configs).map(endpoint).collect();
+        let file = NetworkFile { genesis: genesis.clone(), endpoints: endpoints[..4].to_vec() };
+        for (key, config) in keys.iter().zip(&configs) {
+            files::create_folder(&config.data).unwrap();
+            files::write_key(&config.key, key).unwrap();
+            files::write(&config.founding, &founding.to_bytes()).unwrap();
+            config::save(&config.network, &file).unwrap();
+        }
+        let network = Network::new(genesis).unwrap();
+        let uplink = Uplink::direct(network.clone(), &endpoints, None);
+        let running = keys.iter().map(|_| None).collect();
+        Self { network, endpoints, keys, uplink, user, relay, configs, running, _folder: folder }
+    }
+
+    /// Four running validators, with the relay bonded.
+    pub async fn started(epoch_ms: u64) -> Self {
+        let mut rig = Self::new(epoch_ms, 0);
+        (0..4).for_each(|validator| rig.start(validator));
+        rig.bond_relay().await;
+        rig
+    }
+
+    pub fn start(&mut self, validator: usize) {
+        self.start_with(validator, Hooks::default());
+    }
+
+    pub fn start_with(&mut self, validator: usize, hooks: Hooks) {
+        let handle = tollgate_validator::start(&self.configs[validator], hooks).unwrap();
+        self.running[validator] = Some(handle);
+    }
+
+    pub async fn stop(&mut self, validator: usize) {
+        self.running[validator].take().unwrap().stop().await;
+    }
+
+    pub async fn finish(self) {
+        futures::future::join_all(self.running.into_iter().flatten().map(Handle::stop)).await;
+    }
+
+    pub fn data(&self, validator: usize) -> PathBuf {
+        self.configs[validator].data.clone()
+    }
+
+    /// An uplink to one validator alone.
+    pub fn through(&self, validator: usize) -> Uplink {
+        Uplink::direct(self.network.clone(), &self.endpoints[validator..=validator], None)
+    }
+
+    /// Submits until the ledger has answered.
+    pub async fn submit(&self, transaction: Transaction) -> Answer {
+        let attempt = async || match self.uplink.submit(transaction.clone()).await {
+            Err(CallError::Unanswered(_)) => None,
+            answer => Some(answer.unwrap()),
+        };
+        eventually("a proof", attempt).await
+    }
+
+    pub async fn order(&self, key: &SecretKey, action: Action) -> Answer {
+        let sign = async || self.uplink.sign_order(key, action.clone()).await.ok();
+        self.submit(eventually("a nonce", sign).await).await
+    }
+
+    pub async fn bond_relay(&self) {
+        let (stake, tag) = (self.network.params().relay_stake, AddressTag([0; 16]));
+        self.order(&self.relay, Action::Relay { stake, claim: Rate::mbps(50), tag }).await;
+    }
+
+    /// Buys a note and opens a channel to the relay with it.
+    pub async fn open_channel(&self) -> SecretKey {
+        let (key, id) = (SecretKey::generate(), self.network.id());
+        let (blank, denomination) = ([Blank::new(&key, Generation(0))], Denomination::all().last());
+        let request =
+            NoteRequest { denomination: denomination.unwrap(), blinded: blank[0].blind(id) };
+        self.order(&self.user, Action::Withdraw(vec![request])).await;
+        let notes = eventually("a note", async || self.uplink.notes(&blank).await.ok()).await;
+        let spend = Spend::new(id, &[(notes[0], key.clone())], Purpose::Channel(self.relay.id()));
+        self.submit(Transaction::Spend(spend)).await;
+        key
+    }
+
+    pub fn receipt(&self, channel: &SecretKey, total: u64) -> Receipt {
+        *Receipt::sign(self.network.id(), channel, ByteCount(total))
+    }
+
+    pub fn claims(&self, sender: &SecretKey, receipts: Vec<Receipt>) -> Transaction {
+        let claims = Claims { receipts, close: Vec::new() };
+        Transaction::Claims(Signed::new(self.network.id(), sender, claims))
+    }
+
+    /// Saves a total, and returns the epoch in which it counts.
+    pub async fn save(&self, channel: &SecretKey, total: u64) -> u64 {
+        let claims = self.claims(&self.relay, vec![self.receipt(channel, total)]);
+        match self.submit(claims).await.fact {
+            tollgate_protocol::Fact::Saved { epoch, refused } if refused.is_empty() => epoch.0,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// The status and body of a plain HTTP/1.1 request.
+    pub async fn http(&self, validator: usize, head: &str, body: &[u8]) -> (u16, Vec<u8>) {
+        let mut stream = TcpStream::connect(self.configs[validator].api).await.unwrap();
+        let length = body.len();
+        let head = format!(
+            "{head} HTTP/1.1\r\nHost: test\r\nContent-Length: {length}\r\nConnection: close\r\n\r\n"
+        );
+        stream.write_all(&[head.as_bytes(), body].concat()).await.unwrap();
+        let mut answer = Vec::new();
+        stream.read_to_end(&mut answer).await.unwrap();
+        let body = answer.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4;
+        (str::from_utf8(&answer[9..12]).unwrap().parse().unwrap(), answer[body..].to_vec())
+    }
+
+    /// The first answer that is not "catching up". `None` is "there is no such thing".
+    pub async fn get(&self, validator: usize, path: &str) -> Option<Value> {
+        let attempt = async || match self.http(validator, &format!("GET {path}"), &[]).await {
+            (200, body) => Some(Some(serde_json::from_slice(&body).unwrap())),
+            (404, _) => Some(None),
+            (503, _) => None,
+            (other, _) => panic!("{path} answered {other}"),
+        };
+        eventually(path, attempt).await
+    }
+
+    pub async fn saved(&self, validator: usize, channel: &SecretKey) -> Option<u64> {
+        self.get(validator, &format!("/v1/channels/{}", channel.public())).await?["saved_bytes"]
+            .as_u64()
+    }
+
+    pub async fn metric(&self, validator: usize, name: &str) -> u64 {
+        let text = String::from_utf8(self.http(validator, "GET /metrics", &[]).await.1).unwrap();
+        let prefix = format!("tollgate_validator_{name} ");
+        text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+    }
+
+    pub async fn settle(&self, validator: usize, epoch: u64) {
+        let path = format!("/v1/epochs/{epoch}");
+        eventually(&path, async || self.get(validator, &path).await).await;
+    }
+}
+
+/// A free port, on an address of its own so that nobody takes it while its validator is down.
+fn address() -> SocketAddr {
+    let [a, b, c, ..] = SecretKey::generate().seed();
+    let any = SocketAddr::from(([127, a | 1, b, c % 250 + 1], 0));
+    TcpListener::bind(any).unwrap().local_addr().unwrap()
+}

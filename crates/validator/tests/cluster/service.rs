@@ -1,0 +1,91 @@
+//! What a healthy cluster answers, to good requests and bad.
+
+use futures::future::join_all;
+use tollgate_protocol::rpc::{self, RpcError};
+use tollgate_protocol::{
+    ByteCount, Epoch, Fact, Line, Query, Receipt, Refusal, SecretKey, Transaction,
+};
+use tollgate_uplink::CallError;
+
+use crate::rig::{Rig, eventually};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_receipt_becomes_the_same_certified_payout_on_every_validator() {
+    let rig = Rig::started(2_000).await;
+    let channel = rig.open_channel().await;
+    let epoch = rig.save(&channel, 5_000).await;
+    for validator in 0..4 {
+        assert_eq!(rig.saved(validator, &channel).await, Some(5_000));
+        rig.settle(validator, epoch).await;
+        let uplink = rig.through(validator);
+        let (row, summary) = uplink.payout(Epoch(epoch), rig.relay.id()).await.unwrap();
+        assert_eq!((row.signed_bytes, row.held_bytes), (ByteCount(5_000), ByteCount(5_000)));
+        let shown = rig.get(validator, &format!("/v1/epochs/{epoch}")).await.unwrap();
+        assert_eq!(shown["root"], summary.root().to_string());
+        let rows = rig.get(validator, &format!("/v1/epochs/{epoch}/payouts")).await.unwrap();
+        assert_eq!(rows[0]["signed_bytes"], 5_000);
+        let supply = rig.get(validator, "/v1/supply").await.unwrap();
+        let parts = supply["where"].as_object().unwrap().values().map(|it| it.as_u64().unwrap());
+        assert_eq!(supply["issued"], parts.sum::<u64>());
+    }
+    assert_eq!(rig.get(0, "/v1/epochs/999").await, None);
+    assert_eq!(rig.saved(0, &rig.user).await, None);
+
+    let next = Epoch(epoch + 1);
+    let draw = eventually("a draw", async || rig.uplink.draw(next).await.ok()).await;
+    rig.settle(0, next.0 + 1).await;
+    assert_eq!(rig.through(0).draw(next).await.unwrap(), draw);
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bad_requests_are_refused_by_name_and_one_forgery_sinks_no_other_receipt() {
+    let rig = Rig::started(60_000).await;
+    let channel = rig.open_channel().await;
+    assert_eq!(rig.saved(0, &channel).await, Some(0));
+    let refusal = async |transaction| match rig.through(0).submit(transaction).await {
+        Err(CallError::Unanswered(RpcError::NotAdmitted(refusal))) => refusal,
+        other => panic!("{other:?}"),
+    };
+    let (good, stranger) = (rig.receipt(&channel, 7), SecretKey::generate());
+    let forged = Receipt { total: ByteCount(1_000), ..good };
+    let nowhere = rig.claims(&stranger, vec![rig.receipt(&stranger, 1)]);
+    assert_eq!(refusal(nowhere).await, Refusal::UnknownChannel);
+    assert_eq!(refusal(rig.claims(&stranger, vec![forged])).await, Refusal::BadSignature);
+    assert_eq!(refusal(rig.claims(&rig.relay, vec![good; 1025])).await, Refusal::Oversized);
+
+    let (status, body) = rig.http(0, "POST /v1/rpc", &[rpc::VERSION, 200]).await;
+    assert!(status == 400 && matches!(rpc::decode_reply(&body), Ok(Err(RpcError::Malformed(_)))));
+
+    let mixed = rig.submit(rig.claims(&rig.relay, vec![forged, good])).await;
+    assert_eq!(
+        mixed.fact,
+        Fact::Saved { epoch: Epoch(0), refused: vec![(0, Refusal::BadSignature)] }
+    );
+    assert_eq!(rig.saved(3, &channel).await, Some(7));
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_crowd_of_large_and_small_transactions_each_get_their_own_proof() {
+    let rig = Rig::started(60_000).await;
+    let channel = rig.open_channel().await;
+    let receipts: Vec<_> = (1..=1000).map(|total| rig.receipt(&channel, total)).collect();
+    let claims = (960..=1000).map(|count| rig.claims(&rig.relay, receipts[..count].to_vec()));
+    let reads = (0..300).map(|_| Transaction::query(Query::Accounts(vec![rig.user.id()])));
+    // The uplink checks that each proof is of the transaction that was sent.
+    join_all(claims.chain(reads).map(|transaction| rig.submit(transaction))).await;
+    assert_eq!(rig.saved(2, &channel).await, Some(1000));
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_line_is_certified_only_when_a_quorum_has_seen_it() {
+    let rig = Rig::started(60_000).await;
+    rig.get(0, "/v1/supply").await;
+    let alone = rig.through(0).line(None).await;
+    assert_eq!(alone, Err(CallError::Unanswered(RpcError::NotYet)));
+    let home = Line::of([127, 0, 0, 1].into());
+    eventually("a line", async || rig.uplink.line(Some(home)).await.ok()).await;
+    rig.finish().await;
+}
