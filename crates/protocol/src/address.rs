@@ -19,7 +19,7 @@ byte_string! {
 
 message! {
     /// One subscriber's line: an IPv4 address, or an IPv6 /56.
-    #[derive(Copy, PartialOrd, Ord)]
+    #[derive(Copy, PartialOrd, Ord, Hash)]
     pub struct Line(IpAddr);
 
     /// How to reach a relay: all that a client needs to connect.
@@ -89,6 +89,11 @@ impl Line {
             IpAddr::V6(v6) => Ipv6Addr::from_bits(v6.to_bits() >> 72 << 72).into(),
             v4 => v4,
         })
+    }
+
+    /// The lowest address on it, which for IPv4 is the only one.
+    pub fn first_address(self) -> IpAddr {
+        self.0
     }
 }
 

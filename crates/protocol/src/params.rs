@@ -66,7 +66,7 @@ impl Params {
             cap_epochs: 6,
             hold_epochs: 7 * DAY,
             fee_ppm: 20_000,
-            open_fee: Amount(256 << 10),
+            open_fee: Amount(1 << 20),
             pass_fee: Amount(1 << 20),
             relay_stake: Amount(1_000_000_000),
             seat_stake: Amount(100_000_000_000),

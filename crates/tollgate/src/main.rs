@@ -4,6 +4,7 @@ mod client;
 mod found;
 mod output;
 mod prober;
+mod relay;
 mod validator;
 mod verify;
 
@@ -39,6 +40,7 @@ enum Command {
     Prober(prober::Arguments),
     #[command(subcommand)]
     Validator(validator::Command),
+    Relay(relay::Arguments),
     Verify(verify::Arguments),
     /// Print a shell's completions.
     #[command(after_help = "Example:\n  source <(tollgate completions bash)")]
@@ -72,6 +74,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Found(arguments) => found::run(arguments, output),
         Command::Prober(arguments) => runtime()?.block_on(prober::run(arguments, output)),
         Command::Validator(command) => runtime()?.block_on(validator::run(command)),
+        Command::Relay(arguments) => relay::run(arguments, output),
         Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -12,7 +12,7 @@ use http::{HeaderValue, Method, Request, Response, header};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use tollgate_protocol::Contact;
-use tollgate_protocol::codec::DecodeError;
+use tollgate_protocol::codec::{self, DecodeError};
 
 use crate::wire::{self, Binding};
 use crate::{Denial, Target, Transport, TunnelError, tcp, tls};
@@ -38,12 +38,20 @@ impl Link {
 
     /// Reaches a relay.
     pub async fn connect(contact: &Contact, source: Option<IpAddr>) -> Result<Self, TunnelError> {
+        Self::over(Self::dial(contact, source).await?, contact).await
+    }
+
+    /// A byte stream to a relay, on which nothing has been said yet.
+    pub async fn dial(
+        contact: &Contact,
+        source: Option<IpAddr>,
+    ) -> Result<Box<dyn Transport>, TunnelError> {
         let stream = timeout(Self::PATIENCE, tcp::connect(contact.address, source))
             .await
             .map_err(|_| TunnelError::Unreachable("timed out".into()))?
             .map_err(|error| TunnelError::Unreachable(error.to_string()))?;
         tcp::tune(&stream, Self::UNSENT_BYTES);
-        Self::over(stream, contact).await
+        Ok(Box::new(stream))
     }
 
     /// Speaks to a relay at the far end of a byte stream.
@@ -88,7 +96,8 @@ impl Link {
             }
             Target::Host { host, port } => request.uri(format!("{host}:{port}")),
             Target::Relay(next) => {
-                request.uri(next.address.to_string()).header(wire::PIN_HEADER, next.pin.to_string())
+                let contact = hex::encode(codec::encode(next));
+                request.uri(next.address.to_string()).header(wire::CONTACT_HEADER, contact)
             }
         })
         .await

@@ -52,8 +52,8 @@ impl Payer {
     const PAUSE: Duration = Duration::from_millis(40);
     /// The most time's worth of traffic that a relay loses when a client vanishes.
     const LONGEST_WAIT: Duration = Duration::from_millis(250);
-    /// An eighth of the smallest credit window, so that paying is not what holds the relay back.
-    const FIRST_STEP: u64 = 32 << 10;
+    /// A sixteenth of the first credit window, so that paying is not what holds the relay back.
+    const FIRST_STEP: u64 = 64 << 10;
     /// At this size, checking signatures is a fiftieth of a relay's work.
     const LARGEST_STEP: u64 = 1 << 20;
     const SPENT_CHANNELS_KEPT: usize = 64;
@@ -100,7 +100,7 @@ impl Payer {
     /// When [`Self::poll_payment`] will next have something, unless more happens first.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let (oldest, newest) = self.counted.filter(|_| self.left().0 > 0)?;
-        let step = (Self::FIRST_STEP + self.signed.0 / 32).min(Self::LARGEST_STEP);
+        let step = (self.signed.0 / 64).clamp(Self::FIRST_STEP, Self::LARGEST_STEP);
         if self.urgent || self.unsigned.0 >= step {
             return Some(oldest);
         }

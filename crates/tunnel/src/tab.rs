@@ -10,7 +10,7 @@
 //! up that much of its window for good.
 //!
 //! The channels on a connection pool their windows, and a spent one leaves its standing to the next,
-//! so a stream crosses to a successor at full speed. No stream may hold more than three times the
+//! so a stream crosses to a successor at full speed. No stream may hold more than seven times the
 //! credit that is still free, so one that its application has stopped reading cannot block the rest.
 
 use std::collections::BTreeMap;
@@ -32,20 +32,23 @@ impl CreditRule {
     /// The pipe is sized for the longest path worth serving, not the measured one: a client can make
     /// its round trip look as long as it likes.
     pub fn new(params: &Params, speed: Rate) -> Self {
-        const ROUND_TRIP_AND_QUEUE_MS: u64 = 800;
-        const TWO_RECEIPT_STEPS: u64 = 2 << 20;
-        let in_flight = speed.over_ms(ROUND_TRIP_AND_QUEUE_MS).0.min(30 << 20);
+        const ROUND_TRIP_QUEUE_AND_SIGNING_MS: u64 = 1_000;
         Self {
             first: params.open_fee.buys().max(ByteCount(16 << 10)),
-            pipe: ByteCount(in_flight + TWO_RECEIPT_STEPS),
+            pipe: speed.over_ms(ROUND_TRIP_QUEUE_AND_SIGNING_MS).min(ByteCount(32 << 20)),
         }
     }
 
-    /// The window of a channel with this standing. A quarter of each payment opens it until it fills
-    /// the pipe, and a sixteenth after that, which is the room left for streams that get cancelled.
+    /// The window of a channel with this standing: a quarter of it, but no less than the fee and no
+    /// more than the pipe. A thirty-second on top is room for the streams that get cancelled.
     pub fn window(&self, standing: ByteCount) -> ByteCount {
-        let earned = (standing.0 / 4).min(self.pipe.0 + standing.0 / 16);
-        self.first.saturating_add(ByteCount(earned))
+        let flight = ByteCount(standing.0 / 4).min(self.pipe).max(self.first);
+        flight.saturating_add(ByteCount(standing.0 / 32))
+    }
+
+    /// The debt that a channel's opening fee makes up for.
+    pub fn first_window(&self) -> ByteCount {
+        self.first
     }
 }
 
@@ -167,8 +170,8 @@ impl Tab {
     pub fn room_to_send(&self, stream: u32) -> ByteCount {
         const WORTH_A_PACKET: u64 = 1024;
         let (free, unread) = (self.free().0, self.unread.get(&stream).map_or(0, |it| it.0));
-        // The largest n with unread + n <= 3 (free - n).
-        let share = free.saturating_mul(3).saturating_sub(unread).div_ceil(4);
+        // The largest n with unread + n <= 7 (free - n).
+        let share = free.saturating_mul(7).saturating_sub(unread).div_ceil(8);
         let share = if unread > 0 && share < WORTH_A_PACKET { 0 } else { share };
         ByteCount(share).min(self.affordable())
     }
@@ -200,9 +203,14 @@ impl Tab {
         windows.fold(ByteCount::ZERO, ByteCount::saturating_add)
     }
 
+    /// Carried and not signed for.
+    pub fn debt(&self) -> ByteCount {
+        self.debt
+    }
+
     /// Whether the debt leaves too little credit to be of use.
     pub fn is_short(&self) -> bool {
-        self.room_to_forward().0 < self.rule.first.0 / 8
+        self.room_to_forward().0 < self.rule.first.0 / 16
     }
 
     fn free(&self) -> ByteCount {

@@ -54,7 +54,7 @@ pub struct Status {
     pub remaining: ByteCount,
     /// Streams are stuck until another channel is attached.
     pub starved: bool,
-    /// The relay is stopping, and new streams should go elsewhere.
+    /// The relay is stopping or crowded, and new streams should go elsewhere.
     pub draining: bool,
     /// Why it is over, if it is.
     pub ended: Option<TunnelError>,

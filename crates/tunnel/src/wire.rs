@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | `POST` [`SESSION_PATH`] | [`FromClient`] and [`FromRelay`] messages, each after a 4-byte length |
 //! | `POST` [`LEDGER_PATH`] | One ledger request, forwarded |
-//! | `CONNECT host:port` | A metered stream; with [`PIN_HEADER`], to another relay |
+//! | `CONNECT host:port` | A metered stream; with [`CONTACT_HEADER`], to another relay |
 //!
 //! A request that is turned down has a [`Denial`] as its status.
 
@@ -23,8 +23,8 @@ use tollgate_protocol::{ByteCount, ChannelId, Contact, Proof, Receipt, Signature
 pub const SESSION_PATH: &str = "/v1/session";
 /// Forwards a request to the validators.
 pub const LEDGER_PATH: &str = "/v1/ledger";
-/// On a `CONNECT`, the pin of the relay that is said to be at that address.
-pub const PIN_HEADER: &str = "next-pin";
+/// On a `CONNECT`, the [`Contact`] of the relay that is said to be there, in hexadecimal.
+pub const CONTACT_HEADER: &str = "next-hop";
 /// The longest control message.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 10;
 /// The longest ledger request that a relay forwards.
@@ -48,6 +48,22 @@ pub enum Target {
     },
     /// Another relay, for a second hop.
     Relay(Contact),
+}
+
+impl Target {
+    /// What a `CONNECT` asks for.
+    pub fn of<Body>(request: &http::Request<Body>) -> Result<Self, Denial> {
+        let parse = || match request.headers().get(CONTACT_HEADER) {
+            Some(contact) => {
+                codec::decode(&hex::decode(contact).ok()?, MAX_MESSAGE_BYTES).ok().map(Self::Relay)
+            }
+            None => {
+                let host = request.uri().host()?.trim_matches(['[', ']']).to_owned();
+                Some(Self::Host { host, port: request.uri().port_u16()? })
+            }
+        };
+        parse().ok_or(Denial::BadTarget)
+    }
 }
 
 impl From<SocketAddr> for Target {
@@ -110,7 +126,7 @@ pub enum FromRelay {
     Forwarded(ByteCount),
     /// Whether streams are stuck for want of credit, which another channel would bring.
     Starved(bool),
-    /// The relay is stopping: open streams may finish, and new ones should go elsewhere.
+    /// The relay is stopping or crowded: open streams may finish, and new ones should go elsewhere.
     Draining,
     /// Answers each [`FromClient::Ping`].
     Pong,

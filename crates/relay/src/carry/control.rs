@@ -1,0 +1,253 @@
+//! The relay's side of the control stream: channels and receipts in, acknowledgements out.
+
+use std::future::poll_fn;
+use std::time::Duration;
+
+use bytes::Bytes;
+use h2::{RecvStream, SendStream};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tollgate_protocol::codec::DecodeError;
+use tollgate_protocol::{ByteCount, Query, Terms, Transaction};
+use tollgate_tunnel::wire::{self, Attach, Deframer, FromClient, FromRelay, Highest, Payment};
+use tollgate_tunnel::{Ending, Rejection, poll_drained};
+use tollgate_uplink::Backoff;
+
+use super::session::Session;
+use crate::Customer;
+use crate::bucket::Bucket;
+use crate::settle::Credentials;
+use crate::shared::Shared;
+
+/// Three of a client's keepalives.
+const SILENCE: Duration = Duration::from_secs(75);
+/// Uploads are acknowledged at this size, or after this long.
+const ACKNOWLEDGE: (ByteCount, Duration) = (ByteCount(64 << 10), Duration::from_millis(2));
+/// Longer than a receipt can honestly be in coming.
+const STARVING: Duration = Duration::from_millis(1500);
+/// How long a client waits while its channel is looked up. The answer is still used if it is later.
+const LOOKUP_PATIENCE: Duration = Duration::from_millis(1500);
+/// A crowded relay serves a newcomer for this long before it asks it to leave. It might be a probe.
+const WELCOME: Duration = Duration::from_secs(10);
+/// What messages may cost the relay, in signature checks: a second, at once, and one for a pairing.
+const CHECKS: (f64, f64, f64) = (50.0, 400.0, 25.0);
+/// Each of these that a client pays for earns it another check.
+const BYTES_A_CHECK: f64 = 2048.0;
+
+/// Serves the stream until the session is over.
+pub(super) async fn serve(session: &Session, receive: RecvStream, send: SendStream<Bytes>) {
+    let now = Instant::now();
+    let mut control = Control {
+        session,
+        send,
+        checks: Bucket::full(CHECKS.0, CHECKS.1, now.into_std()),
+        heard: now,
+        acknowledged: ByteCount::ZERO,
+        acknowledge_at: None,
+        starved_at: None,
+        is_starved: false,
+        unwelcome_at: None,
+        is_draining: false,
+    };
+    let Err(Some(ending)) = control.run(receive).await else { return };
+    tracing::debug!(%ending, "ending a session");
+    let _ = control.send.send_data(wire::frame(&FromRelay::Ended(ending)), true);
+}
+
+/// Why the stream is over, unless the client has simply gone.
+type Over = Option<Ending>;
+
+struct Control<'a> {
+    session: &'a Session,
+    send: SendStream<Bytes>,
+    checks: Bucket,
+    heard: Instant,
+    acknowledged: ByteCount,
+    acknowledge_at: Option<Instant>,
+    starved_at: Option<Instant>,
+    is_starved: bool,
+    unwelcome_at: Option<Instant>,
+    is_draining: bool,
+}
+
+impl Control<'_> {
+    async fn run(&mut self, mut receive: RecvStream) -> Result<(), Over> {
+        let (mut messages, mut status) =
+            (Deframer::default(), self.session.relay.status.subscribe());
+        let mut alarm = std::pin::pin!(sleep(SILENCE));
+        loop {
+            let next = self.report().await?;
+            if next < alarm.deadline() || alarm.is_elapsed() {
+                alarm.as_mut().reset(next);
+            }
+            let chunk = tokio::select! {
+                biased;
+                chunk = receive.data() => chunk.and_then(Result::ok).ok_or(None)?,
+                () = self.session.meter.news.notified() => continue,
+                _ = status.changed() => continue,
+                () = &mut alarm => continue,
+            };
+            self.heard = Instant::now();
+            messages.push(&chunk);
+            while let Some(message) = messages.pop().map_err(offence)? {
+                self.handle(message).await?;
+            }
+            receive.flow_control().release_capacity(chunk.len()).map_err(|_| None)?;
+        }
+    }
+
+    /// Tells the client what is due, and returns when to look again.
+    async fn report(&mut self) -> Result<Instant, Over> {
+        let (relay, reading, now) =
+            (&self.session.relay, self.session.meter.reading(), Instant::now());
+        let status = *relay.status.borrow();
+        let silent = (now >= self.heard + SILENCE).then_some(Ending::Idle);
+        if let Some(ending) =
+            reading.ending.or(silent).or(status.is_shut.then_some(Ending::Stopped))
+        {
+            return Err(Some(ending));
+        }
+        let unacknowledged = reading.forwarded - self.acknowledged;
+        if unacknowledged.0 > 0 {
+            let due = *self.acknowledge_at.get_or_insert(now + ACKNOWLEDGE.1);
+            if now >= due || unacknowledged >= ACKNOWLEDGE.0 {
+                self.acknowledge().await?;
+            }
+        }
+        self.starved_at = reading.is_stuck.then(|| self.starved_at.unwrap_or(now + STARVING));
+        if self.starved_at.is_some_and(|at| now >= at) != self.is_starved {
+            self.is_starved = !self.is_starved;
+            self.say(&FromRelay::Starved(self.is_starved)).await?;
+        }
+        let is_unwelcome = self.unwelcome_at.take_if(|at| now >= *at).is_some();
+        let should_leave = status.rest.is_some() || (is_unwelcome && relay.scheduler.is_crowded());
+        if should_leave && !std::mem::replace(&mut self.is_draining, true) {
+            self.say(&FromRelay::Draining).await?;
+        }
+        let starving = self.starved_at.filter(|_| !self.is_starved);
+        let alarms = [self.acknowledge_at, starving, self.unwelcome_at];
+        Ok(alarms.into_iter().flatten().fold(self.heard + SILENCE, Instant::min))
+    }
+
+    async fn handle(&mut self, message: FromClient) -> Result<(), Over> {
+        let pause = self.checks.wait(Instant::now().into_std());
+        if !pause.is_zero() {
+            sleep_until(Instant::now() + pause).await;
+        }
+        self.checks.charge(1.0);
+        let (relay, meter) = (&self.session.relay, &self.session.meter);
+        match message {
+            FromClient::Attach(offer) => {
+                self.checks.charge(CHECKS.2);
+                let verdict = self.attach(&offer).await;
+                self.say(&FromRelay::Attached(verdict)).await
+            }
+            // A receipt that crosses the end of its session is no offence.
+            FromClient::Payment(payment) => {
+                self.pay(payment).map_err(|it| meter.reading().ending.or(Some(it)))
+            }
+            FromClient::Release(channel) => {
+                let time = relay.ledger_time();
+                relay.desk.lock().release(meter, channel, time);
+                Ok(())
+            }
+            FromClient::Ping => {
+                self.acknowledge().await?;
+                self.say(&FromRelay::Pong).await
+            }
+        }
+    }
+
+    async fn attach(&mut self, offer: &Attach) -> Result<Highest, Rejection> {
+        let Session { relay, meter, place, binding, address, .. } = self.session;
+        let credentials = Credentials::check(offer, relay.network(), relay.id, *binding)?;
+        let terms = credentials.state.terms;
+        relay.uplink.observe(credentials.checkpoint);
+        if terms.expires <= relay.expiry_epoch() {
+            return Err(Rejection::Expired);
+        } else if relay.status.borrow().rest.is_some() {
+            return Err(Rejection::Resting);
+        }
+        if relay.desk.lock().is_in_doubt(&credentials) {
+            let lookup = relay.spawn(move |relay| async move { look_up(&relay, terms).await });
+            if relay.status.borrow().is_in_touch {
+                let _ = timeout(LOOKUP_PATIENCE, lookup).await;
+            }
+        }
+        let (time, now) = (relay.ledger_time(), Instant::now());
+        if !place.make_room(now.into_std()) {
+            return Err(Rejection::Full);
+        }
+        let (highest, is_new) = relay.desk.lock().attach(&credentials, meter, time)?;
+        place.mark_paying(now.into_std());
+        let customer = Customer { channel: terms.id, address: *address, is_new };
+        meter.join(customer, || {
+            self.unwelcome_at = relay.scheduler.is_crowded().then(|| now + WELCOME);
+            relay.scheduler.join(customer)
+        });
+        self.replenished();
+        Ok(highest)
+    }
+
+    fn pay(&mut self, Payment { receipts, taken }: Payment) -> Result<(), Ending> {
+        let Session { relay, meter, place, .. } = self.session;
+        let time = relay.ledger_time();
+        for receipt in receipts {
+            let receipt =
+                receipt.verify(relay.network().id()).map_err(|_| Ending::ForgedReceipt)?;
+            let more = relay.desk.lock().pay(meter, &receipt, time)?;
+            self.checks.charge(1.0 - more.0 as f64 / BYTES_A_CHECK);
+            place.mark_paying(self.heard.into_std());
+        }
+        meter.with_tab(|tab| taken.into_iter().for_each(|(id, bytes)| tab.handle_taken(id, bytes)));
+        self.replenished();
+        Ok(())
+    }
+
+    fn replenished(&mut self) {
+        self.starved_at = None;
+        self.session.meter.replenished();
+    }
+
+    async fn acknowledge(&mut self) -> Result<(), Over> {
+        let forwarded = self.session.meter.reading().forwarded;
+        self.acknowledge_at = None;
+        if std::mem::replace(&mut self.acknowledged, forwarded) == forwarded {
+            return Ok(());
+        }
+        self.say(&FromRelay::Forwarded(forwarded)).await
+    }
+
+    async fn say(&mut self, message: &FromRelay) -> Result<(), Over> {
+        let drained = timeout(SILENCE, poll_fn(|cx| poll_drained(&mut self.send, cx))).await;
+        drained.ok().and_then(Result::ok).ok_or(None)?;
+        self.send.send_data(wire::frame(message), false).map_err(|_| None)
+    }
+}
+
+/// Asks the ledger about a channel, for as long as it takes. One lookup a channel runs at a time.
+async fn look_up(relay: &Shared, terms: Terms) {
+    if !relay.lookups.lock().insert(terms.id) {
+        return;
+    }
+    let mut backoff = Backoff::default();
+    loop {
+        match relay.uplink.submit(Transaction::query(Query::Channels(vec![terms.id]))).await {
+            Ok(answer) => {
+                let mut desk = relay.desk.lock();
+                desk.handle_height(answer.checkpoint.height);
+                break desk.handle_lookup(terms, answer.proof);
+            }
+            Err(_) => backoff.pause().await,
+        }
+        // In a partition, thousands of these wait here instead of each knocking.
+        let _ = relay.status.subscribe().wait_for(|status| status.is_in_touch).await;
+    }
+    relay.lookups.lock().remove(&terms.id);
+}
+
+fn offence(error: DecodeError) -> Over {
+    Some(match error {
+        DecodeError::Oversized { .. } => Ending::OversizedMessage,
+        DecodeError::Malformed(_) | DecodeError::Version(_) => Ending::MalformedMessage,
+    })
+}

@@ -1,0 +1,100 @@
+//! Connecting onward.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tollgate_protocol::{Contact, Digest};
+use tollgate_tunnel::{Denial, Link, Options, Target, Transport, Tunnel, tcp};
+
+use crate::{Config, Customer, ExitPolicy};
+
+/// Makes a relay's outgoing connections.
+#[async_trait]
+pub trait Dial: Send + Sync + 'static {
+    /// Connects a customer's stream to its target.
+    async fn dial(&self, customer: Customer, target: &Target)
+    -> Result<Box<dyn Transport>, Denial>;
+}
+
+/// The [`Dial`] of an honest relay: wherever its [`ExitPolicy`] allows.
+#[derive(Debug)]
+pub struct Internet {
+    policy: ExitPolicy,
+    source: Option<IpAddr>,
+    /// When each address and key was last seen to be a relay's.
+    relays: Mutex<HashMap<(SocketAddr, Digest), Instant>>,
+}
+
+impl Internet {
+    /// RFC 8305's head start for each of a host's addresses.
+    const HEAD_START: Duration = Duration::from_millis(250);
+    const MOST_ADDRESSES: usize = 6;
+    const RELAY_TRUSTED_FOR: Duration = Duration::from_secs(600);
+    const MOST_RELAYS: usize = 4096;
+
+    /// Dials as this configuration says.
+    pub fn new(config: &Config) -> Self {
+        Self { policy: config.exit.clone(), source: config.source, relays: Mutex::default() }
+    }
+
+    async fn exit(&self, host: &str, port: u16) -> Result<TcpStream, Denial> {
+        if !self.policy.enabled {
+            return Err(Denial::NotAnExit);
+        } else if !self.policy.may_resolve(host, port) {
+            return Err(Denial::Forbidden);
+        }
+        let found = tokio::net::lookup_host((host, port)).await.map_err(|_| Denial::NoSuchHost)?;
+        let allowed = found.filter(|address| self.policy.may_exit(host, *address));
+        let mut untried = allowed.take(Self::MOST_ADDRESSES).collect::<Vec<_>>().into_iter();
+        let mut tries = FuturesUnordered::new();
+        tries.push(tcp::connect(untried.next().ok_or(Denial::Forbidden)?, self.source));
+        loop {
+            tokio::select! {
+                tried = tries.next() => if let Ok(stream) = tried.ok_or(Denial::Refused)? {
+                    return Ok(stream);
+                },
+                () = tokio::time::sleep(Self::HEAD_START), if untried.len() > 0 => {}
+            }
+            tries.extend(untried.next().map(|address| tcp::connect(address, self.source)));
+        }
+    }
+
+    /// A pin alone would prove nothing, since every web site has a key. So the relay itself has to
+    /// have been answered as a relay there, before it passes on a byte of the client's.
+    async fn forward(&self, next: &Contact) -> Result<Box<dyn Transport>, Denial> {
+        let first_stop = next.via.map_or(next.address, |meeting| meeting.address);
+        if ![first_stop, next.address].iter().all(|it| self.policy.may_contact(it.ip())) {
+            return Err(Denial::Forbidden);
+        }
+        let known = self.relays.lock().get(&(first_stop, next.pin)).copied();
+        if known.is_none_or(|seen| seen.elapsed() > Self::RELAY_TRUSTED_FOR) {
+            let options = Options { source: self.source, observer: None };
+            let greeting = async { Tunnel::connect(next, &options).await?.ping().await };
+            let (stream, _) = tokio::try_join!(Link::dial(next, self.source), greeting)
+                .map_err(|_| Denial::Refused)?;
+            let mut relays = self.relays.lock();
+            if relays.len() >= Self::MOST_RELAYS {
+                relays.clear();
+            }
+            relays.insert((first_stop, next.pin), Instant::now());
+            return Ok(stream);
+        }
+        Link::dial(next, self.source).await.map_err(|_| Denial::Refused)
+    }
+}
+
+#[async_trait]
+impl Dial for Internet {
+    async fn dial(&self, _: Customer, target: &Target) -> Result<Box<dyn Transport>, Denial> {
+        match target {
+            Target::Host { host, port } => Ok(Box::new(self.exit(host, *port).await?)),
+            Target::Relay(next) => self.forward(next).await,
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! What a connection's streams must ask before they carry a byte: its tab, and its lane.
+
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker, ready};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tollgate_protocol::ByteCount;
+use tollgate_tunnel::{Account, CreditRule, Ending, Tab};
+
+use crate::{Customer, Lane};
+
+/// Which way bytes go.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Flow {
+    /// To the client, on this stream.
+    Down(u32),
+    Up,
+}
+
+pub(crate) struct Meter {
+    state: Mutex<State>,
+    waiting: Arc<Waiting>,
+    /// Tells the control stream that [`Self::reading`] has changed.
+    pub(super) news: Notify,
+}
+
+/// What the control stream has to tell the client about.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Reading {
+    pub forwarded: ByteCount,
+    /// A stream is waiting for credit, and there is next to none.
+    pub is_stuck: bool,
+    pub ending: Option<Ending>,
+}
+
+struct State {
+    tab: Tab,
+    lane: Option<(Customer, Box<dyn Lane>)>,
+    /// What is left of the lane's last turn.
+    turn: usize,
+    reading: Reading,
+}
+
+impl Meter {
+    pub fn new(rule: CreditRule) -> Self {
+        let state = State { tab: Tab::new(rule), lane: None, turn: 0, reading: Reading::default() };
+        Self { state: Mutex::new(state), waiting: Arc::default(), news: Notify::new() }
+    }
+
+    pub fn with_tab<T>(&self, act: impl FnOnce(&mut Tab) -> T) -> T {
+        act(&mut self.state.lock().tab)
+    }
+
+    /// Stops all carrying, and gives the channels back.
+    pub fn end(&self, ending: Ending) -> Vec<Account> {
+        let mut state = self.state.lock();
+        state.reading.ending.get_or_insert(ending);
+        self.news.notify_one();
+        state.tab.settle()
+    }
+
+    /// Gives the connection a lane, unless it has one.
+    pub(super) fn join(&self, customer: Customer, lane: impl FnOnce() -> Box<dyn Lane>) {
+        self.state.lock().lane.get_or_insert_with(|| (customer, lane()));
+    }
+
+    /// The credit has grown, so streams should ask again.
+    pub(super) fn replenished(&self) {
+        self.state.lock().reading.is_stuck = false;
+        self.waiting.wake_by_ref();
+    }
+
+    pub(super) fn reading(&self) -> Reading {
+        self.state.lock().reading
+    }
+
+    /// Waits until there is a channel with money left.
+    pub(super) fn poll_customer(&self, cx: &mut Context<'_>) -> Poll<Customer> {
+        let state = self.state.lock();
+        match state.lane.as_ref().filter(|_| !state.tab.accounts().is_empty()) {
+            Some((customer, _)) => Poll::Ready(*customer),
+            None => self.waiting.add(cx.waker()),
+        }
+    }
+
+    /// Waits until some bytes may be carried, and says how many. Nothing is set aside, so that an
+    /// idle stream holds nothing: the caller uses the answer at once or asks again.
+    pub(super) fn poll_room(&self, flow: Flow, cx: &mut Context<'_>) -> Poll<usize> {
+        let state = &mut *self.state.lock();
+        let credit = match flow {
+            Flow::Down(stream) => state.tab.room_to_send(stream),
+            Flow::Up => state.tab.room_to_forward(),
+        };
+        let Some((_, lane)) = state.lane.as_mut().filter(|_| credit.0 > 0) else {
+            if state.tab.is_short() && !std::mem::replace(&mut state.reading.is_stuck, true) {
+                self.news.notify_one();
+            }
+            return self.waiting.add(cx.waker());
+        };
+        if state.turn == 0 {
+            // Listed first, since the turn may be granted from another thread at any moment.
+            let _: Poll<()> = self.waiting.add(cx.waker());
+            state.turn = ready!(lane.poll_turn(&self.waiting.clone().into()));
+        }
+        Poll::Ready(state.turn.min(usize::try_from(credit.0).unwrap_or(usize::MAX)))
+    }
+
+    pub(super) fn carried(&self, flow: Flow, bytes: usize) {
+        let mut state = self.state.lock();
+        state.turn = state.turn.saturating_sub(bytes);
+        let bytes = ByteCount(bytes as u64);
+        match flow {
+            Flow::Down(stream) => state.tab.handle_sent(stream, bytes),
+            Flow::Up => {
+                state.tab.handle_forwarded(bytes);
+                state.reading.forwarded += bytes;
+                self.news.notify_one();
+            }
+        }
+    }
+}
+
+/// The streams that are waiting for credit or a turn, in the order in which they began to.
+#[derive(Default)]
+struct Waiting(Mutex<Vec<Waker>>);
+
+impl Waiting {
+    /// Streams that have ended stay listed until the next waking, so a long list is woken early.
+    const LONGEST: usize = 4 * tollgate_tunnel::wire::MAX_STREAMS as usize;
+
+    fn add<T>(&self, waker: &Waker) -> Poll<T> {
+        let mut wakers = self.0.lock();
+        if wakers.len() >= Self::LONGEST {
+            wakers.drain(..).for_each(Waker::wake);
+        }
+        if !wakers.iter().any(|listed| listed.will_wake(waker)) {
+            wakers.push(waker.clone());
+        }
+        Poll::Pending
+    }
+}
+
+impl Wake for Waiting {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        self.0.lock().drain(..).for_each(Waker::wake);
+    }
+}

@@ -1,0 +1,17 @@
+//! Carrying bytes: from an accepted connection to its destinations.
+//!
+//! One task serves a connection and all its streams, so a byte never crosses between threads.
+
+mod control;
+mod decoy;
+mod egress;
+mod ledger;
+mod lobby;
+mod meter;
+mod pipe;
+pub(crate) mod session;
+
+pub(crate) use decoy::Decoy;
+pub use egress::{Dial, Internet};
+pub(crate) use lobby::Lobby;
+pub(crate) use meter::Meter;

@@ -1,0 +1,220 @@
+//! One connection: the handshakes, and then its requests, each sent where it belongs.
+
+use std::future::poll_fn;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use h2::RecvStream;
+use h2::server::{Connection, SendResponse};
+use http::{Method, Request, Response, StatusCode, header};
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tollgate_protocol::Digest;
+use tollgate_tunnel::wire::{self, Binding};
+use tollgate_tunnel::{Denial, Ending, Transport, tcp, tls};
+
+use super::lobby::Place;
+use super::{Meter, control, ledger, pipe};
+use crate::bucket::Bucket;
+use crate::shared::Shared;
+
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(15);
+/// How long a connection with no control stream is kept, like any web server's.
+const STRANGERS_STAY: Duration = Duration::from_secs(75);
+/// Time for the last word to be written.
+const GOODBYE: Duration = Duration::from_secs(1);
+
+/// What a connection's requests share.
+pub(super) struct Session {
+    pub relay: Arc<Shared>,
+    pub address: IpAddr,
+    pub binding: Binding,
+    pub meter: Arc<Meter>,
+    pub place: Place,
+    /// Rations of failed dials, and of ledger requests.
+    pub dials: Mutex<Bucket>,
+    pub requests: Mutex<Bucket>,
+    pub open_requests: Semaphore,
+    has_control: AtomicBool,
+}
+
+/// Accepts connections for ever.
+pub(crate) async fn listen(relay: &Arc<Shared>, listener: TcpListener) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, from)) => {
+                tcp::tune(&stream, relay.queue_bytes());
+                admit(relay, stream, from.ip());
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+/// Serves a connection in a task of its own.
+pub(crate) fn admit(relay: &Arc<Shared>, transport: impl Transport, address: IpAddr) {
+    let place = relay.lobby.enter(address);
+    let evicted = place.evicted.clone();
+    relay.spawn(|relay| evicted.run_until_cancelled_owned(serve(relay, transport, address, place)));
+}
+
+/// Turns a request down.
+pub(super) fn deny(respond: &mut SendResponse<Bytes>, denial: Denial) {
+    let mut response = Response::new(());
+    *response.status_mut() = denial.status();
+    let _ = respond.send_response(response, true);
+}
+
+/// Reads a short request's body.
+pub(super) async fn read_body(mut body: RecvStream, limit: usize) -> Result<Vec<u8>, Denial> {
+    let read = async {
+        let mut whole = Vec::new();
+        while let Some(chunk) = body.data().await.transpose().map_err(|_| Denial::TimedOut)? {
+            if whole.len() + chunk.len() > limit {
+                return Err(Denial::Oversized);
+            }
+            whole.extend_from_slice(&chunk);
+            let _ = body.flow_control().release_capacity(chunk.len());
+        }
+        Ok(whole)
+    };
+    timeout(HANDSHAKE_PATIENCE, read).await.map_err(|_| Denial::TimedOut)?
+}
+
+async fn serve(
+    relay: Arc<Shared>,
+    transport: impl Transport,
+    address: IpAddr,
+    place: Place,
+) -> Option<()> {
+    let handshake = Box::pin(relay.identity.acceptor().accept(transport));
+    let mut stream = Box::new(timeout(HANDSHAKE_PATIENCE, handshake).await.ok()?.ok()?);
+    let queue_bytes = relay.queue_bytes() as usize;
+    let tls = stream.get_mut().1;
+    if tls.alpn_protocol() != Some(b"h2") {
+        return timeout(STRANGERS_STAY, Box::pin(relay.decoy.serve_http1(stream))).await.ok();
+    }
+    tls.set_buffer_limit(Some(queue_bytes));
+    let (binding, now) = (tls::binding(tls).ok()?, Instant::now());
+    let handshake = h2::server::Builder::new()
+        .max_concurrent_streams(wire::MAX_STREAMS)
+        .max_header_list_size(16 << 10)
+        .max_send_buffer_size(queue_bytes / 2)
+        .handshake(stream);
+    let connection = timeout(HANDSHAKE_PATIENCE, Box::pin(handshake)).await.ok()?.ok()?;
+    let session = Session {
+        meter: Arc::new(Meter::new(relay.credit)),
+        relay,
+        address,
+        binding,
+        place,
+        dials: Mutex::new(Bucket::full(10.0, 300.0, now)),
+        requests: Mutex::new(Bucket::full(20.0, 200.0, now)),
+        open_requests: Semaphore::new(32),
+        has_control: AtomicBool::new(false),
+    };
+    session.run(connection).await;
+    Some(())
+}
+
+impl Session {
+    async fn run<T: Transport>(&self, mut connection: Connection<T, Bytes>) {
+        // Each task yields whether the session is over.
+        let mut tasks = FuturesUnordered::<BoxFuture<'_, bool>>::new();
+        tasks.push(sleep(STRANGERS_STAY).map(|()| !self.has_control.load(Relaxed)).boxed());
+        let mut upload_window = 0;
+        poll_fn(|cx| {
+            loop {
+                while let Poll::Ready(Some(is_over)) = tasks.poll_next_unpin(cx) {
+                    if is_over {
+                        return Poll::Ready(());
+                    }
+                }
+                self.widen(&mut connection, &mut upload_window);
+                match std::task::ready!(connection.poll_accept(cx)) {
+                    Some(Ok((request, respond))) => tasks.extend(self.route(request, respond)),
+                    Some(Err(_)) | None => return Poll::Ready(()),
+                }
+            }
+        })
+        .await;
+        // A client that hangs up right after paying leaves its last receipts unread.
+        while let Some(Some(_)) = tasks.next().now_or_never() {}
+        drop(tasks);
+        self.relay.desk.lock().end(&self.meter, Ending::Stopped);
+        connection.graceful_shutdown();
+        let _ = timeout(GOODBYE, poll_fn(|cx| connection.poll_closed(cx))).await;
+    }
+
+    fn route(
+        &self,
+        request: Request<RecvStream>,
+        mut respond: SendResponse<Bytes>,
+    ) -> Option<BoxFuture<'_, bool>> {
+        // Digests are compared, so the time taken says nothing about the knock.
+        let token =
+            request.headers().get(header::AUTHORIZATION).map(|it| token_digest(it.as_bytes()));
+        if token != Some(self.relay.token) {
+            self.relay.decoy.serve_http2(&request, &mut respond);
+            return None;
+        }
+        match (request.method(), request.uri().path()) {
+            (&Method::CONNECT, _) => {
+                Some(pipe::serve(self, request, respond).map(|()| false).boxed())
+            }
+            (&Method::POST, wire::LEDGER_PATH) => {
+                Some(ledger::serve(self, request.into_body(), respond).map(|()| false).boxed())
+            }
+            (&Method::POST, wire::SESSION_PATH) if !self.has_control.swap(true, Relaxed) => {
+                let send = respond.send_response(Response::new(()), false).ok();
+                let serve = async move {
+                    if let Some(send) = send {
+                        control::serve(self, request.into_body(), send).await;
+                    }
+                };
+                Some(serve.map(|()| true).boxed())
+            }
+            _ => {
+                let mut response = Response::new(());
+                *response.status_mut() = StatusCode::NOT_FOUND;
+                let _ = respond.send_response(response, true);
+                None
+            }
+        }
+    }
+
+    /// Lets uploads queue here in step with the credit, so that filling the relay's memory costs
+    /// money. One stream can take only half of it.
+    fn widen<T: Transport>(&self, connection: &mut Connection<T, Bytes>, window: &mut u32) {
+        const WIDEST: u64 = 8 << 20;
+        let wanted = self.meter.with_tab(|tab| tab.window().0).saturating_mul(2).min(WIDEST) as u32;
+        if wanted > 0 && wanted / 2 >= *window && connection.set_initial_window_size(wanted).is_ok()
+        {
+            connection.set_target_window_size(2 * wanted);
+            *window = wanted;
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.relay.desk.lock().end(&self.meter, Ending::Stopped);
+    }
+}
+
+/// Stands for the value of an `authorization` header.
+pub(crate) fn token_digest(token: &[u8]) -> Digest {
+    Digest::of("tollgate/token/1", token)
+}

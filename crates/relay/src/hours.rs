@@ -1,0 +1,84 @@
+//! The part of the day that a volunteer gives.
+
+use std::fmt;
+use std::str::FromStr;
+
+use jiff::civil::Time;
+use serde::{Deserialize, Serialize};
+
+/// A span of local time, such as `22:00-07:00`. It may run past midnight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Hours {
+    from: Time,
+    until: Time,
+}
+
+/// Text that should have been [`Hours`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("hours are two different times of day, written like 22:00-07:00")]
+pub struct BadHours;
+
+impl Hours {
+    /// Whether this time of day is inside the span.
+    pub fn contains(&self, time: Time) -> bool {
+        match self.from < self.until {
+            true => self.from <= time && time < self.until,
+            false => self.from <= time || time < self.until,
+        }
+    }
+}
+
+impl FromStr for Hours {
+    type Err = BadHours;
+
+    fn from_str(text: &str) -> Result<Self, BadHours> {
+        let time = |text: &str| Time::strptime("%H:%M", text.trim()).map_err(|_| BadHours);
+        let (from, until) = text.split_once('-').ok_or(BadHours)?;
+        let (from, until) = (time(from)?, time(until)?);
+        (from != until).then_some(Self { from, until }).ok_or(BadHours)
+    }
+}
+
+impl fmt::Display for Hours {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.from.strftime("%H:%M"), self.until.strftime("%H:%M"))
+    }
+}
+
+impl TryFrom<String> for Hours {
+    type Error = BadHours;
+
+    fn try_from(text: String) -> Result<Self, BadHours> {
+        text.parse()
+    }
+}
+
+impl From<Hours> for String {
+    fn from(hours: Hours) -> Self {
+        hours.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jiff::civil::time;
+
+    use super::*;
+
+    #[test]
+    fn a_night_shift_runs_past_midnight() {
+        let night: Hours = "22:00-07:30".parse().unwrap();
+        let inside =
+            [(21, 59), (22, 0), (3, 0), (7, 30)].map(|(h, m)| night.contains(time(h, m, 0, 0)));
+        assert_eq!(inside, [false, true, true, false]);
+        assert_eq!(night.to_string(), "22:00-07:30");
+    }
+
+    #[test]
+    fn nonsense_is_refused() {
+        for text in ["", "9-5", "25:00-03:00", "08:00-08:00"] {
+            assert_eq!(text.parse::<Hours>(), Err(BadHours), "{text}");
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! A Tollgate relay: it carries users' bytes on credit, and turns their receipts into pay.
+//!
+//! - `carry` serves connections: the decoy, the control stream, metered streams, and the exit.
+//! - `schedule` shares the link among them, so that a busy relay is still measured fairly.
+//! - `settle` checks channels, keeps receipts until they are acknowledged, and verifies payouts.
+//! - `enrol` registers the relay and announces where it is, and `upkeep` is its routine.
+//!
+//! `docs/relay.md` describes the whole. Nothing here logs or stores a user's address or destination.
+
+mod bucket;
+mod carry;
+mod config;
+mod enrol;
+mod hours;
+mod overview;
+mod policy;
+mod relay;
+mod schedule;
+mod settle;
+mod shared;
+mod upkeep;
+mod web;
+
+pub use carry::{Dial, Internet};
+pub use config::Config;
+pub use hours::{BadHours, Hours};
+pub use overview::{Notice, Overview};
+pub use policy::{BadHostRule, ExitPolicy, HostRule};
+pub use relay::{PaidObserver, Parts, Relay, StartError, start, start_with};
+pub use schedule::{Customer, Fair, Lane, Pace, Scheduler};
+pub use settle::claims::CLAIM_PATIENCE;
+pub use settle::{
+    Acknowledged, ClaimBook, EpochRecord, LedgerTime, Paid, Statement, StatementLine, Unsaved,
+};
+pub use upkeep::Rest;

@@ -1,0 +1,132 @@
+//! A relay at one moment: what its page, its metrics and `tollgate relay status` all show.
+
+use serde::{Deserialize, Serialize};
+use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, RelayId, Role};
+
+use crate::shared::Shared;
+use crate::{EpochRecord, Statement};
+
+/// The answer to `GET /v1/status`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Overview {
+    /// The relay's name and account.
+    pub id: RelayId,
+    /// The current epoch, if the ledger has ever been heard.
+    pub epoch: Option<Epoch>,
+    /// Whether users can find it.
+    pub listed: bool,
+    /// Whether it is an exit.
+    pub exit: bool,
+    /// What its operator should know, gravest first.
+    pub notices: Vec<Notice>,
+    /// The speed that it registers.
+    pub claim_bps: Rate,
+    /// The speed that it holds itself to.
+    pub limit_bps: Rate,
+    /// Its latest score, unless that was withheld.
+    pub score_bps: Option<Rate>,
+    /// Its speed in each of the last two minutes' seconds.
+    pub traffic_bps: Vec<Rate>,
+    /// Connections that have shown a channel.
+    pub clients: usize,
+    /// Connections that have not.
+    pub guests: usize,
+    /// Open streams.
+    pub streams: usize,
+    /// Channels with receipts that the ledger has yet to acknowledge.
+    pub unsaved_channels: usize,
+    /// What counts against the monthly quota.
+    pub month_bytes: ByteCount,
+    /// Its bond.
+    pub stake: Amount,
+    /// Where every byte has got to.
+    pub statement: Statement,
+    /// The newest settled epoch.
+    pub latest: Option<EpochRecord>,
+}
+
+/// Something that an operator should know.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    /// Whether the relay cannot earn until it is put right.
+    pub is_fault: bool,
+    /// What is the matter.
+    pub what: String,
+    /// What to do about it.
+    pub advice: String,
+}
+
+impl Overview {
+    pub(crate) fn of(relay: &Shared) -> Self {
+        crate::upkeep::count_carried(relay);
+        let (enrolment, status) = (relay.enrolment.borrow().clone(), *relay.status.borrow());
+        let (statement, latest, month_bytes, unsaved_channels) = {
+            let (desk, accounts) = (relay.desk.lock(), relay.accounts.lock());
+            let statement = accounts.statement(desk.book.unsaved().map(|it| it.bytes).sum());
+            let latest = accounts.epochs().back().cloned();
+            (statement, latest, accounts.carried_this_month(), desk.book.unsaved().len())
+        };
+        let bonds = enrolment.account.iter().flat_map(|account| &account.bonds);
+        let mut overview = Self {
+            id: relay.id,
+            epoch: status.has_heard_ledger.then(|| relay.ledger_time().epoch),
+            listed: enrolment.is_listed,
+            exit: relay.config.exit.enabled,
+            notices: Vec::new(),
+            claim_bps: *relay.claim.borrow(),
+            limit_bps: *relay.limit.lock(),
+            score_bps: latest.as_ref().and_then(|record| record.payout?.capacity_bps),
+            traffic_bps: relay.traffic.lock().iter().copied().collect(),
+            clients: relay.lobby.clients(),
+            guests: relay.lobby.guests(),
+            streams: relay.open_streams(),
+            unsaved_channels,
+            month_bytes,
+            stake: bonds.filter(|bond| bond.role == Role::Relay).map(|bond| bond.stake).sum(),
+            statement,
+            latest,
+        };
+        if status.has_heard_ledger && !status.is_in_touch {
+            let advice = "Users are still served, and their receipts are kept until it is back.";
+            overview.note(true, "The ledger is not answering.", advice);
+        } else if let Some(obstacle) = &enrolment.obstacle {
+            overview.note(true, obstacle, obstacle.remedy());
+        }
+        if let Some(rest) = status.rest {
+            overview.note(
+                false,
+                format!("The relay is resting: {rest}."),
+                "It takes no new users.",
+            );
+        }
+        overview.note_score();
+        overview
+    }
+
+    /// What is wrong, for a health check.
+    pub fn health(&self) -> Result<(), String> {
+        match self.notices.iter().find(|notice| notice.is_fault) {
+            Some(fault) => Err(fault.what.clone()),
+            None if !self.listed => Err("The relay is still joining the network.".into()),
+            None => Ok(()),
+        }
+    }
+
+    fn note_score(&mut self) {
+        let Some(measured) = self.latest.as_ref().and_then(|it| it.measurement.clone()) else {
+            return;
+        };
+        let what = match measured.capacity_bps {
+            None => "The score is withheld.".to_owned(),
+            Some(score) if score.0 < measured.claim_bps.0 / 4 * 3 => {
+                format!("The score is {score}, of a claim of {}.", measured.claim_bps)
+            }
+            Some(_) => return,
+        };
+        self.note(false, what, format!("{} {}", measured.explanation(), measured.remedy()));
+    }
+
+    fn note(&mut self, is_fault: bool, what: impl ToString, advice: impl ToString) {
+        self.notices.push(Notice { is_fault, what: what.to_string(), advice: advice.to_string() });
+    }
+}

@@ -1,0 +1,208 @@
+//! Where a relay will connect.
+//!
+//! An address is judged after its name is resolved, and the relay then connects to that very
+//! address, so no trick of DNS leads into the operator's own network. Denials win over allowances.
+
+use std::fmt;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::str::FromStr;
+use std::sync::LazyLock;
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+/// The `[exit]` table of a relay's configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ExitPolicy {
+    /// Whether to connect to the open internet. Otherwise it forwards only to other relays.
+    pub enabled: bool,
+    /// Whether to connect to loopback, private and link-local addresses. For test networks.
+    pub allow_private: bool,
+    /// If there are any, the only ports that it exits to.
+    pub allow_ports: Vec<u16>,
+    /// Ports that it never exits to. By default, mail's.
+    pub deny_ports: Vec<u16>,
+    /// If there are any, the only hosts that it exits to.
+    pub allow_hosts: Vec<HostRule>,
+    /// Hosts that it never connects to.
+    pub deny_hosts: Vec<HostRule>,
+}
+
+impl Default for ExitPolicy {
+    fn default() -> Self {
+        Self {
+            enabled: false,
+            allow_private: false,
+            allow_ports: Vec::new(),
+            deny_ports: vec![25],
+            allow_hosts: Vec::new(),
+            deny_hosts: Vec::new(),
+        }
+    }
+}
+
+impl ExitPolicy {
+    /// Whether a name is worth resolving.
+    pub fn may_resolve(&self, host: &str, port: u16) -> bool {
+        !self.deny_ports.contains(&port)
+            && (self.allow_ports.is_empty() || self.allow_ports.contains(&port))
+            && !self.deny_hosts.iter().any(|rule| rule.names(host))
+    }
+
+    /// Whether to exit to an address that `host` resolved to.
+    pub fn may_exit(&self, host: &str, address: SocketAddr) -> bool {
+        let allowed = |rule: &HostRule| rule.names(host) || rule.covers(address.ip());
+        self.enabled
+            && self.may_resolve(host, address.port())
+            && self.may_contact(address.ip())
+            && (self.allow_hosts.is_empty() || self.allow_hosts.iter().any(allowed))
+    }
+
+    /// Whether to send anything at all to an address, be it a destination or another relay.
+    pub fn may_contact(&self, address: IpAddr) -> bool {
+        (self.allow_private || is_public(address))
+            && !self.deny_hosts.iter().any(|rule| rule.covers(address))
+    }
+}
+
+/// A domain with all that is under it, an address, or a range such as `203.0.113.0/24`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+#[allow(missing_docs, reason = "the names say it all")]
+pub enum HostRule {
+    Domain(String),
+    Range(IpNet),
+}
+
+/// Text that should have been a [`HostRule`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("`{0}` is not a domain, an address or a range of addresses")]
+pub struct BadHostRule(String);
+
+impl HostRule {
+    fn names(&self, host: &str) -> bool {
+        let Self::Domain(domain) = self else { return false };
+        let host = host.trim_end_matches('.').to_ascii_lowercase();
+        host.strip_suffix(domain).is_some_and(|rest| rest.is_empty() || rest.ends_with('.'))
+    }
+
+    fn covers(&self, address: IpAddr) -> bool {
+        matches!(self, Self::Range(range) if range.contains(&unwrapped(address)))
+    }
+}
+
+impl FromStr for HostRule {
+    type Err = BadHostRule;
+
+    fn from_str(text: &str) -> Result<Self, BadHostRule> {
+        if let Ok(range) = text.parse().or_else(|_| text.parse::<IpAddr>().map(IpNet::from)) {
+            return Ok(Self::Range(range));
+        }
+        let domain = text.trim_start_matches("*.").trim_matches('.').to_ascii_lowercase();
+        let fits = |letter: char| letter.is_ascii_alphanumeric() || "-_.".contains(letter);
+        let sound = !domain.is_empty() && domain.chars().all(fits);
+        sound.then_some(Self::Domain(domain)).ok_or_else(|| BadHostRule(text.into()))
+    }
+}
+
+impl fmt::Display for HostRule {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Domain(domain) => domain.fmt(f),
+            Self::Range(range) => range.fmt(f),
+        }
+    }
+}
+
+impl TryFrom<String> for HostRule {
+    type Error = BadHostRule;
+
+    fn try_from(text: String) -> Result<Self, BadHostRule> {
+        text.parse()
+    }
+}
+
+impl From<HostRule> for String {
+    fn from(rule: HostRule) -> Self {
+        rule.to_string()
+    }
+}
+
+/// Whether an address belongs to the open internet, by IANA's registries of special addresses.
+pub(crate) fn is_public(address: IpAddr) -> bool {
+    static SPECIAL: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
+        let ranges = "0.0.0.0/8 10.0.0.0/8 100.64.0.0/10 127.0.0.0/8 169.254.0.0/16 172.16.0.0/12 \
+            192.0.0.0/24 192.0.2.0/24 192.168.0.0/16 198.18.0.0/15 198.51.100.0/24 203.0.113.0/24 \
+            224.0.0.0/3 ::/3 4000::/2 8000::/1 2001::/23 2001:db8::/32 2002::/16 3fff::/20";
+        ranges.split(' ').map(|range| range.parse().expect("each is a range")).collect()
+    });
+    let address = unwrapped(address);
+    !SPECIAL.iter().any(|range| range.contains(&address))
+}
+
+/// The IPv4 address that a mapped or NAT64 address stands for.
+fn unwrapped(address: IpAddr) -> IpAddr {
+    const NAT64: u128 = 0x64_ff9b << 64;
+    match address.to_canonical() {
+        IpAddr::V6(v6) if v6.to_bits() >> 32 == NAT64 => {
+            Ipv4Addr::from_bits(v6.to_bits() as u32).into()
+        }
+        plain => plain,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn exits(policy: &str, host: &str, address: &str) -> bool {
+        toml::from_str::<ExitPolicy>(policy).unwrap().may_exit(host, address.parse().unwrap())
+    }
+
+    #[test]
+    fn a_relay_is_no_exit_until_its_operator_says_so() {
+        assert!(!exits("", "example.org", "93.184.216.34:443"));
+        assert!(exits("enabled = true", "example.org", "93.184.216.34:443"));
+        assert!(exits("enabled = true", "example.org", "[2606:2800::1]:443"));
+        assert!(exits("enabled = true", "example.org", "[64:ff9b::93.184.216.34]:443"));
+    }
+
+    #[test]
+    fn no_name_or_spelling_leads_into_the_operators_network_or_to_mail() {
+        for address in [
+            "127.0.0.1:80",
+            "0.0.0.0:80",
+            "192.168.1.1:80",
+            "169.254.169.254:80",
+            "100.64.0.1:80",
+            "255.255.255.255:80",
+            "[::1]:80",
+            "[::]:80",
+            "[fe80::1]:80",
+            "[fd00::1]:80",
+            "[::ffff:10.0.0.1]:80",
+            "[64:ff9b::10.0.0.1]:80",
+            "[2002:a00:1::]:80",
+            "93.184.216.34:25",
+        ] {
+            assert!(!exits("enabled = true", "innocent.example", address), "{address}");
+        }
+    }
+
+    #[test]
+    fn lists_cover_subdomains_and_ranges_and_a_denial_wins() {
+        let policy = r#"
+            enabled = true
+            allow_ports = [443]
+            allow_hosts = ["example.org", "8.8.8.0/24"]
+            deny_hosts = ["mail.example.org", "8.8.8.8"]
+        "#;
+        assert!(exits(policy, "WWW.Example.org.", "93.184.216.34:443"));
+        assert!(exits(policy, "anything", "8.8.8.4:443"));
+        assert!(!exits(policy, "example.org", "93.184.216.34:80"));
+        assert!(!exits(policy, "notexample.org", "93.184.216.34:443"));
+        assert!(!exits(policy, "a.mail.example.org", "93.184.216.34:443"));
+        assert!(!exits(policy, "example.org", "[::ffff:8.8.8.8]:443"));
+    }
+}

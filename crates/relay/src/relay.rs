@@ -1,0 +1,239 @@
+//! Starting a relay, and stopping it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tollgate_node::files::{self, FileError};
+use tollgate_node::web::{self, ListenError};
+use tollgate_protocol::{ByteCount, Contact, Rate, Receipt, RelayId, SecretKey};
+use tollgate_tunnel::{CreditRule, tls};
+use tollgate_uplink::Uplink;
+
+use crate::bucket::Bucket;
+use crate::carry::{Decoy, Lobby, session};
+use crate::settle::store::Store;
+use crate::settle::{Desk, claims, payouts};
+use crate::shared::Shared;
+use crate::{
+    ClaimBook, Config, Dial, Fair, Internet, Overview, Paid, Rest, Scheduler, enrol, upkeep,
+};
+
+/// Told of each settled epoch.
+pub type PaidObserver = Arc<dyn Fn(&Paid) + Send + Sync>;
+
+/// Replacements for a relay's usual parts, for programs that embed it.
+#[derive(Clone, Default)]
+pub struct Parts {
+    /// Instead of [`Fair`].
+    pub scheduler: Option<Arc<dyn Scheduler>>,
+    /// Instead of [`Internet`].
+    pub dial: Option<Arc<dyn Dial>>,
+    /// Told of each epoch once it is verified.
+    pub on_paid: Option<PaidObserver>,
+}
+
+/// Why a relay could not start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum StartError {
+    #[error("bad configuration: {0}")]
+    Config(&'static str),
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Listen(#[from] ListenError),
+}
+
+/// Starts a relay on the current runtime, from the files that its configuration names.
+pub fn start(config: Config) -> Result<Relay, StartError> {
+    let (network, endpoints) = tollgate_node::config::load_network(&config.network)?;
+    let (key, uplink) =
+        (files::read_key(&config.key)?, Uplink::direct(network, &endpoints, config.source));
+    start_with(config, key, uplink, Parts::default())
+}
+
+/// Like [`start`], but reads neither the key file nor the network file.
+pub fn start_with(
+    config: Config,
+    key: SecretKey,
+    uplink: Uplink,
+    parts: Parts,
+) -> Result<Relay, StartError> {
+    if let Some(flaw) = config.flaw() {
+        return Err(StartError::Config(flaw));
+    }
+    let (listener, api) = (web::listen(config.listen)?, config.api.map(web::listen).transpose()?);
+    let address = listener.local_addr().map_err(|it| ListenError::Other(config.listen, it))?;
+    let api_address = api.as_ref().and_then(|api| api.local_addr().ok());
+    let (shared, store) = assemble(config, key, uplink, parts)?;
+    shared.update_pace();
+
+    shared.spawn(|relay| async move { session::listen(&relay, listener).await });
+    shared.spawn(|relay| async move { claims::run(&relay).await });
+    shared.spawn(|relay| async move { payouts::run(&relay).await });
+    shared.spawn(|relay| async move { upkeep::keep_hours(&relay).await });
+    shared.spawn(|relay| async move { upkeep::keep_in_touch(&relay).await });
+    shared.spawn(|relay| async move { enrol::run(&relay, address).await });
+    if let Some(api) = api {
+        tokio::spawn(web::serve(api, crate::web::routes(&shared), shared.killed.clone()));
+    }
+    let disk_done = CancellationToken::new();
+    let disk = shared.spawn(|relay| {
+        let done = disk_done.clone();
+        async move {
+            let _failed = done.clone().drop_guard();
+            upkeep::keep_disk(&relay, &store, done.cancelled()).await
+        }
+    });
+    let _alive = shared.killed.clone().drop_guard();
+    Ok(Relay { shared, address, api_address, disk, disk_done, _alive })
+}
+
+/// A running relay. Dropping it is like killing its process.
+pub struct Relay {
+    shared: Arc<Shared>,
+    address: SocketAddr,
+    api_address: Option<SocketAddr>,
+    disk: JoinHandle<Option<Result<(), FileError>>>,
+    disk_done: CancellationToken,
+    _alive: DropGuard,
+}
+
+impl Relay {
+    /// Time for the receipts that are on their way when the last stream ends.
+    const LAST_RECEIPTS: Duration = Duration::from_millis(700);
+    const LAST_CLAIMS: Duration = Duration::from_secs(5);
+
+    /// Its name, which is also its account.
+    pub fn id(&self) -> RelayId {
+        self.shared.id
+    }
+
+    /// Where its page is served, if it is.
+    pub fn api_address(&self) -> Option<SocketAddr> {
+        self.api_address
+    }
+
+    /// How to reach it. Until it has learnt its public address, this has the one it listens on.
+    pub fn contact(&self) -> Contact {
+        let (relay, address, identity) = (self.id(), self.address, &self.shared.identity);
+        let local = Contact { relay, address, pin: identity.pin, knock: identity.knock, via: None };
+        self.shared.enrolment.borrow().contact.clone().unwrap_or(local)
+    }
+
+    /// Waits until it is registered, and validators have its contact.
+    pub async fn listed(&self) -> Contact {
+        let _ = self.shared.enrolment.subscribe().wait_for(|it| it.is_listed).await;
+        self.contact()
+    }
+
+    /// How it is doing.
+    pub fn overview(&self) -> Overview {
+        Overview::of(&self.shared)
+    }
+
+    /// Registers another claim. The limit stays as it is.
+    pub fn set_claim(&self, claim: Rate) {
+        self.shared.claim.send_replace(claim);
+    }
+
+    /// Changes the speed that it holds itself to.
+    pub fn set_limit(&self, limit: Rate) {
+        *self.shared.limit.lock() = limit;
+        self.shared.update_pace();
+    }
+
+    /// Claims a receipt that did not come over a connection, such as one from a backup. It is the
+    /// ledger that checks it.
+    pub fn claim_receipt(&self, receipt: Receipt) {
+        let time = self.shared.ledger_time();
+        let mut desk = self.shared.desk.lock();
+        desk.book.handle_receipt(receipt, ByteCount::ZERO, time);
+        desk.revision += 1;
+    }
+
+    /// Resolves if the disk has failed. The relay should then be stopped, which gives the error.
+    pub async fn failed(&self) {
+        self.disk_done.cancelled().await;
+    }
+
+    /// Sends users elsewhere, lets their streams finish, and submits the last receipts. What the
+    /// ledger has not acknowledged by then stays on disk for the next start.
+    pub async fn stop(self) -> Result<(), FileError> {
+        let relay = &self.shared;
+        relay.change_status(|status| status.rest = Some(Rest::Stopping));
+        // Claimed at once as well, in case whoever is stopping the relay loses patience.
+        relay.desk.lock().book.flush();
+        let drain = Duration::from_secs(relay.config.drain_seconds);
+        wait_until(drain, || relay.open_streams() == 0).await;
+        wait_until(Self::LAST_RECEIPTS, || relay.lobby.clients() == 0).await;
+        relay.change_status(|status| status.is_shut = true);
+        wait_until(Self::LAST_RECEIPTS, || relay.lobby.clients() == 0).await;
+        relay.desk.lock().book.flush();
+        if !wait_until(Self::LAST_CLAIMS, || relay.desk.lock().book.unsaved().len() == 0).await {
+            tracing::warn!("some receipts are unacknowledged; start the relay again to claim them");
+        }
+        upkeep::count_carried(relay);
+        self.disk_done.cancel();
+        self.disk.await.ok().flatten().unwrap_or(Ok(()))
+    }
+}
+
+fn assemble(
+    config: Config,
+    key: SecretKey,
+    uplink: Uplink,
+    parts: Parts,
+) -> Result<(Arc<Shared>, Store), FileError> {
+    let (store, unsaved, archive) = Store::open(&config.data)?;
+    archive.checkpoint.inspect(|checkpoint| uplink.observe(*checkpoint));
+    let read = |path| std::fs::read(path).map_err(FileError::at(path));
+    let home = config.decoy_page.as_deref().map(read).transpose()?;
+    let (id, identity, params) = (key.id(), tls::Identity::of(&key), uplink.network().params());
+    let credit = CreditRule::new(params, config.limit());
+    let desk = Desk::new(ClaimBook::new(id, params, unsaved), credit, archive.channels);
+    let ration = || Mutex::new(Bucket::full(200.0, 2000.0, Instant::now()));
+    let shared = Shared {
+        id,
+        token: session::token_digest(format!("Bearer {}", identity.knock).as_bytes()),
+        identity,
+        scheduler: parts.scheduler.clone().unwrap_or_else(|| Arc::new(Fair::new(config.limit()))),
+        dial: parts.dial.clone().unwrap_or_else(|| Arc::new(Internet::new(&config))),
+        decoy: Decoy::new(&key, home),
+        credit,
+        lobby: Arc::new(Lobby::new(config.max_clients)),
+        streams: Semaphore::new(Shared::MAX_STREAMS),
+        ledger_rations: [ration(), ration()],
+        desk: Mutex::new(desk),
+        accounts: Mutex::new(archive.accounts),
+        lookups: Mutex::default(),
+        carried: 0.into(),
+        traffic: Mutex::default(),
+        is_archive_stale: false.into(),
+        limit: Mutex::new(config.limit()),
+        claim: watch::Sender::new(config.claim()),
+        enrolment: watch::Sender::default(),
+        status: watch::Sender::default(),
+        killed: CancellationToken::new(),
+        config,
+        key,
+        uplink,
+        parts,
+    };
+    Ok((Arc::new(shared), store))
+}
+
+async fn wait_until(patience: Duration, is_done: impl Fn() -> bool) -> bool {
+    let wait = async {
+        while !is_done() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(patience, wait).await.is_ok()
+}

@@ -1,0 +1,250 @@
+//! Taking turns, with a head start for whoever has just begun. It has no clock and no tasks.
+//!
+//! A probe that only got what users leave would score the busiest honest relays lowest, and a relay
+//! cannot be told which channel is a probe. So any lane that becomes busy after a pause joins a
+//! line, and the *head* of the line may burst for a few seconds. Meanwhile the *others* keep a tenth
+//! of the link, in turns, and the first few kilobytes after any pause wait for nobody.
+//!
+//! Priority alone would do nothing when the true link is slower than the limit, for then the queue
+//! is in the modem and not here. So the others are also held back, by four times what the head is
+//! moving. A head that can use the room grows into it, until the others are down to their tenth;
+//! one that is slow for its own reasons costs them little.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use tollgate_protocol::Rate;
+
+use super::Pace;
+use super::gauge::{Gauge, Peak};
+use crate::bucket::Bucket;
+
+/// A lane that takes this long to use a turn has paused.
+const PAUSE: Duration = Duration::from_millis(500);
+/// Until it has had this much since its pause, a lane is light, and not yet busy.
+const LIGHT_BYTES: f64 = 32_768.0;
+/// Longer than a probe's turn, and shorter than an audit.
+const BURST: Duration = Duration::from_secs(4);
+const BURST_LINK_SECONDS: f64 = 3.0;
+/// A head that has not reached this share of the link by this time gives way to the next.
+const SLOW_HEAD: (f64, Duration) = (0.25, Duration::from_millis(1200));
+const OTHERS_SHARE: f64 = 0.1;
+/// The room made for a new channel before it has shown any speed. Behind a full queue it never could.
+const STARTING_ROOM: f64 = 0.6;
+const SQUEEZE_GAIN: f64 = 4.0;
+/// The link's time that one turn takes, unless that would make a round longer than `ROUND_SECONDS`.
+const TURN_SECONDS: f64 = 0.004;
+const ROUND_SECONDS: f64 = 0.3;
+const TURN_BYTES: (f64, f64) = (512.0, 1_048_576.0);
+/// How late a timer may be without the link going unused.
+const SLACK_SECONDS: f64 = 0.02;
+/// The share of its score at which a relay sends newcomers elsewhere.
+const CROWDED_SHARE: f64 = 0.9;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct LaneId(u64);
+
+#[derive(Debug)]
+pub(super) struct FairShare {
+    pace: Pace,
+    joined: u64,
+    lanes: HashMap<LaneId, Lane>,
+    /// The head, and those that may burst after it. New channels stand before returning ones.
+    line: VecDeque<LaneId>,
+    /// Who is asking for a turn.
+    light: VecDeque<LaneId>,
+    busy: VecDeque<LaneId>,
+    link: Bucket,
+    others: Bucket,
+    head_speed: Gauge,
+    others_speed: Gauge,
+    /// All but the first bursts of new channels, which is where the probes are.
+    users_load: Gauge,
+    peak: Peak,
+}
+
+#[derive(Debug)]
+struct Lane {
+    /// It has yet to finish its first burst.
+    is_new: bool,
+    /// When it got its last turn, unless it has asked again.
+    served: Option<Instant>,
+    /// Granted since its pause, until it joins the line.
+    light_bytes: Option<f64>,
+    /// When it came to the head of the line, and what it has had there.
+    burst: Option<(Instant, f64)>,
+}
+
+impl Lane {
+    fn has_paused(&self, now: Instant) -> bool {
+        self.served.is_some_and(|served| now >= served + PAUSE)
+    }
+}
+
+impl FairShare {
+    pub fn new(limit: Rate, now: Instant) -> Self {
+        let speed = bytes_a_second(limit);
+        let link = Bucket::full(speed, speed * SLACK_SECONDS, now);
+        Self {
+            pace: Pace { limit, score: None, is_over_cap: false },
+            joined: 0,
+            lanes: HashMap::new(),
+            line: VecDeque::new(),
+            light: VecDeque::new(),
+            busy: VecDeque::new(),
+            link,
+            others: link,
+            head_speed: Gauge::new(Duration::from_millis(150), now),
+            others_speed: Gauge::new(Duration::from_millis(150), now),
+            users_load: Gauge::new(Duration::from_secs(10), now),
+            peak: Peak::new(now),
+        }
+    }
+
+    pub fn set_pace(&mut self, pace: Pace) {
+        self.pace = pace;
+    }
+
+    pub fn join(&mut self, is_new: bool) -> LaneId {
+        self.joined += 1;
+        let lane = Lane { is_new, served: None, light_bytes: Some(0.0), burst: None };
+        self.lanes.insert(LaneId(self.joined), lane);
+        LaneId(self.joined)
+    }
+
+    pub fn leave(&mut self, id: LaneId) {
+        self.lanes.remove(&id);
+        for queue in [&mut self.line, &mut self.light, &mut self.busy] {
+            queue.retain(|other| *other != id);
+        }
+    }
+
+    /// A lane has used its turn and wants another. It does not ask again before it has had it.
+    pub fn handle_request(&mut self, id: LaneId, now: Instant) {
+        let Some(lane) = self.lanes.get_mut(&id) else { return };
+        if lane.has_paused(now) {
+            (lane.light_bytes, lane.burst) = (Some(0.0), None);
+            self.line.retain(|other| *other != id);
+        }
+        lane.served = None;
+        if lane.light_bytes.take_if(|bytes| *bytes >= LIGHT_BYTES).is_none() {
+            let queue = if lane.light_bytes.is_some() { &mut self.light } else { &mut self.busy };
+            return queue.push_back(id);
+        }
+        let is_new = lane.is_new;
+        let ahead =
+            self.line.iter().take_while(|other| !is_new || self.lanes[other].is_new).count();
+        self.line.insert(ahead, id);
+        self.busy.push_back(id);
+    }
+
+    /// The next turn, if one is due.
+    pub fn poll_grant(&mut self, now: Instant) -> Option<(LaneId, usize)> {
+        let (limit, link) = (bytes_a_second(self.pace.limit), self.link_speed());
+        let (head, allowed) = (self.head(now), self.others_allowance(now));
+        self.link.resize(limit, limit * SLACK_SECONDS, now);
+        self.others.resize(allowed, allowed * SLACK_SECONDS, now);
+        if !self.link.is_open(now) {
+            return None;
+        }
+        let other = self.busy.iter().position(|id| Some(*id) != head);
+        let other = other.filter(|_| self.others.is_open(now));
+        let is_owed = other.is_some() && self.others_speed.speed(now) < OTHERS_SHARE * link;
+        let head_place = self.busy.iter().position(|id| Some(*id) == head).filter(|_| !is_owed);
+        let (id, bytes) = if !is_owed && let Some(id) = self.light.pop_front() {
+            (id, self.turn(link, self.light.len()))
+        } else if let Some(place) = head_place {
+            let bytes = self.turn(link, 0);
+            self.head_speed.add(bytes, now);
+            (self.busy.remove(place)?, bytes)
+        } else {
+            let bytes = self.turn(allowed, self.busy.len());
+            let id = self.busy.remove(other?)?;
+            self.others.charge(bytes);
+            self.others_speed.add(bytes, now);
+            (id, bytes)
+        };
+        let lane = self.lanes.get_mut(&id)?;
+        lane.served = Some(now);
+        let burst = lane.burst.as_mut().filter(|_| Some(id) == head).map(|(_, had)| had);
+        burst.or(lane.light_bytes.as_mut()).into_iter().for_each(|had| *had += bytes);
+        if !lane.is_new {
+            self.users_load.add(bytes, now);
+        }
+        self.link.charge(bytes);
+        self.peak.add(bytes, now);
+        Some((id, bytes as usize))
+    }
+
+    /// How long until [`Self::poll_grant`] is worth calling again, if anyone is waiting.
+    pub fn poll_timeout(&mut self, now: Instant) -> Option<Duration> {
+        let head = self.line.front();
+        if !self.light.is_empty() || head.is_some_and(|head| self.busy.contains(head)) {
+            return Some(self.link.wait(now));
+        }
+        // The others' allowance returns as a burst fades, so look again soon.
+        let others = self.others.wait(now).min(Duration::from_millis(20));
+        (!self.busy.is_empty()).then(|| self.link.wait(now).max(others))
+    }
+
+    pub fn is_crowded(&self, now: Instant) -> bool {
+        let paid_for = self.pace.score.unwrap_or(self.pace.limit).min(self.pace.limit);
+        self.users_load.speed(now) > CROWDED_SHARE * bytes_a_second(paid_for)
+    }
+
+    /// The lane that may burst now, after those whose bursts are over have left the line.
+    fn head(&mut self, now: Instant) -> Option<LaneId> {
+        let (link, speed) = (self.link_speed(), self.head_speed.speed(now));
+        // A returning user's burst would be carried for nothing.
+        let is_over_cap = self.pace.is_over_cap;
+        loop {
+            let id = *self.line.front()?;
+            let lane = self.lanes.get_mut(&id)?;
+            let (began, had) = *lane.burst.get_or_insert((now, 0.0));
+            let is_slow = now >= began + SLOW_HEAD.1 && speed < SLOW_HEAD.0 * link;
+            let is_done = now >= began + BURST || had >= BURST_LINK_SECONDS * link;
+            let gives_way = (is_slow && self.line.len() > 1) || (is_over_cap && !lane.is_new);
+            if !(is_done || gives_way || lane.has_paused(now)) {
+                return Some(id);
+            }
+            (lane.is_new, lane.burst) = (false, None);
+            self.line.pop_front();
+        }
+    }
+
+    fn others_allowance(&self, now: Instant) -> f64 {
+        let (limit, link) = (bytes_a_second(self.pace.limit), self.link_speed());
+        let head = self.line.front().and_then(|id| self.lanes.get(id)).filter(|head| head.is_new);
+        let is_starting =
+            head.and_then(|head| head.burst).is_some_and(|(at, _)| now < at + SLOW_HEAD.1);
+        let room = if is_starting { STARTING_ROOM * link } else { 0.0 };
+        let pressure = (SQUEEZE_GAIN * self.head_speed.speed(now)).max(room);
+        // With no burst to speak of, the estimate must not stop the link from proving faster.
+        let allowed = match pressure > 0.15 * link && !self.line.is_empty() {
+            true => (link - pressure).max(OTHERS_SHARE * link),
+            false => limit,
+        };
+        let cap = self.pace.score.filter(|_| self.pace.is_over_cap).map(bytes_a_second);
+        cap.map_or(allowed, |cap| allowed.min((CROWDED_SHARE * cap).max(OTHERS_SHARE * link)))
+    }
+
+    /// The best guess at the true link.
+    fn link_speed(&self) -> f64 {
+        let limit = bytes_a_second(self.pace.limit);
+        let least = self.pace.score.map_or(limit / 4.0, bytes_a_second);
+        self.peak.speed().max(least).min(limit)
+    }
+
+    fn turn(&self, speed: f64, rivals: usize) -> f64 {
+        let round = speed * ROUND_SECONDS / (rivals + 1) as f64;
+        let turn = (self.link_speed() * TURN_SECONDS).max(8192.0).min(round);
+        turn.clamp(TURN_BYTES.0, TURN_BYTES.1).floor()
+    }
+}
+
+fn bytes_a_second(rate: Rate) -> f64 {
+    (rate.0 as f64 / 8.0).max(1.0)
+}
+
+#[cfg(test)]
+mod tests;

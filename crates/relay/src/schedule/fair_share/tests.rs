@@ -1,0 +1,147 @@
+use super::*;
+
+/// Greedy flows behind one first-in-first-out link, a millisecond at a time. Each keeps as much
+/// in the link's queue as a congestion window would let it.
+struct World {
+    share: FairShare,
+    now: Instant,
+    link_bytes_a_ms: f64,
+    window_bytes: f64,
+    queue: VecDeque<(usize, f64)>,
+    flows: Vec<Flow>,
+}
+
+struct Flow {
+    lane: LaneId,
+    own_bytes_a_ms: f64,
+    is_asking: bool,
+    unsent: f64,
+    queued: f64,
+    delivered: f64,
+    last_delivery: Instant,
+    longest_stall: Duration,
+}
+
+impl World {
+    fn new(limit_mbps: u64, link_mbps: f64, queue_ms: f64, regulars: usize) -> Self {
+        let (now, link_bytes_a_ms) = (Instant::now(), link_mbps * 125.0);
+        let mut world = Self {
+            share: FairShare::new(Rate::mbps(limit_mbps), now),
+            now,
+            link_bytes_a_ms,
+            window_bytes: link_bytes_a_ms * queue_ms / (regulars + 1) as f64,
+            queue: VecDeque::new(),
+            flows: Vec::new(),
+        };
+        (0..regulars).for_each(|_| world.add(false, f64::MAX));
+        world.run(1_000 * (10 + 4 * regulars as u32));
+        world
+    }
+
+    fn add(&mut self, is_new: bool, own_mbps: f64) {
+        self.flows.push(Flow {
+            lane: self.share.join(is_new),
+            own_bytes_a_ms: own_mbps * 125.0,
+            is_asking: false,
+            unsent: 0.0,
+            queued: 0.0,
+            delivered: 0.0,
+            last_delivery: self.now,
+            longest_stall: Duration::ZERO,
+        });
+    }
+
+    /// Each flow's speed in Mbit/s.
+    fn run(&mut self, ms: u32) -> Vec<f64> {
+        self.flows.iter_mut().for_each(|flow| flow.delivered = 0.0);
+        for _ in 0..ms {
+            self.now += Duration::from_millis(1);
+            self.send();
+            self.deliver();
+        }
+        self.flows.iter().map(|flow| flow.delivered / 125.0 / f64::from(ms)).collect()
+    }
+
+    fn send(&mut self) {
+        for (place, flow) in self.flows.iter_mut().enumerate() {
+            let bytes = flow.unsent.min(flow.own_bytes_a_ms);
+            if bytes > 0.0 && flow.queued < self.window_bytes {
+                (flow.unsent, flow.queued) = (flow.unsent - bytes, flow.queued + bytes);
+                self.queue.push_back((place, bytes));
+            }
+            if flow.unsent == 0.0 && !std::mem::replace(&mut flow.is_asking, true) {
+                self.share.handle_request(flow.lane, self.now);
+            }
+        }
+        while let Some((lane, bytes)) = self.share.poll_grant(self.now) {
+            let flow = self.flows.iter_mut().find(|flow| flow.lane == lane).unwrap();
+            (flow.is_asking, flow.unsent) = (false, bytes as f64);
+        }
+    }
+
+    fn deliver(&mut self) {
+        let mut room = self.link_bytes_a_ms;
+        while let Some((place, left)) = self.queue.front_mut().filter(|_| room > 0.0) {
+            let (flow, bytes) = (&mut self.flows[*place], left.min(room));
+            (room, *left) = (room - bytes, *left - bytes);
+            (flow.queued, flow.delivered) = (flow.queued - bytes, flow.delivered + bytes);
+            flow.longest_stall = flow.longest_stall.max(self.now - flow.last_delivery);
+            flow.last_delivery = self.now;
+            if *left == 0.0 {
+                self.queue.pop_front();
+            }
+        }
+    }
+}
+
+#[test]
+fn regulars_share_the_limit_equally_and_never_exceed_it() {
+    let speeds = World::new(50, 1000.0, 40.0, 5).run(5_000);
+    assert!(speeds.iter().all(|speed| (9.8..=10.1).contains(speed)), "{speeds:?}");
+}
+
+#[test]
+fn a_newcomer_gets_most_of_a_full_link_whatever_was_claimed_and_nobody_stalls() {
+    for (limit, link, queue_ms, regulars) in
+        [(20, 20.0, 40.0, 8), (80, 20.0, 40.0, 4), (80, 20.0, 400.0, 8), (5, 5.0, 400.0, 40)]
+    {
+        let mut world = World::new(limit, link, queue_ms, regulars);
+        world.add(true, f64::MAX);
+        world.run(1_200);
+        let speeds = world.run(1_500);
+        let (probe, others) = (speeds[regulars], speeds[..regulars].iter().sum::<f64>());
+        assert!(probe > 0.85 * link && others > 0.08 * link, "{limit} {link}: {probe} {others}");
+        assert!(world.flows.iter().all(|flow| flow.longest_stall < Duration::from_secs(1)));
+
+        world.run(3_000);
+        assert!(world.run(2_000)[regulars] < 1.5 * link / regulars as f64, "the burst ends");
+    }
+}
+
+#[test]
+fn a_slow_newcomer_costs_the_regulars_little() {
+    let mut world = World::new(50, 50.0, 40.0, 4);
+    world.add(true, 2.0);
+    world.run(1_200);
+    assert!(world.run(2_000)[..4].iter().sum::<f64>() > 40.0);
+}
+
+#[test]
+fn two_newcomers_at_once_each_get_the_link_in_turn() {
+    let mut world = World::new(20, 20.0, 40.0, 2);
+    world.add(true, f64::MAX);
+    world.add(true, f64::MAX);
+    let (first, _, second) = (world.run(3_000), world.run(700), world.run(2_500));
+    assert!(first[2] > 16.0 && second[3] > 16.0, "{first:?} {second:?}");
+}
+
+#[test]
+fn a_relay_that_is_over_its_cap_slows_to_its_score_and_is_still_measured_in_full() {
+    let mut world = World::new(50, 50.0, 40.0, 3);
+    let score = Some(Rate::mbps(20));
+    world.share.set_pace(Pace { limit: Rate::mbps(50), score, is_over_cap: true });
+    assert!(world.share.is_crowded(world.now));
+    assert!(world.run(3_000).iter().sum::<f64>() <= 20.0);
+    world.add(true, f64::MAX);
+    assert!(world.run(3_000)[3] > 39.0);
+}

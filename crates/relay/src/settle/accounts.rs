@@ -1,0 +1,231 @@
+//! A relay's own accounts: where every byte that it carried has got to.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tollgate_protocol::{Amount, ByteCount, Epoch, Measurement, Payout, Timestamp};
+
+use super::Acknowledged;
+
+/// One settled epoch, as certified to this relay.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct EpochRecord {
+    /// Which epoch.
+    pub epoch: Epoch,
+    /// When it ended.
+    pub end_ms: Timestamp,
+    /// The relay's row, if it had a score, a receipt or a held balance.
+    pub payout: Option<Payout>,
+    /// How it was measured, if it was on the roster. Only the last few are kept.
+    pub measurement: Option<Measurement>,
+}
+
+/// All that a relay has carried since its data folder began. It adds up to the unit:
+///
+/// ```text
+/// carried + unrecorded = signed + unsigned
+/// signed               = unsaved + refused + saved
+/// saved + brought      = settling + probes + paid + held + burned
+/// price of paid        = earned + fee
+/// ```
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    /// Payload that the relay counted.
+    pub carried_bytes: ByteCount,
+    /// Signed for, and missing from that count because the relay crashed or lost its disk.
+    pub unrecorded_bytes: ByteCount,
+    /// Carried and not signed for: in flight, cancelled on the way, or taken by a cheat.
+    pub unsigned_bytes: ByteCount,
+    /// Covered by receipts.
+    pub signed_bytes: ByteCount,
+    /// In receipts that the ledger has yet to acknowledge.
+    pub unsaved_bytes: ByteCount,
+    /// In receipts that came to the ledger after their channels had ended.
+    pub refused_bytes: ByteCount,
+    /// Acknowledged by the ledger.
+    pub saved_bytes: ByteCount,
+    /// Held from epochs that these accounts lack.
+    pub brought_bytes: ByteCount,
+    /// Saved for an epoch that has not settled yet.
+    pub settling_bytes: ByteCount,
+    /// Named as probes, which earn nothing.
+    pub probe_bytes: ByteCount,
+    /// Paid.
+    pub paid_bytes: ByteCount,
+    /// Waiting for cap.
+    pub held_bytes: ByteCount,
+    /// Held for so long that it was given up.
+    pub burned_bytes: ByteCount,
+    /// Added to the relay's account.
+    pub earned: Amount,
+    /// The network's share.
+    pub fee: Amount,
+}
+
+/// One line of a [`Statement`], as people read it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StatementLine {
+    /// `+` or `-`, or `=` before a total.
+    pub sign: char,
+    /// The field of the statement.
+    pub name: &'static str,
+    /// What it is.
+    pub label: &'static str,
+    /// Bytes, or the money that buys them.
+    pub value: u64,
+}
+
+impl StatementLine {
+    /// Whether it sums up the lines before it.
+    pub fn is_total(&self) -> bool {
+        self.sign == '='
+    }
+}
+
+impl Statement {
+    /// One running sum, from what was carried to what was earned. Rare lines show only when needed.
+    pub fn lines(&self) -> Vec<StatementLine> {
+        let (always, rare) = (true, false);
+        let lines = [
+            ('+', "carried_bytes", "Carried", self.carried_bytes.0, always),
+            ('+', "unrecorded_bytes", "Count lost in a crash", self.unrecorded_bytes.0, rare),
+            ('-', "unsigned_bytes", "In flight or cancelled", self.unsigned_bytes.0, always),
+            ('=', "signed_bytes", "Signed for", self.signed_bytes.0, always),
+            ('-', "unsaved_bytes", "Not yet acknowledged", self.unsaved_bytes.0, always),
+            ('-', "refused_bytes", "Claimed too late", self.refused_bytes.0, rare),
+            ('=', "saved_bytes", "Saved", self.saved_bytes.0, always),
+            ('+', "brought_bytes", "Held from before", self.brought_bytes.0, rare),
+            ('-', "settling_bytes", "Waiting for the epoch", self.settling_bytes.0, always),
+            ('-', "probe_bytes", "Probes", self.probe_bytes.0, always),
+            ('-', "held_bytes", "Held for cap", self.held_bytes.0, always),
+            ('-', "burned_bytes", "Held too long", self.burned_bytes.0, rare),
+            ('=', "paid_bytes", "Paid", self.paid_bytes.0, always),
+            ('-', "fee", "The network's fee", self.fee.0, always),
+            ('=', "earned", "Earned", self.earned.0, always),
+        ];
+        let shown = lines.into_iter().filter(|&(.., value, always)| always || value > 0);
+        shown
+            .map(|(sign, name, label, value, _)| StatementLine { sign, name, label, value })
+            .collect()
+    }
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Accounts {
+    carried: ByteCount,
+    /// The year and month, and what was carried in it.
+    month: ((i16, i8), ByteCount),
+    refused: ByteCount,
+    /// For each epoch not yet settled: what was saved for it, and the earliest epoch it is from.
+    settling: BTreeMap<Epoch, (ByteCount, Epoch)>,
+    settled: Settled,
+    epochs: VecDeque<EpochRecord>,
+}
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Settled {
+    signed: ByteCount,
+    probes: ByteCount,
+    paid: ByteCount,
+    held: ByteCount,
+    burned: ByteCount,
+    earned: Amount,
+    fee: Amount,
+}
+
+impl Accounts {
+    /// A week of ten-minute epochs.
+    const KEPT_EPOCHS: usize = 1008;
+    const KEPT_MEASUREMENTS: usize = 24;
+
+    pub fn handle_carried(&mut self, bytes: ByteCount, month: (i16, i8)) -> ByteCount {
+        if self.month.0 != month {
+            self.month = (month, ByteCount::ZERO);
+        }
+        self.carried += bytes;
+        self.month.1 += bytes;
+        self.carried
+    }
+
+    pub fn handle_acknowledged(&mut self, counted_in: Epoch, outcome: &Acknowledged) {
+        self.refused += outcome.refused;
+        // If the payout overtook the acknowledgement, its row has these bytes already.
+        let is_open = self.last_epoch().is_none_or(|last| counted_in > last);
+        if let Some(since) = outcome.since.filter(|_| is_open) {
+            let (saved, earliest) =
+                self.settling.entry(counted_in).or_insert((ByteCount(0), since));
+            (*saved, *earliest) = (*saved + outcome.saved, since.min(*earliest));
+        }
+    }
+
+    pub fn handle_settled(&mut self, record: EpochRecord) {
+        if let Some(row) = record.payout {
+            let settled = &mut self.settled;
+            // What was held has been paid out in epochs that these accounts missed.
+            let after = row.probe_bytes + row.paid_bytes + row.held_bytes + row.burned_bytes;
+            let missed = settled.held.saturating_sub(after.saturating_sub(row.signed_bytes));
+            settled.signed = settled.signed.saturating_sub(missed) + row.signed_bytes;
+            settled.probes += row.probe_bytes;
+            settled.paid += row.paid_bytes;
+            settled.held = row.held_bytes;
+            settled.burned += row.burned_bytes;
+            settled.earned += row.amount;
+            settled.fee += row.fee;
+        }
+        self.settling = self.settling.split_off(&record.epoch.next());
+        self.epochs.push_back(record);
+        if let Some(old) = self.epochs.iter_mut().nth_back(Self::KEPT_MEASUREMENTS) {
+            old.measurement = None;
+        }
+        if self.epochs.len() > Self::KEPT_EPOCHS {
+            self.epochs.pop_front();
+        }
+    }
+
+    /// What the ledger has acknowledged for an epoch that these accounts have not settled.
+    pub fn saved_for(&self, epoch: Epoch) -> ByteCount {
+        self.settling.get(&epoch).map_or(ByteCount::ZERO, |(saved, _)| *saved)
+    }
+
+    /// The earliest epoch that has receipts counted in a later epoch than this one.
+    pub fn earliest_after(&self, epoch: Epoch) -> Option<Epoch> {
+        self.settling.range(epoch.next()..).map(|(_, (_, earliest))| *earliest).min()
+    }
+
+    pub fn carried_this_month(&self) -> ByteCount {
+        self.month.1
+    }
+
+    pub fn last_epoch(&self) -> Option<Epoch> {
+        self.epochs.back().map(|record| record.epoch)
+    }
+
+    pub fn epochs(&self) -> &VecDeque<EpochRecord> {
+        &self.epochs
+    }
+
+    pub fn statement(&self, unsaved: ByteCount) -> Statement {
+        let Settled { signed, probes, paid, held, burned, earned, fee } = self.settled;
+        let settling = self.settling.values().map(|(saved, _)| *saved).sum();
+        let saved = signed + settling;
+        let all_signed = unsaved + self.refused + saved;
+        Statement {
+            carried_bytes: self.carried,
+            unrecorded_bytes: all_signed.saturating_sub(self.carried),
+            unsigned_bytes: self.carried.saturating_sub(all_signed),
+            signed_bytes: all_signed,
+            unsaved_bytes: unsaved,
+            refused_bytes: self.refused,
+            saved_bytes: saved,
+            brought_bytes: (probes + paid + held + burned).saturating_sub(signed),
+            settling_bytes: settling,
+            probe_bytes: probes,
+            paid_bytes: paid,
+            held_bytes: held,
+            burned_bytes: burned,
+            earned,
+            fee,
+        }
+    }
+}

@@ -1,0 +1,363 @@
+//! Receipts that the ledger has not acknowledged, and when to send them. It has no clock or sockets.
+//!
+//! Only a channel's newest receipt matters, and one that is still in use will need another at the
+//! epoch's end whatever is sent before. So the book sends, at moments of its own that spread the
+//! network's load:
+//!
+//! - five times an epoch, channels that are closing, have long been quiet, or have much at stake;
+//! - shortly before the end, all that are quiet;
+//! - at the end, everything that is left.
+//!
+//! A receipt leaves the book only when a certificate covers it. All times are the ledger's.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{
+    ByteCount, ChannelId, Checkpoint, Claims, Digest, Epoch, Params, Receipt, Refusal, RelayId,
+    Timestamp, Transaction,
+};
+
+/// The ledger's time, as well as a relay knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LedgerTime {
+    /// The estimate, which is a little behind if anything.
+    pub now: Timestamp,
+    /// The epoch of the newest checkpoint.
+    pub epoch: Epoch,
+    /// When that checkpoint said it would end.
+    pub epoch_ends: Timestamp,
+}
+
+impl LedgerTime {
+    /// Some time after a checkpoint.
+    pub fn new(now: Timestamp, latest: &Checkpoint) -> Self {
+        Self { now, epoch: latest.epoch, epoch_ends: latest.epoch_ends }
+    }
+
+    /// The epoch in which traffic now falls, unless an outage is stretching the one before.
+    pub fn current_epoch(&self) -> Epoch {
+        self.epoch.plus((self.now >= self.epoch_ends).into())
+    }
+}
+
+/// A receipt that is waiting, as it is kept on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Unsaved {
+    /// The channel.
+    pub channel: ChannelId,
+    /// Its newest receipt, unless that is saved and only the closing is left.
+    pub receipt: Option<Receipt>,
+    /// How much of the total is new to the ledger.
+    pub bytes: ByteCount,
+    /// The epoch in which the oldest of that was signed for.
+    pub since: Epoch,
+    /// Whether to close the channel too.
+    pub close: bool,
+}
+
+/// What an acknowledgement settled.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Acknowledged {
+    /// Newly saved.
+    pub saved: ByteCount,
+    /// Signed for, and turned down for good.
+    pub refused: ByteCount,
+    /// The channels that were turned down.
+    pub dead: Vec<ChannelId>,
+    /// The earliest epoch in which any of it was signed for.
+    pub since: Option<Epoch>,
+}
+
+/// One relay's unacknowledged receipts.
+#[derive(Debug)]
+pub struct ClaimBook {
+    epoch_ms: u64,
+    /// This relay's place in each sweep, in thousandths.
+    phase: u64,
+    entries: BTreeMap<ChannelId, Entry>,
+    due: Vec<ChannelId>,
+    /// Sweeps up to this time are done.
+    swept: Timestamp,
+}
+
+#[derive(Debug)]
+struct Entry {
+    unsaved: Unsaved,
+    touched: Timestamp,
+    is_due: bool,
+    /// The highest total that is on its way, and the epoch of the first receipt beyond it.
+    sent: Option<(ByteCount, Option<Epoch>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Sweep {
+    Ripe,
+    Quiet,
+    All,
+}
+
+impl ClaimBook {
+    const MUCH_AT_STAKE: ByteCount = ByteCount(8 << 20);
+
+    /// A book with what was left from before, which is sent at once.
+    pub fn new(relay: RelayId, params: &Params, left: Vec<Unsaved>) -> Self {
+        let [high, low, ..] = Digest::of("tollgate/sweep/1", &relay).0;
+        let entry = |unsaved: Unsaved| {
+            (unsaved.channel, Entry { unsaved, touched: Timestamp(0), is_due: true, sent: None })
+        };
+        Self {
+            epoch_ms: params.epoch_ms,
+            phase: u64::from(u16::from_be_bytes([high, low])) % 1000,
+            due: left.iter().map(|unsaved| unsaved.channel).collect(),
+            entries: left.into_iter().map(entry).collect(),
+            swept: Timestamp(0),
+        }
+    }
+
+    /// Takes a checked receipt, which is `more` above the highest that the relay knew of.
+    pub fn handle_receipt(&mut self, receipt: Receipt, more: ByteCount, time: LedgerTime) {
+        let entry = self.entry(receipt.channel, time);
+        if entry.unsaved.receipt.is_some_and(|held| held.total >= receipt.total) {
+            return;
+        }
+        entry.unsaved.receipt = Some(receipt);
+        entry.unsaved.bytes += more;
+        entry.touched = time.now;
+        if let Some((_, beyond)) = &mut entry.sent {
+            beyond.get_or_insert(time.current_epoch());
+        }
+    }
+
+    /// The relay is done with a channel, and its owner should get the change.
+    pub fn handle_close(&mut self, channel: ChannelId, time: LedgerTime) {
+        self.entry(channel, time).unsaved.close = true;
+    }
+
+    /// Makes everything due, because the relay is stopping.
+    pub fn flush(&mut self) {
+        self.sweep(Sweep::All, self.swept);
+    }
+
+    /// The next batch to submit. Each must be answered with [`Self::handle_saved`] or
+    /// [`Self::handle_failure`].
+    pub fn poll_claims(&mut self, time: LedgerTime) -> Option<Claims> {
+        let passed = self.sweeps(time).filter(|(at, _)| self.swept < *at && *at <= time.now);
+        if let Some(sweep) = passed.map(|(_, sweep)| sweep).max() {
+            self.sweep(sweep, time.now);
+            self.swept = time.now;
+        }
+        let mut claims = Claims { receipts: Vec::new(), close: Vec::new() };
+        let batch = self.due.len().saturating_sub(Transaction::MAX_ITEMS);
+        for channel in self.due.drain(batch..) {
+            let Some(entry) = self.entries.get_mut(&channel) else { continue };
+            let Unsaved { receipt, close, .. } = entry.unsaved;
+            claims.receipts.extend(receipt);
+            claims.close.extend(close.then_some(channel));
+            entry.is_due = false;
+            entry.sent = receipt.map(|receipt| (receipt.total, None));
+        }
+        (!claims.receipts.is_empty() || !claims.close.is_empty()).then_some(claims)
+    }
+
+    /// When the next sweep is, if the newest checkpoint is recent enough to tell.
+    pub fn poll_timeout(&self, time: LedgerTime) -> Option<Timestamp> {
+        self.sweeps(time).map(|(at, _)| at).filter(|at| *at > time.now).min()
+    }
+
+    /// A quorum certified that these claims are saved, except at the `refused` places.
+    pub fn handle_saved(&mut self, claims: &Claims, refused: &[(u16, Refusal)]) -> Acknowledged {
+        let mut outcome = Acknowledged::default();
+        for (place, receipt) in claims.receipts.iter().enumerate() {
+            let Some(entry) = self.entries.get_mut(&receipt.channel) else { continue };
+            let Some(newest) = entry.unsaved.receipt else { continue };
+            if refused.iter().any(|(at, _)| usize::from(*at) == place) {
+                outcome.refused += entry.unsaved.bytes;
+                outcome.dead.push(receipt.channel);
+                self.entries.remove(&receipt.channel);
+                continue;
+            }
+            let (unsaved, beyond) =
+                (&mut entry.unsaved, newest.total.saturating_sub(receipt.total));
+            outcome.saved += unsaved.bytes.saturating_sub(beyond);
+            outcome.since = Some(outcome.since.map_or(unsaved.since, |it| it.min(unsaved.since)));
+            unsaved.bytes = unsaved.bytes.min(beyond);
+            if let Some((_, since)) = entry.sent.take_if(|(total, _)| *total == receipt.total) {
+                unsaved.since = since.unwrap_or(unsaved.since);
+            }
+            if beyond.0 == 0 {
+                unsaved.receipt = None;
+                if !unsaved.close {
+                    self.entries.remove(&receipt.channel);
+                }
+            }
+        }
+        for channel in &claims.close {
+            if self.entries.get(channel).is_some_and(|entry| entry.unsaved.receipt.is_none()) {
+                self.entries.remove(channel);
+            }
+        }
+        outcome
+    }
+
+    /// Nobody acknowledged these claims. Their channels are due again, with their newest receipts.
+    pub fn handle_failure(&mut self, claims: &Claims) {
+        for channel in claims.receipts.iter().map(|it| &it.channel).chain(&claims.close) {
+            if let Some(entry) = self.entries.get_mut(channel).filter(|entry| !entry.is_due) {
+                (entry.is_due, entry.sent) = (true, None);
+                self.due.push(*channel);
+            }
+        }
+    }
+
+    /// Everything that is waiting.
+    pub fn unsaved(&self) -> impl ExactSizeIterator<Item = &Unsaved> {
+        self.entries.values().map(|entry| &entry.unsaved)
+    }
+
+    /// What is waiting for one channel.
+    pub fn get(&self, channel: ChannelId) -> Option<&Unsaved> {
+        self.entries.get(&channel).map(|entry| &entry.unsaved)
+    }
+
+    fn entry(&mut self, channel: ChannelId, time: LedgerTime) -> &mut Entry {
+        let (bytes, since) = (ByteCount::ZERO, time.current_epoch());
+        let unsaved = Unsaved { channel, receipt: None, bytes, since, close: false };
+        let entry = Entry { unsaved, touched: time.now, is_due: false, sent: None };
+        self.entries.entry(channel).or_insert(entry)
+    }
+
+    /// The sweeps of the newest checkpoint's epoch. They begin with the end of the one before, which
+    /// is news if an outage stretched that epoch past the end that was announced.
+    fn sweeps(&self, time: LedgerTime) -> impl Iterator<Item = (Timestamp, Sweep)> + use<> {
+        let (length, phase) = (self.epoch_ms, self.phase);
+        let start = Timestamp(time.epoch_ends.0.saturating_sub(length));
+        let at =
+            move |millionths: u64| start.plus_ms(length.saturating_mul(millionths) / 1_000_000);
+        let ripe = (0..5).map(move |turn| (at(50_000 + (turn * 1000 + phase) * 160), Sweep::Ripe));
+        let quiet = (at(870_000 + phase * 100), Sweep::Quiet);
+        ripe.chain([(start, Sweep::All), quiet, (time.epoch_ends, Sweep::All)])
+    }
+
+    fn sweep(&mut self, sweep: Sweep, now: Timestamp) {
+        for (channel, entry) in &mut self.entries {
+            let (Unsaved { receipt, bytes, close, .. }, quiet_ms) =
+                (entry.unsaved, now.ms_since(entry.touched));
+            let is_ripe = close || bytes >= Self::MUCH_AT_STAKE || quiet_ms >= self.epoch_ms / 4;
+            let is_wanted = match sweep {
+                Sweep::Ripe => is_ripe,
+                Sweep::Quiet => is_ripe || quiet_ms >= self.epoch_ms / 50,
+                Sweep::All => true,
+            };
+            let is_sent = receipt.zip(entry.sent).is_some_and(|(it, (sent, _))| it.total == sent);
+            if is_wanted && !is_sent && !entry.is_due {
+                entry.is_due = true;
+                self.due.push(*channel);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use tollgate_protocol::Signature;
+
+    use super::*;
+
+    const EPOCH_MS: u64 = 60_000;
+
+    fn at(ms: u64) -> LedgerTime {
+        let epoch = ms / EPOCH_MS;
+        let epoch_ends = Timestamp((epoch + 1) * EPOCH_MS);
+        LedgerTime { now: Timestamp(ms), epoch: Epoch(epoch), epoch_ends }
+    }
+
+    fn book(relay: u8) -> ClaimBook {
+        ClaimBook::new(RelayId([relay; 32]), &Params::for_epoch_ms(EPOCH_MS), Vec::new())
+    }
+
+    fn receipt(channel: u8, total: u64) -> Receipt {
+        let (channel, signature) = (ChannelId([channel; 32]), Signature([0; 64]));
+        Receipt { channel, total: ByteCount(total), signature }
+    }
+
+    #[test]
+    fn a_busy_channel_is_sent_once_at_the_end_and_a_finished_one_well_before() {
+        let (mut book, mut sent) = (book(1), Vec::new());
+        book.handle_receipt(receipt(1, 5), ByteCount(5), at(0));
+        for ms in (100..=EPOCH_MS).step_by(100) {
+            book.handle_receipt(receipt(2, ms), ByteCount(100), at(ms));
+            if let Some(claims) = book.poll_claims(at(ms)) {
+                book.handle_saved(&claims, &[]);
+                sent.push((ms, claims.receipts));
+            }
+        }
+        assert_eq!(sent.len(), 2);
+        assert!(sent[0].0 < EPOCH_MS / 2 && sent[0].1 == [receipt(1, 5)]);
+        assert_eq!(sent[1], (EPOCH_MS, vec![receipt(2, EPOCH_MS)]));
+        assert_eq!(book.unsaved().len(), 0);
+    }
+
+    #[test]
+    fn relays_do_not_sweep_together() {
+        let moments = (0..100).map(|relay| book(relay).poll_timeout(at(1)).unwrap().0 / 1_000);
+        assert!(moments.collect::<std::collections::BTreeSet<_>>().len() >= 9);
+    }
+
+    #[test]
+    fn an_epoch_that_an_outage_stretched_is_flushed_again_at_its_real_end() {
+        let mut book = book(1);
+        let overdue = |ms| LedgerTime { now: Timestamp(ms), ..at(0) };
+        assert_eq!(book.poll_claims(overdue(EPOCH_MS)), None);
+        book.handle_receipt(receipt(1, 5), ByteCount(5), overdue(70_000));
+        assert_eq!(book.poll_claims(overdue(79_000)), None);
+        let resumed = LedgerTime { epoch_ends: Timestamp(140_000), ..at(80_100) };
+        assert_eq!(book.poll_claims(resumed).unwrap().receipts, [receipt(1, 5)]);
+    }
+
+    #[test]
+    fn a_refused_receipt_is_written_off_and_the_rest_of_its_batch_is_saved() {
+        let mut book = book(1);
+        book.handle_receipt(receipt(1, 5), ByteCount(5), at(0));
+        book.handle_receipt(receipt(2, 7), ByteCount(7), at(0));
+        let claims = book.poll_claims(at(EPOCH_MS)).unwrap();
+        let outcome = book.handle_saved(&claims, &[(0, Refusal::ClosedChannel)]);
+        assert_eq!((outcome.refused.0, outcome.saved.0), (5, 7));
+        assert_eq!(outcome.dead, [ChannelId([1; 32])]);
+    }
+
+    proptest! {
+        #[test]
+        fn however_answers_are_lost_or_reordered_every_byte_is_saved_and_counted_once(
+            steps in prop::collection::vec((0..4u8, 0..5u8, 1..9_000_000u64, 0..20_000u64), 0..150),
+        ) {
+            let (mut book, mut now, mut flying) = (book(1), 0, Vec::new());
+            let (mut signed, mut saved, mut counted) = ([0; 5], [0; 5], 0);
+            let mut save = |book: &mut ClaimBook, claims: Claims| {
+                for receipt in &claims.receipts {
+                    let total = &mut saved[usize::from(receipt.channel.0[0])];
+                    *total = receipt.total.0.max(*total);
+                }
+                counted += book.handle_saved(&claims, &[]).saved.0;
+            };
+            for (action, which, bytes, pause) in steps {
+                now += pause;
+                let place = usize::from(which);
+                match action {
+                    0 if place < flying.len() => book.handle_failure(&flying.remove(place)),
+                    1 if place < flying.len() => save(&mut book, flying.remove(place)),
+                    _ => {
+                        signed[place] += bytes;
+                        book.handle_receipt(receipt(which, signed[place]), ByteCount(bytes), at(now));
+                    }
+                }
+                flying.extend(book.poll_claims(at(now)));
+            }
+            flying.extend(book.poll_claims(at(now + EPOCH_MS)));
+            flying.into_iter().rev().for_each(|claims| save(&mut book, claims));
+            prop_assert_eq!((saved, counted), (signed, signed.iter().sum::<u64>()));
+            prop_assert_eq!(book.unsaved().len(), 0);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Fetches this relay's row of each settled epoch, and checks it against what was acknowledged.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{Epoch, EpochSummary, Payout};
+use tollgate_uplink::{Backoff, CallError, Uplink};
+
+use super::EpochRecord;
+use crate::shared::Shared;
+
+/// A settled epoch, at the moment when the relay has verified it.
+#[derive(Clone, Debug)]
+pub struct Paid {
+    /// The relay's row, if it has one.
+    pub payout: Option<Payout>,
+    /// The epoch.
+    pub summary: EpochSummary,
+    /// The last epoch of which every receipt is counted in this payout or an earlier one.
+    pub covers: Option<Epoch>,
+}
+
+/// How far back a relay that was away looks.
+const MOST_MISSED_EPOCHS: u64 = 144;
+const NO_ROW: CallError = CallError::Unanswered(RpcError::NotFound);
+
+pub(crate) async fn run(relay: &Shared) {
+    // Validators hold the question until the epoch settles, which is a grace after its end.
+    let grace = Duration::from_millis(relay.network().params().grace_ms);
+    let uplink = relay.uplink.with_patience(grace + Duration::from_millis(700));
+    loop {
+        let epoch = next_ended(relay).await;
+        let (payout, summary) = fetch(relay, &uplink, epoch).await;
+        let saved = relay.accounts.lock().saved_for(epoch);
+        if payout.is_some_and(|row| row.signed_bytes < saved) {
+            // Possible after a crash, when the relay counts again what it had sent before.
+            tracing::warn!(%epoch, %saved, "the payout has less than the relay's own count");
+        }
+        if let Some(observer) = &relay.parts.on_paid {
+            observer(&Paid {
+                payout,
+                summary: summary.clone(),
+                covers: covers(relay, epoch).await,
+            });
+        }
+        if let Some(row) = payout {
+            let score = row.capacity_bps.map_or("withheld".into(), |score| score.to_string());
+            tracing::info!(%epoch, earned = %row.amount, held = %row.held_bytes, score, "settled");
+        }
+        let measurement =
+            timeout(Duration::from_secs(5), uplink.measurement(epoch, relay.id)).await;
+        let measurement = measurement.ok().and_then(Result::ok).map(|(row, _)| row);
+        let record = EpochRecord { epoch, end_ms: summary.end_ms, payout, measurement };
+        relay.accounts.lock().handle_settled(record);
+        relay.update_pace();
+        relay.archive_soon();
+    }
+}
+
+/// Waits until the next epoch that the accounts lack has ended.
+async fn next_ended(relay: &Shared) -> Epoch {
+    let mut first = None;
+    loop {
+        if relay.status.borrow().has_heard_ledger {
+            let time = relay.ledger_time();
+            let first = *first.get_or_insert(time.epoch.previous().unwrap_or(time.epoch));
+            let wanted = relay.accounts.lock().last_epoch().map_or(first, Epoch::next);
+            let wanted = wanted.max(Epoch(time.epoch.0.saturating_sub(MOST_MISSED_EPOCHS)));
+            if wanted < time.current_epoch() {
+                return wanted;
+            }
+        }
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
+async fn fetch(relay: &Shared, uplink: &Uplink, epoch: Epoch) -> (Option<Payout>, EpochSummary) {
+    let mut backoff = Backoff::default();
+    let mut denials = 0;
+    loop {
+        match uplink.payout(epoch, relay.id).await {
+            Ok((payout, summary)) => return (Some(payout), summary),
+            // Nothing certifies that a row is missing, so that is believed slowly, and never when
+            // the relay holds an acknowledgement for the epoch.
+            Err(error) if error == NO_ROW && relay.accounts.lock().saved_for(epoch).0 == 0 => {
+                denials += 1;
+                if denials >= 3
+                    && let Ok(summary) = uplink.epoch(epoch).await
+                {
+                    return (None, summary);
+                }
+            }
+            Err(error) => tracing::debug!(%epoch, %error, "no payout yet"),
+        }
+        // An outage's length must not decide how late the payout is noticed.
+        if timeout(Duration::from_millis(700), backoff.pause()).await.is_err() {
+            backoff = Backoff::default();
+        }
+    }
+}
+
+/// A payout can overtake the acknowledgement of its last claims, so this gives them a moment.
+async fn covers(relay: &Shared, epoch: Epoch) -> Option<Epoch> {
+    let earliest_unsaved = || {
+        let desk = relay.desk.lock();
+        desk.book.unsaved().filter(|it| it.receipt.is_some()).map(|it| it.since).min()
+    };
+    for _ in 0..20 {
+        if earliest_unsaved().is_none_or(|since| since > epoch) {
+            break;
+        }
+        sleep(Duration::from_millis(25)).await;
+    }
+    let unsaved = earliest_unsaved();
+    let late = relay.accounts.lock().earliest_after(epoch);
+    [unsaved, late].into_iter().flatten().fold(epoch.next(), Epoch::min).previous()
+}

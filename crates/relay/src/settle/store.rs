@@ -1,0 +1,73 @@
+//! A relay's data folder: three files, each replaced whole.
+//!
+//! `receipts` is the only one that holds money. It has just the unacknowledged receipts, so it is
+//! small enough to write every second. `channels` and `accounts` are written when receipts have been
+//! acknowledged, and before the `receipts` that no longer has them. A damaged file is set aside, and
+//! the relay carries on: clients resend their newest receipts, and the ledger has the rest.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use tollgate_node::files::{self, FileError, FolderLock, Problem};
+use tollgate_protocol::Checkpoint;
+
+use super::desk::Kept;
+use super::{Accounts, Unsaved};
+
+const FORMAT: u32 = 1;
+
+/// What changes slowly.
+#[derive(Default)]
+pub(crate) struct Archive {
+    pub checkpoint: Option<Checkpoint>,
+    pub channels: Vec<Kept>,
+    pub accounts: Accounts,
+}
+
+#[derive(Clone)]
+pub(crate) struct Store {
+    folder: PathBuf,
+    _lock: Arc<FolderLock>,
+}
+
+impl Store {
+    pub fn open(folder: &Path) -> Result<(Self, Vec<Unsaved>, Archive), FileError> {
+        let store = Self { folder: folder.to_owned(), _lock: FolderLock::take(folder)?.into() };
+        let (checkpoint, channels) = store.load("channels")?;
+        let archive = Archive { checkpoint, channels, accounts: store.load("accounts")? };
+        let unsaved = store.load("receipts")?;
+        Ok((store, unsaved, archive))
+    }
+
+    pub async fn save(
+        &self,
+        unsaved: Vec<Unsaved>,
+        archive: Option<Archive>,
+    ) -> Result<(), FileError> {
+        let store = self.clone();
+        let write = move || {
+            let path = |name| store.folder.join(name);
+            if let Some(Archive { checkpoint, channels, accounts }) = archive {
+                files::save(&path("channels"), FORMAT, &(checkpoint, channels))?;
+                files::save(&path("accounts"), FORMAT, &accounts)?;
+            }
+            files::save(&path("receipts"), FORMAT, &unsaved)
+        };
+        let written = tokio::task::spawn_blocking(write).await;
+        written.map_err(|error| FileError::at(&self.folder)(std::io::Error::from(error)))?
+    }
+
+    fn load<T: BorshDeserialize + Default>(&self, name: &str) -> Result<T, FileError> {
+        let path = self.folder.join(name);
+        match files::load(&path, FORMAT) {
+            Err(error @ FileError { problem: Problem::Damaged, .. }) => {
+                tracing::warn!("{error}; carrying on without it");
+                std::fs::rename(&path, path.with_extension("damaged"))
+                    .map_err(FileError::at(&path))?;
+                Ok(T::default())
+            }
+            loaded => Ok(loaded?.unwrap_or_default()),
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! What a relay's tasks share. Where two locks are held, `desk` is taken first.
+
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+use tollgate_protocol::{ChannelId, Digest, Epoch, Network, Rate, RelayId, SecretKey, Timestamp};
+use tollgate_tunnel::{CreditRule, tls};
+use tollgate_uplink::Uplink;
+
+use crate::bucket::Bucket;
+use crate::carry::{Decoy, Lobby};
+use crate::enrol::Enrolment;
+use crate::settle::{Accounts, Desk};
+use crate::{Config, Dial, LedgerTime, Pace, Parts, Rest, Scheduler};
+
+pub(crate) struct Shared {
+    pub config: Config,
+    pub key: SecretKey,
+    pub id: RelayId,
+    pub identity: tls::Identity,
+    /// What a request that knocks has in its `authorization` header.
+    pub token: Digest,
+    pub uplink: Uplink,
+    pub parts: Parts,
+    pub scheduler: Arc<dyn Scheduler>,
+    pub dial: Arc<dyn Dial>,
+    pub decoy: Decoy,
+    pub credit: CreditRule,
+    pub lobby: Arc<Lobby>,
+    pub streams: Semaphore,
+    /// Ledger requests forwarded for guests, and for clients.
+    pub ledger_rations: [Mutex<Bucket>; 2],
+    pub desk: Mutex<Desk>,
+    pub accounts: Mutex<Accounts>,
+    /// The channels that the ledger is being asked about.
+    pub lookups: Mutex<HashSet<ChannelId>>,
+    /// Bytes carried that the accounts do not have yet.
+    pub carried: AtomicU64,
+    /// The speed in each of the last few seconds.
+    pub traffic: Mutex<VecDeque<Rate>>,
+    pub is_archive_stale: AtomicBool,
+    pub limit: Mutex<Rate>,
+    pub claim: watch::Sender<Rate>,
+    pub enrolment: watch::Sender<Enrolment>,
+    pub status: watch::Sender<Status>,
+    /// Ends every task at once.
+    pub killed: CancellationToken,
+}
+
+/// Every connection is woken when this changes, so it holds only what seldom does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Status {
+    /// Why it takes no new streams, if it does not.
+    pub rest: Option<Rest>,
+    /// The time for draining is over.
+    pub is_shut: bool,
+    /// The ledger has answered this process at least once.
+    pub has_heard_ledger: bool,
+    /// It answered the last time that it was asked.
+    pub is_in_touch: bool,
+}
+
+impl Shared {
+    pub const MAX_STREAMS: usize = 32_768;
+
+    pub fn network(&self) -> &Network {
+        self.uplink.network()
+    }
+
+    pub fn spawn<Task: Future<Output: Send> + Send + 'static>(
+        self: &Arc<Self>,
+        task: impl FnOnce(Arc<Self>) -> Task,
+    ) -> JoinHandle<Option<Task::Output>> {
+        tokio::spawn(self.killed.clone().run_until_cancelled_owned(task(self.clone())))
+    }
+
+    pub fn change_status(&self, change: impl FnOnce(&mut Status)) {
+        self.status.send_if_modified(|status| {
+            let before = *status;
+            change(status);
+            *status != before
+        });
+    }
+
+    pub fn open_streams(&self) -> usize {
+        Self::MAX_STREAMS - self.streams.available_permits()
+    }
+
+    pub fn archive_soon(&self) {
+        self.is_archive_stale.store(true, Relaxed);
+    }
+
+    /// Before any checkpoint has been seen, time stands at the beginning.
+    pub fn ledger_time(&self) -> LedgerTime {
+        let unknown =
+            LedgerTime { now: Timestamp(0), epoch: Epoch(0), epoch_ends: Timestamp(u64::MAX) };
+        let known = self.uplink.now().zip(self.uplink.latest());
+        known.map_or(unknown, |(now, latest)| LedgerTime::new(now, &latest))
+    }
+
+    /// The epoch by which channels expire.
+    ///
+    /// A relay that hears nothing cannot tell a halted ledger, which passes no deadline, from a
+    /// running one that it is cut off from. It serves on for half of the claim window, which leaves
+    /// the other half to get back in touch.
+    pub fn expiry_epoch(&self) -> Epoch {
+        let (time, params) = (self.ledger_time(), self.network().params());
+        let unheard = time.now.ms_since(time.epoch_ends) / params.epoch_ms;
+        time.epoch.plus(unheard.saturating_sub(params.claim_epochs / 2))
+    }
+
+    /// What each of a connection's queues may hold: a fiftieth of a second of the link.
+    pub fn queue_bytes(&self) -> u32 {
+        self.limit.lock().over_ms(20).0.clamp(16 << 10, 1 << 20) as u32
+    }
+
+    pub fn update_pace(&self) {
+        let row = self.accounts.lock().epochs().back().and_then(|record| record.payout);
+        let score = row.and_then(|row| row.capacity_bps);
+        let half_a_cap = score.map(|score| score.over_ms(self.network().params().epoch_ms / 2));
+        let is_over_cap = row.zip(half_a_cap).is_some_and(|(row, half)| row.held_bytes > half);
+        self.scheduler.set_pace(Pace { limit: *self.limit.lock(), score, is_over_cap });
+    }
+}

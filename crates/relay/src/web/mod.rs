@@ -1,0 +1,35 @@
+//! What a relay serves to its operator.
+//!
+//! | `GET` | Answer |
+//! | --- | --- |
+//! | `/` | The page |
+//! | `/v1/status` | An [`Overview`] |
+//! | `/v1/epochs` | The [`EpochRecord`](crate::EpochRecord)s of the last week, oldest first |
+//! | `/metrics`, `/health` | As on every node |
+
+mod metrics;
+mod page;
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::routing::get;
+use axum::{Json, Router};
+use tollgate_node::web;
+
+use crate::Overview;
+use crate::shared::Shared;
+
+type Relay = State<Arc<Shared>>;
+
+pub(crate) fn routes(relay: &Arc<Shared>) -> Router {
+    let checked = relay.clone();
+    Router::new()
+        .route("/", get(async |relay: Relay| page::render(&relay)))
+        .route("/v1/status", get(async |relay: Relay| Json(Overview::of(&relay))))
+        .route("/v1/epochs", get(async |relay: Relay| Json(relay.accounts.lock().epochs().clone())))
+        .with_state(relay.clone())
+        .merge(web::common_routes(metrics::registry(relay), move || {
+            Overview::of(&checked).health()
+        }))
+}

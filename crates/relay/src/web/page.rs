@@ -1,0 +1,146 @@
+//! The relay's page.
+
+use axum::response::Html;
+use tollgate_node::chart::{Series, chart};
+use tollgate_node::page::{self, Markup, Tone, html};
+use tollgate_protocol::{Amount, ByteCount, Finding, Measurement, Payout, Rate};
+
+use crate::shared::Shared;
+use crate::{EpochRecord, Overview, Statement};
+
+const CHARTED_EPOCHS: usize = 48;
+const LISTED_EPOCHS: usize = 12;
+
+pub(super) fn render(relay: &Shared) -> Html<String> {
+    let overview = Overview::of(relay);
+    let epochs: Vec<_> = {
+        let accounts = relay.accounts.lock();
+        let older = accounts.epochs().len().saturating_sub(CHARTED_EPOCHS);
+        accounts.epochs().iter().skip(older).cloned().collect()
+    };
+    let status = match (overview.notices.first(), overview.listed) {
+        (Some(notice), _) if notice.is_fault => page::badge(Tone::Bad, "needs attention"),
+        (_, false) => page::badge(Tone::Warning, "joining"),
+        _ if relay.status.borrow().rest.is_some() => page::badge(Tone::Warning, "resting"),
+        _ => {
+            page::badge(Tone::Good, if overview.exit { "relaying, as an exit" } else { "relaying" })
+        }
+    };
+    let measured = epochs.iter().rev().find_map(|it| Some((it.epoch, it.measurement.as_ref()?)));
+    let body = html! {
+        div {
+            @for notice in &overview.notices {
+                @let tone = if notice.is_fault { Tone::Bad } else { Tone::Warning };
+                (page::notice(tone, &notice.what, &notice.advice))
+            }
+        }
+        (tiles(&overview))
+        (page::section("Traffic", "Payload in both directions, over the last two minutes.", traffic(&overview)))
+        (page::section("Earnings", "What was paid in each epoch, before the network's fee. Probes earn nothing.", earnings(&epochs)))
+        (page::section("Claim and score", "The score caps the pay. It is what a committee of probers measured, and never more than the claim.", scores(&epochs)))
+        @if let Some((epoch, measurement)) = measured {
+            @let explanation = format!("{} {}", measurement.explanation(), measurement.remedy());
+            (page::section(&format!("The committee of epoch {epoch}"), &explanation, votes(measurement)))
+        }
+        (page::section("Statement", "Where every byte has got to. One unit of money buys one byte.", statement(&overview.statement)))
+        (page::section("Recent epochs", "Each row was checked against the network's certificate.", recent(&epochs)))
+        p.hint { "This relay's id and account: " (page::id(overview.id)) }
+    };
+    page::page("relay", relay.network(), status, body)
+}
+
+fn tiles(overview: &Overview) -> Markup {
+    let Statement { earned, held_bytes, unsaved_bytes, settling_bytes, .. } = overview.statement;
+    let (speed, coming) =
+        (overview.traffic_bps.last().copied().unwrap_or_default(), unsaved_bytes + settling_bytes);
+    let score = match overview.score_bps {
+        Some(score) => page::figure("score_bps", score, score.0),
+        None => page::text("none"),
+    };
+    page::tiles([
+        (
+            "Earned",
+            page::figure("earned", earned, earned.0),
+            html! { (coming) " to settle, " (held_bytes) " held" },
+        ),
+        (
+            "Carrying",
+            page::text(speed),
+            html! { (overview.clients) " connected, " (overview.streams) " streams" },
+        ),
+        ("Score", score, html! { "of " (overview.claim_bps) " claimed" }),
+        ("This month", page::text(overview.month_bytes), html! { (overview.stake) " at stake" }),
+    ])
+}
+
+fn traffic(overview: &Overview) -> Markup {
+    let ago = |seconds| if seconds == 0 { "now".into() } else { format!("{seconds} s ago") };
+    let labels: Vec<_> = (0..overview.traffic_bps.len()).rev().map(ago).collect();
+    let speeds = Series::bars("carried", overview.traffic_bps.iter().map(|speed| speed.0));
+    chart(&labels, &[speeds], |value| Rate(value).to_string())
+}
+
+fn earnings(epochs: &[EpochRecord]) -> Markup {
+    let bytes = |part: fn(Payout) -> ByteCount| {
+        epochs.iter().map(move |record| record.payout.map_or(0, |row| part(row).0))
+    };
+    let held = Series::line("held", bytes(|row| row.held_bytes).map(Some));
+    let series = [Series::bars("paid", bytes(|row| row.paid_bytes)), held];
+    chart(&labels(epochs), &series, |value| Amount(value).to_string())
+}
+
+fn scores(epochs: &[EpochRecord]) -> Markup {
+    let scores =
+        epochs.iter().map(|it| it.payout.and_then(|row| row.capacity_bps).unwrap_or_default().0);
+    let claims = epochs.iter().map(|it| Some(it.measurement.as_ref()?.claim_bps.0));
+    let series = [Series::bars("score", scores), Series::line("claim", claims)];
+    chart(&labels(epochs), &series, |value| Rate(value).to_string())
+}
+
+fn labels(epochs: &[EpochRecord]) -> Vec<String> {
+    epochs.iter().map(|record| format!("epoch {}", record.epoch)).collect()
+}
+
+fn votes(measurement: &Measurement) -> Markup {
+    let rows = measurement.committee.iter().map(|seat| {
+        let Some(vote) = measurement.reports.iter().find(|vote| vote.seat == *seat) else {
+            return [page::id(seat), html! {}, html! {}, page::text("no report")];
+        };
+        let finding = match vote.finding {
+            Finding::Measured | Finding::SeatLimited => page::text(vote.finding.explanation()),
+            failure => page::badge(Tone::Bad, failure.explanation()),
+        };
+        let audit = html! { @if let Some(audit) = vote.audit_bps { (audit) } };
+        [page::id(seat), page::figure("vote_bps", vote.bps, vote.bps.0), audit, finding]
+    });
+    page::table(["Seat", "Speed", "Audit", "Finding"], rows, "No committee was drawn.")
+}
+
+fn statement(statement: &Statement) -> Markup {
+    let rows = statement.lines().into_iter().map(|line| {
+        let label = format!("{} {}", line.sign, line.label);
+        let label = html! { @if line.is_total() { strong { (label) } } @else { (label) } };
+        [label, page::exact(line.name, line.value)]
+    });
+    page::table(["", "Bytes"], rows, "")
+}
+
+fn recent(epochs: &[EpochRecord]) -> Markup {
+    let rows =
+        epochs.iter().rev().filter_map(|it| Some((it.epoch, it.payout?))).take(LISTED_EPOCHS);
+    let rows = rows.map(|(epoch, row)| {
+        let bytes =
+            |name, bytes: ByteCount| page::figure(&format!("{name}:{epoch}"), bytes, bytes.0);
+        [
+            page::text(epoch),
+            row.capacity_bps.map_or(page::text("withheld"), page::text),
+            bytes("signed_bytes", row.signed_bytes),
+            bytes("probe_bytes", row.probe_bytes),
+            bytes("paid_bytes", row.paid_bytes),
+            bytes("held_bytes", row.held_bytes),
+            bytes("amount", row.amount.buys()),
+        ]
+    });
+    let headings = ["Epoch", "Score", "Signed", "Probes", "Paid", "Held", "Earned"];
+    page::table(headings, rows, "No epoch has settled with this relay in it yet.")
+}

@@ -1,0 +1,163 @@
+//! Honest users.
+
+use std::time::Instant;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tollgate_protocol::rpc::{self, Request, Response, RpcError};
+use tollgate_protocol::{Contact, Knock};
+use tollgate_tunnel::{Denial, Ending, Options, Rejection, Target, Tunnel, TunnelError};
+
+use crate::world::*;
+
+#[tokio::test]
+async fn both_ends_count_the_same_bytes_in_both_directions() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, _) = world.user(&relay, 64 * MB).await;
+    let downloads = (0..20).map(|size| world.download(&tunnel, size * 50_001));
+    let mut moved: u64 = futures::future::join_all(downloads).await.into_iter().sum();
+
+    let (mut read, mut write) = tokio::io::split(tunnel.open_early(&world.target()).await.unwrap());
+    let (sent, mut echoed) = (pattern(9 * MB), Vec::new());
+    let upload = async {
+        write.write_u64(0).await?;
+        write.write_all(&sent).await?;
+        write.shutdown().await
+    };
+    tokio::try_join!(upload, read.read_to_end(&mut echoed)).unwrap();
+    assert!(echoed == sent);
+    moved += 8 + 18 * MB;
+
+    tunnel.close().await;
+    let statement = relay.overview().statement;
+    assert_eq!([signed(&tunnel), statement.carried_bytes.0, statement.signed_bytes.0], [moved; 3]);
+}
+
+#[tokio::test]
+async fn a_download_crosses_two_successors_unbroken() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, _) = world.user(&relay, 3 * MB).await;
+    let top_up = async {
+        // The first comes ahead of need, and the second only when the stream has run dry.
+        tunnel.attach(world.network(), world.channel(relay.id(), 3 * MB)).await.unwrap();
+        tunnel.wait_for(|status| status.remaining.0 == 0 && status.starved).await;
+        tunnel.attach(world.network(), world.channel(relay.id(), 15 * MB)).await.unwrap();
+    };
+    let (moved, ()) = tokio::join!(world.download(&tunnel, 10 * MB), top_up);
+    tunnel.close().await;
+    let totals: Vec<_> = tunnel.status().channels.iter().map(|it| it.signed.0).collect();
+    assert_eq!(totals, [3 * MB, 3 * MB, moved - 6 * MB]);
+    assert_eq!(relay.overview().statement.signed_bytes.0, moved);
+}
+
+#[tokio::test]
+async fn a_cancelled_stream_is_paid_for_as_far_as_it_was_read_and_the_channel_goes_on() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, _) = world.user(&relay, 64 * MB).await;
+    let mut stream = tunnel.open(&world.target()).await.unwrap();
+    stream.write_u64(30 * MB).await.unwrap();
+    stream.read_exact(&mut [0; 100_000]).await.unwrap();
+    let moved = 100_008 + world.download(&tunnel, 2 * MB).await;
+    drop(stream);
+    let moved = moved + world.download(&tunnel, 2 * MB).await;
+    tunnel.close().await;
+    assert_eq!(signed(&tunnel), moved);
+    assert!(relay.overview().statement.unsigned_bytes.0 <= MB);
+}
+
+#[tokio::test]
+async fn a_relay_holds_itself_to_its_limit() {
+    let world = World::new().await;
+    let relay = world.relay_with(0, |config| config.limit_mbps = Some(16.0)).await;
+    let ((one, _), (other, _)) =
+        (world.user(&relay, 7 * MB).await, world.user(&relay, 7 * MB).await);
+    let started = Instant::now();
+    tokio::join!(world.download(&one, 1_000_000), world.download(&other, 1_000_000));
+    assert!(started.elapsed().as_millis() > 950);
+}
+
+#[tokio::test]
+async fn the_default_policy_keeps_users_out_of_the_operators_network_by_any_name() {
+    let world = World::new().await;
+    let relay = world.relay_with(0, |config| config.exit.allow_private = false).await;
+    let (tunnel, _) = world.user(&relay, 3 * MB).await;
+    let named = |host: &str| Target::Host { host: host.into(), port: world.origin.port() };
+    for target in [world.target(), named("localhost"), named("::1"), Target::Relay(relay.contact())]
+    {
+        assert_eq!(tunnel.open(&target).await.unwrap_err(), Denial::Forbidden.into());
+    }
+}
+
+#[tokio::test]
+async fn a_relay_that_is_no_exit_forwards_to_a_relay_and_to_nothing_else() {
+    let world = World::new().await;
+    let first = world.relay_with(0, |config| config.exit.enabled = false).await;
+    let exit = world.relay_with(1, |_| {}).await;
+    let (outer, _) = world.user(&first, 15 * MB).await;
+    assert_eq!(outer.open(&world.target()).await.unwrap_err(), Denial::NotAnExit.into());
+    // Without its knock, a relay is just a web site whose key the client knows.
+    let web_site = Target::Relay(Contact { knock: Knock([0; 16]), ..exit.contact() });
+    assert_eq!(outer.open(&web_site).await.unwrap_err(), Denial::Refused.into());
+
+    let stream = outer.open(&Target::Relay(exit.contact())).await.unwrap();
+    let inner = Tunnel::over(stream, &exit.contact(), &Options::default()).await.unwrap();
+    inner.attach(world.network(), world.channel(exit.id(), 15 * MB)).await.unwrap();
+    let moved = world.download(&inner, 5 * MB).await;
+    inner.close().await;
+    outer.close().await;
+    assert_eq!(signed(&inner), moved);
+    assert!((moved..moved * 101 / 100).contains(&signed(&outer)));
+}
+
+#[tokio::test]
+async fn a_user_with_no_channel_reaches_the_ledger_within_a_ration_and_nothing_else() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let tunnel = Tunnel::connect(&relay.contact(), &Options::default()).await.unwrap();
+    let ask = async |request| {
+        tunnel.rpc(rpc::encode(&request).into()).await.map(|it| rpc::decode_reply(&it).unwrap())
+    };
+    assert!(matches!(ask(Request::Tip).await, Ok(Ok(Response::Tip(_)))));
+    assert_eq!(ask(Request::Line).await, Ok(Err(RpcError::Forbidden)));
+    assert_eq!(tunnel.open(&world.target()).await.unwrap_err(), Denial::Unpaid.into());
+    let mut answers = Vec::new();
+    for _ in 0..30 {
+        answers.push(tunnel.rpc(vec![0; 100_000].into()).await);
+    }
+    assert!(answers.contains(&Err(Denial::Busy.into())));
+}
+
+#[tokio::test]
+async fn a_stopping_relay_lets_streams_finish_and_claims_their_receipts() {
+    let world = World::new().await;
+    let relay = world.relay_with(0, |config| config.drain_seconds = 60).await;
+    let (tunnel, funding) = world.user(&relay, 15 * MB).await;
+    let mut stream = tunnel.open(&world.target()).await.unwrap();
+    let user = async {
+        tunnel.wait_for(|status| status.draining).await;
+        assert_eq!(tunnel.open(&world.target()).await.unwrap_err(), Denial::Resting.into());
+        stream.write_u64(3 * MB).await.unwrap();
+        stream.shutdown().await.unwrap();
+        assert_eq!(stream.read_to_end(&mut Vec::new()).await.unwrap() as u64, 3 * MB);
+        tunnel.wait_for(|_| false).await.ended
+    };
+    let (stopped, ended) = tokio::join!(relay.stop(), user);
+    stopped.unwrap();
+    assert_eq!(ended, Some(Ending::Stopped.into()));
+    assert_eq!(world.on_ledger(&funding).saved.0, 3 * MB + 8);
+}
+
+#[tokio::test]
+async fn a_relay_with_no_quota_left_takes_nobody() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let funding = world.channel(relay.id(), 3 * MB);
+    drop(relay);
+    let config = tollgate_relay::Config { monthly_quota_gb: Some(0), ..world.config(0) };
+    let relay = world.start(0, config, Default::default()).await;
+    until("the rest", || relay.overview().notices.pop()).await;
+    let refusal = world.attach(&relay, &funding).await.unwrap_err();
+    assert!(matches!(refusal, TunnelError::Rejected(Rejection::Resting)), "{refusal}");
+}

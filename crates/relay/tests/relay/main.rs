@@ -1,0 +1,9 @@
+//! A real relay on loopback, with real tunnels and the real ledger, and no validators in between.
+
+#![allow(clippy::unwrap_used, reason = "a failed step should fail its test")]
+
+mod carrying;
+mod offences;
+mod settling;
+mod strangers;
+mod world;

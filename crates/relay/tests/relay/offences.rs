@@ -1,0 +1,155 @@
+//! Users who speak the wire by hand, and badly.
+
+use bytes::Bytes;
+use h2::{RecvStream, SendStream};
+use tollgate_protocol::testing::Authority;
+use tollgate_protocol::{ByteCount, Params, Receipt, SecretKey};
+use tollgate_relay::Relay;
+use tollgate_tunnel::wire::{self, Attach, Deframer, FromClient, FromRelay, Highest, Payment};
+use tollgate_tunnel::{Ending, Funding, Link, Rejection};
+
+use crate::world::*;
+
+struct Rogue {
+    link: Link,
+    send: SendStream<Bytes>,
+    receive: RecvStream,
+    messages: Deframer<FromRelay>,
+}
+
+impl Rogue {
+    async fn connect(relay: &Relay) -> Self {
+        let link = Link::connect(&relay.contact(), None).await.unwrap();
+        let (answer, send) = link.session().await.unwrap();
+        let receive = Link::granted(answer.await.unwrap()).unwrap();
+        Self { link, send, receive, messages: Deframer::default() }
+    }
+
+    fn offer(&self, world: &World, Funding { key, proof, .. }: &Funding) -> Attach {
+        let signature = key.sign(world.network().id(), &self.link.binding());
+        Attach { channel: key.id(), proof: proof.clone(), signature, receipt: None }
+    }
+
+    async fn attach(&mut self, offer: Attach) -> Result<Highest, Rejection> {
+        self.say(wire::frame(&FromClient::Attach(Box::new(offer))));
+        match self.hear().await {
+            FromRelay::Attached(verdict) => verdict,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn say(&mut self, bytes: Bytes) {
+        self.send.send_data(bytes, false).unwrap();
+    }
+
+    async fn hear(&mut self) -> FromRelay {
+        loop {
+            match self.messages.pop().unwrap() {
+                Some(FromRelay::Forwarded(_)) => {}
+                Some(message) => return message,
+                None => self.messages.push(&self.receive.data().await.unwrap().unwrap()),
+            }
+        }
+    }
+
+    /// Asks for far more than it may have, on many streams, until the relay says it is starved.
+    async fn grab(&mut self, world: &World) {
+        let mut streams = Vec::new();
+        for _ in 0..10 {
+            let (answer, mut send) = self.link.stream(&world.target()).await.unwrap();
+            send.send_data((2 * MB).to_be_bytes().to_vec().into(), false).unwrap();
+            streams.push((answer, send));
+        }
+        assert_eq!(self.hear().await, FromRelay::Starved(true));
+    }
+}
+
+#[tokio::test]
+async fn each_bad_message_ends_its_own_session_by_name_and_moves_no_money() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (bystander, _) = world.user(&relay, 3 * MB).await;
+    let funding = world.channel(relay.id(), 3 * MB);
+    let sign = |key: &SecretKey, total| *Receipt::sign(world.network().id(), key, ByteCount(total));
+    let pay = |receipt| {
+        wire::frame(&FromClient::Payment(Payment { receipts: vec![receipt], taken: Vec::new() }))
+    };
+    let honest = sign(&funding.key, 500);
+    for (message, ending) in [
+        (pay(Receipt { total: ByteCount(900), ..honest }), Ending::ForgedReceipt),
+        (pay(honest), Ending::ReplayedReceipt),
+        (pay(sign(&funding.key, 499)), Ending::FallingReceipt),
+        (pay(sign(&funding.key, u64::MAX)), Ending::OverflowingReceipt),
+        (pay(sign(&SecretKey::generate(), 900)), Ending::MisdirectedReceipt),
+        (wire::frame(&99u8), Ending::MalformedMessage),
+        (vec![255; 4].into(), Ending::OversizedMessage),
+    ] {
+        let mut rogue = Rogue::connect(&relay).await;
+        let offer = Attach { receipt: Some(honest), ..rogue.offer(&world, &funding) };
+        assert_eq!(rogue.attach(offer).await, Ok(Highest::AsOffered));
+        rogue.say(message);
+        assert_eq!(rogue.hear().await, FromRelay::Ended(ending));
+    }
+    world.download(&bystander, 1000).await;
+    relay.stop().await.unwrap();
+    assert_eq!(world.on_ledger(&funding).saved.0, 500);
+}
+
+#[tokio::test]
+async fn each_false_credential_is_rejected_by_name() {
+    let world = World::new().await;
+    let (relay, other) = (world.relay().await, world.relay_with(1, |_| {}).await);
+    let (mut rogue, victim) = (Rogue::connect(&relay).await, Rogue::connect(&relay).await);
+    let funding = world.channel(relay.id(), 3 * MB);
+    let honest = rogue.offer(&world, &funding);
+    let foreign = Authority::new(Params::for_epoch_ms(7_000), Vec::new());
+    let (outcome, checkpoint) = funding.proof.verify(world.network()).unwrap();
+    let excessive = *Receipt::sign(world.network().id(), &funding.key, ByteCount(4 * MB));
+    for (offer, rejection) in [
+        (
+            Attach { proof: foreign.prove(outcome.clone(), *checkpoint), ..honest.clone() },
+            Rejection::BadProof,
+        ),
+        (rogue.offer(&world, &world.channel(other.id(), 3 * MB)), Rejection::OtherRelay),
+        (victim.offer(&world, &funding), Rejection::NotOwner),
+        (Attach { receipt: Some(excessive), ..honest.clone() }, Rejection::BadReceipt),
+    ] {
+        assert_eq!(rogue.attach(offer).await, Err(rejection));
+    }
+    assert_eq!(rogue.attach(honest.clone()).await, Ok(Highest::AsOffered));
+    assert_eq!(rogue.attach(honest).await, Err(Rejection::TooMany));
+}
+
+#[tokio::test]
+async fn a_user_who_never_signs_takes_no_more_than_its_fee_however_often_it_connects() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let funding = world.channel(relay.id(), 63 * MB);
+    for _ in 0..2 {
+        let mut rogue = Rogue::connect(&relay).await;
+        rogue.attach(rogue.offer(&world, &funding)).await.unwrap();
+        rogue.grab(&world).await;
+    }
+    let carried = relay.overview().statement.carried_bytes;
+    assert!(carried.0 > MB / 2 && carried <= world.network().params().open_fee.buys());
+}
+
+#[tokio::test]
+async fn a_user_who_runs_with_a_grown_window_gets_no_early_refund() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let ((honest, returned), (tunnel, funding)) =
+        (world.user(&relay, 63 * MB).await, world.user(&relay, 63 * MB).await);
+    tokio::join!(world.download(&honest, 12 * MB), world.download(&tunnel, 12 * MB));
+    honest.release(returned.key.id()).await.unwrap();
+    tunnel.close().await;
+
+    let mut rogue = Rogue::connect(&relay).await;
+    rogue.attach(rogue.offer(&world, &funding)).await.unwrap();
+    rogue.grab(&world).await;
+    rogue.say(wire::frame(&FromClient::Release(funding.key.id())));
+    rogue.say(wire::frame(&FromClient::Ping));
+    while rogue.hear().await != FromRelay::Pong {}
+    relay.stop().await.unwrap();
+    assert!(world.on_ledger(&returned).closed && !world.on_ledger(&funding).closed);
+}

@@ -1,0 +1,133 @@
+//! Receipts and pay, through crashes, lost disks and partitions.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tollgate_protocol::{ByteCount, Epoch};
+use tollgate_relay::{Paid, Parts};
+use tollgate_tunnel::{Ending, Funding, Rejection};
+
+use crate::world::*;
+
+#[tokio::test]
+async fn an_epochs_receipts_are_claimed_at_its_end_and_its_statement_adds_up() {
+    let (world, paid) = (World::new().await, Arc::new(Mutex::new(None::<Paid>)));
+    let seen = paid.clone();
+    let on_paid = Arc::new(move |paid: &Paid| *seen.lock() = Some(paid.clone()));
+    let relay =
+        world.start(0, world.config(0), Parts { on_paid: Some(on_paid), ..Parts::default() }).await;
+    relay.listed().await;
+    let (tunnel, funding) = world.user(&relay, 15 * MB).await;
+    let moved = world.download(&tunnel, 2 * MB).await;
+    tunnel.ping().await.unwrap();
+    tunnel.ping().await.unwrap();
+    assert_eq!(relay.overview().statement.unsaved_bytes.0, moved);
+
+    // A newcomer's proof is how this relay learns that the ledger's clock has jumped.
+    world.chain.run_until(|checkpoint| checkpoint.epoch == Epoch(1));
+    world.user(&relay, 3 * MB).await;
+    until("the claim", || (world.on_ledger(&funding).saved.0 == moved).then_some(())).await;
+    world.chain.run_until(|checkpoint| checkpoint.settled.is_some());
+    let paid = until("the payout", || paid.lock().take()).await;
+    assert_eq!((paid.payout.unwrap().signed_bytes.0, paid.covers), (moved, Some(Epoch(0))));
+
+    let statement = until("the accounts", || {
+        Some(relay.overview()).filter(|it| it.latest.is_some()).map(|it| it.statement)
+    })
+    .await;
+    assert_eq!(statement.held_bytes.0, moved, "with no probers there is no cap");
+    statement.lines().into_iter().fold(0, |sum, line| match line.sign {
+        '+' => sum + line.value,
+        '-' => sum - line.value,
+        _ => (sum == line.value).then_some(sum).unwrap_or_else(|| panic!("{line:?} after {sum}")),
+    });
+}
+
+#[tokio::test]
+async fn cut_off_from_the_ledger_a_relay_serves_to_the_deposit_and_a_crash_loses_no_receipt() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let funding = world.channel(relay.id(), 7 * MB);
+    world.chain.cut(true);
+    drop(relay);
+    let relay = world.start(0, world.config(0), Parts::default()).await;
+
+    let (tunnel, _) = world.attach(&relay, &funding).await.unwrap();
+    let mut stream = tunnel.open(&world.target()).await.unwrap();
+    stream.write_u64(20 * MB).await.unwrap();
+    stream.read_exact(&mut vec![0; 7 * MB as usize - 8]).await.unwrap();
+    tunnel.wait_for(|status| status.starved).await;
+    assert_eq!(relay.overview().statement.carried_bytes.0, 7 * MB);
+
+    let (file, total) = (world.config(0).data.join("receipts"), (7 * MB).to_le_bytes());
+    until("the disk", || std::fs::read(&file).ok()?.windows(8).any(|it| it == total).then_some(()))
+        .await;
+    drop(relay);
+    let relay = world.start(0, world.config(0), Parts::default()).await;
+    assert_eq!(world.attach(&relay, &funding).await.unwrap_err(), Rejection::Closed.into());
+    world.chain.cut(false);
+    until("the claim", || (world.on_ledger(&funding).saved.0 == 7 * MB).then_some(())).await;
+}
+
+#[tokio::test]
+async fn whoever_has_forgotten_a_channel_resumes_from_the_highest_total() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, forgetful) = world.user(&relay, 15 * MB).await;
+    let mut total = world.download(&tunnel, 100_000).await;
+    tunnel.ping().await.unwrap();
+    tunnel.ping().await.unwrap();
+
+    // A copy of the wallet takes the channel over, and the relay tells it the total.
+    let (clone, resumed) = world.attach(&relay, &forgetful).await.unwrap();
+    assert_eq!(resumed, total);
+    let superseded = Ending::Superseded(forgetful.key.id());
+    assert_eq!(tunnel.wait_for(|_| false).await.ended, Some(superseded.into()));
+    total += world.download(&clone, 100_000).await;
+    clone.close().await;
+    relay.stop().await.unwrap();
+
+    // Both have lost everything, and the ledger tells them.
+    std::fs::remove_dir_all(world.config(0).data).unwrap();
+    let relay = world.relay().await;
+    let (tunnel, resumed) = world.attach(&relay, &forgetful).await.unwrap();
+    assert_eq!(resumed, total);
+    total += world.download(&tunnel, 100_000).await;
+    tunnel.close().await;
+
+    // The relay loses a receipt that it never claimed, and the client brings it back.
+    drop(relay);
+    let elsewhere = world.config(9);
+    let relay = world.start(0, elsewhere, Parts::default()).await;
+    let mindful = Funding { signed: ByteCount(total), ..forgetful };
+    assert_eq!(world.attach(&relay, &mindful).await.unwrap().1, total);
+    relay.stop().await.unwrap();
+    assert_eq!(world.on_ledger(&mindful).saved.0, total);
+}
+
+#[tokio::test]
+async fn a_closed_channel_stays_closed_when_the_relays_disk_is_garbled() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, funding) = world.user(&relay, 15 * MB).await;
+    tunnel.release(funding.key.id()).await.unwrap();
+    relay.stop().await.unwrap();
+    for file in ["channels", "accounts", "receipts"] {
+        std::fs::write(world.config(0).data.join(file), [7; 4096]).unwrap();
+    }
+    let relay = world.relay().await;
+    assert_eq!(world.attach(&relay, &funding).await.unwrap_err(), Rejection::Closed.into());
+}
+
+#[tokio::test]
+async fn a_relay_that_cannot_write_stops_and_still_claims_what_it_has() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    std::fs::create_dir(world.config(0).data.join("receipts.draft")).unwrap();
+    let (tunnel, funding) = world.user(&relay, 15 * MB).await;
+    let moved = world.download(&tunnel, 100_000).await;
+    relay.failed().await;
+    assert!(relay.stop().await.unwrap_err().to_string().contains("receipts"));
+    assert_eq!(world.on_ledger(&funding).saved.0, moved);
+}

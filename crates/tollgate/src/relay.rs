@@ -1,0 +1,115 @@
+//! `tollgate relay`: for volunteers.
+
+mod init;
+mod report;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use clap::{Args, Subcommand};
+use tollgate_node::process;
+use tollgate_relay::Config;
+
+use crate::output::Output;
+
+/// Carry users' traffic, and be paid for it.
+#[derive(Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The relay's configuration.
+    #[arg(long, global = true, default_value = "relay.toml")]
+    config: PathBuf,
+}
+
+const EXAMPLES: &str = "\
+Examples:
+  tollgate relay init --network network.toml --mbps 50   Set up a relay in this folder
+  tollgate relay run                                     Start it
+  tollgate relay status                                  See how it is doing
+  tollgate relay statement --csv > earnings.csv          Export its epochs
+  tollgate relay explain                                 See why its score is what it is";
+
+#[derive(Subcommand)]
+enum Command {
+    Init(init::Arguments),
+    /// Run the relay until it is stopped.
+    Run(Overrides),
+    /// Show how a running relay is doing.
+    Status,
+    /// Show where every byte that it carried has got to.
+    Statement {
+        /// Print one row for each epoch, for a spreadsheet.
+        #[arg(long)]
+        csv: bool,
+    },
+    /// Show each seat's vote, and the rule that set the score.
+    Explain {
+        /// Which epoch, if not the latest.
+        #[arg(long)]
+        epoch: Option<u64>,
+    },
+}
+
+#[derive(Args)]
+struct Overrides {
+    /// Where clients connect.
+    #[arg(long)]
+    listen: Option<SocketAddr>,
+    /// Where to serve the page and the metrics.
+    #[arg(long)]
+    api: Option<SocketAddr>,
+    /// The speed to claim, in megabits a second.
+    #[arg(long)]
+    claim_mbps: Option<f64>,
+    /// The speed to hold all traffic to.
+    #[arg(long)]
+    limit_mbps: Option<f64>,
+}
+
+pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> anyhow::Result<()> {
+    // One core carries several gigabits a second. More threads would only cost memory.
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(threads).max_blocking_threads(64).enable_all().build()?;
+    let config = || match Config::load(&path) {
+        Err(error) if error.is_missing() => {
+            Err(error).context("no relay is set up here; see `tollgate relay init --help`")
+        }
+        loaded => Ok(loaded?),
+    };
+    runtime.block_on(async {
+        match command {
+            Command::Init(arguments) => init::run(arguments, &path, output).await,
+            Command::Run(overrides) => serve(config()?, overrides).await,
+            Command::Status => report::status(&config()?, output).await,
+            Command::Statement { csv } => report::statement(&config()?, csv, output).await,
+            Command::Explain { epoch } => report::explain(&config()?, epoch, output).await,
+        }
+    })
+}
+
+async fn serve(config: Config, overrides: Overrides) -> anyhow::Result<()> {
+    let config = Config {
+        listen: overrides.listen.unwrap_or(config.listen),
+        api: overrides.api.or(config.api),
+        claim_mbps: overrides.claim_mbps.unwrap_or(config.claim_mbps),
+        limit_mbps: overrides.limit_mbps.or(config.limit_mbps),
+        ..config
+    };
+    // The usual limit of 1,024 open files would be reached by a few dozen browsers.
+    if let Err(error) = rlimit::increase_nofile_limit(1 << 16) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    let stop = process::stop_signal()?;
+    let relay = tollgate_relay::start(config)?;
+    let page = relay.api_address().map(|address| format!("http://{address}"));
+    tracing::info!(id = %relay.id(), page, "relay started");
+    tokio::select! {
+        () = stop => tracing::info!("letting streams finish, and claiming the last receipts"),
+        () = relay.failed() => {}
+    }
+    relay.stop().await.context("the relay stopped because it cannot write its data")
+}

@@ -1,0 +1,98 @@
+//! `tollgate relay init`: from nothing to a relay that is ready to earn.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use indicatif::ProgressBar;
+use serde_json::json;
+use tollgate_node::{config, files};
+use tollgate_protocol::{Amount, RelayId};
+use tollgate_relay::{Config, ExitPolicy, Hours};
+use tollgate_uplink::Uplink;
+
+use crate::output::Output;
+
+/// Make a relay's key and configuration, and check that it can join.
+#[derive(Args)]
+#[command(after_help = "Example:\n  tollgate relay init --network network.toml --mbps 50 \
+    --monthly-quota-gb 500 --hours 22:00-07:00")]
+pub struct Arguments {
+    /// The network to join.
+    #[arg(long)]
+    network: PathBuf,
+    /// The upload speed to give, in megabits a second.
+    #[arg(long)]
+    mbps: f64,
+    /// Where clients connect.
+    #[arg(long, default_value = "0.0.0.0:8443")]
+    listen: SocketAddr,
+    /// Where to serve the relay's page.
+    #[arg(long, default_value = "127.0.0.1:7402")]
+    api: SocketAddr,
+    /// Connect users to the open internet, from your address. Otherwise, only to other relays.
+    #[arg(long)]
+    exit: bool,
+    /// The most to carry in a calendar month.
+    #[arg(long)]
+    monthly_quota_gb: Option<u64>,
+    /// When to carry traffic, in local time.
+    #[arg(long, value_name = "FROM-UNTIL")]
+    hours: Option<Hours>,
+}
+
+pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::Result<()> {
+    ensure!(
+        !path.exists(),
+        "{} exists already; edit it, or choose another --config",
+        path.display()
+    );
+    let (network, endpoints) = config::load_network(&arguments.network)?;
+    let settings = Config {
+        network: std::path::absolute(&arguments.network)?,
+        listen: arguments.listen,
+        api: Some(arguments.api),
+        claim_mbps: arguments.mbps,
+        monthly_quota_gb: arguments.monthly_quota_gb,
+        hours: arguments.hours,
+        exit: ExitPolicy { enabled: arguments.exit, ..ExitPolicy::default() },
+        ..Config::default()
+    };
+    ensure!(settings.flaw().is_none(), "--mbps must be at least 0.1");
+    let folder = std::path::absolute(path)?.parent().map(Path::to_owned).unwrap_or_default();
+    files::create_folder(&folder)?;
+    let key_path = folder.join(&settings.key);
+    let key = files::read_or_create_key(&key_path)?;
+    let (id, stake) = (key.id::<RelayId>(), network.params().relay_stake);
+
+    let progress = ProgressBar::new_spinner().with_message("asking the validators");
+    progress.enable_steady_tick(Duration::from_millis(100));
+    let uplink = Uplink::direct(network, &endpoints, None);
+    let account = uplink.account(id.account()).await;
+    progress.finish_and_clear();
+    let account =
+        account.context("check your connection, and the endpoints in the network file")?;
+    config::save(path, &settings)?;
+
+    let has = account.balance + account.bonds.iter().map(|bond| bond.stake).sum();
+    let missing = stake.saturating_sub(has);
+    let funding = match missing {
+        Amount::ZERO => format!("Its account has the stake of {stake}."),
+        _ => format!(
+            "It needs a stake of {missing}, which comes back when it leaves. From any wallet:\n  \
+             tollgate wallet send {id} {}",
+            missing.0
+        ),
+    };
+    let text = format!(
+        "Made relay {id:.8}. Back up {}: it is the relay's name, and holds its earnings.\n\
+         {funding}\n\
+         Then start it, and open http://{}:\n  tollgate relay run --config {}",
+        key_path.display(),
+        arguments.api,
+        path.display(),
+    );
+    output.show(&json!({ "id": id, "config": path, "missing_stake": missing }), text)
+}

@@ -1,0 +1,120 @@
+//! `tollgate relay status`, `statement` and `explain`, which ask a running relay.
+
+use std::fmt::Write;
+
+use anyhow::Context;
+use http_body_util::{BodyExt, Empty};
+use hyper_util::client::legacy::Client;
+use hyper_util::rt::TokioExecutor;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use tollgate_protocol::{ByteCount, Rate};
+use tollgate_relay::{Config, EpochRecord, Overview};
+
+use crate::output::{self, Output};
+
+pub async fn status(config: &Config, output: Output) -> anyhow::Result<()> {
+    let overview: Overview = ask(config, "/v1/status").await?;
+    let Overview { id, clients, streams, claim_bps, month_bytes, stake, statement, .. } = &overview;
+    let state = if overview.health().is_ok() { "relaying" } else { "not earning yet" };
+    let speed = overview.traffic_bps.last().copied().unwrap_or_default();
+    let coming = statement.unsaved_bytes + statement.settling_bytes;
+    let mut text = format!(
+        "relay     {id}\n\
+         state     {state}{}\n\
+         carrying  {speed} for {clients} connected, on {streams} streams; {month_bytes} this month\n\
+         score     {} of {claim_bps} claimed\n\
+         earned    {}, with {coming} to settle and {} held\n\
+         stake     {stake}",
+        if overview.exit { ", as an exit" } else { "" },
+        score(overview.score_bps),
+        statement.earned,
+        statement.held_bytes,
+    );
+    for notice in &overview.notices {
+        write!(text, "\n\n{}\n{}", notice.what, notice.advice)?;
+    }
+    output.show(&overview, text)
+}
+
+pub async fn statement(config: &Config, csv: bool, output: Output) -> anyhow::Result<()> {
+    let epochs: Vec<EpochRecord> = ask(config, "/v1/epochs").await?;
+    if csv {
+        output::line(
+            "epoch,end_ms,capacity_bps,signed_bytes,probe_bytes,paid_bytes,burned_bytes,held_bytes,fee,amount",
+        );
+        for (record, row) in epochs.iter().filter_map(|record| Some((record, record.payout?))) {
+            let score = row.capacity_bps.map_or(String::new(), |score| score.0.to_string());
+            let bytes = [
+                row.signed_bytes,
+                row.probe_bytes,
+                row.paid_bytes,
+                row.burned_bytes,
+                row.held_bytes,
+            ];
+            let bytes = bytes.map(|bytes| bytes.0.to_string()).join(",");
+            let (epoch, end) = (record.epoch, record.end_ms.0);
+            output::line(format!("{epoch},{end},{score},{bytes},{},{}", row.fee.0, row.amount.0));
+        }
+        return Ok(());
+    }
+    let Overview { statement, .. } = ask(config, "/v1/status").await?;
+    let lines = statement.lines().into_iter().map(|line| {
+        format!("{} {:<24}{:>18}{:>11}", line.sign, line.label, line.value, ByteCount(line.value))
+    });
+    let text = lines.collect::<Vec<_>>().join("\n");
+    output.show(&json!({ "statement": statement, "epochs": epochs }), text)
+}
+
+pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> anyhow::Result<()> {
+    let epochs: Vec<EpochRecord> = ask(config, "/v1/epochs").await?;
+    let wanted = epochs.iter().rev().filter(|it| epoch.is_none_or(|epoch| it.epoch.0 == epoch));
+    let mut measured = wanted.filter_map(|it| Some((it.epoch, it.measurement.as_ref()?)));
+    let (epoch, measurement) = measured.next().context(
+        "the relay has no such measurement: it keeps the last 24, and gets its first when a whole \
+         epoch has passed since it registered",
+    )?;
+    let (explanation, remedy) = (measurement.explanation(), measurement.remedy());
+    let mut text = format!(
+        "Epoch {epoch}: the score is {}, of {} claimed.\n{explanation}\n{remedy}\n",
+        score(measurement.capacity_bps),
+        measurement.claim_bps,
+    );
+    for seat in &measurement.committee {
+        match measurement.reports.iter().find(|vote| vote.seat == *seat) {
+            None => write!(text, "\n  seat {seat:.8} {:>12}  no report", "")?,
+            Some(vote) => {
+                write!(
+                    text,
+                    "\n  seat {seat:.8} {:>12}  {}",
+                    vote.bps,
+                    vote.finding.explanation()
+                )?;
+                if let Some(audit) = vote.audit_bps {
+                    write!(text, "; {audit} in its audit")?;
+                }
+            }
+        }
+    }
+    let value = json!({
+        "epoch": epoch, "explanation": explanation, "remedy": remedy, "measurement": measurement,
+    });
+    output.show(&value, text)
+}
+
+fn score(score: Option<Rate>) -> String {
+    score.map_or("withheld".into(), |score| score.to_string())
+}
+
+async fn ask<T: DeserializeOwned>(config: &Config, path: &str) -> anyhow::Result<T> {
+    let api = config.api.context("this relay serves no API; set `api` in its configuration")?;
+    let client = Client::builder(TokioExecutor::new()).build_http::<Empty<bytes::Bytes>>();
+    let fetch = async {
+        let response = client.get(format!("http://{api}{path}").parse()?).await?;
+        anyhow::Ok(serde_json::from_slice(&response.into_body().collect().await?.to_bytes())?)
+    };
+    let fetched = tokio::time::timeout(std::time::Duration::from_secs(5), fetch).await;
+    let fetched = fetched.map_err(anyhow::Error::from).flatten();
+    fetched
+        .with_context(|| format!("no relay answers at {api}; start it with `tollgate relay run`"))
+}
