@@ -4,25 +4,34 @@
 //! [barrier](crate::barrier). So an answer is never older than the question, and a validator that
 //! cannot reach a quorum says 503 instead.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
-use serde::Serialize;
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{ChannelId, Epoch, Line};
+use tollgate_protocol::{ChannelId, Epoch, Line, Measurement, Payout};
 
-use crate::rpc::MEASUREMENT_ROWS;
 use crate::server::Desk;
+use crate::settled::Listed;
 use crate::{Settled, Validator};
 
 /// Several blocks across the widest network, and less than a script's usual patience.
 const PATIENCE: Duration = Duration::from_millis(2500);
+
+/// Which rows of a table are wanted. By default, all.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct Selection {
+    /// The start of a relay's id.
+    pub relay: String,
+    pub offset: usize,
+    limit: Option<usize>,
+}
 
 /// Why there is no answer.
 pub struct Failure(RpcError);
@@ -31,8 +40,8 @@ pub fn routes() -> Router<Desk> {
     Router::new()
         .route("/v1/status", get(async |desk: State<Desk>| Json(desk.validator.status())))
         .route("/v1/epochs/{epoch}", get(epoch))
-        .route("/v1/epochs/{epoch}/payouts", get(payouts))
-        .route("/v1/epochs/{epoch}/probes", get(probes))
+        .route("/v1/epochs/{epoch}/payouts", get(table::<Payout>))
+        .route("/v1/epochs/{epoch}/probes", get(table::<Measurement>))
         .route("/v1/channels/{id}", get(channel))
         .route("/v1/supply", get(supply))
 }
@@ -44,22 +53,6 @@ async fn epoch(desk: State<Desk>, Path(epoch): Path<Epoch>) -> Result<Json<Value
     answer["root"] = json!(certified.unverified().root());
     answer["certificate"] = json!(certified.signature());
     Ok(Json(answer))
-}
-
-async fn payouts(
-    desk: State<Desk>,
-    Extension(from): Extension<Line>,
-    Path(epoch): Path<Epoch>,
-) -> Result<Response, Failure> {
-    table(&desk, from, epoch, 1, |settled| settled.payouts.rows()).await
-}
-
-async fn probes(
-    desk: State<Desk>,
-    Extension(from): Extension<Line>,
-    Path(epoch): Path<Epoch>,
-) -> Result<Response, Failure> {
-    table(&desk, from, epoch, MEASUREMENT_ROWS, |settled| settled.probes.rows()).await
 }
 
 async fn channel(desk: State<Desk>, Path(id): Path<ChannelId>) -> Result<Json<Value>, Failure> {
@@ -81,21 +74,27 @@ async fn supply(desk: State<Desk>) -> Result<Json<Value>, Failure> {
     Ok(Json(json!({ "issued": ledger.issued(), "where": ledger.supply() })))
 }
 
-async fn table<R: Serialize + 'static>(
-    desk: &Desk,
-    from: Line,
-    epoch: Epoch,
-    weight: usize,
-    rows: fn(&Settled) -> &[R],
+async fn table<R: Listed>(
+    desk: State<Desk>,
+    Extension(from): Extension<Line>,
+    Path(epoch): Path<Epoch>,
+    Query(selection): Query<Selection>,
 ) -> Result<Response, Failure> {
     /// How much longer a row is in JSON.
     const SWELLING: usize = 3;
     let validator = &desk.validator;
-    let settled: Arc<_> = validator.if_settled(epoch, validator.archive.get(epoch)).await?;
-    validator.charge_rows(from, rows(&settled).len() * weight * SWELLING)?;
-    let encode = move || serde_json::to_vec(rows(&settled)).expect("rows have only plain fields");
-    let bytes = desk.charge(from, validator.context.host.compute(encode).await)?;
-    Ok(([(header::CONTENT_TYPE, "application/json")], bytes).into_response())
+    let settled = validator.if_settled(epoch, validator.archive.get(epoch)).await?;
+    validator.charge_rows(from, selection.of::<R>(&settled).len() * R::WEIGHT * SWELLING)?;
+    let encode = move || serde_json::to_vec(selection.of::<R>(&settled));
+    let json = validator.context.host.compute(encode).await.expect("rows have only plain fields");
+    Ok(([(header::CONTENT_TYPE, "application/json")], desk.charge(from, json)?).into_response())
+}
+
+impl Selection {
+    fn of<'a, R: Listed>(&self, settled: &'a Settled) -> &'a [R] {
+        let rest = R::of(settled).search(&self.relay).get(self.offset..).unwrap_or_default();
+        self.limit.and_then(|limit| rest.get(..limit)).unwrap_or(rest)
+    }
 }
 
 impl Validator {

@@ -32,6 +32,7 @@ mod context;
 mod disk;
 mod draws;
 mod executor;
+mod explorer;
 mod intake;
 mod json;
 mod lane;

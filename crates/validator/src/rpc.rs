@@ -5,13 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
-use tollgate_protocol::{Blinded, DrawProof, Epoch, Line, NetworkFile, Transaction};
+use tollgate_protocol::{Blinded, DrawProof, Epoch, Line, Measurement, NetworkFile, Transaction};
 
 use crate::limit::Limit;
+use crate::settled::Listed;
 use crate::{Settled, Validator};
-
-/// A measurement has a committee and its votes, so it weighs as much as this many payouts.
-pub const MEASUREMENT_ROWS: usize = 8;
 
 /// How much one line may ask for without paying. All lines together get three times as much.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -92,7 +90,7 @@ impl Validator {
             }
             Request::Measurements(epoch) => {
                 let Settled { summary, probes, .. } = &*self.settled(epoch).await?;
-                self.charge_rows(from, probes.rows().len() * MEASUREMENT_ROWS)?;
+                self.charge_rows(from, probes.rows().len() * Measurement::WEIGHT)?;
                 Response::Measurements(summary.clone(), probes.rows().to_vec())
             }
             Request::Draw(epoch) => {

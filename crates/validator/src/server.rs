@@ -27,6 +27,7 @@ use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 
 use crate::budget::{Budget, Grant};
 use crate::context::Context;
+use crate::explorer::{self, History};
 use crate::{Validator, json};
 
 /// Twice Driftway's relays, or as many as the system allows.
@@ -47,6 +48,7 @@ const QUIET_SPELLS: usize = 8;
 #[derive(Clone)]
 pub struct Desk {
     pub validator: Arc<Validator>,
+    pub history: History,
     memory: Budget,
 }
 
@@ -101,8 +103,10 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
         _ => Ok(()),
     };
     let common = web::common_routes(validator.context.metrics.registry(), health);
-    let desk = Desk { validator: validator.clone(), memory: Budget::new(IN_FLIGHT_BYTES) };
-    let own = json::routes().route(rpc::PATH, post(exchange)).with_state(desk);
+    let (history, memory) = (History::follow(validator), Budget::new(IN_FLIGHT_BYTES));
+    let desk = Desk { validator: validator.clone(), history, memory };
+    let own =
+        json::routes().merge(explorer::routes()).route(rpc::PATH, post(exchange)).with_state(desk);
     web::guard(own.merge(common), Audience::Public)
 }
 

@@ -39,6 +39,30 @@ pub struct Table<R> {
     tree: Tree,
 }
 
+/// A row of one of an epoch's tables.
+pub(crate) trait Listed: Row + Clone + serde::Serialize + 'static {
+    /// Its size, in hundreds of bytes.
+    const WEIGHT: usize;
+
+    fn of(settled: &Settled) -> &Table<Self>;
+}
+
+impl Listed for Payout {
+    const WEIGHT: usize = 1;
+
+    fn of(settled: &Settled) -> &Table<Self> {
+        &settled.payouts
+    }
+}
+
+impl Listed for Measurement {
+    const WEIGHT: usize = 8;
+
+    fn of(settled: &Settled) -> &Table<Self> {
+        &settled.probes
+    }
+}
+
 impl<R: Row + Clone> Table<R> {
     pub(crate) fn new(rows: Vec<R>) -> Self {
         Self { tree: Tree::new(&rows), rows }
@@ -51,6 +75,18 @@ impl<R: Row + Clone> Table<R> {
     /// All of them.
     pub fn rows(&self) -> &[R] {
         &self.rows
+    }
+
+    /// Those whose relay's id starts with these hexadecimal digits.
+    pub fn search(&self, digits: &str) -> &[R] {
+        let digits = digits.trim();
+        let [Ok(first), Ok(last)] =
+            [format!("{digits:0<64}"), format!("{digits:f<64}")].map(|id| id.parse::<RelayId>())
+        else {
+            return &[];
+        };
+        let rest = &self.rows[self.rows.partition_point(|row| row.relay() < first)..];
+        &rest[..rest.partition_point(|row| row.relay() <= last)]
     }
 
     pub(crate) fn prove(
@@ -137,6 +173,16 @@ mod tests {
     use tollgate_protocol::{Digest, Supply, Timestamp};
 
     use super::*;
+
+    #[test]
+    fn a_search_finds_exactly_the_relays_whose_id_starts_so() {
+        let row: Payout = BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap();
+        let table =
+            Table::new((0..=255).map(|it| Payout { relay: RelayId([it; 32]), ..row }).collect());
+        let found = ["", "a", " AB ", "aba", "abb", "xyz", &"0".repeat(65)]
+            .map(|it| table.search(it).len());
+        assert_eq!(found, [256, 16, 1, 1, 0, 0, 0]);
+    }
 
     #[test]
     fn a_file_is_believed_only_for_its_own_epoch_with_the_certified_rows() {

@@ -28,6 +28,15 @@ async fn a_receipt_becomes_the_same_certified_payout_on_every_validator() {
         let parts = supply["where"].as_object().unwrap().values().map(|it| it.as_u64().unwrap());
         assert_eq!(supply["issued"], parts.sum::<u64>());
     }
+    let relay = rig.relay.public();
+    for page in
+        [format!("/epochs/{epoch}?relay={relay:.5}"), format!("/epochs/{epoch}/relays/{relay}")]
+    {
+        let html = String::from_utf8(rig.http(0, &format!("GET {page}"), &[]).await.1).unwrap();
+        assert!(html.contains(r#"data-name="held_bytes" value="5000""#), "{html}");
+    }
+    let beyond = rig.get(0, &format!("/v1/epochs/{epoch}/payouts?offset=1&limit=5")).await;
+    assert_eq!(beyond, Some(serde_json::json!([])));
     assert_eq!(rig.get(0, "/v1/epochs/999").await, None);
     assert_eq!(rig.saved(0, &rig.user).await, None);
 

@@ -1,0 +1,72 @@
+//! The latest epochs' totals, so that the front page reads no table.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tollgate_protocol::{Amount, ByteCount, Epoch, Payout, Rate};
+
+use crate::Validator;
+
+/// Four hours of Driftway's.
+const EPOCHS: u64 = 24;
+
+#[derive(Clone, Default)]
+pub struct History(Arc<Mutex<BTreeMap<Epoch, Totals>>>);
+
+/// The sums of an epoch's payout rows.
+#[derive(Clone, Copy, Default)]
+pub struct Totals {
+    pub relays: usize,
+    pub scored: usize,
+    pub capacity: Rate,
+    pub signed: ByteCount,
+    pub probes: ByteCount,
+    pub paid: ByteCount,
+    pub held: ByteCount,
+    pub fees: Amount,
+}
+
+impl History {
+    pub fn follow(validator: &Validator) -> Self {
+        let (history, archive) = (Self::default(), validator.archive.clone());
+        let shared = history.0.clone();
+        validator.context.spawn(async move {
+            let mut next = Epoch(0);
+            loop {
+                let end = archive.newest_from(next).await.epoch().next();
+                let oldest = Epoch(end.0.saturating_sub(EPOCHS));
+                for epoch in (oldest.0..end.0).rev().map(Epoch) {
+                    if !shared.lock().contains_key(&epoch)
+                        && let Ok(settled) = archive.get(epoch).await
+                    {
+                        shared.lock().insert(epoch, Totals::of(settled.payouts.rows()));
+                    }
+                }
+                shared.lock().retain(|epoch, _| *epoch >= oldest);
+                next = end;
+            }
+        });
+        history
+    }
+
+    /// Oldest first.
+    pub fn epochs(&self) -> Vec<(Epoch, Totals)> {
+        self.0.lock().iter().map(|(epoch, totals)| (*epoch, *totals)).collect()
+    }
+}
+
+impl Totals {
+    pub fn of(rows: &[Payout]) -> Self {
+        rows.iter().fold(Self::default(), |sum, row| Self {
+            relays: sum.relays + 1,
+            scored: sum.scored + usize::from(row.capacity_bps.is_some()),
+            capacity: sum.capacity.saturating_add(row.capacity_bps.unwrap_or_default()),
+            signed: sum.signed + row.signed_bytes,
+            probes: sum.probes + row.probe_bytes,
+            paid: sum.paid + row.paid_bytes,
+            held: sum.held + row.held_bytes,
+            fees: sum.fees + row.fee,
+        })
+    }
+}
