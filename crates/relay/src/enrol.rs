@@ -69,7 +69,7 @@ pub(crate) async fn run(relay: &Shared, listening: SocketAddr) {
     // A validator that has lost the directory gets it back within this time.
     let epoch = Duration::from_millis(relay.network().params().epoch_ms);
     let pause = (epoch / 4).min(Duration::from_secs(120));
-    let mut enroller = Enroller { relay, listening, registered: None, announced: None };
+    let mut enroller = Enroller { relay, listening, registered: None };
     let (mut backoff, mut claim) = (Backoff::default(), relay.claim.subscribe());
     loop {
         let _ = relay.status.subscribe().wait_for(|status| status.rest.is_none()).await;
@@ -97,7 +97,6 @@ struct Enroller<'a> {
     relay: &'a Shared,
     listening: SocketAddr,
     registered: Option<(Rate, AddressTag)>,
-    announced: Option<Signed<Descriptor>>,
 }
 
 impl Enroller<'_> {
@@ -118,17 +117,9 @@ impl Enroller<'_> {
             self.register(entry.0, entry.1).await?;
             self.registered = Some(entry);
         }
-        // Validators check a descriptor only when it has changed.
-        let is_current = |it: &Signed<Descriptor>| {
-            it.unverified().contact == contact && it.unverified().line == certificate
-        };
-        let descriptor = self.announced.take().filter(is_current).unwrap_or_else(|| {
-            let (exit, serial) = (config.exit.enabled, self.relay.ledger_time().now.0);
-            let descriptor = Descriptor { contact, exit, line: certificate, serial };
-            Signed::new(self.relay.network().id(), &self.relay.key, descriptor)
-        });
-        uplink.announce(descriptor.clone()).await?;
-        self.announced = Some(descriptor);
+        let (exit, serial) = (config.exit.enabled, self.relay.ledger_time().now.0);
+        let descriptor = Descriptor { contact, exit, line: certificate, serial };
+        uplink.announce(Signed::new(uplink.network().id(), &self.relay.key, descriptor)).await?;
         Ok(())
     }
 

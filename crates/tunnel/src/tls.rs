@@ -42,6 +42,9 @@ impl Identity {
         params.not_after = rcgen::date_time_ymd(year + 10 * (1 + i32::from(life % 2)), month, day);
         params.distinguished_name = rcgen::DistinguishedName::new();
         params.distinguished_name.push(rcgen::DnType::CommonName, name);
+        let knock = key.derive("tollgate/knock/1", &());
+        let knock = Knock(std::array::from_fn(|at| knock[at]));
+        params.serial_number = Some(serial_number(knock).to_vec().into());
         let certificate = params.self_signed(&pair).expect(OURS).der().clone();
         let pin = pin_of(&certificate).expect(OURS);
 
@@ -52,8 +55,7 @@ impl Identity {
             .with_single_cert(vec![certificate], secret)
             .expect(OURS);
         config.alpn_protocols = alpn();
-        let knock = key.derive("tollgate/knock/1", &());
-        Self { pin, knock: Knock(std::array::from_fn(|at| knock[at])), config: Arc::new(config) }
+        Self { pin, knock, config: Arc::new(config) }
     }
 
     /// Answers handshakes.
@@ -67,15 +69,28 @@ pub async fn connect<T: Transport>(
     transport: T,
     pin: Digest,
 ) -> Result<(impl Transport, Binding), TunnelError> {
+    shake(transport, Pinned { pin, knock: None }).await
+}
+
+/// Like [`connect`], and also makes sure that the server is a Tollgate node with this knock.
+///
+/// Any web site has a key that someone could pin. Only an [`Identity`] has a certificate whose serial
+/// number is the digest of its knock, and to anyone without the knock that number is random.
+pub async fn connect_to_relay<T: Transport>(
+    transport: T,
+    pin: Digest,
+    knock: Knock,
+) -> Result<(impl Transport, Binding), TunnelError> {
+    shake(transport, Pinned { pin, knock: Some(knock) }).await
+}
+
+async fn shake<T: Transport>(
+    transport: T,
+    pinned: Pinned,
+) -> Result<(impl Transport, Binding), TunnelError> {
     let failed = |error: &dyn std::error::Error| TunnelError::Handshake(error.to_string());
-    let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
-        .with_protocol_versions(&[&rustls::version::TLS13])
-        .map_err(|error| failed(&error))?
-        .dangerous()
-        .with_custom_certificate_verifier(Arc::new(Pinned(pin)))
-        .with_no_client_auth();
+    let mut config = pinned.client_config();
     config.alpn_protocols = alpn();
-    config.resumption = rustls::client::Resumption::disabled();
     let nameless = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
     let stream = TlsConnector::from(Arc::new(config))
         .connect(nameless, transport)
@@ -133,8 +148,37 @@ fn host_name([length, ending, letters @ ..]: [u8; 32]) -> String {
     name + ENDINGS[usize::from(ending) % ENDINGS.len()]
 }
 
-#[derive(Debug)]
-struct Pinned(Digest);
+/// Twenty bytes, as OpenSSL makes them, with no leading zero or sign bit for DER to adjust.
+fn serial_number(knock: Knock) -> [u8; 20] {
+    let digest = Digest::of("tollgate/tls-serial/1", &knock).0;
+    std::array::from_fn(|at| if at == 0 { 1 + digest[0] % 0x7f } else { digest[at] })
+}
+
+/// The only certificate that a client accepts.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Pinned {
+    pub pin: Digest,
+    pub knock: Option<Knock>,
+}
+
+impl Pinned {
+    pub fn accepts(&self, certificate: &CertificateDer<'_>) -> bool {
+        let has = |serial: [u8; 20]| certificate.windows(serial.len()).any(|bytes| bytes == serial);
+        pin_of(certificate).is_ok_and(|pin| pin == self.pin)
+            && self.knock.map(serial_number).is_none_or(has)
+    }
+
+    pub fn client_config(self) -> ClientConfig {
+        let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider has TLS 1.3's suites")
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(self))
+            .with_no_client_auth();
+        config.resumption = rustls::client::Resumption::disabled();
+        config
+    }
+}
 
 impl ServerCertVerifier for Pinned {
     fn verify_server_cert(
@@ -145,7 +189,7 @@ impl ServerCertVerifier for Pinned {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        if pin_of(certificate)? == self.0 {
+        if self.accepts(certificate) {
             Ok(ServerCertVerified::assertion())
         } else {
             // What a browser says of any self-signed certificate.
@@ -181,7 +225,7 @@ impl ServerCertVerifier for Pinned {
 mod tests {
     use super::*;
 
-    async fn shake(identity: &Identity, pin: Digest) -> Result<(Binding, Binding), TunnelError> {
+    async fn meet(identity: &Identity, pin: Digest) -> Result<(Binding, Binding), TunnelError> {
         let (near, far) = tokio::io::duplex(1 << 16);
         let (client, server) = tokio::join!(connect(near, pin), identity.acceptor().accept(far));
         Ok((client?.1, binding(server.unwrap().get_ref().1).unwrap()))
@@ -190,15 +234,15 @@ mod tests {
     #[tokio::test]
     async fn both_ends_share_a_binding_that_no_other_connection_has() {
         let identity = Identity::of(&SecretKey::generate());
-        let (client, server) = shake(&identity, identity.pin).await.unwrap();
+        let (client, server) = meet(&identity, identity.pin).await.unwrap();
         assert_eq!(client, server);
-        assert_ne!(client, shake(&identity, identity.pin).await.unwrap().0);
+        assert_ne!(client, meet(&identity, identity.pin).await.unwrap().0);
     }
 
     #[tokio::test]
     async fn a_server_with_another_key_is_refused() {
         let [real, impostor] = [(); 2].map(|()| Identity::of(&SecretKey::generate()));
-        assert!(matches!(shake(&impostor, real.pin).await, Err(TunnelError::Handshake(_))));
+        assert!(matches!(meet(&impostor, real.pin).await, Err(TunnelError::Handshake(_))));
     }
 
     #[test]

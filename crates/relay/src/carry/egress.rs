@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tollgate_protocol::{Contact, Digest};
-use tollgate_tunnel::{Denial, Link, Options, Target, Transport, Tunnel, tcp};
+use tollgate_tunnel::{Denial, Link, Target, Transport, tcp, tls};
 
 use crate::{Config, Customer, ExitPolicy};
 
@@ -65,8 +65,8 @@ impl Internet {
         }
     }
 
-    /// A pin alone would prove nothing, since every web site has a key. So the relay itself has to
-    /// have been answered as a relay there, before it passes on a byte of the client's.
+    /// The relay shakes hands with the next hop itself, before it passes on a byte of the client's.
+    /// Otherwise calling any server a relay would make this one an exit.
     async fn forward(&self, next: &Contact) -> Result<Box<dyn Transport>, Denial> {
         let first_stop = next.via.map_or(next.address, |meeting| meeting.address);
         if ![first_stop, next.address].iter().all(|it| self.policy.may_contact(it.ip())) {
@@ -74,8 +74,10 @@ impl Internet {
         }
         let known = self.relays.lock().get(&(first_stop, next.pin)).copied();
         if known.is_none_or(|seen| seen.elapsed() > Self::RELAY_TRUSTED_FOR) {
-            let options = Options { source: self.source, observer: None };
-            let greeting = async { Tunnel::connect(next, &options).await?.ping().await };
+            let greeting = async {
+                tls::connect_to_relay(Link::dial(next, self.source).await?, next.pin, next.knock)
+                    .await
+            };
             let (stream, _) = tokio::try_join!(Link::dial(next, self.source), greeting)
                 .map_err(|_| Denial::Refused)?;
             let mut relays = self.relays.lock();
