@@ -22,6 +22,7 @@ use crate::batch::Batch;
 use crate::certifier::Answer;
 use crate::context::Context;
 use crate::lane::{Class, Kind, Lane, Sender, Waiting};
+use crate::limit::Limit;
 use crate::screen::screen;
 use crate::spread::Spread;
 
@@ -46,6 +47,9 @@ struct State {
     open: BTreeMap<Digest, Open>,
     /// Until when.
     suspects: BTreeMap<Sender, Duration>,
+    /// A stranger may be a relay or a NAT that speaks for many, who should not all pay for a few
+    /// forgeries. One costs about 20 ms, so this much forgiveness costs a fifth of a core.
+    forgiven: Limit<Sender>,
     backlog: Backlog,
 }
 
@@ -58,7 +62,8 @@ struct Open {
 impl Intake {
     pub fn start(context: Arc<Context>, spread: Arc<Spread>, workers: usize) -> Arc<Self> {
         let (open, suspects, backlog) = Default::default();
-        let state = Mutex::new(State { lanes: Class::ALL.map(Lane::new), open, suspects, backlog });
+        let (lanes, forgiven) = (Class::ALL.map(Lane::new), Limit::new(1, 10));
+        let state = Mutex::new(State { lanes, open, suspects, forgiven, backlog });
         let intake = Arc::new(Self { context, spread, state, arrivals: Default::default() });
         for class in Class::ALL {
             for _ in 0..class.threads(workers) {
@@ -246,7 +251,7 @@ impl Intake {
 
 impl State {
     fn take(&mut self, class: Class, now: Duration) -> Vec<Waiting> {
-        let Self { lanes, open, suspects, backlog } = self;
+        let Self { lanes, open, suspects, backlog, .. } = self;
         if lanes[class as usize].due_in(now) != Some(Duration::ZERO) {
             return Vec::new();
         }
@@ -271,6 +276,9 @@ impl State {
     }
 
     fn suspect(&mut self, sender: Sender, now: Duration) {
+        if matches!(sender, Sender::Stranger(..)) && self.forgiven.allows(sender, 1, now) {
+            return;
+        }
         if self.suspects.len() >= MAX_SUSPECTS {
             // Strangers sort last, and their suspicion matters least.
             self.suspects.pop_last();

@@ -1,8 +1,8 @@
 //! The lanes in which transactions wait to be checked. It does no I/O.
 //!
 //! Each lane has its own room and its own threads, and is fair among its senders. Lanes never share
-//! a batch, so a forgery slows the batch verification of its own lane only, and only once: its
-//! sender then moves to the slow lane.
+//! a batch, so a forgery slows the batch verification of its own lane only, and not for long: its
+//! sender soon moves to the slow lane.
 
 use std::time::Duration;
 
