@@ -6,6 +6,8 @@
 
 pub mod attack;
 pub mod dice;
+pub mod html;
+pub mod live;
 pub mod measures;
 pub mod population;
 pub mod report;

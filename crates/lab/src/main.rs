@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::Parser;
+use tollgate_lab::live;
 use tollgate_lab::population::Population;
 use tollgate_lab::report::Report;
 use tollgate_lab::scenario::{Changes, Form, Scenario};
@@ -16,6 +17,11 @@ use tracing_subscriber::EnvFilter;
 enum Command {
     /// Acts out a scenario, and writes a report. Fails if a promise was broken.
     Run(Run),
+    /// Writes a live run's reports again, from what it left in its folder.
+    Report { folder: PathBuf },
+    /// Plays one node of a live run.
+    #[command(hide = true)]
+    Member { member: String, folder: PathBuf },
 }
 
 #[derive(clap::Args)]
@@ -30,6 +36,8 @@ struct Run {
     out: PathBuf,
     #[command(flatten)]
     changes: Changes,
+    #[command(flatten)]
+    live: live::Options,
 }
 
 fn main() -> ExitCode {
@@ -37,6 +45,8 @@ fn main() -> ExitCode {
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
     let outcome = match Command::parse() {
         Command::Run(run) => run.act(),
+        Command::Report { folder } => live::conclude(&folder),
+        Command::Member { member, folder } => live::member::play(&member, &folder),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
@@ -49,6 +59,9 @@ impl Run {
         let unreadable = || format!("cannot read {}", self.scenario.display());
         let text = std::fs::read_to_string(&self.scenario).with_context(unreadable)?;
         let scenario = Scenario::parse(&text, self.form, &self.changes).with_context(unreadable)?;
+        if self.form == Form::Live {
+            return live::run(text, self.changes, &self.live, &self.out);
+        }
         let population = Population::of(&scenario);
         let mut report = Report { not_run: scenario.not_run.clone(), ..Report::default() };
         report.void(format!("its {} members were not started", population.members().count()));

@@ -192,13 +192,25 @@ impl Population {
     /// are those expected to be; for the leader, any validator stands in until the form knows better.
     pub fn victims(&self, scenario: &Scenario, place: usize) -> Vec<Member> {
         let event = &scenario.events[place];
-        let Some(target) = event.target else { return Vec::new() };
+        let choose = |target| self.choose(scenario, place, target, event.share);
+        event.target.map(choose).unwrap_or_default()
+    }
+
+    /// Likewise for any share of any target, such as one side of a partition.
+    pub fn choose(
+        &self,
+        scenario: &Scenario,
+        place: usize,
+        target: Target,
+        share: Option<f64>,
+    ) -> Vec<Member> {
+        let event = &scenario.events[place];
         let mut pool = self.pool(target);
         pool.retain(|&member| match member {
             Member::Relay(index) => self.relays[index].present_at(event.at),
             _ => self.traits(member).arrives <= event.at,
         });
-        let count = headcount(target, event.share, pool.len());
+        let count = headcount(target, share, pool.len());
         let mut pool = scenario.dice.pick("victims", place, pool, usize::MAX);
         self.rank(target, &mut pool);
         pool.truncate(count);
@@ -454,7 +466,8 @@ impl fmt::Display for Member {
     }
 }
 
-fn headcount(target: Target, share: Option<f64>, pool: usize) -> usize {
+/// How many of its pool a target picks.
+pub fn headcount(target: Target, share: Option<f64>, pool: usize) -> usize {
     match (share, target) {
         (Some(share), _) => portion(share, pool),
         (None, Target::BusiestRelays | Target::RandomValidator | Target::Leader) => 1,

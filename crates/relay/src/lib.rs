@@ -26,7 +26,7 @@ pub use config::Config;
 pub use hours::{BadHours, Hours};
 pub use overview::{Notice, Overview};
 pub use policy::{BadHostRule, ExitPolicy, HostRule};
-pub use relay::{PaidObserver, Parts, Relay, StartError, start, start_with};
+pub use relay::{PaidObserver, Parts, ReceiptObserver, Relay, StartError, start, start_with};
 pub use schedule::{Customer, Fair, Lane, Pace, Scheduler};
 pub use settle::claims::CLAIM_PATIENCE;
 pub use settle::{

@@ -27,6 +27,9 @@ use crate::{
 /// Told of each settled epoch.
 pub type PaidObserver = Arc<dyn Fn(&Paid) + Send + Sync>;
 
+/// Told of each receipt. It must be quick.
+pub type ReceiptObserver = Arc<dyn Fn(&Receipt) + Send + Sync>;
+
 /// Replacements for a relay's usual parts, for programs that embed it.
 #[derive(Clone, Default)]
 pub struct Parts {
@@ -36,6 +39,8 @@ pub struct Parts {
     pub dial: Option<Arc<dyn Dial>>,
     /// Told of each epoch once it is verified.
     pub on_paid: Option<PaidObserver>,
+    /// Told of each receipt that it takes from a client.
+    pub on_receipt: Option<ReceiptObserver>,
 }
 
 /// Why a relay could not start.

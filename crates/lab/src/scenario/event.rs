@@ -9,6 +9,8 @@ use super::{Party, Target};
 pub struct Event {
     /// What happens.
     pub kind: Happening,
+    /// The kind as the file spells it.
+    pub name: String,
     /// When, in epochs.
     pub at: f64,
     /// Added to `at`.
@@ -67,6 +69,31 @@ pub enum Happening {
     ClockStep { step_epochs: f64 },
     /// A new reader verifies the settled epochs from the network file alone.
     AuditFromScratch,
+}
+
+impl Happening {
+    /// Whether, without `for_epochs`, it goes on for good. Otherwise it is over at once.
+    pub fn lasts(&self) -> bool {
+        use Happening::*;
+        match self {
+            Disconnect { return_within_s } => return_within_s.is_none(),
+            Kill | PowerLoss { .. } | RollbackDisk { .. } | WipeDisk | CorruptDisk { .. } => false,
+            Join | AuditFromScratch => false,
+            _ => true,
+        }
+    }
+
+    /// Whether its victims stop serving anyone meanwhile.
+    pub fn interrupts(&self) -> bool {
+        use Happening::*;
+        let restarts = matches!(self, RollbackDisk { .. } | WipeDisk | CorruptDisk { .. });
+        restarts || matches!(self, Kill | Pause | PowerLoss { .. } | DiskFull | Disconnect { .. })
+    }
+
+    /// Whether it leaves nodes running, but out of the validators' reach.
+    pub fn cuts_settlement(&self) -> bool {
+        matches!(self, Self::Partition { .. } | Self::DisconnectFromSettlement)
+    }
 }
 
 impl Event {

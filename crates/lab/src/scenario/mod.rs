@@ -13,8 +13,8 @@ mod target;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
 pub use self::adversary::*;
@@ -69,7 +69,7 @@ pub enum Form {
 }
 
 /// Changes to a scenario, from the command line.
-#[derive(Clone, Debug, Default, clap::Args)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
 pub struct Changes {
     /// Run for this many epochs instead.
     #[arg(long)]
@@ -324,9 +324,7 @@ fn kinds<T: DeserializeOwned>(
         let kind = kind.unwrap_or_default();
         let place = format!("{what} {} ({kind})", place + 1);
         let mut table: Table = common.iter().filter_map(|key| own.remove_entry(*key)).collect();
-        if what == "adversary" {
-            table.insert("name".to_owned(), kind.clone().into());
-        }
+        table.insert("name".to_owned(), kind.clone().into());
         table.insert("kind".to_owned(), Table::from_iter([(kind, own.into())]).into());
         match lenient(table, &place, not_run) {
             Ok(item) => read.push(item),

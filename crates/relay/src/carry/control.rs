@@ -195,6 +195,7 @@ impl Control<'_> {
             let receipt =
                 receipt.verify(relay.network().id()).map_err(|_| Ending::ForgedReceipt)?;
             let more = relay.desk.lock().pay(meter, &receipt, time)?;
+            relay.parts.on_receipt.iter().for_each(|observe| observe(&receipt));
             self.checks.charge(1.0 - more.0 as f64 / BYTES_A_CHECK);
             place.mark_paying(self.heard.into_std());
         }

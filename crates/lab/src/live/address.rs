@@ -1,0 +1,119 @@
+//! Who has which address, and which host acts whom out.
+//!
+//! The lab's internet is 11.0.0.0/8. It exists only inside namespaces that have no way out. It has to
+//! look public, since relays and port mappers rightly refuse the ranges that are set aside for tests.
+
+use std::net::Ipv4Addr;
+
+use crate::population::{Member, Population};
+
+/// Every user.
+pub const USERS: &str = "11.64.0.0/10";
+/// Every relay.
+pub const RELAYS: &str = "11.16.0.0/12";
+/// Every host has the same destinations, so a relay always finds them next door.
+pub const ORIGINS: &str = "11.2.0.0/24";
+
+/// The last of a user's addresses is for a clone of it. It goes through the others in turn.
+pub const CLONE_ADDRESS: u8 = 15;
+
+const INTERNET: u32 = 11 << 24;
+
+/// Whom an address belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Owner {
+    /// A member, and which of its addresses this is. A relay has a second for when it returns, a
+    /// user has 16, and a seat has 256.
+    Member(Member, u8),
+    /// One of the destinations.
+    Origin(u8),
+    /// The lab itself, on one of its hosts.
+    Observer(usize),
+}
+
+/// How the cast is dealt among hosts.
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    /// How many there are.
+    pub hosts: usize,
+    /// Which one this is.
+    pub here: usize,
+}
+
+impl Owner {
+    /// Its address.
+    pub fn address(self) -> Ipv4Addr {
+        let (block, offset) = match self {
+            Self::Member(Member::Validator(index), _) => (1, index + 1),
+            Self::Origin(which) => (2, which.into()),
+            Self::Observer(host) => (3, host + 1),
+            Self::Member(Member::Relay(index), life) => (16, (index << 2) + 1 + usize::from(life)),
+            Self::Member(Member::Prober(index), which) => (32, (index << 8) + usize::from(which)),
+            Self::Member(Member::User(index), which) => (64, (index << 4) + usize::from(which)),
+        };
+        Ipv4Addr::from_bits(INTERNET + (block << 16) + offset as u32)
+    }
+
+    /// Whose an address is. There may be no such member.
+    pub fn of(address: Ipv4Addr) -> Option<Self> {
+        let bits = address.to_bits().checked_sub(INTERNET)? as usize;
+        let within = |block: usize| bits - (block << 16);
+        Some(match bits >> 16 {
+            1 => Self::Member(Member::Validator(within(1).checked_sub(1)?), 0),
+            2 => Self::Origin(within(2).try_into().ok()?),
+            3 => Self::Observer(within(3).checked_sub(1)?),
+            16..32 => {
+                Self::Member(Member::Relay(within(16) >> 2), (bits as u8 & 3).checked_sub(1)?)
+            }
+            32..64 => Self::Member(Member::Prober(within(32) >> 8), bits as u8),
+            64..128 => Self::Member(Member::User(within(64) >> 4), bits as u8 & 15),
+            _ => return None,
+        })
+    }
+
+    /// Whether the plan has room for everyone.
+    pub fn has_room_for(all: &Population) -> bool {
+        all.users.len() <= 1 << 18 && all.relays.len() <= 1 << 18 && all.probers.len() <= 1 << 13
+    }
+}
+
+impl Layout {
+    /// The host that acts a member out. Given enough hosts, each validator has one to itself.
+    pub fn host_of(self, all: &Population, member: Member) -> usize {
+        let reserved = all.validators.len();
+        let reserved = if self.hosts >= 3 * reserved { reserved } else { 0 };
+        let dealt = |index: usize| reserved + index % (self.hosts - reserved);
+        match member {
+            Member::Validator(index) => index % self.hosts,
+            Member::Relay(index) => dealt(all.relays[index].link),
+            Member::Prober(index) => dealt(all.relays.len() + index),
+            Member::User(index) => dealt(index),
+        }
+    }
+
+    /// Whether this host acts a member out.
+    pub fn has(self, all: &Population, member: Member) -> bool {
+        self.host_of(all, member) == self.here
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_address_leads_back_to_its_owner() {
+        let members = [
+            (Member::Validator(300), 0),
+            (Member::Relay(0), 0),
+            (Member::Relay(39_999), 1),
+            (Member::Prober(8_191), 254),
+            (Member::User((1 << 18) - 1), CLONE_ADDRESS),
+        ];
+        let others = [Owner::Origin(7), Owner::Observer(999)];
+        for owner in members.map(|(it, which)| Owner::Member(it, which)).into_iter().chain(others) {
+            assert_eq!(Owner::of(owner.address()), Some(owner));
+        }
+        assert_eq!(Owner::of(Ipv4Addr::new(192, 168, 1, 2)), None);
+    }
+}

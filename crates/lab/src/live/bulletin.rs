@@ -1,0 +1,151 @@
+//! How the hosts of a run agree on the few things that do not follow from the scenario.
+//!
+//! The first host keeps a bulletin board. It pins up the network that it founded, the moment at which
+//! epoch 0 began and who leads when an event needs to know; the others pin up that they are ready,
+//! and at the end what they saw. All of it is data: each host works out for itself what to run.
+
+use std::collections::HashMap;
+use std::io::{self, Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use parking_lot::{Condvar, Mutex};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Time for every host to be started, or to build its lines.
+const PATIENCE: Duration = Duration::from_secs(900);
+const LONGEST_NOTICE: u64 = 1 << 30;
+
+/// One host's view of the board.
+#[derive(Debug)]
+pub enum Bulletin {
+    /// This host keeps it.
+    Here(Arc<Notices>),
+    /// That one does.
+    There(SocketAddr),
+}
+
+/// What is pinned up, by name.
+#[derive(Debug, Default)]
+pub struct Notices {
+    pinned: Mutex<HashMap<String, Arc<Vec<u8>>>>,
+    changed: Condvar,
+}
+
+impl Bulletin {
+    /// The board of these hosts, for the one in this place. With no hosts, this one is alone.
+    pub fn open(hosts: &[SocketAddr], here: usize) -> anyhow::Result<Self> {
+        let notices = Arc::new(Notices::default());
+        let Some(&first) = hosts.first() else { return Ok(Self::Here(notices)) };
+        if here > 0 {
+            return Ok(Self::There(first));
+        }
+        let listener = TcpListener::bind((Ipv4Addr::UNSPECIFIED, first.port()))
+            .with_context(|| format!("cannot listen on TCP port {}", first.port()))?;
+        let (hosts, board) = (hosts.to_vec(), notices.clone());
+        std::thread::spawn(move || {
+            let known = |peer: SocketAddr| hosts.iter().any(|host| host.ip() == peer.ip());
+            for stream in listener.incoming().flatten().filter(|it| it.peer_addr().is_ok_and(known))
+            {
+                let board = board.clone();
+                std::thread::spawn(move || board.serve(stream));
+            }
+        });
+        Ok(Self::Here(notices))
+    }
+
+    /// Pins a value up.
+    pub fn post(&self, name: &str, value: &impl Serialize) -> anyhow::Result<()> {
+        self.post_bytes(name, serde_json::to_vec(value)?)
+    }
+
+    /// Waits for a value.
+    pub fn read<T: DeserializeOwned>(&self, name: &str) -> anyhow::Result<T> {
+        Ok(serde_json::from_slice(&self.read_bytes(name)?)?)
+    }
+
+    /// The value that the first host works out, on every host.
+    pub fn agree<T: Serialize + DeserializeOwned>(
+        &self,
+        name: &str,
+        decide: impl FnOnce() -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        if matches!(self, Self::Here(_)) {
+            // A failure is pinned up too, so that the others do not wait in vain.
+            self.post(name, &decide().map_err(|error| format!("{error:#}")))?;
+        }
+        self.read::<Result<T, String>>(name)?.map_err(anyhow::Error::msg)
+    }
+
+    /// Pins some bytes up. There must be at least one.
+    pub fn post_bytes(&self, name: &str, bytes: Vec<u8>) -> anyhow::Result<()> {
+        match self {
+            Self::Here(notices) => notices.pin(name, bytes),
+            Self::There(first) => drop(ask(*first, name, &bytes)?),
+        }
+        Ok(())
+    }
+
+    /// Waits for some bytes.
+    pub fn read_bytes(&self, name: &str) -> anyhow::Result<Arc<Vec<u8>>> {
+        match self {
+            Self::Here(notices) => notices.wait(name).with_context(|| format!("no word of {name}")),
+            Self::There(first) => ask(*first, name, &[]).map(Arc::new),
+        }
+    }
+}
+
+impl Notices {
+    fn pin(&self, name: &str, bytes: Vec<u8>) {
+        self.pinned.lock().insert(name.to_owned(), Arc::new(bytes));
+        self.changed.notify_all();
+    }
+
+    fn wait(&self, name: &str) -> Option<Arc<Vec<u8>>> {
+        let mut pinned = self.pinned.lock();
+        self.changed.wait_while_for(&mut pinned, |pinned| !pinned.contains_key(name), PATIENCE);
+        pinned.get(name).cloned()
+    }
+
+    /// A name with bytes pins them up, and a name alone asks for them.
+    fn serve(&self, mut stream: TcpStream) -> io::Result<()> {
+        let name = String::from_utf8(receive(&mut stream)?).map_err(io::Error::other)?;
+        let bytes = receive(&mut stream)?;
+        if bytes.is_empty() {
+            return send(&mut stream, &self.wait(&name).ok_or(io::ErrorKind::TimedOut)?);
+        }
+        send(&mut stream, &[])?;
+        self.pin(&name, bytes);
+        Ok(())
+    }
+}
+
+fn ask(first: SocketAddr, name: &str, bytes: &[u8]) -> anyhow::Result<Vec<u8>> {
+    let began = Instant::now();
+    let mut stream = loop {
+        match TcpStream::connect(first) {
+            Err(_) if began.elapsed() < PATIENCE => std::thread::sleep(Duration::from_millis(500)),
+            connected => break connected.context("cannot reach the first host")?,
+        }
+    };
+    stream.set_nodelay(true)?;
+    send(&mut stream, name.as_bytes())?;
+    send(&mut stream, bytes)?;
+    receive(&mut stream).with_context(|| format!("the first host gave no word of {name}"))
+}
+
+fn send(stream: &mut TcpStream, bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(&(bytes.len() as u64).to_be_bytes())?;
+    stream.write_all(bytes)
+}
+
+fn receive(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
+    let mut length = [0; 8];
+    stream.read_exact(&mut length)?;
+    let (length, mut bytes) = (u64::from_be_bytes(length), Vec::new());
+    let read = stream.take(length.min(LONGEST_NOTICE)).read_to_end(&mut bytes)?;
+    if read as u64 == length { Ok(bytes) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+}

@@ -1,0 +1,431 @@
+//! Acts out the scenario's events, arrivals and departures.
+//!
+//! Every host runs every event, on a thread of its own, and works out the same victims. It changes
+//! its own internet for all of them, and lays hands on those whose machines it has.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use rand::RngExt;
+use rayon::prelude::*;
+use tollgate_checker::{Entry, Span};
+
+use super::machine::{Machine, Node};
+use super::net::{Cause, Cut};
+use super::quirks::true_time;
+use super::user::Device;
+use super::{Note, Stage, disk};
+use crate::population::{Departure, Member, Population};
+use crate::scenario::{Event, Happening, Party, Scenario, Target};
+
+/// How long a machine that has lost its clock takes to hear of the right time.
+const BOOT_CLOCK_S: f64 = 30.0;
+
+type Job = Box<dyn FnOnce(&Arc<Stage>) -> anyhow::Result<()> + Send>;
+
+/// Starts a thread for everything that is to happen.
+pub fn schedule(stage: &Arc<Stage>) {
+    let (scenario, all) = (&stage.cast.scenario, &stage.cast.all);
+    let spawn = |what: String, act: Job| {
+        let stage = stage.clone();
+        std::thread::spawn(move || {
+            if let Some(error) = act(&stage).err().filter(|_| !stage.over()) {
+                stage.note(Note::NotRun(format!("{what}: {error:#}")));
+            }
+        });
+    };
+    for (place, event) in scenario.events.iter().enumerate() {
+        let event = event.clone();
+        let what = format!("the event at {}", event.at);
+        spawn(what, Box::new(move |stage| Act { stage, place, event: &event }.perform()));
+    }
+    for (index, relay) in all.relays.iter().enumerate() {
+        if let Some(departure) = relay.departure {
+            spawn("churn".to_owned(), Box::new(move |stage| depart(stage, index, departure)));
+        }
+    }
+    for (place, adversary) in scenario.adversaries.iter().enumerate() {
+        if adversary.target == Target::Leader {
+            spawn(adversary.name.clone(), Box::new(move |stage| turn_leader(stage, place)));
+        }
+    }
+    spawn("arrivals".to_owned(), Box::new(arrive));
+}
+
+/// Everyone whom the event in this place may hit. Who will be leading is not known beforehand.
+pub fn at_risk(scenario: &Scenario, all: &Population, place: usize) -> Vec<Member> {
+    match scenario.events[place].target {
+        Some(Target::Leader) => all.pool(Target::Leader),
+        _ => all.victims(scenario, place),
+    }
+}
+
+/// The members that need a file system of their own.
+pub fn fragile(scenario: &Scenario, all: &Population) -> HashSet<Member> {
+    let harsh = |(_, event): &(usize, &Event)| {
+        matches!(event.kind, Happening::PowerLoss { .. } | Happening::DiskFull)
+    };
+    let events = scenario.events.iter().enumerate().filter(harsh);
+    events.flat_map(|(place, _)| at_risk(scenario, all, place)).collect()
+}
+
+struct Act<'a> {
+    stage: &'a Arc<Stage>,
+    place: usize,
+    event: &'a Event,
+}
+
+impl Act<'_> {
+    fn perform(&self) -> anyhow::Result<()> {
+        let Self { stage, place, event } = *self;
+        let (scenario, epoch_s) = (&stage.cast.scenario, stage.cast.scenario.size.epoch_s);
+        let starts = event.starts(epoch_s);
+        if let Happening::RollbackDisk { back_epochs } = event.kind
+            && starts > back_epochs
+        {
+            stage.reach(starts - back_epochs)?;
+            self.each(&at_risk(scenario, &stage.cast.all, place), |machine| {
+                machine.freeze(true);
+                let copied = machine.disk.back_up(place);
+                machine.freeze(false);
+                copied
+            })?;
+        }
+        stage.reach(starts)?;
+        let victims = &self.victims()?;
+        let whom = match &victims[..] {
+            [] => String::new(),
+            [one] => format!(": {one}"),
+            many => format!(": {} members", many.len()),
+        };
+        stage.say(format!("{}{whom}", event.name));
+        ensure!(
+            !victims.is_empty() || event.target.is_none() || matches!(event.kind, Happening::Join),
+            "its target is empty"
+        );
+        self.warn_checker(victims);
+        let cut = |cut| stage.net.internet.cut(Cause::Event(place), cut);
+        let set = || victims.iter().copied().collect::<HashSet<_>>();
+        match &event.kind {
+            Happening::Kill => self.while_down(victims, |_| Ok(())),
+            Happening::Pause => self.toggle(victims, |machine, on| machine.freeze(on)),
+            Happening::PowerLoss { boot_clock } => self.power_loss(victims, boot_clock.as_ref()),
+            Happening::SlowDisk { sync_ms } => self.toggle(victims, |machine, on| {
+                machine.change(|it| it.condition.sync_ms += if on { *sync_ms } else { -sync_ms });
+            }),
+            Happening::DiskFull => self.disk_full(victims),
+            Happening::RollbackDisk { .. } => self.while_down(victims, |it| it.disk.restore(place)),
+            Happening::WipeDisk => self.while_down(victims, |machine| machine.disk.wipe()),
+            Happening::CorruptDisk { blocks } => self.while_down(victims, |machine| {
+                machine.excuse(Duration::from_secs_f64(epoch_s));
+                let luck = &mut scenario.dice.stream(&format!("rot of {}", machine.member), place);
+                machine.disk.corrupt(blocks.unwrap_or(1), luck)
+            }),
+            Happening::Clone => self.clone_wallets(victims),
+            Happening::Partition { sides, one_way, flap_s } => {
+                self.partition(sides, *one_way, *flap_s)
+            }
+            Happening::Disconnect { return_within_s } => self.disconnect(victims, *return_within_s),
+            Happening::DisconnectFromSettlement => {
+                cut(Some(Cut::FromValidators(self.lines_of(set()))));
+                self.until_undone().map(|()| cut(None))
+            }
+            Happening::BlockFromUsers => {
+                stage.block(place, self.lines_of(set()))?;
+                self.until_undone().and_then(|()| stage.block(place, HashSet::new()))
+            }
+            // The newcomers are part of the population, and arrive with the rest.
+            Happening::Join => Ok(()),
+            Happening::ThrottleLinks { factor } => {
+                stage.throttle(&self.lines_of(set()), *factor)?;
+                self.until_undone()?;
+                stage.throttle(&self.lines_of(set()), factor.max(f64::MIN_POSITIVE).recip())
+            }
+            Happening::ClockStep { step_epochs } => self.toggle(victims, |machine, on| {
+                let step_s = step_epochs * if on { epoch_s } else { -epoch_s };
+                machine.change(|it| it.condition.clock_ahead_s += step_s);
+            }),
+            Happening::AuditFromScratch => stage.audit(),
+        }
+    }
+
+    fn victims(&self) -> anyhow::Result<Vec<Member>> {
+        let Self { stage, place, event } = *self;
+        let mut victims = stage.cast.all.victims(&stage.cast.scenario, place);
+        if event.target == Some(Target::Leader) {
+            let leader = stage.leader(&format!("event {place}"))?;
+            if !victims.contains(&leader) {
+                victims[0] = leader;
+            }
+        }
+        Ok(victims)
+    }
+
+    /// Relays that share a line share what happens to it.
+    fn lines_of(&self, members: HashSet<Member>) -> HashSet<Member> {
+        let line = |member| match member {
+            Member::Relay(index) => Member::Relay(self.stage.cast.all.relays[index].link),
+            other => other,
+        };
+        members.into_iter().map(line).collect()
+    }
+
+    fn warn_checker(&self, victims: &[Member]) {
+        let Self { stage, event, .. } = *self;
+        let ends = event.ends(stage.cast.scenario.size.epoch_s);
+        let ends = ends.unwrap_or(if event.kind.lasts() { f64::from(u16::MAX) } else { 0.0 });
+        let linger_s = match event.kind {
+            Happening::Disconnect { return_within_s } => return_within_s.unwrap_or(0.0),
+            _ => 0.0,
+        };
+        let from = true_time();
+        let until = stage.timetable().moment(ends).max(from).plus_ms((linger_s * 1e3) as u64);
+        let span = Span { from, until };
+        let validators = victims.iter().any(|member| matches!(member, Member::Validator(_)));
+        if event.kind.cuts_settlement() || validators && event.kind.interrupts() {
+            stage.recorder.note(Entry::Partition(span));
+        }
+        if event.kind.interrupts() || matches!(event.kind, Happening::BlockFromUsers) {
+            let relays = victims.iter().filter(|member| matches!(member, Member::Relay(_)));
+            let outage = |&relay| Entry::Outage(stage.cast.key(relay).id(), span);
+            stage.recorder.note_all(relays.map(outage).collect());
+        }
+    }
+
+    fn each(
+        &self,
+        members: &[Member],
+        act: impl Fn(&Machine) -> anyhow::Result<()> + Sync + Send,
+    ) -> anyhow::Result<()> {
+        members.par_iter().filter_map(|member| self.stage.machine(*member)).try_for_each(act)
+    }
+
+    /// Waits for `for_epochs`. Without that, a restart is immediate and anything else is for good.
+    fn until_undone(&self) -> anyhow::Result<()> {
+        let never = if self.event.kind.lasts() { f64::from(u16::MAX) } else { 0.0 };
+        self.stage.reach(self.event.ends(self.stage.cast.scenario.size.epoch_s).unwrap_or(never))
+    }
+
+    fn toggle(&self, victims: &[Member], set: impl Fn(&Machine, bool)) -> anyhow::Result<()> {
+        let machines = || victims.iter().filter_map(|member| self.stage.machine(*member));
+        machines().for_each(|machine| set(machine, true));
+        self.until_undone()?;
+        machines().for_each(|machine| set(machine, false));
+        Ok(())
+    }
+
+    fn while_down(
+        &self,
+        victims: &[Member],
+        harm: impl Fn(&Machine) -> anyhow::Result<()> + Sync + Send,
+    ) -> anyhow::Result<()> {
+        self.each(victims, |machine| {
+            machine.hold();
+            harm(machine)
+        })?;
+        self.until_undone()?;
+        self.each(victims, |machine| machine.restart(self.stage))
+    }
+
+    fn power_loss(
+        &self,
+        victims: &[Member],
+        boot_clock: Option<&toml::Value>,
+    ) -> anyhow::Result<()> {
+        let (stage, cause) = (self.stage, Cause::Event(self.place));
+        // A machine without power says no goodbyes, and its node never learns that its disk is gone.
+        stage.net.internet.cut(cause, Some(Cut::Offline(victims.iter().copied().collect())));
+        let machines = || victims.iter().filter_map(|member| stage.machine(*member));
+        machines().for_each(|machine| machine.freeze(true));
+        self.each(victims, |machine| {
+            machine.hold();
+            machine.freeze(false);
+            machine.disk.power_off()?;
+            machine.disk.power_on()
+        })?;
+        self.until_undone()?;
+        let wrong_s = boot_clock.map_or(0.0, boot_clock_error_s);
+        machines().for_each(|machine| machine.change(|it| it.condition.clock_ahead_s += wrong_s));
+        stage.net.internet.cut(cause, None);
+        self.each(victims, |machine| machine.restart(stage))?;
+        stage.reach(stage.timetable().now() + BOOT_CLOCK_S / stage.timetable().epoch_s)?;
+        machines().for_each(|machine| machine.change(|it| it.condition.clock_ahead_s -= wrong_s));
+        Ok(())
+    }
+
+    fn disk_full(&self, victims: &[Member]) -> anyhow::Result<()> {
+        let timetable = self.stage.timetable();
+        let ends = self.event.ends(timetable.epoch_s).unwrap_or(f64::MAX);
+        loop {
+            self.each(victims, |machine| {
+                machine.excuse(Duration::from_secs(5));
+                machine.disk.fill()
+            })?;
+            self.stage.reach(ends.min(timetable.now() + 0.2 / timetable.epoch_s))?;
+            if timetable.moment(ends) <= true_time() {
+                break;
+            }
+        }
+        self.each(victims, |machine| {
+            self.stage.note(Note::Restarted { member: machine.member, at: true_time() });
+            machine.disk.free()
+        })
+    }
+
+    fn clone_wallets(&self, victims: &[Member]) -> anyhow::Result<()> {
+        let mut twins = Vec::new();
+        for machine in victims.iter().filter_map(|member| self.stage.machine(*member)) {
+            let Member::User(index) = machine.member else {
+                bail!("only users' wallets are cloned")
+            };
+            let data = self.stage.cast.home(machine.member).join(format!("clone-{}", self.place));
+            machine.freeze(true);
+            let copied = disk::copy(&machine.disk.data(), &data);
+            machine.freeze(false);
+            copied?;
+            twins.push(Device::start(self.stage, index, data, &Default::default(), true)?);
+        }
+        let undone = self.until_undone();
+        twins.iter_mut().for_each(Device::dismiss);
+        undone
+    }
+
+    fn partition(
+        &self,
+        sides: &[Vec<Party>],
+        one_way: bool,
+        flap_s: Option<f64>,
+    ) -> anyhow::Result<()> {
+        let (stage, timetable) = (self.stage, self.stage.timetable());
+        let cut = Cut::Partition { sides: self.deal(sides)?, one_way };
+        let ends = self.event.ends(timetable.epoch_s).unwrap_or(f64::from(u16::MAX));
+        let step = flap_s.map_or(f64::MAX, |flap_s| flap_s.max(0.01) / timetable.epoch_s);
+        let (mut now, mut apart) = (self.event.starts(timetable.epoch_s), true);
+        while now < ends {
+            stage.net.internet.cut(Cause::Event(self.place), apart.then(|| cut.clone()));
+            (now, apart) = (ends.min(now + step), !apart);
+            stage.reach(now)?;
+        }
+        stage.net.internet.cut(Cause::Event(self.place), None);
+        stage.say("the partition heals".to_owned());
+        Ok(())
+    }
+
+    /// Who is on which side. A target says more than a region, and a region more than `rest`.
+    fn deal(&self, sides: &[Vec<Party>]) -> anyhow::Result<HashMap<Member, usize>> {
+        let (scenario, all) = (&self.stage.cast.scenario, &self.stage.cast.all);
+        let parties = sides.iter().enumerate();
+        let mut parties: Vec<_> =
+            parties.flat_map(|(side, it)| it.iter().map(move |it| (side, it))).collect();
+        parties.sort_by_key(|(_, party)| match party {
+            Party::Target(_) => 0,
+            Party::Region(name) => 1 + u8::from(name == Party::REST),
+        });
+        let mut dealt = HashMap::new();
+        for (side, party) in parties {
+            let members = match party {
+                Party::Target(Target::Leader) => {
+                    vec![self.stage.leader(&format!("sides {}", self.place))?]
+                }
+                Party::Target(target) => {
+                    let mut pool = all.choose(scenario, self.place, *target, Some(1.0));
+                    let count = crate::population::headcount(*target, self.event.share, pool.len());
+                    pool.retain(|member| !dealt.contains_key(member));
+                    pool.into_iter().take(count).collect()
+                }
+                Party::Region(name) => {
+                    let region = scenario.network.regions.iter().position(|it| it == name);
+                    all.members()
+                        .filter(|&it| region.is_none_or(|at| all.traits(it).region == at))
+                        .collect()
+                }
+            };
+            members.into_iter().for_each(|member| _ = dealt.entry(member).or_insert(side));
+        }
+        Ok(dealt)
+    }
+
+    fn disconnect(&self, victims: &[Member], return_within_s: Option<f64>) -> anyhow::Result<()> {
+        const WAVES: usize = 50;
+        let (stage, cause) = (self.stage, Cause::Event(self.place));
+        let offline = |members: &[Member]| {
+            Some(Cut::Offline(self.lines_of(members.iter().copied().collect())))
+        };
+        stage.net.internet.cut(cause, offline(victims));
+        if self.event.for_epochs.is_some() || return_within_s.is_none() {
+            self.until_undone()?;
+        }
+        let timetable = stage.timetable();
+        let (began, spread) = (timetable.now(), return_within_s.unwrap_or(0.0) / timetable.epoch_s);
+        for wave in 1..=WAVES {
+            stage.reach(began + spread * wave as f64 / WAVES as f64)?;
+            stage.net.internet.cut(cause, offline(&victims[victims.len() * wave / WAVES..]));
+        }
+        stage.net.internet.cut(cause, None);
+        Ok(())
+    }
+}
+
+/// A number is seconds ahead. Anything else is a dead battery, which puts the clock back to 1970.
+fn boot_clock_error_s(boot_clock: &toml::Value) -> f64 {
+    match boot_clock {
+        toml::Value::Boolean(false) => 0.0,
+        toml::Value::Integer(seconds) if *seconds != 0 => *seconds as f64,
+        toml::Value::Float(seconds) if *seconds != 0.0 => *seconds,
+        _ => 60.0 - (true_time().0 / 1_000) as f64,
+    }
+}
+
+/// Starts everyone but the founding validators, each in its time. The founding users take a few
+/// seconds to trickle in, behind the relays that they need.
+fn arrive(stage: &Arc<Stage>) -> anyhow::Result<()> {
+    let (scenario, all) = (&stage.cast.scenario, &stage.cast.all);
+    let when = |machine: &Machine| match (machine.member, all.traits(machine.member).arrives) {
+        (Member::Validator(_), 0.0) => None,
+        (Member::User(index), 0.0) => {
+            let share = scenario.dice.stream("trickle", index).random::<f64>();
+            Some((5.0 / scenario.size.epoch_s).min(0.25) + share * 0.25)
+        }
+        (_, arrives) => Some(arrives),
+    };
+    let mut queue: Vec<_> = stage.machines().filter_map(|it| Some((when(it)?, it))).collect();
+    queue.sort_by(|a, b| a.0.total_cmp(&b.0));
+    for (at, machine) in queue {
+        stage.reach(at)?;
+        machine.release(stage)?;
+    }
+    Ok(())
+}
+
+fn depart(stage: &Arc<Stage>, index: usize, departure: Departure) -> anyhow::Result<()> {
+    let (member, timetable) = (Member::Relay(index), stage.timetable());
+    let Some(machine) = stage.machine(member) else { return Ok(()) };
+    stage.reach(departure.at)?;
+    let until = timetable.moment(departure.returns.unwrap_or(u16::MAX.into()));
+    stage
+        .recorder
+        .note(Entry::Outage(stage.cast.key(member).id(), Span { from: true_time(), until }));
+    if departure.silent {
+        stage.net.internet.cut(Cause::Departure(index), Some(Cut::Offline([member].into())));
+        machine.hold();
+    } else {
+        machine.dismiss();
+    }
+    let Some(returns) = departure.returns else { return Ok(()) };
+    stage.reach(returns)?;
+    stage.net.internet.cut(Cause::Departure(index), None);
+    machine.change(|it| it.line = 1);
+    machine.release(stage)
+}
+
+fn turn_leader(stage: &Arc<Stage>, place: usize) -> anyhow::Result<()> {
+    let adversary = stage.cast.scenario.adversaries.get(place).context("no such adversary")?;
+    stage.reach(adversary.from)?;
+    let leader = stage.leader(&format!("adversary {place}"))?;
+    stage.say(format!("{}: {leader}", adversary.name));
+    stage.recorder.note(Entry::Dishonest(stage.cast.key(leader).public()));
+    stage.machine(leader).into_iter().for_each(|it| it.change(|it| it.turned = Some(place)));
+    Ok(())
+}

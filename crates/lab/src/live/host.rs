@@ -1,0 +1,265 @@
+//! The course of a run on one host: set up, act, drain, and hand in what was seen.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::{Deserialize, Serialize};
+use tollgate_checker::Entry;
+use tollgate_protocol::{ByteCount, codec};
+
+use super::address::Layout;
+use super::bulletin::Bulletin;
+use super::cast::{Plan, Script};
+use super::observer::Settled;
+use super::process::Usage;
+use super::{Cast, Note, Stage, Timetable, events};
+use crate::population::Member;
+
+/// Closed channels are forgotten in the end, so what they saved is read this often, in epochs.
+const READ_SAVED_EVERY: usize = 12;
+
+/// All that a run's hosts saw.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seen {
+    /// The scenario's clock.
+    pub timetable: Timetable,
+    /// The ledger's epochs.
+    pub settled: Vec<Settled>,
+    /// Everything else.
+    pub notes: Vec<Note>,
+}
+
+/// Acts out this host's share of a script, in an empty folder. The first host returns what all saw.
+pub fn act(
+    script: Script,
+    out: &Path,
+    hosts: Vec<SocketAddr>,
+    here: usize,
+) -> anyhow::Result<Option<Seen>> {
+    let layout = Layout { hosts: hosts.len().max(1), here };
+    let progress =
+        if script.control.is_some() { ProgressBar::hidden() } else { ProgressBar::no_length() };
+    let bulletin = Bulletin::open(&hosts, here)?;
+    let plan = bulletin.agree("plan", || Plan::found(script.clone()))?;
+    anyhow::ensure!(
+        plan.is_of(&script),
+        "the first host was given another scenario, or other options"
+    );
+    plan.save(out)?;
+    let stage = Arc::new(Stage::build(Cast::load(out)?, (layout, hosts), bulletin, progress)?);
+    let timetable = set_up(&stage)?;
+
+    events::schedule(&stage);
+    let watcher = stage.clone();
+    std::thread::spawn(move || {
+        if let Some(error) = watch(&watcher).err().filter(|_| !watcher.over()) {
+            watcher.note(Note::NotRun(format!("keeping the nodes running: {error:#}")));
+        }
+    });
+    stage.reach(stage.cast.scenario.epochs as f64)?;
+    stage.bulletin.agree("drained", || drain(&stage))?;
+    if let Err(error) = read_saved(&stage) {
+        stage.note(Note::NotRun(format!("reading what users' channels saved: {error:#}")));
+    }
+    meet(&stage, "read")?;
+    stage.bulletin.agree("swept", || stage.observer.sweep())?;
+    let notes = stage.end();
+    stage.progress.finish_and_clear();
+
+    if here > 0 {
+        return hand_in(&stage, &notes).map(|()| None);
+    }
+    let mut seen = Seen { timetable, settled: stage.observer.settled().clone(), notes };
+    for host in 1..layout.hosts {
+        collect(&stage, host, &mut seen.notes)?;
+    }
+    let violations = stage.recorder.check(&stage.cast.network).context("cannot read the record")?;
+    seen.notes.extend(violations.iter().map(|violation| Note::Violation(violation.to_string())));
+    Ok(Some(seen))
+}
+
+/// Starts the validators once every host is ready, and the clock once they have made a block.
+fn set_up(stage: &Arc<Stage>) -> anyhow::Result<Timetable> {
+    let Cast { scenario, all, .. } = &stage.cast;
+    meet(stage, "ready")?;
+    let founders = (0..scenario.size.settlement_nodes).map(Member::Validator);
+    founders.filter_map(|it| stage.machine(it)).try_for_each(|machine| machine.release(stage))?;
+    let zero = stage.bulletin.agree("dawn", || stage.observer.dawn())?;
+    let timetable = Timetable { zero, epoch_s: scenario.size.epoch_s };
+    stage.begin(timetable);
+    if stage.layout.here == 0 {
+        let cheats =
+            all.members().filter(|&it| !matches!(it, Member::User(_)) && !all.traits(it).honest());
+        stage
+            .recorder
+            .note_all(cheats.map(|it| Entry::Dishonest(stage.cast.key(it).public())).collect());
+        stage.observer.follow();
+    }
+    let (relays, probers, users) = (all.relays.len(), all.probers.len(), all.users.len());
+    stage.say(format!("{}: {relays} relays, {probers} probers and {users} users", scenario.name));
+    stage.progress.set_length(((scenario.epochs + 1) as f64 * scenario.size.epoch_s) as u64);
+    stage.progress.set_style(ProgressStyle::with_template("{wide_bar} {pos}/{len} s")?);
+    Ok(timetable)
+}
+
+/// Waits until every host has got this far.
+fn meet(stage: &Stage, point: &str) -> anyhow::Result<()> {
+    stage.bulletin.post(&format!("{point} on host {}", stage.layout.here), &())?;
+    let wait = |host| stage.bulletin.read::<()>(&format!("{point} on host {host}"));
+    stage.bulletin.agree(point, || (0..stage.layout.hosts).try_for_each(wait))
+}
+
+/// Waits for a quiet epoch to settle, and for a second if honest relays' pay is still held.
+fn drain(stage: &Stage) -> anyhow::Result<()> {
+    let Cast { scenario, all, .. } = &stage.cast;
+    let (timetable, last) = (stage.timetable(), scenario.epochs as f64);
+    let to_be_paid = |row: &tollgate_protocol::Payout| {
+        let honest = stage.relays.get(&row.relay).is_some_and(|&it| all.relays[it].traits.honest());
+        honest && row.held_bytes > ByteCount::ZERO && row.capacity_bps.is_some()
+    };
+    loop {
+        let drained = stage.observer.settled().last().is_some_and(|epoch| {
+            let quiet = timetable.epoch_at(epoch.summary.end_ms) - last;
+            quiet > 1.5 || quiet > 0.5 && !epoch.payouts.iter().any(to_be_paid)
+        });
+        // Relays get a moment to fetch their payouts.
+        stage.reach(timetable.now() + 1.0 / timetable.epoch_s)?;
+        if drained {
+            return Ok(());
+        }
+        if timetable.now() > last + 3.0 {
+            stage.note(Note::NotRun("draining: the ledger had stopped settling".to_owned()));
+            return Ok(());
+        }
+    }
+}
+
+fn read_saved(stage: &Stage) -> anyhow::Result<()> {
+    stage.observer.channels(stage.tally.unsaved()).map(|states| stage.tally.saved(&states))
+}
+
+/// Tends the machines twice a second, and takes stock at each epoch's end.
+fn watch(stage: &Arc<Stage>) -> anyhow::Result<()> {
+    let timetable = stage.timetable();
+    let (mut stock, mut told) = (Stock::new(stage), 0);
+    for epoch in 0.. {
+        let end = (epoch + 1) as f64;
+        while !timetable.until(end).is_zero() {
+            stage.reach(end.min(timetable.now() + 0.5 / timetable.epoch_s))?;
+            stage.machines().try_for_each(|machine| machine.tend(stage))?;
+            stage.progress.set_position((timetable.now() * timetable.epoch_s) as u64);
+            for settled in &stage.observer.settled()[told..] {
+                stage.say(describe(settled));
+                told += 1;
+            }
+        }
+        stock.take(stage, epoch);
+        if (epoch + 1) % READ_SAVED_EVERY == 0 {
+            let stage = stage.clone();
+            std::thread::spawn(move || read_saved(&stage));
+        }
+    }
+    Ok(())
+}
+
+fn describe(Settled { summary, payouts, measurements }: &Settled) -> String {
+    let scored = payouts.iter().filter(|row| row.capacity_bps.is_some()).count();
+    let paid: ByteCount = payouts.iter().map(|row| row.paid_bytes).sum();
+    let held: ByteCount = payouts.iter().map(|row| row.held_bytes).sum();
+    let (epoch, relays) = (summary.epoch, measurements.len());
+    format!("epoch {epoch} settled: {scored} of {relays} relays scored, {paid} paid, {held} held")
+}
+
+/// Running totals, as they were at the last epoch's end.
+struct Stock {
+    probed: Vec<u64>,
+    lag: Duration,
+    starved_us: Arc<AtomicU64>,
+    ticks: (f64, f64),
+}
+
+impl Stock {
+    fn new(stage: &Stage) -> Self {
+        let starved_us = Arc::new(AtomicU64::new(0));
+        let canary = starved_us.clone();
+        std::thread::spawn(move || {
+            const NAP: Duration = Duration::from_millis(20);
+            const TOLERATED: Duration = Duration::from_millis(50);
+            loop {
+                let asleep = Instant::now();
+                std::thread::sleep(NAP);
+                let overslept =
+                    Some(asleep.elapsed().saturating_sub(NAP)).filter(|it| *it > TOLERATED);
+                canary.fetch_add(overslept.map_or(0, |it| it.as_micros() as u64), Relaxed);
+            }
+        });
+        let probed = vec![0; stage.cast.all.relays.len()];
+        Self { probed, lag: stage.net.internet.lag(), starved_us, ticks: processor_ticks() }
+    }
+
+    fn take(&mut self, stage: &Stage, epoch: usize) {
+        let (internet, epoch_s) = (&stage.net.internet, stage.timetable().epoch_s);
+        for (relay, before) in self.probed.iter_mut().enumerate() {
+            let bytes = internet.probed_bytes(relay) - *before;
+            *before += bytes;
+            if bytes > 0 {
+                stage.note(Note::Probed { relay, epoch, bytes, on_wire: true });
+            }
+        }
+        for machine in stage.machines() {
+            if let Some(Usage { bytes, peak_bytes, cpu_s }) = machine.pid().and_then(Usage::of) {
+                stage.note(Note::Footprint {
+                    member: machine.member,
+                    epoch,
+                    bytes,
+                    peak_bytes,
+                    cpu_s,
+                });
+            }
+        }
+        let (lag, ticks) = (internet.lag(), processor_ticks());
+        let lagging = (lag - self.lag).as_secs_f64() / epoch_s;
+        let starved = self.starved_us.swap(0, Relaxed) as f64 / 1e6 / epoch_s;
+        let busy = (ticks.0 - self.ticks.0) / (ticks.1 - self.ticks.1).max(1.0);
+        (self.lag, self.ticks) = (lag, ticks);
+        stage.note(Note::Strain { host: stage.layout.here, epoch, lagging, starved, busy });
+        let (asked, moved) = stage.tally.mbps(epoch, epoch_s);
+        if asked > 0.0 {
+            let busy = busy * 100.0;
+            stage.say(format!(
+                "users asked for {asked:.1} Mbps and got {moved:.1}; processors {busy:.0}% busy"
+            ));
+        }
+    }
+}
+
+/// The time that the machine's processors have been busy, and their time in all.
+fn processor_ticks() -> (f64, f64) {
+    let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+    let ticks: Vec<f64> =
+        stat.split_whitespace().skip(1).take(8).filter_map(|it| it.parse().ok()).collect();
+    let (all, idle): (f64, f64) = (ticks.iter().sum(), ticks.iter().skip(3).take(2).sum());
+    (all - idle, all)
+}
+
+fn hand_in(stage: &Stage, notes: &[Note]) -> anyhow::Result<()> {
+    let files = std::fs::read_dir(stage.cast.record())?.map(|file| std::fs::read(file?.path()));
+    let (files, here) = (files.collect::<Result<Vec<_>, _>>()?, stage.layout.here);
+    stage.bulletin.post_bytes(&format!("record of host {here}"), codec::encode(&files))?;
+    stage.bulletin.post(&format!("notes of host {here}"), &notes)
+}
+
+fn collect(stage: &Stage, host: usize, notes: &mut Vec<Note>) -> anyhow::Result<()> {
+    notes.extend(stage.bulletin.read::<Vec<Note>>(&format!("notes of host {host}"))?);
+    let record = stage.bulletin.read_bytes(&format!("record of host {host}"))?;
+    for (place, file) in codec::decode::<Vec<Vec<u8>>>(&record, usize::MAX)?.iter().enumerate() {
+        std::fs::write(stage.cast.record().join(format!("from-host-{host}-{place}.record")), file)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,420 @@
+//! From what the hosts saw to a report.
+//!
+//! The ledger's epochs and the scenario's part ways after an outage, which stretches one of the
+//! ledger's. Each settled epoch is therefore filed under the scenario's epoch that ended nearest to it.
+
+use std::collections::{BTreeMap, HashMap};
+
+use tollgate_protocol::{Epoch, Timestamp};
+
+use super::host::Seen;
+use super::{Cast, Note};
+use crate::attack::{Posture, Sight};
+use crate::measures::{self, Histories, RelayEpoch, RelayHistory, quantile, ratio};
+use crate::population::Member;
+use crate::report::Report;
+use crate::scenario::{Form, Happening};
+
+/// A run is void if, over its judged epochs, any host was behind for more than this share of the time.
+const TOLERATED_STRAIN: f64 = 0.05;
+
+/// One run, and what was seen of it.
+pub struct Judge<'a> {
+    cast: &'a Cast,
+    seen: &'a Seen,
+    /// For each relay, when it was given the earliest receipt that counted in each epoch, or in none.
+    claimed: HashMap<usize, BTreeMap<Epoch, Timestamp>>,
+    paid: HashMap<usize, BTreeMap<Epoch, Timestamp>>,
+}
+
+impl<'a> Judge<'a> {
+    /// Sorts the notes.
+    pub fn new(cast: &'a Cast, seen: &'a Seen) -> Self {
+        let mut judge = Self { cast, seen, claimed: HashMap::new(), paid: HashMap::new() };
+        for note in &seen.notes {
+            let (table, relay, epoch, at) = match *note {
+                Note::Claimed { relay, epoch, given } => {
+                    (&mut judge.claimed, relay, epoch.unwrap_or(Epoch(u64::MAX)), given)
+                }
+                Note::Paid { relay, epoch, at } => (&mut judge.paid, relay, epoch, at),
+                _ => continue,
+            };
+            let earliest = table.entry(relay).or_default().entry(epoch).or_insert(at);
+            *earliest = at.min(*earliest);
+        }
+        judge
+    }
+
+    /// The report, but for the measures that need a control run.
+    pub fn report(&self, histories: &Histories) -> Report {
+        let Cast { scenario, all, .. } = self.cast;
+        let mut report = Report { not_run: scenario.not_run.clone(), ..Report::default() };
+        measures::of_relays(scenario, all, histories, &mut report);
+        self.users(&mut report);
+        self.recoveries(histories, &mut report);
+        self.footprints(&mut report);
+        self.strain(&mut report);
+        for note in &self.seen.notes {
+            match note {
+                Note::NotRun(what) => report.not_run.push(what.clone()),
+                Note::Violation(what) => report.violations.push(what.clone()),
+                Note::WrongBytes { user, relays }
+                    if relays.iter().all(|&it| all.relays[it].traits.honest()) =>
+                {
+                    report
+                        .violations
+                        .push(format!("honest relays {relays:?} gave user {user} wrong bytes"));
+                }
+                _ => {}
+            }
+        }
+        report.not_run.sort();
+        report.not_run.dedup();
+        report
+    }
+
+    /// Why transfers failed and clients left relays, the commonest first.
+    pub fn complaints(&self) -> Vec<(u64, String)> {
+        let mut counts = BTreeMap::<_, u64>::new();
+        for note in &self.seen.notes {
+            let (what, count) = match note {
+                Note::Transfers { outcome, count } if outcome != super::visit::DONE => {
+                    (format!("a transfer failed: {outcome}"), *count)
+                }
+                Note::Departures { why, count } => {
+                    (format!("a client left a relay: {why}"), *count)
+                }
+                _ => continue,
+            };
+            *counts.entry(what).or_default() += count;
+        }
+        let mut counts: Vec<_> = counts.into_iter().map(|(what, count)| (count, what)).collect();
+        counts.sort_by(|a, b| b.cmp(a));
+        counts
+    }
+
+    /// What became of each relay.
+    pub fn histories(&self) -> Histories {
+        let Cast { scenario, all, .. } = self.cast;
+        let filed = self.seen.settled.iter().map(|it| self.epoch_of(it.summary.end_ms));
+        let epochs = filed.max().map_or(0, |last| last + 1).max(scenario.epochs as usize);
+        let blank = |relay: &crate::population::Relay| {
+            let epoch = RelayEpoch { link_bps: relay.up_mbps * 1e6, ..RelayEpoch::default() };
+            RelayHistory { epochs: vec![epoch; epochs], ..RelayHistory::default() }
+        };
+        let mut histories: Histories = all.relays.iter().map(blank).collect();
+        let relays = self.cast.relays_by_id();
+        for settled in &self.seen.settled {
+            let epoch = self.epoch_of(settled.summary.end_ms);
+            let began = self.seen.timetable.epoch_at(settled.summary.start_ms);
+            for (relay, history) in all.relays.iter().zip(&mut histories) {
+                let gone =
+                    relay.departure.is_some_and(|it| (began..epoch as f64 + 1.0).contains(&it.at));
+                history.epochs[epoch].up = relay.present_at(began) && !gone;
+            }
+            for (row, &index) in
+                settled.payouts.iter().filter_map(|row| Some((row, relays.get(&row.relay)?)))
+            {
+                let seen = &mut histories[index].epochs[epoch];
+                seen.earned_bytes += row.signed_bytes.saturating_sub(row.probe_bytes).0;
+                seen.paid_bytes += row.paid_bytes.0;
+                let score = row.capacity_bps.map(|score| score.0 as f64);
+                seen.score_bps = seen.score_bps.into_iter().chain(score).reduce(|a, b| a + b);
+            }
+        }
+        self.apply_events(&mut histories);
+        self.apply_notes(&mut histories);
+        self.apply_postures(&mut histories);
+        self.apply_waits(&mut histories);
+        histories
+    }
+
+    /// Bytes that honest users asked for and moved, in each second.
+    pub fn seconds(&self) -> BTreeMap<usize, (f64, f64)> {
+        let mut seconds = BTreeMap::<_, (f64, f64)>::new();
+        for note in &self.seen.notes {
+            if let Note::Second { second, asked, moved } = *note {
+                let sum = seconds.entry(second).or_default();
+                *sum = (sum.0 + asked as f64, sum.1 + moved as f64);
+            }
+        }
+        seconds
+    }
+
+    /// Those bytes over the judged epochs.
+    pub fn goodput(&self) -> (f64, f64) {
+        let scenario = &self.cast.scenario;
+        let second = |epoch: u64| (epoch as f64 * scenario.size.epoch_s) as usize;
+        let seconds = self.seconds();
+        let judged = seconds.range(second(scenario.warmup_epochs)..second(scenario.epochs));
+        judged.fold((0.0, 0.0), |sum, (_, it)| (sum.0 + it.0, sum.1 + it.1))
+    }
+
+    /// Compares what users moved in the partitions with what the same users moved in a calm run.
+    pub fn partition_goodput(&self, calm: &Self, report: &mut Report) {
+        let founders = self.cast.scenario.size.users;
+        let moved = |judge: &Self| {
+            let mut users = vec![(0.0, false); founders];
+            for note in &judge.seen.notes {
+                if let Note::Partitioned { user, bytes, ran_dry } = *note
+                    && let Some(sum) = users.get_mut(user)
+                {
+                    *sum = (sum.0 + bytes as f64, sum.1 || ran_dry);
+                }
+            }
+            users
+        };
+        let (here, there) = (moved(self), moved(calm));
+        for (name, dry_too) in
+            [("partition_goodput_share", false), ("partition_goodput_share_all_users", true)]
+        {
+            let counted = |&user: &usize| {
+                self.cast.all.users[user].traits.adversary.is_none() && (dry_too || !here[user].1)
+            };
+            let sum =
+                |users: &[(f64, bool)]| (0..founders).filter(counted).map(|it| users[it].0).sum();
+            report.measures.set(name, ratio(sum(&here), sum(&there)));
+        }
+    }
+
+    fn epoch_of(&self, end: Timestamp) -> usize {
+        (self.seen.timetable.epoch_at(end).round() as usize).saturating_sub(1)
+    }
+
+    fn apply_events(&self, histories: &mut Histories) {
+        let Cast { scenario, all, .. } = self.cast;
+        for (place, event) in scenario.events.iter().enumerate() {
+            let starts = event.starts(scenario.size.epoch_s);
+            let ends = event.ends(scenario.size.epoch_s).unwrap_or(if event.kind.lasts() {
+                f64::MAX
+            } else {
+                starts
+            });
+            let linger_s = if let Happening::Disconnect { return_within_s: Some(s) } = event.kind {
+                s
+            } else {
+                0.0
+            };
+            let ends = ends + linger_s / scenario.size.epoch_s;
+            for member in all.victims(scenario, place) {
+                let Member::Relay(index) = member else { continue };
+                for (epoch, seen) in histories[index].epochs.iter_mut().enumerate() {
+                    let overlap = ends.min(epoch as f64 + 1.0) - starts.max(epoch as f64);
+                    match event.kind {
+                        _ if overlap < 0.0 => {}
+                        // In an epoch that had both speeds, a score may truly reach the higher.
+                        Happening::ThrottleLinks { factor } if overlap >= 1.0 => {
+                            seen.link_bps *= factor
+                        }
+                        Happening::ThrottleLinks { .. } => seen.up &= overlap == 0.0,
+                        Happening::DisconnectFromSettlement => seen.up = false,
+                        _ => seen.up &= !event.kind.interrupts(),
+                    }
+                }
+            }
+        }
+    }
+
+    fn apply_notes(&self, histories: &mut Histories) {
+        let mut probed = HashMap::<_, [u64; 2]>::new();
+        for note in &self.seen.notes {
+            match *note {
+                Note::Carried { relay, delivered, direct, saved } => {
+                    histories[relay].delivered_bytes += delivered;
+                    histories[relay].direct_bytes += direct;
+                    histories[relay].honest_saved_bytes += saved;
+                }
+                Note::Probed { relay, epoch, bytes, on_wire } => {
+                    let line = self.cast.all.relays[relay].link;
+                    probed.entry((line, epoch)).or_default()[usize::from(on_wire)] += bytes;
+                }
+                _ => {}
+            }
+        }
+        // The wire misses what went by way of another relay, and receipts what was never paid for.
+        for ((line, epoch), [signed, on_wire]) in probed {
+            histories[line]
+                .epochs
+                .get_mut(epoch)
+                .into_iter()
+                .for_each(|it| it.probed_bytes = signed.max(on_wire));
+        }
+    }
+
+    fn apply_postures(&self, histories: &mut Histories) {
+        let Cast { scenario, all, .. } = self.cast;
+        for (relay, history) in all.relays.iter().zip(histories) {
+            let (adversary, mut score_mbps) =
+                (relay.traits.adversary.map(|it| &scenario.adversaries[it]), None);
+            for (epoch, seen) in history.epochs.iter_mut().enumerate() {
+                let (epoch, link_mbps, claim_mbps) =
+                    (epoch as f64 + 0.5, seen.link_bps / 1e6, relay.claim_mbps);
+                let sight = Sight { form: Form::Live, epoch, link_mbps, claim_mbps, score_mbps };
+                seen.offered_bps = seen.link_bps * Posture::of(adversary, sight).offered();
+                score_mbps = seen.score_bps.map(|score| score / 1e6);
+            }
+        }
+    }
+
+    fn apply_waits(&self, histories: &mut Histories) {
+        let relays = self.cast.relays_by_id();
+        for settled in &self.seen.settled {
+            let (summary, epoch) = (&settled.summary, self.epoch_of(settled.summary.end_ms));
+            for &index in settled.payouts.iter().filter_map(|row| relays.get(&row.relay)) {
+                // A relay that is down just after an epoch is not waiting for the ledger.
+                let epochs = &mut histories[index].epochs;
+                if epochs[epoch].up && epochs.get(epoch + 1).is_none_or(|next| next.up) {
+                    let wait_s = self.wait_s(index, summary.epoch, summary.end_ms);
+                    epochs[epoch].payout_wait_s =
+                        Some(wait_s.max(epochs[epoch].payout_wait_s.unwrap_or(0.0)));
+                }
+            }
+        }
+    }
+
+    /// From a moment until a relay held a payout, of this epoch or later, that covered every receipt
+    /// it had been given by then. If it never did, until the last epoch had settled.
+    fn wait_s(&self, relay: usize, epoch: Epoch, moment: Timestamp) -> f64 {
+        let claimed = self.claimed.get(&relay).into_iter().flatten();
+        let covering = claimed
+            .filter(|(_, given)| **given < moment)
+            .map(|(epoch, _)| *epoch)
+            .fold(epoch, Epoch::max);
+        let paid =
+            self.paid.get(&relay).and_then(|paid| paid.range(covering..).map(|(_, at)| *at).min());
+        let last = self.seen.settled.last().map_or(moment, |it| it.summary.end_ms);
+        paid.unwrap_or(last).ms_since(moment) as f64 / 1e3
+    }
+
+    fn users(&self, report: &mut Report) {
+        let (mut first_bytes, mut recoveries, mut stalls) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut transfers, mut failures) = (0.0, 0.0);
+        for note in &self.seen.notes {
+            match note {
+                Note::FirstByte { wait_s } => first_bytes.push(*wait_s),
+                Note::Recovered { wait_s } => recoveries.push(*wait_s),
+                Note::Stalls { seconds } => stalls.extend(seconds.iter().copied().map(f64::from)),
+                Note::Transfers { outcome, count } => {
+                    transfers += *count as f64;
+                    failures += if outcome == super::visit::DONE { 0.0 } else { *count as f64 };
+                }
+                _ => {}
+            }
+        }
+        let (scenario, (asked, moved)) = (&self.cast.scenario, self.goodput());
+        let judged_s = (scenario.epochs - scenario.warmup_epochs) as f64 * scenario.size.epoch_s;
+        let measures = &mut report.measures;
+        measures.set("new_user_first_byte_p95_s", quantile(&first_bytes, 0.95));
+        measures.set("blocked_relay_user_recovery_p95_s", quantile(&recoveries, 0.95));
+        measures.set("transfer_stall_p50_s", quantile(&stalls, 0.5));
+        measures.set("transfer_stall_p99_s", quantile(&stalls, 0.99));
+        measures.set("failed_transfer_share", ratio(failures, transfers));
+        measures.set("goodput_mbps", moved * 8e-6 / judged_s);
+        measures.set("demand_met_share", ratio(moved, asked));
+    }
+
+    fn recoveries(&self, histories: &Histories, report: &mut Report) {
+        let (Cast { scenario, all, .. }, timetable) = (self.cast, self.seen.timetable);
+        let epoch_s = scenario.size.epoch_s;
+        let mut catch_ups = Vec::new();
+        for (place, event) in scenario.events.iter().enumerate() {
+            let validators = all
+                .victims(scenario, place)
+                .iter()
+                .filter(|it| matches!(it, Member::Validator(_)))
+                .count();
+            let halts = event.kind.interrupts() && 3 * validators >= scenario.size.settlement_nodes;
+            let Some(healed) =
+                event.ends(epoch_s).filter(|_| halts || event.kind.cuts_settlement())
+            else {
+                continue;
+            };
+            let there = |index: usize| {
+                let next = histories[index]
+                    .epochs
+                    .iter()
+                    .skip(healed as usize + 1)
+                    .find(|it| it.score_bps.is_some() || it.up);
+                all.relays[index].present_at(healed) && next.is_some_and(|it| it.up)
+            };
+            let relays =
+                (0..all.relays.len()).filter(|&it| all.relays[it].traits.honest() && there(it));
+            let moment = timetable.moment(healed);
+            catch_ups.extend(relays.map(|relay| self.wait_s(relay, Epoch(0), moment) / epoch_s));
+        }
+        report.measures.set("catch_up_epochs", quantile(&catch_ups, 1.0));
+
+        let (mut answers, mut deaths) = (HashMap::<_, Vec<_>>::new(), 0.0);
+        for note in &self.seen.notes {
+            match *note {
+                Note::Answering { member, at } => answers.entry(member).or_default().push(at),
+                Note::Died { expected: false, .. } => deaths += 1.0,
+                _ => {}
+            }
+        }
+        let end = timetable.moment(histories.first().map_or(0, |it| it.epochs.len()) as f64);
+        let rejoins = self.seen.notes.iter().filter_map(|note| {
+            let Note::Restarted { member, at } = *note else { return None };
+            let answered = answers.get(&member)?.iter().filter(|&&answered| answered >= at).min();
+            Some(answered.unwrap_or(&end).ms_since(at) as f64 / 1e3 / epoch_s)
+        });
+        report.measures.set("node_rejoin_epochs", rejoins.reduce(f64::max));
+        report.measures.set("unexplained_deaths", deaths);
+    }
+
+    fn footprints(&self, report: &mut Report) {
+        const GIB: f64 = (1u64 << 30) as f64;
+        let (mut validators, mut validator_peak, mut relay_peak) =
+            (BTreeMap::<_, u64>::new(), None, None);
+        for note in &self.seen.notes {
+            match *note {
+                Note::Footprint {
+                    member: Member::Validator(_), epoch, bytes, peak_bytes, ..
+                } => {
+                    validators
+                        .entry(epoch)
+                        .and_modify(|most| *most = bytes.max(*most))
+                        .or_insert(bytes);
+                    validator_peak = validator_peak.max(Some(peak_bytes));
+                }
+                Note::Footprint { member: Member::Relay(_), peak_bytes, .. } => {
+                    relay_peak = relay_peak.max(Some(peak_bytes));
+                }
+                _ => {}
+            }
+        }
+        let before_end =
+            |epochs| validators.get(&(self.cast.scenario.epochs as usize).checked_sub(epochs)?);
+        let growth = before_end(1)
+            .zip(before_end(5))
+            .and_then(|(now, then)| ratio(*now as f64, *then as f64));
+        report.measures.set("validator_rss_gib", validator_peak.map(|bytes| bytes as f64 / GIB));
+        report.measures.set("relay_rss_gib", relay_peak.map(|bytes| bytes as f64 / GIB));
+        report.measures.set("footprint_growth", growth);
+    }
+
+    /// Voids the run if a host's processors, and not the shapers, set its limits.
+    pub fn strain(&self, report: &mut Report) {
+        let scenario = &self.cast.scenario;
+        let judged = scenario.warmup_epochs as usize..scenario.epochs as usize;
+        let mut hosts = BTreeMap::<_, [f64; 3]>::new();
+        for note in &self.seen.notes {
+            if let Note::Strain { host, epoch, lagging, starved, busy } = *note
+                && judged.contains(&epoch)
+            {
+                let means = hosts.entry(host).or_default().iter_mut().zip([lagging, starved, busy]);
+                means.for_each(|(mean, share)| *mean += share / judged.len() as f64);
+            }
+        }
+        let worst = |place: usize| hosts.values().map(|means| means[place]).fold(0.0, f64::max);
+        let (behind, busy) = (worst(0).max(worst(1)), worst(2));
+        if behind > TOLERATED_STRAIN || busy > 1.0 - TOLERATED_STRAIN {
+            let (behind, busy) = (behind * 100.0, busy * 100.0);
+            report.void(format!("a host's processors were {busy:.0}% busy, and it was behind {behind:.0}% of the time"));
+        }
+        if self.cast.script.control.is_none() {
+            report.measures.set("host_behind_share", behind);
+            report.measures.set("host_busy_share", busy);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! A seat's process. It has one line, with a /24 of addresses, and is its own origin.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use tollgate_prober::{Config, Hooks, MeasurerConfig};
+use tollgate_protocol::{Amount, ByteCount, Terms};
+use tollgate_tunnel::Observer;
+
+use super::Part;
+use crate::live::Note;
+
+/// Runs the seat in this place until `stop`.
+pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+    let hooks = Hooks { signed: Some(count_probes(part).await), ..Hooks::default() };
+    let prober = tollgate_prober::start(&config(part, index)?, part.key(), part.uplink(), hooks)?;
+    part.answering();
+    stop.await;
+    Ok(prober.stop().await?)
+}
+
+fn config(part: &Part, index: usize) -> anyhow::Result<Config> {
+    let seat = &part.cast.all.probers[index];
+    let mut sources: Vec<_> = (2..=254).map(|which| part.address(which)).collect();
+    sources.shuffle(&mut rand::rng());
+    let config = Config {
+        data: part.data(),
+        stake: Some(Amount((part.cast.network.params().seat_stake.0 as f64 * seat.stake) as u64)),
+        listen: Some(SocketAddr::new(part.address(1), 443)),
+        measurer: MeasurerConfig { link_mbps: seat.mbps, sources, ..MeasurerConfig::default() },
+        ..Config::default()
+    };
+    part.cast.script.tune("prober", config)
+}
+
+/// Records each receipt, and tells the host every second what they came to.
+async fn count_probes(part: &Part) -> Observer {
+    let (timetable, relays) = (part.timetable().await, part.cast.relays_by_id());
+    let fresh = Arc::new(Mutex::new(HashMap::new()));
+    let (teller, untold) = (part.clone(), fresh.clone());
+    tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            for ((relay, epoch), bytes) in std::mem::take(&mut *untold.lock()) {
+                teller.note(&Note::Probed { relay, epoch, bytes, on_wire: false });
+            }
+        }
+    });
+    let (recorder, totals) = (part.recorder.clone(), Mutex::new(HashMap::new()));
+    Arc::new(move |terms: &Terms, total: ByteCount| {
+        recorder.signed(terms.id, total);
+        let before = totals.lock().insert(terms.id, total).unwrap_or(ByteCount::ZERO);
+        if let Some(&relay) = relays.get(&terms.relay) {
+            *fresh.lock().entry((relay, timetable.now() as usize)).or_insert(0) +=
+                total.saturating_sub(before).0;
+        }
+    })
+}

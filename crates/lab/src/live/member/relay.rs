@@ -1,0 +1,64 @@
+//! A relay's process.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use tollgate_protocol::codec;
+use tollgate_relay::{Config, Parts, Relay};
+use tollgate_uplink::Uplink;
+
+use super::Part;
+use super::claims::Claims;
+use crate::live::Note;
+
+/// Runs the relay in this place until `stop`.
+pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+    let claims = Claims::new(part, index);
+    let routes = part.routes().into_iter().map(|route| claims.watch(route)).collect();
+    let uplink = Uplink::new(part.cast.network.clone(), routes);
+    let watcher = claims.clone();
+    let parts = Parts {
+        on_receipt: Some(Arc::new(move |receipt| watcher.given(receipt))),
+        ..Parts::default()
+    };
+    let relay = tollgate_relay::start_with(config(part, index)?, part.key(), uplink, parts)?;
+    part.answering();
+    let drained = async {
+        part.timetable().await.reach(part.cast.scenario.epochs as f64 + 1.0).await;
+        claims.close();
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = stop => {}
+        () = relay.failed() => {}
+        () = recommend(part, index, &relay) => {}
+        () = drained => {}
+    }
+    Ok(relay.stop().await?)
+}
+
+fn config(part: &Part, index: usize) -> anyhow::Result<Config> {
+    let relay = &part.cast.all.relays[index];
+    // Identities that share a line each need a port.
+    let port = if relay.link == index { 443 } else { 10_000 + (index % 20_000) as u16 };
+    let mut config = Config {
+        data: part.data(),
+        listen: (Ipv4Addr::UNSPECIFIED, port).into(),
+        claim_mbps: relay.claim_mbps,
+        ..Config::default()
+    };
+    config.exit.enabled = relay.exit;
+    part.cast.script.tune("relay", config)
+}
+
+/// Keeps the host told of how to reach it, for the invitations that users pass around.
+async fn recommend(part: &Part, index: usize, relay: &Relay) {
+    let mut told = None;
+    loop {
+        let contact = relay.listed().await;
+        if told.replace(contact.clone()).as_ref() != Some(&contact) {
+            part.note(&Note::Listening { relay: index, contact: codec::encode(&contact) });
+        }
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    }
+}

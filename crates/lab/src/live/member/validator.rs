@@ -1,0 +1,61 @@
+//! A validator's process.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use anyhow::bail;
+use tollgate_protocol::Action;
+use tollgate_uplink::Backoff;
+use tollgate_validator::{Config, Hooks};
+
+use super::Part;
+use crate::live::cast::{API_PORT, PEER_PORT};
+
+/// Runs the validator in this place until `stop`.
+pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+    let handle = tollgate_validator::start(&config(part)?, Hooks::default())?;
+    let ready = async {
+        if index >= part.cast.scenario.size.settlement_nodes {
+            stand(part, index).await;
+        }
+        while !handle.validator().status().caught_up {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        part.answering();
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = stop => {}
+        () = ready => {}
+        why = handle.stopped() => bail!(why),
+    }
+    handle.stop().await;
+    Ok(())
+}
+
+fn config(part: &Part) -> anyhow::Result<Config> {
+    let any = |port| (Ipv4Addr::UNSPECIFIED, port).into();
+    let config = Config {
+        key: part.cast.home(part.member).join("validator.key"),
+        data: part.data(),
+        workers: std::num::NonZeroUsize::new(super::validator_threads()),
+        ..Config::new(&part.cast.out, any(PEER_PORT), any(API_PORT))
+    };
+    if !config.key.exists() {
+        tollgate_node::files::write_key(&config.key, &part.key())?;
+    }
+    part.cast.script.tune("validator", config)
+}
+
+/// Bonds a validator that was not among the founders.
+async fn stand(part: &Part, index: usize) {
+    let (stake, uplink) = (part.cast.network.params().validator_stake, part.uplink());
+    let (action, mut backoff) = (
+        Action::Validator { stake, endpoint: part.cast.endpoints[index].clone() },
+        Backoff::default(),
+    );
+    let order = async || uplink.submit(uplink.sign_order(&part.key(), action.clone()).await?).await;
+    while order().await.is_err() {
+        backoff.pause().await;
+    }
+}

@@ -1,0 +1,223 @@
+//! The live form: real nodes and real bytes, over links that the kernel shapes.
+//!
+//! Each validator, relay and seat is a process in a network namespace of its own. Each user is a
+//! thread with the real client and its own address. The lab is their internet, their disks and their
+//! clocks, and learns the truth from there and from bytes checked at both ends.
+//!
+//! On many hosts, the same command line is started on each. `docs/lab.md` has the details.
+
+mod address;
+mod api;
+mod bulletin;
+mod cast;
+mod disk;
+mod events;
+mod habits;
+mod host;
+mod judge;
+mod machine;
+pub mod member;
+mod net;
+mod note;
+mod observer;
+pub mod origin;
+mod process;
+mod quirks;
+mod sandbox;
+mod stage;
+mod tally;
+mod timetable;
+mod tool;
+mod user;
+mod visit;
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitCode};
+
+use anyhow::{Context, ensure};
+
+pub use self::cast::Cast;
+use self::cast::{Control, Script};
+use self::host::Seen;
+use self::judge::Judge;
+pub use self::note::Note;
+pub use self::stage::Stage;
+pub use self::timetable::Timetable;
+use crate::population::Population;
+use crate::scenario::{Changes, Nat, Scenario};
+use crate::{html, measures};
+
+/// With this many processors, a control runs beside the run that it is for, and not after it.
+const ROOM_FOR_A_CONTROL: usize = 24;
+const SEEN: &str = "seen.json";
+
+/// What only the live form takes.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "The live form")]
+pub struct Options {
+    /// Change the system under test, as in `--tune params.score_epochs=3`. A key begins with
+    /// `params`, `validator`, `relay`, `prober` or `client`.
+    #[arg(long, value_name = "KEY=VALUE")]
+    tune: Vec<String>,
+    /// Make no control run, and so leave out the measures that need one.
+    #[arg(long)]
+    no_control: bool,
+    /// Share the run among these hosts. Start the same command on each; the first writes the report.
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "host_index")]
+    hosts: Vec<String>,
+    /// This host's place in `--hosts`, from 0.
+    #[arg(long, requires = "hosts")]
+    host_index: Option<usize>,
+    /// The hosts talk on this TCP and UDP port, and on the next two for control runs.
+    #[arg(long, default_value_t = 7400)]
+    port: u16,
+    /// Act out a control run, for the run that started this one.
+    #[arg(long, hide = true)]
+    control: Option<Control>,
+}
+
+/// Acts out the live form of a scenario file, and writes the report.
+pub fn run(
+    text: String,
+    changes: Changes,
+    options: &Options,
+    out: &Path,
+) -> anyhow::Result<ExitCode> {
+    let script = Script { text, changes, tuning: options.tune.clone(), control: options.control };
+    let scenario = script.scenario()?;
+    check_tools(&scenario)?;
+    if let Some(code) = sandbox::enter()? {
+        return Ok(code);
+    }
+    let out = &prepare(options.control.map_or(out.to_owned(), |control| control.folder(out)))?;
+    let wanted = [
+        (Control::Calm, "victim_score_share"),
+        (Control::Calm, "partition_goodput_share"),
+        (Control::Unprobed, "goodput_share"),
+    ];
+    let mut controls: Vec<_> =
+        wanted.into_iter().filter(|it| scenario.targets.need(it.1)).map(|it| it.0).collect();
+    controls.dedup();
+    controls.retain(|_| options.control.is_none() && !options.no_control);
+    let room = std::thread::available_parallelism()?.get() >= ROOM_FOR_A_CONTROL
+        && options.hosts.is_empty();
+    let mut beside = controls.first().filter(|_| room).map(|&it| start_control(it)).transpose()?;
+
+    let seen = host::act(script, out, options.addresses()?, options.host_index.unwrap_or(0))?;
+    for &control in &controls {
+        let status = beside.take().map_or_else(|| start_control(control), Ok)?.wait()?;
+        ensure!(status.success(), "the {control} control run ended with {status}");
+    }
+    let Some(seen) = seen else { return Ok(ExitCode::SUCCESS) };
+    std::fs::write(out.join(SEEN), serde_json::to_vec(&seen)?)?;
+    if options.control.is_some() { Ok(ExitCode::SUCCESS) } else { conclude(out) }
+}
+
+/// Writes the report from what a run left in its folder.
+pub fn conclude(out: &Path) -> anyhow::Result<ExitCode> {
+    let load = |folder: &Path| {
+        let seen: Seen = serde_json::from_slice(&std::fs::read(folder.join(SEEN))?)?;
+        anyhow::Ok((Cast::load(folder)?, seen))
+    };
+    let (cast, seen) =
+        load(out).with_context(|| format!("no live run ended in {}", out.display()))?;
+    let judge = Judge::new(&cast, &seen);
+    let histories = judge.histories();
+    let mut report = judge.report(&histories);
+    for control in [Control::Calm, Control::Unprobed] {
+        let Ok((its_cast, its_seen)) = load(&control.folder(out)) else { continue };
+        let other = Judge::new(&its_cast, &its_seen);
+        let theirs = other.histories();
+        let its_report = other.report(&theirs);
+        let theirs_too = |line: &String| format!("in the {control} control run, {line}");
+        report.violations.extend(its_report.violations.iter().map(theirs_too));
+        report.not_run.extend(
+            its_report
+                .not_run
+                .iter()
+                .filter(|it| !cast.scenario.not_run.contains(it))
+                .map(theirs_too),
+        );
+        if control == Control::Calm {
+            let share =
+                measures::victim_score_share(&cast.scenario, &cast.all, &histories, &theirs);
+            report.measures.set("victim_score_share", share);
+            judge.partition_goodput(&other, &mut report);
+        } else {
+            report
+                .measures
+                .set("goodput_share", measures::ratio(judge.goodput().1, other.goodput().1));
+        }
+    }
+    for (count, what) in judge.complaints().iter().take(12) {
+        eprintln!("{count:>8} times, {what}");
+    }
+    let code = report.conclude(&cast.scenario.targets, out)?;
+    let traffic: Vec<_> = judge.seconds().into_values().collect();
+    html::write(&cast.scenario, &cast.all, &histories, &traffic, &report, out)?;
+    Ok(code)
+}
+
+impl Options {
+    fn addresses(&self) -> anyhow::Result<Vec<SocketAddr>> {
+        ensure!(
+            self.host_index.is_none_or(|index| index < self.hosts.len()),
+            "--host-index is past the last host"
+        );
+        let port = self.port + self.control.map_or(0, |control| 1 + control as u16);
+        let resolve = |host: &String| {
+            let found = (host.as_str(), port).to_socket_addrs().ok();
+            found
+                .and_then(|mut it| it.find(SocketAddr::is_ipv4))
+                .with_context(|| format!("{host} has no IPv4 address"))
+        };
+        self.hosts.iter().map(resolve).collect()
+    }
+}
+
+fn check_tools(scenario: &Scenario) -> anyhow::Result<()> {
+    let all = Population::of(scenario);
+    let nat = |kinds: &[Nat]| all.relays.iter().any(|relay| kinds.contains(&relay.nat));
+    let needs = [
+        ("ip", "iproute2", true),
+        ("tc", "iproute2", true),
+        (
+            "nft",
+            "nftables",
+            net::Net::walled(scenario) || nat(&[Nat::Mapped, Nat::Cone, Nat::Symmetric]),
+        ),
+        ("miniupnpd", "miniupnpd-nftables", nat(&[Nat::Mapped])),
+        ("mkfs.ext4", "e2fsprogs", !events::fragile(scenario, &all).is_empty()),
+    ];
+    for (program, package, needed) in needs {
+        ensure!(
+            !needed || tool::installed(program),
+            "this scenario needs `{program}`: install {package}"
+        );
+    }
+    Ok(())
+}
+
+/// Clears a folder of what an earlier run left, and of nothing else.
+fn prepare(out: PathBuf) -> anyhow::Result<PathBuf> {
+    if out.join(Cast::PLAN).exists() {
+        let controls = [Control::Calm, Control::Unprobed].map(|control| control.folder(&out));
+        for folder in
+            ["machines", "logs", "record"].map(|it| out.join(it)).into_iter().chain(controls)
+        {
+            let _ = std::fs::remove_dir_all(folder);
+        }
+        for file in [SEEN, "report.json", "report.html"] {
+            let _ = std::fs::remove_file(out.join(file));
+        }
+    }
+    std::fs::create_dir_all(&out).with_context(|| format!("cannot make {}", out.display()))?;
+    Ok(out.canonicalize()?)
+}
+
+fn start_control(control: Control) -> anyhow::Result<Child> {
+    let mut command = Command::new("/proc/self/exe");
+    command.args(std::env::args_os().skip(1)).arg(format!("--control={control}"));
+    command.env_remove(sandbox::INSIDE).spawn().context("cannot start a control run")
+}

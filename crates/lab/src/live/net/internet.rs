@@ -1,0 +1,341 @@
+//! The lab's internet: it takes each packet off one wire, loses or delays it, and puts it on another.
+//!
+//! Many kernels lack netem, and none could give thousands of users a round trip each without thousands
+//! of queues. Speed is no business of this module: the kernel shapes each [`Link`](super::Link). It
+//! notes how long it was too busy to keep time, since a run in which it set the limits is void.
+//!
+//! Packets for members on other hosts travel in UDP, several to a datagram, after their delay.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap};
+use std::fs::File;
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU64};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
+use nix::sys::socket::{setsockopt, sockopt};
+use parking_lot::RwLock;
+use rand::RngExt;
+
+use super::link::OFFLOAD_HEADER;
+use super::{Cause, Cut, Weather};
+use crate::dice::Stream;
+use crate::live::address::{CLONE_ADDRESS, Layout, Owner};
+use crate::population::{Member, Population};
+use crate::scenario::Scenario;
+
+/// A round of work that ends this late has distorted the links.
+const TOLERATED_LAG: Duration = Duration::from_millis(25);
+/// One busy wire must not starve the others.
+const PACKETS_PER_TURN: usize = 64;
+const DATAGRAM_BYTES: usize = 32 << 10;
+const TUNNEL: u64 = u64::MAX;
+
+/// This host's part of the internet.
+#[derive(Debug)]
+pub struct Internet {
+    all: Arc<Population>,
+    layout: Layout,
+    hosts: Vec<SocketAddr>,
+    /// One way, between regions.
+    delays: Vec<Vec<Duration>>,
+    wires: HashMap<Wire, Vec<File>>,
+    weather: RwLock<Arc<Weather>>,
+    user_addresses: Vec<AtomicU8>,
+    probed_bytes: Vec<AtomicU64>,
+    lag_us: Vec<AtomicU64>,
+}
+
+/// Names a wire on this host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Wire {
+    /// A validator's or a seat's, or the first or second of a relay.
+    Own(Member, u8),
+    /// All users'.
+    Users,
+    /// The destinations' and the lab's.
+    Outside,
+}
+
+impl Internet {
+    /// Joins the wires up, on so many threads. They run until the process ends.
+    pub fn start(
+        scenario: &Scenario,
+        all: Arc<Population>,
+        (layout, hosts): (Layout, Vec<SocketAddr>),
+        wires: HashMap<Wire, Vec<File>>,
+        threads: usize,
+    ) -> anyhow::Result<Arc<Self>> {
+        let regions = 0..scenario.network.regions.len().max(1);
+        let delay = |a, b| Duration::from_secs_f64(scenario.network.rtt_ms(a, b).max(0.0) / 2e3);
+        let internet = Arc::new(Self {
+            delays: regions
+                .clone()
+                .map(|a| regions.clone().map(|b| delay(a, b)).collect())
+                .collect(),
+            user_addresses: all.users.iter().map(|_| AtomicU8::default()).collect(),
+            probed_bytes: all.relays.iter().map(|_| AtomicU64::default()).collect(),
+            lag_us: (0..threads).map(|_| AtomicU64::default()).collect(),
+            weather: RwLock::default(),
+            all,
+            layout,
+            hosts,
+            wires,
+        });
+        for place in 0..threads {
+            let tunnel = internet.hosts.get(layout.here).map(|here| open_tunnel(here.port()));
+            let carrier = Carrier {
+                internet: internet.clone(),
+                place,
+                tunnel: tunnel.transpose()?,
+                outbox: vec![Vec::new(); internet.hosts.len()],
+                in_flight: BinaryHeap::new(),
+                packets: 0,
+                luck: scenario.dice.stream("loss", layout.here * threads + place),
+            };
+            std::thread::Builder::new().name("internet".to_owned()).spawn(move || {
+                let Err(error) = carrier.run();
+                tracing::error!("the lab's internet failed: {error:#}");
+                std::process::exit(2);
+            })?;
+        }
+        Ok(internet)
+    }
+
+    /// Makes a cut, or with `None`, mends it.
+    pub fn cut(&self, cause: Cause, cut: Option<Cut>) {
+        Arc::make_mut(&mut self.weather.write()).set(cause, cut);
+    }
+
+    /// The cuts in force.
+    pub fn weather(&self) -> Arc<Weather> {
+        self.weather.read().clone()
+    }
+
+    /// Which of its addresses a user has.
+    pub fn user_address(&self, user: usize) -> u8 {
+        self.user_addresses[user].load(Relaxed)
+    }
+
+    /// Gives a user another of its addresses. Nothing more is heard from the old one.
+    pub fn move_user(&self, user: usize, which: u8) {
+        self.user_addresses[user].store(which, Relaxed);
+    }
+
+    /// The payload that a relay's line has sent to seats so far.
+    pub fn probed_bytes(&self, link: usize) -> u64 {
+        self.probed_bytes[link].load(Relaxed)
+    }
+
+    /// For how long the busiest thread has been behind.
+    pub fn lag(&self) -> Duration {
+        Duration::from_micros(self.lag_us.iter().map(|it| it.load(Relaxed)).max().unwrap_or(0))
+    }
+
+    fn owner(&self, address: Ipv4Addr) -> Option<Owner> {
+        Owner::of(address).filter(|owner| match *owner {
+            Owner::Member(Member::Validator(index), _) => index < self.all.validators.len(),
+            Owner::Member(Member::Relay(index), _) => index < self.all.relays.len(),
+            Owner::Member(Member::Prober(index), _) => index < self.all.probers.len(),
+            Owner::Member(Member::User(index), _) => index < self.all.users.len(),
+            Owner::Observer(host) => host < self.layout.hosts,
+            Owner::Origin(_) => true,
+        })
+    }
+
+    fn ends(&self, packet: &[u8]) -> Option<(Owner, Owner)> {
+        let header =
+            packet.get(OFFLOAD_HEADER..OFFLOAD_HEADER + 20).filter(|it| it[0] >> 4 == 4)?;
+        let at = |at: usize| self.owner((*header[at..].first_chunk::<4>()?).into());
+        at(12).zip(at(16))
+    }
+
+    /// How long a packet takes, unless it is lost.
+    fn fate(
+        &self,
+        from: Owner,
+        to: Owner,
+        weather: &Weather,
+        luck: &mut Stream,
+    ) -> Option<Duration> {
+        if let Owner::Member(Member::User(user), which) = from
+            && ![self.user_address(user), CLONE_ADDRESS].contains(&which)
+        {
+            return None;
+        }
+        let member = |owner| if let Owner::Member(member, _) = owner { Some(member) } else { None };
+        let (from, to) = (member(from), member(to));
+        if !weather.passes(from, to) {
+            return None;
+        }
+        let region = |member| self.all.traits(member).region;
+        let mut delay =
+            from.zip(to).map_or(Duration::ZERO, |(a, b)| self.delays[region(a)][region(b)]);
+        for end in [from, to] {
+            if let Some(Member::User(index)) = end {
+                let user = &self.all.users[index];
+                if user.loss > 0.0 && luck.random::<f64>() < user.loss {
+                    return None;
+                }
+                delay += Duration::from_secs_f64(user.rtt_ms.max(0.0) / 2e3);
+            }
+        }
+        Some(delay)
+    }
+}
+
+/// One thread of the internet. It reads its share of the wires, and writes to any.
+struct Carrier {
+    internet: Arc<Internet>,
+    place: usize,
+    tunnel: Option<UdpSocket>,
+    /// Packets for each other host, each after its length.
+    outbox: Vec<Vec<u8>>,
+    /// By when they are due, then by their number, so that a flow stays in order.
+    in_flight: BinaryHeap<Reverse<(Instant, u64, Vec<u8>)>>,
+    packets: u64,
+    luck: Stream,
+}
+
+impl Carrier {
+    fn run(mut self) -> anyhow::Result<std::convert::Infallible> {
+        hurry();
+        let internet = self.internet.clone();
+        let threads = internet.lag_us.len();
+        let mine = internet.wires.values().flatten().skip(self.place).step_by(threads);
+        let (mine, epoll): (Vec<_>, _) =
+            (mine.collect(), Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?);
+        for (key, wire) in mine.iter().enumerate() {
+            epoll.add(wire, EpollEvent::new(EpollFlags::EPOLLIN, key as u64))?;
+        }
+        if let Some(tunnel) = &self.tunnel {
+            epoll.add(tunnel, EpollEvent::new(EpollFlags::EPOLLIN, TUNNEL))?;
+        }
+        let (mut events, mut buffer) = ([EpollEvent::empty(); 256], vec![0; 1 << 17]);
+        loop {
+            let asleep = Instant::now();
+            let next = self.in_flight.peek().map(|Reverse((due, ..))| due.duration_since(asleep));
+            let nap_ms = next.map_or(10, |wait| wait.as_micros().div_ceil(1_000).min(10) as u8);
+            let ready = match epoll.wait(&mut events, nap_ms) {
+                Err(nix::Error::EINTR) => 0,
+                ready => ready?,
+            };
+            let weather = internet.weather();
+            for event in &events[..ready] {
+                let Some(mut wire) = mine.get(event.data() as usize).copied() else {
+                    self.unpack(&mut buffer);
+                    continue;
+                };
+                let now = Instant::now();
+                for _ in 0..PACKETS_PER_TURN {
+                    let Ok(length) = wire.read(&mut buffer) else { break };
+                    self.accept(&buffer[..length], &weather, now);
+                }
+            }
+            let now = Instant::now();
+            while self.in_flight.peek().is_some_and(|Reverse((due, ..))| *due <= now)
+                && let Some(Reverse((.., packet))) = self.in_flight.pop()
+            {
+                self.deliver(&packet);
+            }
+            (0..self.outbox.len()).for_each(|host| self.flush(host));
+            let lag = asleep.elapsed().saturating_sub(Duration::from_millis(nap_ms.into()));
+            if lag > TOLERATED_LAG {
+                internet.lag_us[self.place].fetch_add(lag.as_micros() as u64, Relaxed);
+            }
+        }
+    }
+
+    fn accept(&mut self, packet: &[u8], weather: &Weather, now: Instant) {
+        let Some((from, to)) = self.internet.ends(packet) else { return };
+        if let (Owner::Member(Member::Relay(link), _), Owner::Member(Member::Prober(_), _)) =
+            (from, to)
+        {
+            const HEADERS: usize = OFFLOAD_HEADER + 52;
+            let payload = packet.len().saturating_sub(HEADERS);
+            self.internet.probed_bytes[link].fetch_add(payload as u64, Relaxed);
+        }
+        match self.internet.fate(from, to, weather, &mut self.luck) {
+            Some(Duration::ZERO) => self.deliver(packet),
+            Some(delay) => {
+                self.packets += 1;
+                self.in_flight.push(Reverse((now + delay, self.packets, packet.to_vec())));
+            }
+            None => {}
+        }
+    }
+
+    fn deliver(&mut self, packet: &[u8]) {
+        let Internet { all, layout, wires, .. } = &*self.internet;
+        let Some((_, to)) = self.internet.ends(packet) else { return };
+        let (host, wire) = match to {
+            Owner::Origin(_) => (layout.here, Wire::Outside),
+            Owner::Observer(host) => (host, Wire::Outside),
+            Owner::Member(member, which) => (
+                layout.host_of(all, member),
+                match member {
+                    Member::User(_) => Wire::Users,
+                    Member::Relay(_) => Wire::Own(member, which),
+                    Member::Validator(_) | Member::Prober(_) => Wire::Own(member, 0),
+                },
+            ),
+        };
+        if host != layout.here {
+            if self.outbox[host].len() + packet.len() > DATAGRAM_BYTES {
+                self.flush(host);
+            }
+            self.outbox[host].extend((packet.len() as u32).to_le_bytes());
+            self.outbox[host].extend_from_slice(packet);
+        } else if let Some(queues) = wires.get(&wire) {
+            // A packet that the kernel will not take is lost, as on any network.
+            let _ = (&queues[self.place % queues.len()]).write(packet);
+        }
+    }
+
+    fn flush(&mut self, host: usize) {
+        if let Some(tunnel) = self.tunnel.as_ref().filter(|_| !self.outbox[host].is_empty()) {
+            let _ = tunnel.send_to(&self.outbox[host], self.internet.hosts[host]);
+            self.outbox[host].clear();
+        }
+    }
+
+    fn unpack(&mut self, buffer: &mut [u8]) {
+        for _ in 0..PACKETS_PER_TURN {
+            let Some(Ok((length, from))) = self.tunnel.as_ref().map(|it| it.recv_from(buffer))
+            else {
+                return;
+            };
+            let known = self.internet.hosts.iter().any(|host| host.ip() == from.ip());
+            let mut rest = &buffer[..if known { length } else { 0 }];
+            while let Some((length, after)) = rest.split_first_chunk()
+                && let Some(split) = after.split_at_checked(u32::from_le_bytes(*length) as usize)
+            {
+                self.deliver(split.0);
+                rest = split.1;
+            }
+        }
+    }
+}
+
+fn open_tunnel(port: u16) -> anyhow::Result<UdpSocket> {
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::DGRAM, None)?;
+    socket.set_reuse_port(true)?;
+    socket.set_nonblocking(true)?;
+    setsockopt(&socket, sockopt::RcvBufForce, &(32 << 20))?;
+    setsockopt(&socket, sockopt::SndBufForce, &(32 << 20))?;
+    let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
+    socket.bind(&address.into()).with_context(|| format!("cannot listen on UDP port {port}"))?;
+    Ok(socket.into())
+}
+
+/// Wires do not wait their turn for a processor. Where the kernel says no, the lag will show it.
+#[allow(unsafe_code, reason = "the standard library cannot set a thread's priority")]
+fn hurry() {
+    // SAFETY: the call takes no pointer. On Linux it affects only the calling thread.
+    unsafe { nix::libc::setpriority(nix::libc::PRIO_PROCESS, 0, -15) };
+}

@@ -1,0 +1,134 @@
+//! The network that the live form runs on: a line for each member, and an internet between them.
+
+mod internet;
+mod link;
+mod namespace;
+mod router;
+mod weather;
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Context;
+use rayon::prelude::*;
+
+pub use self::internet::{Internet, Wire};
+pub use self::link::Link;
+use self::link::{Shape, Wiring};
+pub use self::namespace::Namespace;
+pub use self::weather::{Cause, Cut, Weather};
+use super::address::{Layout, ORIGINS, Owner, USERS};
+use crate::population::{Member, Population};
+use crate::scenario::{Happening, Nat, Scenario};
+
+/// This host's lines, joined up.
+#[derive(Debug)]
+pub struct Net {
+    /// What joins them.
+    pub internet: Arc<Internet>,
+    links: HashMap<Wire, Link>,
+}
+
+impl Net {
+    /// Builds the line of every member on this host, present or to come. Routers keep files in `folder`.
+    pub fn build(
+        scenario: &Scenario,
+        all: &Arc<Population>,
+        (layout, hosts): (Layout, Vec<SocketAddr>),
+        folder: &Path,
+    ) -> anyhow::Result<Self> {
+        let threads = (std::thread::available_parallelism()?.get() / 4).clamp(1, 8);
+        let shared = |address, range: &str, routed| Wiring {
+            address: Owner::address(address),
+            range: Some(range.to_owned()),
+            translated: false,
+            routed,
+            shape: None,
+            queues: threads,
+        };
+        let first_user = Owner::Member(Member::User(0), 0);
+        let mut plan = vec![
+            (Wire::Outside, shared(Owner::Observer(layout.here), ORIGINS, false)),
+            (Wire::Users, shared(first_user, USERS, Self::walled(scenario))),
+        ];
+        let here = all.members().filter(|&member| layout.has(all, member));
+        plan.extend(here.flat_map(|member| lines_of(all, member)));
+
+        let build = |(wire, wiring): (Wire, Wiring)| {
+            let (link, queues) = Link::build(&wiring)?;
+            match (wire, &link.router) {
+                (Wire::Own(member @ Member::Relay(index), life), Some(it)) if wiring.translated => {
+                    let folder = folder.join(format!("router-{life}-of-{member}"));
+                    router::translate(it, all.relays[index].nat, &folder)?;
+                }
+                (Wire::Users, Some(it)) => {
+                    router::build_wall(it, scenario.network.users_reach_only_relays)?;
+                }
+                _ => {}
+            }
+            anyhow::Ok(((wire, link), (wire, queues)))
+        };
+        let built: anyhow::Result<(_, _)> = plan.into_par_iter().map(build).collect();
+        let (links, wires) = built.context("cannot build the network")?;
+        let internet = Internet::start(scenario, all.clone(), (layout, hosts), wires, threads)?;
+        Ok(Self { internet, links })
+    }
+
+    /// Whether users need a censor in front of them.
+    pub fn walled(scenario: &Scenario) -> bool {
+        scenario.network.users_reach_only_relays
+            || scenario.events.iter().any(|event| matches!(event.kind, Happening::BlockFromUsers))
+    }
+
+    /// A line on this host.
+    pub fn link(&self, wire: Wire) -> Option<&Link> {
+        self.links.get(&wire)
+    }
+
+    /// Where the nodes on one of this host's lines run.
+    pub fn machine(&self, wire: Wire) -> &Namespace {
+        &self.links[&wire].machine
+    }
+
+    /// Keeps users from these relays' lines, and from no others.
+    pub fn block(&self, links: impl Iterator<Item = usize>) -> anyhow::Result<()> {
+        let wall = self.links[&Wire::Users].router.as_ref().context("users have no wall")?;
+        let both = |link| [0, 1].map(|life| Owner::Member(Member::Relay(link), life).address());
+        router::block(wall, links.flat_map(both))
+    }
+}
+
+fn lines_of(all: &Population, member: Member) -> Vec<(Wire, Wiring)> {
+    let line = |which, shape: Option<Shape>| Wiring {
+        address: Owner::Member(member, which).address(),
+        range: None,
+        translated: false,
+        routed: shape.is_some(),
+        shape,
+        queues: 1,
+    };
+    match member {
+        Member::Validator(_) => vec![(Wire::Own(member, 0), line(0, None))],
+        Member::Prober(index) => {
+            let mbps = all.probers[index].mbps;
+            let shape = Shape { up_mbps: mbps, down_mbps: mbps, queue_ms: 50.0, burst_s: 0.0 };
+            let range = Some(format!("{}/24", Owner::Member(member, 0).address()));
+            vec![(Wire::Own(member, 0), Wiring { range, ..line(1, Some(shape)) })]
+        }
+        Member::Relay(index) if all.relays[index].link == index => {
+            let relay = &all.relays[index];
+            let crate::population::Relay { up_mbps, down_mbps, queue_ms, burst_s, .. } = *relay;
+            let shape = Some(Shape { up_mbps, down_mbps, queue_ms, burst_s });
+            let returns = relay.departure.is_some_and(|it| it.returns.is_some());
+            let translated = relay.nat != Nat::Open;
+            let life = |life| (Wire::Own(member, life), Wiring { translated, ..line(life, shape) });
+            (0..=u8::from(returns)).map(life).collect()
+        }
+        Member::Relay(_) | Member::User(_) => Vec::new(),
+    }
+}
+
+#[cfg(test)]
+mod tests;

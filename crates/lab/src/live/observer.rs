@@ -1,0 +1,194 @@
+//! The lab's own view of the ledger: that of an outside reader, whom no partition cuts off, and who
+//! believes only what is certified.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Runtime;
+use tollgate_checker::{Reader, Recorder};
+use tollgate_protocol::{
+    ChannelId, ChannelState, Digest, Endpoint, Epoch, EpochSummary, Measurement, Network, Payout,
+    Timestamp, Transaction,
+};
+use tollgate_uplink::{CallError, Direct, Route, Uplink};
+
+use super::net::Namespace;
+use super::{Cast, api};
+
+/// How long a question may go unanswered, outages included.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A reader on the lab's internet. The origins share its threads.
+pub struct Observer {
+    runtime: Runtime,
+    uplink: Uplink,
+    endpoints: Vec<Endpoint>,
+    recorder: Recorder,
+    reader: Arc<Reader>,
+    settled: Arc<Mutex<Vec<Settled>>>,
+}
+
+/// A settled epoch, whole.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settled {
+    /// What was certified.
+    pub summary: EpochSummary,
+    /// Who was paid what.
+    pub payouts: Vec<Payout>,
+    /// Who measured what.
+    pub measurements: Vec<Measurement>,
+}
+
+impl Observer {
+    /// Starts its threads, in this namespace.
+    pub fn start(cast: &Cast, outside: &Namespace, recorder: Recorder) -> anyhow::Result<Self> {
+        let outside = outside.clone();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(std::thread::available_parallelism()?.get().min(6))
+            .thread_name("outside")
+            .on_thread_start(move || outside.enter().expect("the lab made this namespace"))
+            .enable_all()
+            .build()?;
+        let endpoints = cast.endpoints.clone();
+        let reader =
+            Arc::new(Reader::new(cast.network.clone(), endpoints.clone(), recorder.clone()));
+        let uplink = recorded_uplink(&cast.network, &endpoints, &recorder);
+        Ok(Self { runtime, uplink, endpoints, recorder, reader, settled: Arc::default() })
+    }
+
+    /// Does something on its threads, and waits for it.
+    pub fn run<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        Ok(self.runtime.block_on(self.runtime.spawn(work))?)
+    }
+
+    /// Waits for the first block, and returns when epoch 0 began.
+    pub fn dawn(&self) -> anyhow::Result<Timestamp> {
+        let uplink = self.uplink.clone();
+        let tip = self.run(async move { persist(|| uplink.tip()).await })?;
+        let tip = tip.context("the validators made no block; see logs/validator-0.log")?;
+        let epochs_ms = tip.epoch.next().0 * self.uplink.network().params().epoch_ms;
+        Ok(Timestamp(tip.epoch_ends.0 - epochs_ms))
+    }
+
+    /// From now on, collects each epoch as it settles, and shows the checker what validators serve.
+    pub fn follow(&self) {
+        let (uplink, settled, reader) =
+            (self.uplink.clone(), self.settled.clone(), self.reader.clone());
+        self.runtime.spawn(async move { reader.watch().await });
+        self.runtime.spawn(async move {
+            loop {
+                let next = Epoch(settled.lock().len() as u64);
+                match fetch(&uplink, next).await {
+                    Ok(epoch) => settled.lock().push(epoch),
+                    Err(_) => tokio::time::sleep(Duration::from_millis(200)).await,
+                }
+            }
+        });
+    }
+
+    /// The epochs collected so far.
+    pub fn settled(&self) -> parking_lot::MutexGuard<'_, Vec<Settled>> {
+        self.settled.lock()
+    }
+
+    /// Shows the checker what every validator serves at the end.
+    pub fn sweep(&self) -> anyhow::Result<()> {
+        let reader = self.reader.clone();
+        Ok(self.run(async move { reader.sweep().await })??)
+    }
+
+    /// What the ledger has on some channels.
+    pub fn channels(&self, ids: Vec<ChannelId>) -> anyhow::Result<Vec<ChannelState>> {
+        let uplink = self.uplink.clone();
+        self.run(async move {
+            let mut states = Vec::new();
+            for some in ids.chunks(Transaction::MAX_ITEMS) {
+                states.extend(
+                    persist(|| uplink.channels(some.to_vec())).await?.into_iter().flatten(),
+                );
+            }
+            Ok(states)
+        })?
+    }
+
+    /// The place of the validator that is leading, by the first one to say.
+    pub fn leader(&self) -> anyhow::Result<usize> {
+        let endpoints = self.endpoints.clone();
+        self.run(async move {
+            let ask = |endpoint: &Endpoint| {
+                let (api, endpoints) = (endpoint.api.clone(), &endpoints);
+                Box::pin(async move {
+                    let status = api::status(&api).await.ok().filter(|it| it.caught_up);
+                    let leader = status.and_then(|it| it.leader);
+                    endpoints
+                        .iter()
+                        .position(|it| Some(it.id) == leader)
+                        .context("no validator named a leader")
+                })
+            };
+            persist(|| futures::future::select_ok(endpoints.iter().map(ask))).await.map(|it| it.0)
+        })?
+    }
+
+    /// Reads every settled epoch with nothing but the network file, and says how many there were or
+    /// what was wrong. The checker sees it all too, and holds it to the promises.
+    pub fn audit(&self, file: &Path) -> anyhow::Result<Result<u64, String>> {
+        let (network, endpoints) = tollgate_node::config::load_network(file)?;
+        let uplink = recorded_uplink(&network, &endpoints, &self.recorder);
+        let epochs = self.settled().len() as u64;
+        self.run(async move {
+            let mut previous = Digest([0; 32]);
+            for epoch in (0..epochs).map(Epoch) {
+                let unproved = |error| format!("no validator proves epoch {epoch}: {error}");
+                let settled = persist(|| fetch(&uplink, epoch)).await.map_err(unproved)?;
+                if settled.summary.previous != previous {
+                    return Err(format!("epoch {epoch} does not follow from the one before"));
+                }
+                if settled.measurements.iter().any(|it| !it.committee.is_empty()) {
+                    persist(|| uplink.draw(epoch)).await.map_err(unproved)?;
+                }
+                previous = settled.summary.root();
+            }
+            Ok(epochs)
+        })
+    }
+}
+
+/// Routes straight to the validators, on which all that passes is recorded.
+pub fn recorded_routes(
+    network: &Network,
+    endpoints: &[Endpoint],
+    recorder: &Recorder,
+) -> Vec<Arc<dyn Route>> {
+    endpoints.iter().map(|it| recorder.tap(network, Arc::new(Direct::new(&it.api, None)))).collect()
+}
+
+fn recorded_uplink(network: &Network, endpoints: &[Endpoint], recorder: &Recorder) -> Uplink {
+    Uplink::new(network.clone(), recorded_routes(network, endpoints, recorder))
+}
+
+async fn fetch(uplink: &Uplink, epoch: Epoch) -> Result<Settled, CallError> {
+    uplink.epoch(epoch).await?;
+    let ((payouts, summary), (measurements, _)) =
+        tokio::try_join!(uplink.payouts(epoch), uplink.measurements(epoch))?;
+    Ok(Settled { summary, payouts, measurements })
+}
+
+async fn persist<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F) -> Result<T, E> {
+    let began = tokio::time::Instant::now();
+    loop {
+        match attempt().await {
+            Err(_) if began.elapsed() < PATIENCE => {
+                tokio::time::sleep(Duration::from_millis(50)).await
+            }
+            outcome => return outcome,
+        }
+    }
+}

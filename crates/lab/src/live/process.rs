@@ -1,0 +1,115 @@
+//! A validator, relay or seat as its host sees it: a process of this same program, on its own line.
+//!
+//! It reads its [`Circumstances`] from its input and writes [`Note`]s to its output, a line of JSON
+//! each. What it logs goes to a file.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+
+use anyhow::Context;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use super::machine::{Circumstances, Node};
+use super::{Note, Stage};
+use crate::population::Member;
+
+/// A member's process.
+#[derive(Debug)]
+pub struct Process {
+    child: Child,
+    log: PathBuf,
+}
+
+/// What a process is using.
+#[derive(Clone, Copy, Debug)]
+pub struct Usage {
+    /// Resident memory.
+    pub bytes: u64,
+    /// The most that there has been.
+    pub peak_bytes: u64,
+    /// Processor time.
+    pub cpu_s: f64,
+}
+
+impl Process {
+    /// Starts a member.
+    pub fn start(stage: &Arc<Stage>, member: Member, now: &Circumstances) -> anyhow::Result<Self> {
+        let log = stage.cast.out.join(format!("logs/{member}.log"));
+        // By this name it is still the same program if someone has rebuilt the file meanwhile.
+        let mut command = Command::new("/proc/self/exe");
+        command.arg("member").arg(serde_json::to_string(&member)?).arg(&stage.cast.out);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped());
+        command.stderr(File::options().create(true).append(true).open(&log)?);
+        let spawn = || command.spawn().with_context(|| format!("cannot start {member}"));
+        let mut child = stage.net.machine(stage.wire(member, now.line)).run(spawn)?;
+        let (output, stage) = (child.stdout.take().context("no pipe")?, stage.clone());
+        std::thread::spawn(move || {
+            let lines = BufReader::new(output).lines().map_while(Result::ok);
+            lines
+                .filter_map(|line| serde_json::from_str::<Note>(&line).ok())
+                .for_each(|it| stage.note(it));
+        });
+        let mut process = Self { child, log };
+        process.brief(now);
+        Ok(process)
+    }
+
+    /// A process that has ended cannot be signalled, and needs no signal.
+    fn signal(&self, signal: Signal) {
+        let _ = kill(Pid::from_raw(self.child.id() as i32), signal);
+    }
+}
+
+impl Node for Process {
+    fn freeze(&mut self, frozen: bool) {
+        self.signal(if frozen { Signal::SIGSTOP } else { Signal::SIGCONT });
+    }
+
+    fn brief(&mut self, circumstances: &Circumstances) {
+        if let (Some(input), Ok(line)) =
+            (&mut self.child.stdin, serde_json::to_string(circumstances))
+        {
+            // If it has died, its successor will be told.
+            let _ = input.write_all(format!("{line}\n").as_bytes());
+        }
+    }
+
+    fn dismiss(&mut self) {
+        self.signal(Signal::SIGTERM);
+    }
+
+    fn kill(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+
+    fn ended(&mut self) -> Option<String> {
+        let status = self.child.try_wait().ok()??;
+        let log = std::fs::read_to_string(&self.log).unwrap_or_default();
+        Some(format!("{status}: {}", log.lines().next_back().unwrap_or_default()))
+    }
+
+    fn pid(&self) -> Option<u32> {
+        Some(self.child.id())
+    }
+}
+
+impl Usage {
+    /// Asks the kernel.
+    pub fn of(pid: u32) -> Option<Self> {
+        const TICKS_PER_S: f64 = 100.0;
+        let read = |file| std::fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
+        let (status, stat) = (read("status")?, read("stat")?);
+        let bytes = |name| {
+            let line = status.lines().find_map(|line| line.strip_prefix(name))?;
+            Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+        };
+        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        let cpu_s = times.filter_map(|ticks| ticks.parse::<f64>().ok()).sum::<f64>() / TICKS_PER_S;
+        Some(Self { bytes: bytes("VmRSS:")?, peak_bytes: bytes("VmHWM:")?, cpu_s })
+    }
+}

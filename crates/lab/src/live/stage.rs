@@ -1,0 +1,246 @@
+//! One host's share of a run: its lines, its machines, and what it has seen.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, ensure};
+use indicatif::ProgressBar;
+use nix::mount::{MsFlags, mount};
+use parking_lot::{Condvar, Mutex};
+use rayon::prelude::*;
+use tollgate_checker::Recorder;
+use tollgate_protocol::{Contact, RelayId, codec};
+
+use super::address::Layout;
+use super::bulletin::Bulletin;
+use super::disk::Disk;
+use super::machine::Machine;
+use super::net::{Net, Wire};
+use super::observer::Observer;
+use super::quirks::true_time;
+use super::tally::Tally;
+use super::{Cast, Note, Timetable, events, habits, origin};
+use crate::population::Member;
+
+/// Everything that a host's threads share.
+pub struct Stage {
+    /// What is being run.
+    pub cast: Cast,
+    /// Which host this is.
+    pub layout: Layout,
+    /// How it agrees with the others.
+    pub bulletin: Bulletin,
+    /// Its lines.
+    pub net: Net,
+    /// The lab's own view of the ledger.
+    pub observer: Observer,
+    /// The checker's record, for the lab and for users.
+    pub recorder: Recorder,
+    /// What honest users have moved.
+    pub tally: Arc<Tally>,
+    /// Which relay is behind each name.
+    pub relays: HashMap<RelayId, usize>,
+    /// What the terminal shows.
+    pub progress: ProgressBar,
+    machines: BTreeMap<Member, Machine>,
+    timetable: OnceLock<Timetable>,
+    notes: Mutex<Vec<Note>>,
+    contacts: Mutex<BTreeMap<usize, Contact>>,
+    /// The lines that each event keeps users from.
+    blocked: Mutex<BTreeMap<usize, HashSet<Member>>>,
+    throttles: Mutex<HashMap<Member, f64>>,
+    over: (Mutex<bool>, Condvar),
+}
+
+impl Stage {
+    /// Builds this host's lines and disks, and opens the origins. No node runs yet.
+    pub fn build(
+        cast: Cast,
+        (layout, hosts): (Layout, Vec<SocketAddr>),
+        bulletin: Bulletin,
+        progress: ProgressBar,
+    ) -> anyhow::Result<Self> {
+        let (scenario, all) = (&cast.scenario, &cast.all);
+        std::fs::create_dir_all(cast.out.join("logs"))?;
+        std::fs::create_dir_all(cast.memory())?;
+        mount(Some("tmpfs"), &cast.memory(), Some("tmpfs"), MsFlags::empty(), None::<&str>)?;
+        let net = Net::build(scenario, all, (layout, hosts), &cast.memory())?;
+
+        let fragile = events::fragile(scenario, all);
+        let machine = |member| {
+            let size = if matches!(member, Member::Validator(_)) { 8 << 30 } else { 128 << 20 };
+            let disk = Disk::new(cast.home(member), fragile.contains(&member).then_some(size))?;
+            anyhow::Ok((member, Machine::new(member, disk, all.traits(member).clock_error_s)))
+        };
+        let here: Vec<_> = all.members().filter(|&member| layout.has(all, member)).collect();
+        let machines = here.into_par_iter().map(machine).collect::<Result<_, _>>();
+
+        let recorder =
+            Recorder::create(&cast.record(), &format!("host-{}", layout.here), true_time)?;
+        let observer = Observer::start(&cast, net.machine(Wire::Outside), recorder.clone())?;
+        let tally = Arc::new(Tally::new(&cast)?);
+        for (user, _) in all.users.iter().enumerate().filter(|(user, it)| {
+            it.traits.adversary.is_none() && layout.has(all, Member::User(*user))
+        }) {
+            tally.expect(&habits::sessions(scenario, all, user, false), scenario.size.epoch_s);
+        }
+        let credit = tally.clone();
+        observer.run(async move {
+            origin::serve(Arc::new(move |route, bytes| credit.moved(route, bytes)))
+        })??;
+        Ok(Self {
+            machines: machines.context("cannot make the disks")?,
+            relays: cast.relays_by_id(),
+            timetable: OnceLock::new(),
+            notes: Mutex::default(),
+            contacts: Mutex::default(),
+            blocked: Mutex::default(),
+            throttles: Mutex::default(),
+            over: Default::default(),
+            cast,
+            layout,
+            bulletin,
+            net,
+            observer,
+            recorder,
+            tally,
+            progress,
+        })
+    }
+
+    /// Starts the scenario's clock.
+    pub fn begin(&self, timetable: Timetable) {
+        self.timetable.get_or_init(|| timetable);
+        self.tally.begin(timetable);
+        self.machines().for_each(|machine| machine.change(|it| it.timetable = Some(timetable)));
+    }
+
+    /// The scenario's clock, once it has started.
+    pub fn timetable(&self) -> Timetable {
+        *self.timetable.wait()
+    }
+
+    /// Waits until a moment. Fails if the run ends first.
+    pub fn reach(&self, epoch: f64) -> anyhow::Result<()> {
+        let (wait, mut over) = (self.timetable().until(epoch), self.over.0.lock());
+        self.over.1.wait_while_for(&mut over, |over| !*over, wait);
+        ensure!(!*over, "the run is over");
+        Ok(())
+    }
+
+    /// Whether the run has ended.
+    pub fn over(&self) -> bool {
+        *self.over.0.lock()
+    }
+
+    /// Ends the run, and hands over what was seen.
+    pub fn end(&self) -> Vec<Note> {
+        *self.over.0.lock() = true;
+        self.over.1.notify_all();
+        self.machines.par_iter().for_each(|(_, machine)| machine.hold());
+        let mut notes = std::mem::take(&mut *self.notes.lock());
+        notes.extend(self.tally.notes());
+        notes
+    }
+
+    /// Notes something that was seen.
+    pub fn note(&self, note: Note) {
+        match note {
+            Note::Listening { relay, contact } => {
+                self.contacts
+                    .lock()
+                    .extend(codec::decode(&contact, contact.len()).map(|it| (relay, it)));
+            }
+            note => self.notes.lock().push(note),
+        }
+    }
+
+    /// Tells whoever is watching.
+    pub fn say(&self, what: String) {
+        let when = self.timetable.get().map_or(0.0, |timetable| timetable.now());
+        let control = self.cast.script.control.map(|it| format!("({it} control) "));
+        self.progress.suspend(|| eprintln!("{when:6.2}  {}{what}", control.unwrap_or_default()));
+    }
+
+    /// A member's machine, if it is on this host.
+    pub fn machine(&self, member: Member) -> Option<&Machine> {
+        self.machines.get(&member)
+    }
+
+    /// This host's machines.
+    pub fn machines(&self) -> impl Iterator<Item = &Machine> {
+        self.machines.values()
+    }
+
+    /// The wire behind which a member is, on the first or second of its lines.
+    pub fn wire(&self, member: Member, line: u8) -> Wire {
+        match member {
+            Member::Relay(index) => {
+                Wire::Own(Member::Relay(self.cast.all.relays[index].link), line)
+            }
+            Member::User(_) => Wire::Users,
+            other => Wire::Own(other, 0),
+        }
+    }
+
+    /// The relays on this host that a friend could recommend just now: listening, there, and not blocked.
+    pub fn recommendable(&self) -> Vec<Contact> {
+        let (now, mut contacts) = (self.timetable().now(), self.contacts.lock().clone());
+        contacts.retain(|&index, _| {
+            self.cast.all.relays[index].present_at(now) && !self.is_blocked(index)
+        });
+        contacts.into_values().collect()
+    }
+
+    /// Whether users are being kept from a relay.
+    pub fn is_blocked(&self, relay: usize) -> bool {
+        let line = Member::Relay(self.cast.all.relays[relay].link);
+        self.blocked.lock().values().any(|lines| lines.contains(&line))
+    }
+
+    /// Sets the lines that the event in this place keeps users from.
+    pub fn block(&self, place: usize, lines: HashSet<Member>) -> anyhow::Result<()> {
+        let link =
+            |member: &Member| if let Member::Relay(link) = *member { Some(link) } else { None };
+        ensure!(lines.iter().all(|it| link(it).is_some()), "only relays are blocked from users");
+        let mut blocked = self.blocked.lock();
+        blocked.insert(place, lines);
+        self.net.block(blocked.values().flatten().filter_map(link))?;
+        drop(blocked);
+        self.tally.strand(|relay| self.is_blocked(relay));
+        Ok(())
+    }
+
+    /// Multiplies the speed of these members' lines.
+    pub fn throttle(&self, lines: &HashSet<Member>, factor: f64) -> anyhow::Result<()> {
+        let shaped = |member: &Member| matches!(member, Member::Relay(_) | Member::Prober(_));
+        ensure!(lines.iter().all(shaped), "only relays and probers have links with a speed");
+        let mut throttles = self.throttles.lock();
+        for &member in lines {
+            let product = throttles.entry(member).or_insert(1.0);
+            *product *= factor.max(f64::MIN_POSITIVE);
+            let links = (0..2).filter_map(|line| self.net.link(Wire::Own(member, line)));
+            links.into_iter().try_for_each(|link| link.throttle(*product))?;
+        }
+        Ok(())
+    }
+
+    /// The validator that is leading now, the same on every host that asks on this occasion.
+    pub fn leader(&self, occasion: &str) -> anyhow::Result<Member> {
+        self.bulletin.agree(&format!("leader at {occasion}"), || {
+            self.observer.leader().map(Member::Validator)
+        })
+    }
+
+    /// Has a new reader verify the settled epochs.
+    pub fn audit(&self) -> anyhow::Result<()> {
+        if self.layout.here == 0 {
+            match self.observer.audit(&self.cast.out.join(Cast::NETWORK))? {
+                Ok(epochs) => self.say(format!("a new reader verified {epochs} epochs")),
+                Err(flaw) => self.note(Note::Violation(format!("a new reader found that {flaw}"))),
+            }
+        }
+        Ok(())
+    }
+}

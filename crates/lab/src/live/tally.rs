@@ -1,0 +1,262 @@
+//! What honest users have asked for, moved and signed for, as they and the origins saw it.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tollgate_protocol::{ByteCount, ChannelId, ChannelState, Terms, Timestamp};
+
+use super::habits::Session;
+use super::origin::Route;
+use super::quirks::true_time;
+use super::{Cast, Note, Timetable};
+
+/// One host's counts.
+#[derive(Debug)]
+pub struct Tally {
+    timetable: OnceLock<Timetable>,
+    /// In epochs. A control run counts over the same spans as the run that it is compared with.
+    partitions: Vec<(f64, f64)>,
+    /// Each relay's bytes: all of them, and those as the first hop.
+    relays: Vec<(AtomicU64, AtomicU64)>,
+    /// Bytes asked for and moved, in each second.
+    seconds: Vec<(AtomicU64, AtomicU64)>,
+    users: Vec<UserTally>,
+    channels: Mutex<HashMap<ChannelId, Channel>>,
+    outcomes: Mutex<BTreeMap<String, u64>>,
+    departures: Mutex<BTreeMap<String, u64>>,
+    stalls: Mutex<Vec<f32>>,
+    waits: Mutex<Vec<Note>>,
+}
+
+#[derive(Debug, Default)]
+struct UserTally {
+    partition_bytes: AtomicU64,
+    ran_dry: AtomicBool,
+    attention: Mutex<Attention>,
+    stranded: Notify,
+}
+
+#[derive(Debug, Default)]
+struct Attention {
+    /// The first hop of its latest bytes, while it is in a session.
+    entry: Option<usize>,
+    /// Since when it has had nothing, as a newcomer.
+    arrived: Option<Timestamp>,
+    /// Since when it has had nothing but from the relay that was blocked.
+    lost: Option<(Timestamp, usize)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Channel {
+    relay: usize,
+    signed: ByteCount,
+    saved: ByteCount,
+}
+
+impl Tally {
+    const MOST_STALLS: usize = 200_000;
+
+    /// Empty counts.
+    pub fn new(cast: &Cast) -> anyhow::Result<Self> {
+        let scenario = cast.script.original()?;
+        let epoch_s = scenario.size.epoch_s;
+        let cuts = scenario.events.iter().filter(|event| event.kind.cuts_settlement());
+        let seconds = ((scenario.epochs + 1) as f64 * epoch_s) as usize;
+        Ok(Self {
+            timetable: OnceLock::new(),
+            partitions: cuts
+                .map(|it| (it.starts(epoch_s), it.ends(epoch_s).unwrap_or(f64::MAX)))
+                .collect(),
+            relays: cast.all.relays.iter().map(|_| Default::default()).collect(),
+            seconds: (0..seconds).map(|_| Default::default()).collect(),
+            users: cast.all.users.iter().map(|_| UserTally::default()).collect(),
+            channels: Mutex::default(),
+            outcomes: Mutex::default(),
+            departures: Mutex::default(),
+            stalls: Mutex::default(),
+            waits: Mutex::default(),
+        })
+    }
+
+    /// Starts the clock.
+    pub fn begin(&self, timetable: Timetable) {
+        self.timetable.get_or_init(|| timetable);
+    }
+
+    /// Counts all that a user is going to ask for, whether or not it gets the chance.
+    pub fn expect(&self, sessions: &[Session], epoch_s: f64) {
+        for wish in sessions.iter().flat_map(|session| &session.wishes) {
+            let second = self.seconds.get((wish.at * epoch_s) as usize);
+            second.inspect(|it| {
+                _ = it.0.fetch_add(u64::from(wish.up) + u64::from(wish.down), Relaxed)
+            });
+        }
+    }
+
+    /// A client has left a relay.
+    pub fn left_relay(&self, why: impl std::fmt::Display) {
+        *self.departures.lock().entry(why.to_string()).or_default() += 1;
+    }
+
+    /// Bytes have proved right, at a user or at an origin.
+    pub fn moved(&self, route: Route, bytes: usize) {
+        let (bytes, relay) = (bytes as u64, |index: u32| self.relays.get(index as usize));
+        let (Some(user), Some(entry)) = (self.users.get(route.user as usize), relay(route.entry))
+        else {
+            return;
+        };
+        let exit = route.exit.and_then(relay).map(|exit| &exit.0);
+        let partition = self.partitioned().then_some(&user.partition_bytes);
+        let counts =
+            [Some(&entry.0), Some(&entry.1), exit, self.this_second().map(|it| &it.1), partition];
+        counts.into_iter().flatten().for_each(|count| _ = count.fetch_add(bytes, Relaxed));
+    }
+
+    /// Bytes have proved right at a user, which ends any wait of its.
+    pub fn received(&self, route: Route, bytes: usize) {
+        self.moved(route, bytes);
+        let (mut attention, entry) =
+            (self.users[route.user as usize].attention.lock(), route.entry as usize);
+        attention.entry = Some(entry);
+        let arrived = attention.arrived.take().map(|at| Note::FirstByte { wait_s: since(at) });
+        let lost = attention.lost.take_if(|(_, blocked)| *blocked != entry);
+        drop(attention);
+        for note in
+            arrived.into_iter().chain(lost.map(|(at, _)| Note::Recovered { wait_s: since(at) }))
+        {
+            self.waits.lock().push(note);
+        }
+    }
+
+    /// A newcomer has begun to wait for its first byte.
+    pub fn arrived(&self, user: usize, at: Timestamp) {
+        let mut attention = self.users[user].attention.lock();
+        attention.arrived = Some(at);
+    }
+
+    /// A user's session is over, so it has no relay to lose.
+    pub fn left(&self, user: usize) {
+        self.users[user].attention.lock().entry = None;
+    }
+
+    /// Starts the wait of every user whose relay has just been blocked.
+    pub fn strand(&self, blocked: impl Fn(usize) -> bool) {
+        for user in &self.users {
+            let mut attention = user.attention.lock();
+            if let Some(entry) = attention.entry.filter(|&entry| blocked(entry)) {
+                attention.lost.get_or_insert((true_time(), entry));
+                user.stranded.notify_one();
+            }
+        }
+    }
+
+    /// Waits until a user's relay is blocked.
+    pub async fn stranded(&self, user: usize) {
+        self.users[user].stranded.notified().await;
+    }
+
+    /// A transfer has ended, and at worst went silent for so long.
+    pub fn ended(&self, outcome: &str, stall_s: Option<f32>) {
+        *self.outcomes.lock().entry(outcome.to_owned()).or_default() += 1;
+        let mut stalls = self.stalls.lock();
+        if stalls.len() < Self::MOST_STALLS {
+            stalls.extend(stall_s);
+        }
+    }
+
+    /// An honest user is signing a receipt.
+    pub fn signed(&self, user: usize, relay: usize, terms: &Terms, total: ByteCount) {
+        if self.partitioned() {
+            self.users[user].ran_dry.store(total >= terms.deposit, Relaxed);
+        }
+        let mut channels = self.channels.lock();
+        let channel = channels.entry(terms.id).or_insert(Channel {
+            relay,
+            signed: total,
+            saved: ByteCount::ZERO,
+        });
+        channel.signed = channel.signed.max(total);
+    }
+
+    /// The channels on which less is known to be saved than was signed.
+    pub fn unsaved(&self) -> Vec<ChannelId> {
+        self.channels
+            .lock()
+            .iter()
+            .filter(|(_, it)| it.saved < it.signed)
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
+    /// Takes note of what the ledger has saved.
+    pub fn saved(&self, states: &[ChannelState]) {
+        let mut channels = self.channels.lock();
+        for state in states {
+            channels.entry(state.terms.id).and_modify(|channel| channel.saved = state.saved);
+        }
+    }
+
+    /// What users asked for and got in one epoch, in megabits a second.
+    pub fn mbps(&self, epoch: usize, epoch_s: f64) -> (f64, f64) {
+        let seconds =
+            self.seconds.iter().skip((epoch as f64 * epoch_s) as usize).take(epoch_s as usize);
+        let mbps = |count: &AtomicU64| count.load(Relaxed) as f64 * 8e-6 / epoch_s.floor();
+        seconds.fold((0.0, 0.0), |sum, (asked, moved)| (sum.0 + mbps(asked), sum.1 + mbps(moved)))
+    }
+
+    /// All the counts. A wait that has not ended counts as lasting until now.
+    pub fn notes(&self) -> Vec<Note> {
+        let mut saved = vec![0; self.relays.len()];
+        self.channels.lock().values().for_each(|channel| saved[channel.relay] += channel.saved.0);
+        let mut notes = std::mem::take(&mut *self.waits.lock());
+        for (relay, ((all, direct), saved)) in self.relays.iter().zip(saved).enumerate() {
+            let (delivered, direct) = (all.load(Relaxed), direct.load(Relaxed));
+            notes.extend((delivered + saved > 0).then_some(Note::Carried {
+                relay,
+                delivered,
+                direct,
+                saved,
+            }));
+        }
+        for (second, (asked, moved)) in self.seconds.iter().enumerate() {
+            notes.push(Note::Second {
+                second,
+                asked: asked.load(Relaxed),
+                moved: moved.load(Relaxed),
+            });
+        }
+        for (user, tally) in self.users.iter().enumerate() {
+            let (bytes, ran_dry) =
+                (tally.partition_bytes.load(Relaxed), tally.ran_dry.load(Relaxed));
+            let attention = tally.attention.lock();
+            notes.extend((bytes > 0).then_some(Note::Partitioned { user, bytes, ran_dry }));
+            notes.extend(attention.arrived.map(|at| Note::FirstByte { wait_s: since(at) }));
+            notes.extend(attention.lost.map(|(at, _)| Note::Recovered { wait_s: since(at) }));
+        }
+        let outcomes = std::mem::take(&mut *self.outcomes.lock());
+        notes.extend(
+            outcomes.into_iter().map(|(outcome, count)| Note::Transfers { outcome, count }),
+        );
+        let departures = std::mem::take(&mut *self.departures.lock());
+        notes.extend(departures.into_iter().map(|(why, count)| Note::Departures { why, count }));
+        notes.push(Note::Stalls { seconds: std::mem::take(&mut *self.stalls.lock()) });
+        notes
+    }
+
+    fn this_second(&self) -> Option<&(AtomicU64, AtomicU64)> {
+        self.seconds.get(true_time().ms_since(self.timetable.get()?.zero) as usize / 1_000)
+    }
+
+    fn partitioned(&self) -> bool {
+        let now = self.timetable.get().map_or(0.0, |timetable| timetable.now());
+        self.partitions.iter().any(|&(from, until)| (from..until).contains(&now))
+    }
+}
+
+fn since(moment: Timestamp) -> f64 {
+    true_time().ms_since(moment) as f64 / 1e3
+}

@@ -1,0 +1,251 @@
+//! One session of an honest user: it starts the client, and fetches and sends what it wishes to.
+//!
+//! It behaves like a patient application. It has a few transfers under way at most, checks bytes
+//! before it takes them, and takes up a broken transfer where it broke off.
+
+use std::cell::Cell;
+use std::collections::HashMap;
+use std::io::ErrorKind;
+use std::net::IpAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+use tollgate_checker::Entry;
+use tollgate_client::{Client, Config, Departure, Hooks, Introduction, Invitation};
+use tollgate_protocol::{ByteCount, ChannelId, RelayId, Terms};
+
+use super::cast::Control;
+use super::habits::{Session, Wish};
+use super::origin::{self, Route, Transfer};
+use super::{Note, Stage};
+use crate::population::Member;
+
+/// The outcome of a transfer that went well.
+pub const DONE: &str = "done";
+/// As many as a browser has to one site.
+const TRANSFERS_AT_ONCE: usize = 6;
+/// A transfer that is silent for this long is tried again.
+const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY: Duration = Duration::from_millis(250);
+
+/// One session.
+pub struct Visit<'a> {
+    stage: &'a Arc<Stage>,
+    user: usize,
+    session: &'a Session,
+    source: IpAddr,
+    data: &'a Path,
+    /// Told when a deposit has been spent to the end.
+    spent: Arc<Notify>,
+}
+
+impl<'a> Visit<'a> {
+    /// A session from this address, with the wallet in `data`.
+    pub fn new(
+        stage: &'a Arc<Stage>,
+        user: usize,
+        session: &'a Session,
+        source: IpAddr,
+        data: &'a Path,
+    ) -> Self {
+        Self { stage, user, session, source, data, spent: Arc::default() }
+    }
+
+    /// Waits for the session to begin, and sees it through. `vanish` takes the user off the network.
+    pub async fn make(&self, vanish: impl FnOnce()) -> anyhow::Result<()> {
+        let (Self { stage, user, session, .. }, timetable) = (self, self.stage.timetable());
+        timetable.reach(session.starts).await;
+        let arrives = stage.cast.all.users[*user].traits.arrives;
+        if arrives > 0.0 && session.starts == arrives && !self.data.exists() {
+            stage.tally.arrived(*user, timetable.moment(arrives));
+        }
+        // Whatever it wished for while its device was off is lost, save a newcomer's first wish.
+        let since = timetable.now() - 2.0 / timetable.epoch_s;
+        let Ok(client) = timeout(timetable.until(session.ends), self.start_client()).await else {
+            return Ok(());
+        };
+        let client = client?;
+        tokio::select! {
+            () = timetable.reach(session.ends) => {}
+            () = self.spent.notified(), if !session.tops_up => {}
+            _ = futures::future::join(self.browse(&client, since), self.knock(&client)) => {}
+        }
+        if session.silent {
+            vanish();
+        } else if let Err(error) = client.stop().await {
+            stage.tally.ended(&format!("stopping: {error}"), None);
+        }
+        Ok(())
+    }
+
+    async fn start_client(&self) -> anyhow::Result<Client> {
+        let (Self { stage, user, session, .. }, cast) = (self, &self.stage.cast);
+        let walled = cast.scenario.network.users_reach_only_relays;
+        loop {
+            let usual = Config::default();
+            let config = Config {
+                data: self.data.to_owned(),
+                invite: walled.then(|| self.invitation()),
+                source: Some(self.source),
+                relays_at_once: session
+                    .relays_at_once
+                    .map_or(usual.relays_at_once, |count| count.min(8)),
+                keep_relays: session.loyal,
+                first_channel_bytes: session
+                    .prepaid_bytes
+                    .map_or(usual.first_channel_bytes, ByteCount),
+                ..usual
+            };
+            let network = (!walled).then(|| (cast.network.clone(), cast.endpoints.clone()));
+            let (config, key) =
+                (cast.script.tune("client", config)?, cast.key(Member::User(*user)));
+            match Client::start_with(config, key, network, self.hooks()).await {
+                Ok(client) => return Ok(client),
+                Err(error) => stage.tally.ended(&format!("starting: {error}"), None),
+            }
+            sleep(4 * RETRY).await;
+        }
+    }
+
+    /// Three relays that a friend has been using, so one of them is an exit.
+    fn invitation(&self) -> Invitation {
+        let Stage { cast, relays, .. } = &**self.stage;
+        let exit = |relay| relays.get(&relay).is_some_and(|&index| cast.all.relays[index].exit);
+        let contacts = self.stage.recommendable().into_iter();
+        let mut known: Vec<_> =
+            contacts.map(|contact| Introduction { exit: exit(contact.relay), contact }).collect();
+        known.shuffle(&mut rand::rng());
+        known.iter().position(|it| it.exit).inspect(|&first| known.swap(0, first));
+        known.truncate(3);
+        Invitation { network: cast.network.id(), relays: known, gift: None }
+    }
+
+    fn hooks(&self) -> Hooks {
+        let (user, spent) = (self.user, self.spent.clone());
+        let latest = Arc::new(Mutex::new(HashMap::<RelayId, ChannelId>::new()));
+        let (stage, channels) = (self.stage.clone(), latest.clone());
+        let signed = move |terms: &Terms, total| {
+            stage.recorder.signed(terms.id, total);
+            stage
+                .relays
+                .get(&terms.relay)
+                .inspect(|&&relay| stage.tally.signed(user, relay, terms, total));
+            channels.lock().insert(terms.relay, terms.id);
+            if total >= terms.deposit {
+                spent.notify_one();
+            }
+        };
+        let stage = self.stage.clone();
+        let left = move |relay, why: &Departure| {
+            tracing::debug!(user, relay = stage.relays.get(&relay), %why, "left a relay");
+            stage.tally.left_relay(why);
+            let heard = stage.net.internet.weather().passes(Some(Member::User(user)), None);
+            if let Some(channel) = latest.lock().remove(&relay)
+                && heard
+                && matches!(why, Departure::Failed(_) | Departure::Stalling)
+            {
+                stage.recorder.note(Entry::CutOff { channel, why: why.to_string() });
+            }
+        };
+        let stage = self.stage.clone();
+        let pull = move |relay| {
+            let Some(relay) = stage.relays.get(&relay).map(|&index| &stage.cast.all.relays[index])
+            else {
+                return 1.0;
+            };
+            // With no probes there are no scores, so users go by what the scores should have been.
+            let unscored = stage.cast.script.control == Some(Control::Unprobed);
+            relay.pull * if unscored { relay.up_mbps.min(relay.claim_mbps) } else { 1.0 }
+        };
+        let stage = self.stage.clone();
+        Hooks {
+            pull: Some(Arc::new(pull)),
+            signed: Some(Arc::new(signed)),
+            left: Some(Arc::new(left)),
+            route: Some(Arc::new(move |route| stage.recorder.tap(&stage.cast.network, route))),
+        }
+    }
+
+    async fn browse(&self, client: &Client, since: f64) {
+        let timetable = self.stage.timetable();
+        let wishes = self
+            .session
+            .wishes
+            .iter()
+            .filter(|wish| wish.at >= since || wish.at == self.session.starts);
+        let wishes = stream::iter(wishes).then(|wish| async move {
+            timetable.reach(wish.at).await;
+            *wish
+        });
+        wishes.for_each_concurrent(TRANSFERS_AT_ONCE, |wish| self.grant(client, wish)).await;
+    }
+
+    /// A user whose relay is blocked wants something at once, so that its wait counts from the block.
+    async fn knock(&self, client: &Client) {
+        loop {
+            self.stage.tally.stranded(self.user).await;
+            self.grant(client, Wish::hello(0.0)).await;
+        }
+    }
+
+    async fn grant(&self, client: &Client, mut wish: Wish) {
+        while let Err(outcome) = self.attempt(client, &mut wish).await {
+            self.stage.tally.ended(&outcome, None);
+            sleep(RETRY).await;
+        }
+    }
+
+    /// Leaves in `wish` what is still wanted.
+    async fn attempt(&self, client: &Client, wish: &mut Wish) -> Result<(), String> {
+        let (stage, began, origin) = (self.stage, Instant::now(), origin::address(wish.origin));
+        let mut connection = client
+            .connect(&origin.ip().to_string(), origin.port())
+            .await
+            .map_err(|it| it.to_string())?;
+        let relays: Vec<_> =
+            connection.relays().iter().filter_map(|id| stage.relays.get(id).copied()).collect();
+        let &entry = relays.first().ok_or("the client used a relay that the lab does not know")?;
+        let route = Route {
+            user: self.user as u32,
+            entry: entry as u32,
+            exit: relays.get(1).map(|&it| it as u32),
+        };
+        let transfer =
+            Transfer { seed: rand::random(), up: wish.up, down: wish.down, route: Some(route) };
+
+        let (heard, stall) = (Cell::new(began), Cell::new(Duration::ZERO));
+        let checked = |bytes| {
+            stage.tally.received(route, bytes);
+            stall.set(stall.get().max(heard.replace(Instant::now()).elapsed()));
+            *wish = Wish { up: 0, down: wish.down - bytes as u32, ..*wish };
+        };
+        // An upload is silent until it is over, so it is given time for a slow link.
+        let patience = PATIENCE + Duration::from_millis(u64::from(transfer.up) / 50);
+        let silence = async {
+            while heard.get().elapsed() < patience {
+                tokio::time::sleep_until(heard.get() + patience).await;
+            }
+        };
+        let outcome = tokio::select! {
+            outcome = transfer.ask(&mut connection, checked) => outcome,
+            () = silence => Err(ErrorKind::TimedOut.into()),
+        };
+        match outcome {
+            Ok(()) => stage
+                .tally
+                .ended(DONE, (transfer.up <= transfer.down).then(|| stall.get().as_secs_f32())),
+            Err(ref error) if origin::is_wrong_bytes(error) => {
+                stage.note(Note::WrongBytes { user: self.user, relays });
+                connection.reject();
+            }
+            Err(_) => {}
+        }
+        outcome.map_err(|error| error.to_string())
+    }
+}
