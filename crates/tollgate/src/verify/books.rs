@@ -160,3 +160,66 @@ impl Books {
 fn require(holds: bool, breach: Breach) -> Result<(), Breach> {
     if holds { Ok(()) } else { Err(breach) }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::testing::Authority;
+    use tollgate_protocol::{Supply, Timestamp};
+
+    use super::*;
+
+    const RELAY: RelayId = RelayId([1; 32]);
+
+    /// Books in which the relay is owed 400 bytes and has 1,000 of cap, and a sound next epoch.
+    fn sound() -> (Books, EpochSummary, Vec<Payout>) {
+        let network = Authority::default().network().clone();
+        let summary = EpochSummary {
+            epoch: Epoch(0),
+            start_ms: Timestamp(0),
+            end_ms: Timestamp(network.params().epoch_ms),
+            previous: Digest::ZERO,
+            payouts: Digest::ZERO,
+            probes: Digest::ZERO,
+            supply: Supply { staked: network.genesis().issued(), ..Supply::default() },
+        };
+        let row = Payout {
+            relay: RELAY,
+            signed_bytes: ByteCount(900),
+            probe_bytes: ByteCount(100),
+            paid_bytes: ByteCount(1_000),
+            burned_bytes: ByteCount::ZERO,
+            held_bytes: ByteCount(200),
+            spare_cap_bytes: ByteCount::ZERO,
+            amount: Amount(980),
+            fee: Amount(20),
+            capacity_bps: None,
+            measured_epoch: None,
+        };
+        let mut books = Books::new(network);
+        let standing = Standing { held: ByteCount(400), cap: ByteCount(1_000), score: None };
+        books.relays.insert(RELAY, standing);
+        (books, summary, vec![row])
+    }
+
+    #[test]
+    fn each_way_of_cooking_the_books_is_caught_by_name() {
+        type Cooking = fn(&mut EpochSummary, &mut Vec<Payout>);
+        let cases: [(Cooking, _); 10] = [
+            (|_, _| {}, Ok(())),
+            (|summary, _| summary.previous = Digest([1; 32]), Err(Breach::Chain)),
+            (|summary, _| summary.end_ms.0 -= 1, Err(Breach::Chain)),
+            (|summary, _| summary.supply.fees.0 += 1, Err(Breach::Supply)),
+            (|_, rows| rows.push(rows[0]), Err(Breach::Order)),
+            (|_, rows| rows.clear(), Err(Breach::Sum(RELAY))),
+            (|_, rows| rows[0].held_bytes.0 -= 1, Err(Breach::Sum(RELAY))),
+            (|_, rows| rows[0].paid_bytes.0 += 1, Err(Breach::Cap(RELAY))),
+            (|_, rows| rows[0].amount.0 += 1, Err(Breach::Fee(RELAY))),
+            (|_, rows| rows[0].capacity_bps = Some(Rate(1)), Err(Breach::Score(RELAY))),
+        ];
+        for (cook, expected) in cases {
+            let (mut books, mut summary, mut rows) = sound();
+            cook(&mut summary, &mut rows);
+            assert_eq!(books.enter(&summary, &rows, &[], None), expected);
+        }
+    }
+}
