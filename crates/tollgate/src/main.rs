@@ -1,6 +1,7 @@
 //! The `tollgate` program: every kind of node, and the commands that people run beside them.
 
 mod client;
+mod devnet;
 mod found;
 mod output;
 mod prober;
@@ -35,6 +36,7 @@ Set TOLLGATE_LOG=tollgate=debug for more detail in the logs.";
 
 #[derive(Subcommand)]
 enum Command {
+    Devnet(devnet::Arguments),
     Client(client::Arguments),
     Found(found::Arguments),
     Prober(prober::Arguments),
@@ -71,6 +73,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(client::run(arguments, output))
         }
+        Command::Devnet(arguments) => runtime()?.block_on(devnet::run(arguments, output)),
         Command::Found(arguments) => found::run(arguments, output),
         Command::Prober(arguments) => runtime()?.block_on(prober::run(arguments, output)),
         Command::Validator(command) => runtime()?.block_on(validator::run(command)),

@@ -1,0 +1,154 @@
+//! `tollgate devnet`: a whole network on this machine, each node its own process.
+//!
+//! Nothing here is a shortcut that a real network lacks. Validators hold the real key ceremony, the
+//! others bond and find each other through the ledger, and each node runs from an ordinary
+//! configuration file that can be read as an example.
+
+mod fleet;
+mod layout;
+mod ports;
+mod sample;
+mod ticker;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use indicatif::ProgressBar;
+use tollgate_node::files::{self, FolderLock};
+use tollgate_node::{config, process};
+use tollgate_uplink::Uplink;
+
+use self::fleet::{Fleet, Node};
+use self::layout::Layout;
+use self::ports::Ports;
+use crate::output::Output;
+
+/// Run a whole network on this machine, until interrupted.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  tollgate devnet\n  tollgate devnet --relays 20 --epoch 1m")]
+pub struct Arguments {
+    /// Where the nodes keep their files. An earlier devnet there is replaced.
+    #[arg(long, default_value = "devnet")]
+    dir: PathBuf,
+    /// How often relays are measured and paid.
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    epoch: Duration,
+    /// How many validators. It takes four to survive the loss of one.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=64))]
+    validators: u16,
+    /// How many relays.
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
+    relays: u16,
+    /// How many probers. With none, every score is withheld.
+    #[arg(long, default_value_t = 9)]
+    probers: u16,
+    /// How many clients, each with credit for 100 GB.
+    #[arg(long, default_value_t = 1)]
+    clients: u16,
+    /// The speed that each relay claims, and holds itself to.
+    #[arg(long, default_value_t = 50.0)]
+    relay_mbps: f64,
+}
+
+pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let stop = process::stop_signal()?;
+    let (folder, _lock) = claim_folder(&arguments.dir)?;
+    let (mut fleet, mut ports) = (Fleet::default(), Ports::default());
+    let result = tokio::select! {
+        () = stop => Ok(()),
+        result = operate(&arguments, &folder, &mut ports, &mut fleet, output) => result,
+    };
+    fleet.stop().await;
+    result
+}
+
+async fn operate(
+    arguments: &Arguments,
+    folder: &Path,
+    ports: &mut Ports,
+    fleet: &mut Fleet,
+    output: Output,
+) -> anyhow::Result<()> {
+    let progress = ProgressBar::new_spinner().with_message("holding the key ceremony");
+    progress.enable_steady_tick(Duration::from_millis(100));
+    let layout = Layout::write(arguments, folder, ports)?;
+    layout.found().await?;
+    // Each stage needs the one before. Starting all at once would work, through noisy retries.
+    for stage in layout.nodes.chunk_by(|a, b| a.role == b.role) {
+        progress.set_message(format!("starting {}s", stage[0].role));
+        stage.iter().try_for_each(|node| fleet.start(node.clone()))?;
+        tokio::select! {
+            death = fleet.death() => bail!(death),
+            ready = all_healthy(stage) => ready?,
+        }
+    }
+    progress.finish_and_clear();
+
+    let nodes = fleet.nodes().to_vec();
+    let listing = serde_json::json!({ "nodes": nodes });
+    files::write(&folder.join("devnet.json"), &serde_json::to_vec_pretty(&listing)?)?;
+    output.show(&listing, welcome(arguments, &nodes, &sample::serve(ports.next()?)?))?;
+
+    let (network, endpoints) = config::load_network(&layout.network_file)?;
+    let uplink = Uplink::direct(network, &endpoints, None);
+    let mourn = async {
+        loop {
+            let death = fleet.death().await;
+            output.show(&serde_json::json!({ "died": death }), &death)?;
+        }
+    };
+    tokio::select! {
+        result = ticker::follow(&uplink, &nodes, output) => result,
+        result = mourn => result,
+    }
+}
+
+/// Takes a folder that is empty, or holds only an earlier devnet, which it clears away.
+fn claim_folder(folder: &Path) -> anyhow::Result<(PathBuf, FolderLock)> {
+    const MARK: &str = ".devnet";
+    files::create_folder(folder)?;
+    let folder = folder.canonicalize()?;
+    let entries = fs::read_dir(&folder)?.collect::<Result<Vec<_>, _>>()?;
+    ensure!(
+        entries.is_empty() || folder.join(MARK).exists(),
+        "{} is not empty, and is not a devnet's; choose another --dir",
+        folder.display(),
+    );
+    let lock = FolderLock::take(&folder.join(MARK))?;
+    for entry in entries.iter().filter(|it| Layout::writes(&it.file_name().to_string_lossy())) {
+        let path = entry.path();
+        if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+    }
+    Ok((folder, lock))
+}
+
+async fn all_healthy(nodes: &[Node]) -> anyhow::Result<()> {
+    const LONGEST_START: Duration = Duration::from_secs(90);
+    for node in nodes {
+        let healthy = async {
+            while !node.is_healthy().await {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let late = || format!("{} did not become ready; see {}", node.name, node.log.display());
+        tokio::time::timeout(LONGEST_START, healthy).await.ok().with_context(late)?;
+    }
+    Ok(())
+}
+
+fn welcome(arguments: &Arguments, nodes: &[Node], sample: &str) -> String {
+    let Arguments { dir, epoch, .. } = arguments;
+    let mut lines = vec![format!("Tollgate is running, with its files in {}:", dir.display())];
+    for role in nodes.chunk_by(|a, b| a.role == b.role) {
+        let roles = format!("{}{}", role[0].role, if role.len() == 1 { "" } else { "s" });
+        lines.push(format!("{:4} {roles:11} {}", role.len(), role[0].api));
+    }
+    if let Some(socks) = nodes.iter().find_map(|node| node.socks) {
+        lines.push(format!("\nTry:  curl -o /dev/null --socks5-hostname {socks} {sample}"));
+    }
+    let epoch = humantime::format_duration(*epoch);
+    lines.push(format!("\nRelays are measured and paid every {epoch}. Ctrl-C stops everything."));
+    lines.join("\n")
+}
