@@ -88,6 +88,12 @@ impl Home {
             self.network.as_ref().map(std::path::absolute).transpose()?.or(config.network);
         Ok((folder, config))
     }
+
+    /// The configuration, ready for use.
+    pub fn load(&self) -> anyhow::Result<Config> {
+        let (folder, config) = self.read()?;
+        Ok(config.within(&folder))
+    }
 }
 
 const FILE: &str = "client.toml";

@@ -8,6 +8,7 @@ mod prober;
 mod relay;
 mod validator;
 mod verify;
+mod wallet;
 
 use std::process::ExitCode;
 
@@ -44,6 +45,7 @@ enum Command {
     Validator(validator::Command),
     Relay(relay::Arguments),
     Verify(verify::Arguments),
+    Wallet(wallet::Arguments),
     /// Print a shell's completions.
     #[command(after_help = "Example:\n  source <(tollgate completions bash)")]
     Completions {
@@ -79,6 +81,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Validator(command) => runtime()?.block_on(validator::run(command)),
         Command::Relay(arguments) => relay::run(arguments, output),
         Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),
+        Command::Wallet(arguments) => runtime()?.block_on(wallet::run(arguments, output)),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "tollgate", &mut script);

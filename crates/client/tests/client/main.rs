@@ -1,0 +1,6 @@
+//! The client against the real ledger and directory, with one hand standing in for the quorum.
+
+#![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
+
+mod chain;
+mod wallet;

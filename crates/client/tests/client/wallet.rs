@@ -1,0 +1,362 @@
+//! Whatever happens to a wallet's disk or to its way to the ledger, every unit is accounted for.
+//!
+//! Time is virtual, so these run through weeks of epochs.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+use tollgate_client::{Change, ChannelSize, Gift, Wallet, WalletError, key_of, phrase_of};
+use tollgate_protocol::rpc::Request;
+use tollgate_protocol::*;
+use tollgate_tunnel::Funding;
+use tollgate_uplink::Uplink;
+
+use crate::chain::{Chain, Fate};
+
+const EPOCH: Duration = Duration::from_secs(10);
+const GENERATION_EPOCHS: u32 = 40;
+const FUNDS: Amount = Amount(8 << 30);
+const GIFT: Amount = Amount(1 << 30);
+const SIZE: ChannelSize = ChannelSize::FIRST;
+
+struct World {
+    chain: Arc<Chain>,
+    key: SecretKey,
+    relay: SecretKey,
+    gift: Gift,
+    folder: TempDir,
+}
+
+impl World {
+    async fn new(funds: Amount) -> Self {
+        let params = Params {
+            generation_epochs: GENERATION_EPOCHS.into(),
+            channel_epochs: 8,
+            claim_epochs: 2,
+            closed_epochs: 2,
+            ..Params::for_epoch_ms(EPOCH.as_millis() as u64)
+        };
+        let (key, relay, gift) = (SecretKey::generate(), SecretKey::generate(), Gift::new(GIFT));
+        let stake = params.relay_stake;
+        let chain =
+            Chain::start(params, &[(key.id(), funds), (relay.id(), stake), (gift.account(), GIFT)]);
+        let enrol = Action::Relay { stake, claim: Rate::mbps(50), tag: AddressTag([0; 16]) };
+        let uplink = chain.uplink();
+        uplink.submit(uplink.sign_order(&relay, enrol).await.unwrap()).await.unwrap();
+        Self { chain, key, relay, gift, folder: tempfile::tempdir().unwrap() }
+    }
+
+    async fn wallet(&self) -> Wallet {
+        self.wallet_in(self.folder.path(), self.chain.uplink()).await
+    }
+
+    /// Waits for any wallet that was dropped to let go of the folder.
+    async fn wallet_in(&self, folder: &Path, uplink: Uplink) -> Wallet {
+        sleep(Duration::from_millis(1)).await;
+        Wallet::open(self.key.clone(), folder, uplink).unwrap()
+    }
+
+    async fn open(&self, wallet: &Wallet) -> Result<Funding, WalletError> {
+        wallet.open_channel(self.relay.id(), SIZE).await
+    }
+
+    /// The relay saves a total, and closes the channel if asked.
+    async fn claim(&self, channel: &Funding, total: u64, close: bool) {
+        let network = self.chain.network().id();
+        let receipts = vec![*Receipt::sign(network, &channel.key, ByteCount(total))];
+        let claims =
+            Claims { receipts, close: close.then(|| channel.key.id()).into_iter().collect() };
+        self.chain
+            .uplink()
+            .submit(Transaction::Claims(Signed::new(network, &self.relay, claims)))
+            .await
+            .unwrap();
+    }
+
+    /// Lets every channel end, and checks that the wallet then holds every note that the ledger has
+    /// out, and that all else went to the relay or to fees. It returns what was spent so.
+    async fn audit(&self, wallet: &Wallet) -> Amount {
+        sleep(36 * EPOCH).await;
+        let balance = wallet.refresh().await.unwrap();
+        let supply = self.chain.ledger(|ledger| ledger.supply());
+        let account = |id| self.chain.ledger(|ledger| ledger.account(id)).balance;
+        assert_eq!(
+            (balance.channels, balance.returning, supply.escrow),
+            Default::default(),
+            "{balance:?}"
+        );
+        assert_eq!(balance.notes, supply.notes, "notes are lost, or counted twice");
+        let others = account(self.relay.id()) + account(self.gift.account());
+        assert_eq!(balance.account + others, supply.accounts, "change was left behind");
+        supply.fees + supply.held + supply.burned
+    }
+
+    fn fee(&self, channels: u64) -> Amount {
+        Amount(channels * self.chain.network().params().open_fee.0)
+    }
+
+    fn copy_of_folder(&self) -> TempDir {
+        let copy = tempfile::tempdir().unwrap();
+        std::fs::copy(self.folder.path().join("wallet"), copy.path().join("wallet")).unwrap();
+        copy
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_comes_back_as_notes_and_nothing_in_the_log_joins_a_channel_to_the_account() {
+    let world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    let channel = world.open(&wallet).await.unwrap();
+    world.claim(&channel, 5 << 20, true).await;
+    wallet.give_back(channel.key.id(), Change::Notes);
+    assert_eq!(world.audit(&wallet).await, world.fee(1) + Amount(5 << 20));
+    assert_eq!(wallet.channels()[0].signed_bytes, ByteCount(5 << 20));
+    for transaction in world.chain.log() {
+        let bytes = codec::encode(&transaction);
+        let names = |key: &SecretKey| bytes.windows(32).any(|it| it == key.public().0);
+        assert!(!(names(&world.key) && names(&channel.key)), "{transaction:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_notes_in_stock_an_opening_is_the_only_thing_that_the_ledger_sees() {
+    let world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    wallet.expect(SIZE, 8);
+    sleep(EPOCH).await;
+    let before = world.chain.log().len();
+    world.open(&wallet).await.unwrap();
+    sleep(EPOCH).await;
+    let mut seen = world.chain.log().split_off(before);
+    seen.retain(|it| !matches!(it, Transaction::Beacon(_)));
+    assert!(matches!(seen[..], [Transaction::Spend(_)]), "{seen:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seat_opens_a_hundred_at_once_and_takes_the_change_into_its_account() {
+    let world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    let opened =
+        futures::future::try_join_all((0..100).map(|_| world.open(&wallet))).await.unwrap();
+    assert_eq!(opened.iter().map(|it| it.key.public()).collect::<BTreeSet<_>>().len(), 100);
+    for channel in &opened {
+        world.claim(channel, 1 << 20, true).await;
+        wallet.give_back(channel.key.id(), Change::Account);
+    }
+    assert_eq!(world.audit(&wallet).await, world.fee(100) + Amount(100 << 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_opening_whose_answer_is_lost_is_paid_for_once() {
+    let (world, deaf) = (World::new(FUNDS).await, Arc::new(AtomicBool::new(true)));
+    let is_deaf = deaf.clone();
+    let uplink = world.chain.uplink_with(move |request| match request {
+        Request::Submit(Transaction::Spend(_)) if is_deaf.load(Relaxed) => Fate::LoseAnswer,
+        _ => Fate::Answer,
+    });
+    let wallet = world.wallet_in(world.folder.path(), uplink).await;
+    for _ in 0..5 {
+        assert!(matches!(world.open(&wallet).await, Err(WalletError::Ledger(_))));
+        sleep(EPOCH / 10).await;
+    }
+    deaf.store(false, Relaxed);
+    sleep(EPOCH).await;
+    assert_eq!(wallet.open_to(world.relay.id()).len(), 1);
+    assert_eq!(world.audit(&wallet).await, world.fee(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_phrase_alone_brings_back_notes_open_channels_and_change() {
+    let mut world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    wallet.expect(SIZE, 8);
+    let (open, closed) = (world.open(&wallet).await.unwrap(), world.open(&wallet).await.unwrap());
+    drop(wallet);
+    world.claim(&open, 3 << 20, false).await;
+    world.claim(&closed, 7 << 20, true).await;
+
+    world.key = key_of(&phrase_of(&world.key)).unwrap();
+    world.folder = tempfile::tempdir().unwrap();
+    let wallet = world.wallet().await;
+    wallet.catch_up().await.unwrap();
+    let found = wallet.open_to(world.relay.id());
+    assert_eq!(
+        (found.len(), found[0].key.public(), found[0].signed),
+        (1, open.key.public(), ByteCount(3 << 20))
+    );
+    assert_eq!(world.audit(&wallet).await, world.fee(2) + Amount(10 << 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_is_found_even_after_the_mint_has_forgotten_its_note() {
+    let mut world = World::new(SIZE.value()).await;
+    world.open(&world.wallet().await).await.unwrap();
+    sleep(5 * GENERATION_EPOCHS * EPOCH).await;
+    world.folder = tempfile::tempdir().unwrap();
+    let wallet = world.wallet().await;
+    assert_eq!(wallet.restore().await.unwrap().total(), SIZE.value() - world.fee(1));
+    assert_eq!(world.audit(&wallet).await, world.fee(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_record_is_rebuilt() {
+    let world = World::new(FUNDS).await;
+    world.open(&world.wallet().await).await.unwrap();
+    let wallet = world.wallet().await;
+    wallet.stop().await.unwrap();
+    drop(wallet);
+    std::fs::write(world.folder.path().join("wallet"), [0x55; 4096]).unwrap();
+    assert_eq!(world.audit(&world.wallet().await).await, world.fee(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_backup_opens_new_channels_and_finds_those_that_it_missed() {
+    let world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    wallet.expect(SIZE, 8);
+    world.open(&wallet).await.unwrap();
+    let backup = world.copy_of_folder();
+    for _ in 0..3 {
+        world.claim(&world.open(&wallet).await.unwrap(), 1 << 20, true).await;
+    }
+    drop(wallet);
+    sleep(4 * EPOCH).await;
+    let wallet = world.wallet_in(backup.path(), world.chain.uplink()).await;
+    world.open(&wallet).await.unwrap();
+    assert_eq!(world.audit(&wallet).await, world.fee(5) + Amount(3 << 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_devices_with_one_wallet_both_work_and_lose_nothing() {
+    let world = World::new(FUNDS).await;
+    let first = world.wallet().await;
+    first.expect(SIZE, 4);
+    world.open(&first).await.unwrap();
+    let copy = world.copy_of_folder();
+    let second = world.wallet_in(copy.path(), world.chain.uplink()).await;
+    second.expect(SIZE, 4);
+    let larger = SIZE.grown();
+    for _ in 0..3 {
+        tokio::try_join!(world.open(&first), second.open_channel(world.relay.id(), larger))
+            .unwrap();
+        tokio::try_join!(world.open(&first), world.open(&second)).unwrap();
+        sleep(EPOCH / 2).await;
+    }
+    drop(second);
+    first.restore().await.unwrap();
+    assert!(world.audit(&first).await <= world.fee(13));
+}
+
+#[tokio::test(start_paused = true)]
+async fn notes_outlive_their_generation() {
+    let world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    wallet.expect(SIZE, 40);
+    sleep(3 * GENERATION_EPOCHS * EPOCH).await;
+    assert_eq!(world.audit(&wallet).await, Amount::ZERO);
+    assert!(wallet.balance().notes >= Amount(40 * SIZE.value().0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_wallet_says_so_and_a_large_note_is_broken_for_a_small_need() {
+    let world = World::new(SIZE.value()).await;
+    let wallet = world.wallet().await;
+    wallet.expect(SIZE, 1);
+    sleep(EPOCH).await;
+    assert_eq!(wallet.balance().notes, SIZE.value());
+    wallet.buy_pass().await.unwrap();
+    let available = SIZE.value() - wallet.pass_size().value();
+    let error = world.open(&wallet).await.unwrap_err();
+    assert!(
+        matches!(error, WalletError::Empty { available: it, .. } if it == available),
+        "{error}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_the_ledger_does_not_know_costs_nothing() {
+    let world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    let error = wallet.open_channel(RelayId([1; 32]), SIZE).await.unwrap_err();
+    assert!(error.to_string().contains("no such relay"), "{error}");
+    assert_eq!(world.audit(&wallet).await, Amount::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gift_is_taken_whole_and_once() {
+    let world = World::new(Amount::ZERO).await;
+    let wallet = world.wallet().await;
+    wallet.expect(SIZE, 4);
+    for _ in 0..2 {
+        wallet.redeem(world.gift).await.unwrap();
+    }
+    assert_eq!(world.audit(&wallet).await, Amount::ZERO);
+    assert_eq!(wallet.balance().total(), GIFT);
+
+    let folder = tempfile::tempdir().unwrap();
+    let late = Wallet::open(SecretKey::generate(), folder.path(), world.chain.uplink()).unwrap();
+    late.expect(SIZE, 4);
+    assert!(matches!(late.redeem(world.gift).await, Err(WalletError::SpentGift)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_serves_one_key_and_one_process() {
+    let world = World::new(FUNDS).await;
+    let (wallet, folder) = (world.wallet().await, world.folder.path());
+    let other = || Wallet::open(SecretKey::generate(), folder, world.chain.uplink()).err();
+    assert!(matches!(other(), Some(WalletError::File(_))));
+    wallet.stop().await.unwrap();
+    drop(wallet);
+    sleep(EPOCH).await;
+    assert!(matches!(other(), Some(WalletError::ForeignFolder)));
+}
+
+/// A wallet is killed at any moment, over a route that loses and hides things, again and again.
+#[tokio::test(start_paused = true)]
+async fn crashes_and_a_lying_route_lose_nothing() {
+    for seed in 0..12 {
+        let world = World::new(FUNDS).await;
+        let dice = Arc::new(Mutex::new(StdRng::seed_from_u64(seed)));
+        let roll = |sides: u64| dice.lock().random_range(0..sides);
+        let mut signed = Amount::ZERO;
+        let mut seen = BTreeSet::new();
+        for _ in 0..10 {
+            let (dice, fates) =
+                (dice.clone(), [Fate::LoseRequest, Fate::LoseAnswer, Fate::HideNotes]);
+            let fate = move |_: &Request| {
+                *fates.get(dice.lock().random_range(0..12)).unwrap_or(&Fate::Answer)
+            };
+            let wallet = world.wallet_in(world.folder.path(), world.chain.uplink_with(fate)).await;
+            wallet.expect(SIZE, 2);
+            let work = async {
+                tokio::join!(world.open(&wallet), wallet.redeem(world.gift), sleep(EPOCH))
+            };
+            let life = if roll(3) == 0 { roll(8000) } else { roll(60) };
+            timeout(Duration::from_millis(life), work).await.ok();
+            let open = wallet.open_to(world.relay.id());
+            drop(wallet);
+            for channel in open.iter().filter(|it| seen.insert(it.key.public())) {
+                world.claim(channel, 1 << 20, roll(2) == 0).await;
+                signed += Amount(1 << 20);
+            }
+        }
+        let spent = world.audit(&world.wallet().await).await;
+        let opening = |it: Transaction| match it {
+            Transaction::Spend(Spend { notes, purpose: Purpose::Channel(_), .. }) => {
+                Some(notes[0].key)
+            }
+            _ => None,
+        };
+        let channels: BTreeSet<_> = world.chain.log().into_iter().filter_map(opening).collect();
+        assert!(channels.len() <= 10, "seed {seed}");
+        assert_eq!(spent, world.fee(channels.len() as u64) + signed, "seed {seed}");
+    }
+}

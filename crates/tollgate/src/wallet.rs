@@ -1,0 +1,369 @@
+//! `tollgate wallet`: an account's money. All but `restore` can run beside the client that uses it.
+
+mod amount;
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use clap::{Args, Subcommand, ValueEnum};
+use indicatif::ProgressBar;
+use serde_json::json;
+use tollgate_client::{
+    Access, Balance, Config, Gift, Invitation, Wallet, WalletError, key_of, phrase_of,
+};
+use tollgate_node::files;
+use tollgate_protocol::{
+    AccountId, AccountState, Action, Amount, Endpoint, Fact, Rate, Role, SecretKey,
+};
+use tollgate_uplink::{Backoff, CallError, Uplink};
+
+use crate::client::Home;
+use crate::output::Output;
+
+/// See, send, give, back up and stake credit.
+#[derive(Args)]
+#[command(after_help = "\
+Examples:
+  tollgate wallet balance
+  tollgate wallet gift 2GB --invite        A link that lets a friend join, with credit
+  tollgate wallet redeem tollgate-gift:AQ…
+  tollgate wallet backup                   24 words that bring everything back
+  tollgate wallet send 7f3a… 500MB --key relay.key --network network.toml")]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    home: Home,
+    /// Use this key, such as a relay's, instead of the client's.
+    #[arg(long, global = true, value_name = "FILE")]
+    key: Option<PathBuf>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Show the account and where its credit is.
+    Balance,
+    /// Send credit to an account. Anyone can see the transfer.
+    Send {
+        /// The account, as its owner's `wallet balance` shows it.
+        to: AccountId,
+        /// Such as 500MB or 2.5GB.
+        #[arg(value_parser = amount::parse)]
+        amount: Amount,
+    },
+    /// Make a link that carries credit. Redeeming it yourself takes it back.
+    Gift {
+        /// Such as 500MB or 2.5GB.
+        #[arg(value_parser = amount::parse)]
+        amount: Amount,
+        /// Make it an invitation too, for someone who is not on the network yet.
+        #[arg(long)]
+        invite: bool,
+    },
+    /// Make an invitation with no credit in it.
+    Invite,
+    /// Take the credit of a gift or an invitation.
+    Redeem {
+        /// The link.
+        link: String,
+    },
+    /// Show the seed phrase. Whoever has it has the money.
+    Backup,
+    /// Read a seed phrase from standard input, and find its money again.
+    Restore,
+    /// Bond credit for a role. Relays and probers also do this by themselves when they start.
+    Stake {
+        #[command(subcommand)]
+        role: Stake,
+    },
+    /// Leave a role. The stake comes back after the unbonding delay.
+    Unstake {
+        /// Which.
+        role: RoleName,
+    },
+}
+
+#[derive(Subcommand)]
+enum Stake {
+    /// As a relay. Run this on the relay's own line.
+    Relay {
+        #[command(flatten)]
+        bond: Bond,
+        /// The speed to claim.
+        #[arg(long)]
+        claim_mbps: u64,
+    },
+    /// As a prober's seat, which is drawn in proportion to its stake.
+    Seat {
+        #[command(flatten)]
+        bond: Bond,
+        /// What its measurers can pull together.
+        #[arg(long)]
+        link_mbps: u64,
+    },
+    /// As a validator.
+    Validator {
+        #[command(flatten)]
+        bond: Bond,
+        /// Where other validators reach it.
+        #[arg(long, value_name = "HOST:PORT")]
+        peers: String,
+        /// Where everyone else does.
+        #[arg(long, value_name = "HOST:PORT")]
+        api: String,
+    },
+}
+
+#[derive(Args)]
+struct Bond {
+    /// The whole bond, counting what is there already [default: the least allowed].
+    #[arg(value_parser = amount::parse)]
+    stake: Option<Amount>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum RoleName {
+    Relay,
+    Seat,
+    Validator,
+}
+
+pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let Arguments { command, home, key } = arguments;
+    let mut config = home.load()?;
+    let is_clients = key.is_none();
+    config.key = key.unwrap_or(config.key);
+    let owner = async || Owner::of(&config, output).await;
+    match command {
+        Command::Balance => {
+            let saved = is_clients.then(|| Wallet::saved_balance(&config.data)).transpose()?;
+            owner().await?.balance(saved.unwrap_or_default()).await
+        }
+        Command::Send { to, amount } => owner().await?.send(to, amount).await,
+        Command::Gift { amount, invite } => owner().await?.gift(&config, amount, invite).await,
+        Command::Invite => {
+            let link = owner().await?.invitation()?;
+            output.show(&json!({ "link": link }), link)
+        }
+        Command::Redeem { link } => {
+            let invitation =
+                link.trim().starts_with("tollgate:").then(|| link.parse::<Invitation>());
+            let invitation = invitation.transpose()?;
+            let gift = match &invitation {
+                Some(invitation) => {
+                    invitation.gift.context("that invitation has no credit in it")?
+                }
+                None => link.parse()?,
+            };
+            let config = Config { invite: invitation.or(config.invite.clone()), ..config.clone() };
+            Owner::of(&config, output).await?.redeem(gift).await
+        }
+        Command::Backup => {
+            let phrase = phrase_of(&read_key(&config)?);
+            let advice = "Write these words on paper. Whoever has them has your credit.";
+            output.show(&json!({ "phrase": phrase }), format_args!("{phrase}\n\n{advice}"))
+        }
+        Command::Restore => restore(&config, is_clients, output).await,
+        Command::Stake { role } => owner().await?.stake(role).await,
+        Command::Unstake { role } => owner().await?.unstake(role).await,
+    }
+}
+
+/// A key, and its way to the ledger.
+struct Owner {
+    key: SecretKey,
+    access: Access,
+    output: Output,
+}
+
+impl Owner {
+    async fn of(config: &Config, output: Output) -> anyhow::Result<Self> {
+        let key = read_key(config)?;
+        Ok(Self { key, access: Access::find(config, None, None).await?, output })
+    }
+
+    async fn balance(&self, saved: Balance) -> anyhow::Result<()> {
+        let id: AccountId = self.key.id();
+        let account = persist("Reading the account", || self.uplink().account(id)).await?;
+        let balance = Balance { account: account.balance, ..saved };
+        let mut lines =
+            vec![format!("Account {id}"), format!("{:>10}  of credit in all", balance.total())];
+        let parts = [
+            (balance.account, "in the account, which is what can be sent"),
+            (balance.notes, "in anonymous notes"),
+            (balance.channels, "prepaid at relays"),
+            (balance.returning, "coming back from relays"),
+        ];
+        lines.extend(
+            parts.iter().filter(|it| it.0.0 > 0).map(|(it, place)| format!("{it:>10}  {place}")),
+        );
+        lines.extend(describe_bonds(&account));
+        let value = json!({ "account": id, "total": balance.total(), "where": balance, "bonds": account.bonds });
+        self.output.show(&value, lines.join("\n"))
+    }
+
+    async fn send(&self, to: AccountId, amount: Amount) -> anyhow::Result<()> {
+        let left = self.order(&self.key, Action::Transfer { to, amount }).await?.balance;
+        let text = format!("Sent {amount} to {to:.12}. The account has {left} left.");
+        self.output.show(&json!({ "to": to, "amount": amount, "balance": left }), text)
+    }
+
+    async fn gift(&self, config: &Config, amount: Amount, invite: bool) -> anyhow::Result<()> {
+        let gift = Gift::new(amount);
+        let link = match invite {
+            true => Invitation { gift: Some(gift), ..self.invitation()? }.to_string(),
+            false => gift.to_string(),
+        };
+        // The seed phrase does not cover gifts, so the link is on disk before it is worth anything.
+        let record = config.key.with_extension("gifts");
+        let earlier = match files::read_secret(&record) {
+            Err(error) if error.is_missing() => String::new(),
+            earlier => earlier?,
+        };
+        files::write(&record, format!("{earlier}{gift} {amount}\n").as_bytes())?;
+        self.order(&self.key, Action::Transfer { to: gift.account(), amount }).await?;
+        let text = format!(
+            "{link}\n\nWhoever opens this first gets {amount}. A copy is in {}.",
+            record.display()
+        );
+        self.output.show(&json!({ "link": link, "amount": amount }), text)
+    }
+
+    fn invitation(&self) -> anyhow::Result<Invitation> {
+        self.access.invitation().context("no relay is known yet; run `tollgate client` once first")
+    }
+
+    async fn redeem(&self, gift: Gift) -> anyhow::Result<()> {
+        let amount =
+            persist("Reading the gift", || self.uplink().account(gift.account())).await?.balance;
+        ensure!(amount > Amount::ZERO, WalletError::SpentGift);
+        self.order(&gift.key(), Action::Transfer { to: self.key.id(), amount }).await?;
+        self.output.show(&json!({ "amount": amount }), format_args!("Redeemed {amount}."))
+    }
+
+    async fn stake(&self, role: Stake) -> anyhow::Result<()> {
+        let params = self.uplink().network().params();
+        let action = match role {
+            Stake::Relay { bond, claim_mbps } => {
+                let line =
+                    persist("Finding this machine's line", || self.uplink().line(None)).await?;
+                let stake = bond.stake.unwrap_or(params.relay_stake);
+                Action::Relay { stake, claim: Rate::mbps(claim_mbps), tag: line.tag() }
+            }
+            Stake::Seat { bond, link_mbps } => Action::Seat {
+                stake: bond.stake.unwrap_or(params.seat_stake),
+                link: Rate::mbps(link_mbps),
+            },
+            Stake::Validator { bond, peers, api } => {
+                let endpoint = Endpoint { id: self.key.id(), peers, api };
+                Action::Validator { stake: bond.stake.unwrap_or(params.validator_stake), endpoint }
+            }
+        };
+        self.show_bonds(&self.order(&self.key, action).await?)
+    }
+
+    async fn unstake(&self, role: RoleName) -> anyhow::Result<()> {
+        let role = match role {
+            RoleName::Relay => Role::Relay,
+            RoleName::Seat => Role::Seat,
+            RoleName::Validator => Role::Validator,
+        };
+        self.show_bonds(&self.order(&self.key, Action::Unbond(role)).await?)
+    }
+
+    fn show_bonds(&self, account: &AccountState) -> anyhow::Result<()> {
+        self.output.show(account, describe_bonds(account).collect::<Vec<_>>().join("\n"))
+    }
+
+    /// Signs once and sends that as often as it takes, so that it cannot take effect twice.
+    async fn order(&self, key: &SecretKey, action: Action) -> anyhow::Result<AccountState> {
+        let order = persist("Preparing", || self.uplink().sign_order(key, action.clone())).await?;
+        match persist("Waiting for the ledger", || self.uplink().submit(order.clone())).await {
+            Ok(answer) => match answer.fact {
+                Fact::Accounts(mut accounts) => accounts.pop().ok_or(CallError::Forged.into()),
+                _ => bail!(CallError::Forged),
+            },
+            Err(error @ CallError::Refused(_)) => bail!("{error}; nothing was changed"),
+            Err(error) => {
+                bail!("{error}; it may still take effect, so check the balance before trying again")
+            }
+        }
+    }
+
+    fn uplink(&self) -> &Uplink {
+        self.access.uplink()
+    }
+}
+
+async fn restore(config: &Config, is_clients: bool, output: Output) -> anyhow::Result<()> {
+    if std::io::stdin().is_terminal() {
+        eprintln!("Type the 24 words, then press Enter and Ctrl-D.");
+    }
+    let key = key_of(&std::io::read_to_string(std::io::stdin())?)?;
+    match files::read_key(&config.key) {
+        Err(error) if error.is_missing() => {
+            config.key.parent().map(files::create_folder).transpose()?;
+            files::write_key(&config.key, &key)?;
+        }
+        Ok(old) if old.public() == key.public() => {}
+        Ok(_) => bail!("{} holds another wallet; use --dir for a new folder", config.key.display()),
+        Err(error) => bail!(error),
+    }
+    if !is_clients || (config.network.is_none() && config.invite.is_none()) {
+        let advice = "A client finds its notes and channels when it next starts.";
+        let id: AccountId = key.id();
+        return output
+            .show(&json!({ "account": id }), format_args!("Restored account {id}.\n{advice}"));
+    }
+    let owner = Owner::of(config, output).await?;
+    let wallet = Wallet::open(key, &config.data, owner.uplink().clone())?;
+    let progress = spinner("Looking for notes, channels and change");
+    let balance = wallet.restore().await?;
+    wallet.stop().await?;
+    drop(progress);
+    owner.balance(balance).await
+}
+
+fn read_key(config: &Config) -> anyhow::Result<SecretKey> {
+    match files::read_key(&config.key) {
+        Err(error) if error.is_missing() => bail!(
+            "no wallet at {}; join with `tollgate client --invite LINK`, or use `tollgate wallet restore`",
+            config.key.display()
+        ),
+        key => Ok(key?),
+    }
+}
+
+fn describe_bonds(account: &AccountState) -> impl Iterator<Item = String> {
+    account.bonds.iter().map(|bond| {
+        let role = format!("{:?}", bond.role).to_lowercase();
+        let returns = bond.returns.map(|epoch| format!(", and returning in epoch {epoch}"));
+        format!("{:>10}  staked as a {role}{}", bond.stake, returns.unwrap_or_default())
+    })
+}
+
+/// Repeats a call for a while, unless the ledger itself refuses it.
+async fn persist<T, F>(doing: &'static str, call: impl Fn() -> F) -> Result<T, CallError>
+where
+    F: Future<Output = Result<T, CallError>>,
+{
+    const PATIENCE: Duration = Duration::from_secs(20);
+    let (progress, mut backoff) = (spinner(doing), Backoff::default());
+    loop {
+        match call().await {
+            Err(CallError::Unanswered(_) | CallError::Forged) if progress.elapsed() < PATIENCE => {
+                backoff.pause().await;
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Shows on a terminal until it is dropped.
+fn spinner(doing: &'static str) -> ProgressBar {
+    let spinner = ProgressBar::new_spinner().with_message(doing);
+    spinner.enable_steady_tick(Duration::from_millis(120));
+    spinner
+}
