@@ -88,7 +88,9 @@ async fn forward(
     let headers = request.headers_mut();
     strip_hop_headers(headers);
     let host = uri.authority().and_then(|it| it.as_str().rsplit('@').next());
-    headers.extend(host.and_then(|it| HeaderValue::from_str(it).ok()).map(|it| (header::HOST, it)));
+    if let Some(host) = host.and_then(|host| HeaderValue::from_str(host).ok()) {
+        headers.insert(header::HOST, host);
+    }
     headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
 
     let broken = |error: hyper::Error| TunnelError::Broken(error.to_string());

@@ -1,7 +1,7 @@
 //! Spending notes: set them aside, write that down, and repeat the spend until the ledger answers.
 
 use tollgate_protocol::{Amount, Denomination, Fact, Purpose, Refusal, Spend, Transaction};
-use tollgate_uplink::CallError;
+use tollgate_uplink::{Answer, CallError};
 
 use super::book::{Intent, Slot};
 use super::{Change, ChannelSize, Claim, Core, State, WalletError, stock};
@@ -95,11 +95,21 @@ impl Core {
         let notes: Vec<_> =
             intent.notes.iter().map(|(at, note)| (*note, self.key_of(*at))).collect();
         let spend = Spend::new(self.uplink.network().id(), &notes, intent.purpose);
-        let outcome = self.uplink.submit(Transaction::Spend(spend)).await;
+        self.take_outcome(intent, self.uplink.submit(Transaction::Spend(spend)).await)?;
+        // A spare channel is for when the ledger is away, so its proof must not depend on asking
+        // again. If this fails the intent is still on disk, and nothing is lost.
+        self.save().await.ok();
+        Ok(())
+    }
 
+    fn take_outcome(
+        &self,
+        intent: &Intent,
+        outcome: Result<Answer, CallError>,
+    ) -> Result<(), CallError> {
         let (first, book) = (intent.first(), &mut self.state.lock().book);
         if book.intents.get(&first) != Some(intent) {
-            return Ok(outcome.map(drop)?);
+            return outcome.map(drop);
         }
         let answer = outcome.inspect_err(|error| {
             if let CallError::Refused(refusal) = error {
@@ -107,13 +117,12 @@ impl Core {
                 book.behind |= shows_old_book(*refusal);
             }
         })?;
-        match (&answer.fact, answer.fact.channel(notes[0].1.id())) {
+        match (&answer.fact, answer.fact.channel(intent.notes[0].1.key.into())) {
             (_, Some(channel)) => book.update(first, channel, &answer.proof),
             (Fact::Pass { .. }, _) => drop(book.passes.insert(first, answer.proof)),
             _ => drop(book.purses.insert(first, (intent.value(), Change::Notes))),
         }
         book.intents.remove(&first);
-        self.save_later();
         Ok(())
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
+use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     AccountId, AccountState, Action, Amount, Blank, Denomination, Epoch, Fact, NoteRequest, Order,
     Query, Refusal, SecretKey, Signed, Transaction,
@@ -33,6 +34,7 @@ impl Core {
         plan: impl Fn(&State, Amount) -> Vec<Denomination>,
     ) -> Result<Amount, WalletError> {
         for _ in 0..ATTEMPTS {
+            let guessed = guess.is_some();
             let (account, epoch) = match guess.take() {
                 Some(guess) => guess,
                 None => self.read_account(payer.id()).await?,
@@ -50,6 +52,9 @@ impl Core {
                         self.catch_up().await?;
                     }
                 }
+                // Validators keep an empty account's orders out of the log. A read will settle it.
+                Err(WalletError::Ledger(CallError::Unanswered(RpcError::NotAdmitted(_))))
+                    if guessed => {}
                 outcome => return outcome,
             }
         }

@@ -3,4 +3,8 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
 
 mod chain;
+mod invitations;
+mod paths;
+mod proxies;
 mod wallet;
+mod world;

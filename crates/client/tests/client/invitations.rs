@@ -1,0 +1,113 @@
+//! Joining by a link, through relays that may be blocked or may lie.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tollgate_client::{Client, Config, Hooks, Invitation, StartError, WalletError};
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{NetworkId, SecretKey};
+use tollgate_uplink::Route;
+
+use crate::world::{GIFT, World, until};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_invited_user_can_invite_another_and_come_back_with_no_link() {
+    let world = World::new(&[false, true, false]).await;
+    let client = world.client(world.config(), 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    let passed_on = client.invitation().unwrap();
+    assert!(passed_on.relays[0].exit && passed_on.relays.len() == 3 && passed_on.gift.is_none());
+    until("the gift to be out of its giver's reach", || {
+        world.chain.ledger(|ledger| ledger.account(world.gift.account())).balance.0 == 0
+    })
+    .await;
+    client.stop().await.unwrap();
+    drop(client);
+    let client = world.client(Config { invite: None, ..world.config() }, 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    assert!(client.wallet().refresh().await.unwrap().total().0 > GIFT.0 - (16 << 20));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_client_finds_its_money_though_its_invitation_is_spent() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    until("the gift to be moved", || {
+        world.chain.ledger(|ledger| ledger.account(world.gift.account())).balance.0 == 0
+    })
+    .await;
+    client.stop().await.unwrap();
+    let empty = tempfile::tempdir().unwrap();
+    let client = world.client(Config { data: empty.path().into(), ..world.config() }, 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    assert!(client.wallet().refresh().await.unwrap().total().0 > GIFT.0 - (16 << 20));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spent_invitation_is_named() {
+    let mut world = World::new(&[true]).await;
+    let first = world.client(world.config(), 1).await;
+    until("the gift to be taken", || {
+        world.chain.ledger(|it| it.account(world.gift.account())).balance.0 == 0
+    })
+    .await;
+    let (config, folder) = (world.config(), tempfile::tempdir().unwrap());
+    world.key = SecretKey::generate();
+    let error = world.try_client(Config { data: folder.path().into(), ..config }).await.err();
+    assert!(matches!(error, Some(StartError::Wallet(WalletError::SpentGift))), "{error:?}");
+    world.fetch(&first, 1000).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_foreign_invitation_is_named_and_costs_nothing() {
+    let world = World::new(&[true]).await;
+    let invite = world.config().invite.map(|it| Invitation { network: NetworkId([1; 32]), ..it });
+    let config = Config { invite, ..world.config() };
+    assert!(matches!(world.try_client(config.clone()).await, Err(StartError::ForeignRelays)));
+    let own = Some((world.chain.network().clone(), Vec::new()));
+    let started =
+        Client::start_with(config.clone(), world.key.clone(), own, Hooks::default()).await;
+    assert!(matches!(started, Err(StartError::ForeignInvitation { .. })));
+    assert_eq!(world.chain.ledger(|ledger| ledger.account(world.gift.account())).balance, GIFT);
+    assert!(!config.data.exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_of_another_network_in_the_link_cannot_pass_its_genesis_or_its_ledger_off() {
+    let (world, other) = (World::new(&[true]).await, World::new(&[true]).await);
+    let mut config = world.config();
+    config.invite.as_mut().unwrap().relays.insert(0, other.relays[0].introduction.clone());
+    let client = world.client(config, 1).await;
+    world.fetch(&client, 100_000).await.unwrap();
+    assert_eq!(client.status().network, world.chain.network().id());
+    assert!(client.wallet().channels().iter().all(|it| it.relay == world.relays[0].id()));
+}
+
+/// Alters one byte in some of its answers.
+struct Liar(Arc<dyn Route>);
+
+#[async_trait]
+impl Route for Liar {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let mut reply = self.0.exchange(request).await?.to_vec();
+        let place = rand::random_range(0..reply.len());
+        reply[place] ^= u8::from(rand::random_bool(0.3));
+        Ok(reply.into())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn altered_answers_only_delay_a_newcomer() {
+    let world = World::new(&[true, true]).await;
+    let hooks = Hooks { route: Some(Arc::new(|route| Arc::new(Liar(route)))), ..Hooks::default() };
+    let client = Client::start_with(world.config(), world.key.clone(), None, hooks).await.unwrap();
+    world.fetch(&client, 100_000).await.unwrap();
+    until("the wallet and the ledger to agree", || {
+        let (balance, supply) = (client.wallet().balance(), world.chain.ledger(|it| it.supply()));
+        balance.notes == supply.notes
+            && balance.total() + supply.fees + tollgate_protocol::Amount(100_008) == GIFT
+    })
+    .await;
+}

@@ -1,0 +1,205 @@
+//! A client keeps going when relays and the ledger fail it, and pays for exactly what it got.
+
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tollgate_client::{Config, Departure, Hops};
+use tollgate_protocol::ByteCount;
+use tollgate_tunnel::{Denial, Target, TunnelError};
+
+use crate::world::{Act, World, signed, until};
+
+fn small_channels(world: &World) -> Config {
+    Config { first_channel_bytes: ByteCount(4 << 20), ..world.config() }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_download_crosses_from_channel_to_channel_and_the_ledger_saves_each_byte_once() {
+    let world = World::new(&[true]).await;
+    let client = world.client(small_channels(&world), 1).await;
+    let moved = world.fetch(&client, 40_000_000).await.unwrap();
+    client.leave().await.unwrap();
+    let channels = client.wallet().channels();
+    assert!(channels.iter().filter(|it| it.signed_bytes.0 > 0).count() > 1, "{channels:?}");
+    assert_eq!(signed(&client, None), moved);
+    until("every channel to be closed at its total", || {
+        let state = |id| world.chain.ledger(|ledger| ledger.channel(id)).unwrap();
+        channels.iter().all(|it| state(it.id).saved == it.signed_bytes && state(it.id).closed)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_the_ledger_a_download_runs_to_the_prepaid_limit_and_resumes_afterwards() {
+    let world = World::new(&[true]).await;
+    let client = world.client(small_channels(&world), 1).await;
+    let prepaid = client.status().paths[0].hops[0].prepaid_bytes.0;
+    world.ledger_up.send_replace(false);
+    let heal = async {
+        until("the prepaid limit", || signed(&client, None) == prepaid).await;
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        assert_eq!(signed(&client, None), prepaid);
+        world.ledger_up.send_replace(true);
+    };
+    let (moved, ()) = tokio::join!(world.fetch(&client, 3 * prepaid), heal);
+    client.stop().await.unwrap();
+    assert_eq!(Ok(signed(&client, None)), moved);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_the_ledger_a_blocked_relay_gives_way_to_the_one_standing_by() {
+    let world = World::new(&[true, true]).await;
+    let client = world.client(world.config(), 2).await;
+    let blocked = world.exit_of(&client);
+    world.ledger_up.send_replace(false);
+    blocked.reachable.send_replace(false);
+    world.fetch(&client, 100_000).await.unwrap();
+    until("the relay to be left", || world.why_left(blocked) == Some(TunnelError::Silent.into()))
+        .await;
+    assert_eq!(signed(&client, Some(blocked.id())), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_download_through_a_relay_that_is_cut_off_fails_and_does_not_hang() {
+    let world = World::new(&[true, true]).await;
+    let client = world.client(world.config(), 2).await;
+    let cut = world.exit_of(&client);
+    let block = async {
+        until("some of the download", || signed(&client, None) > 0).await;
+        cut.reachable.send_replace(false);
+    };
+    let (fetched, ()) = tokio::join!(world.fetch(&client, 300_000_000), block);
+    assert!(fetched.is_err());
+    world.fetch(&client, 1000).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn when_every_invited_relay_but_one_is_blocked_others_are_found() {
+    let world = World::new(&[true; 4]).await;
+    let mut config = world.config();
+    config.invite.as_mut().unwrap().relays.truncate(2);
+    world.relays[0].reachable.send_replace(false);
+    let client = world.client(config, 2).await;
+    world.relays[1].reachable.send_replace(false);
+    world.fetch(&client, 100_000).await.unwrap();
+    assert!(world.relays[2..].iter().any(|it| it.id() == world.exit_of(&client).id()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn junk_that_the_caller_rejects_is_not_paid_for_and_its_relay_is_dropped() {
+    let world = World::new(&[true, true]).await;
+    let client = world.client(world.config(), 2).await;
+    let cheat = world.exit_of(&client);
+    *cheat.conduct.act.lock() = Act::Send(vec![7; 500_000]);
+    assert_eq!(world.fetch(&client, 500_000).await, Err("bad data".into()));
+    world.fetch(&client, 500_000).await.unwrap();
+    client.stop().await.unwrap();
+    assert_eq!(world.why_left(cheat), Some(Departure::BadData));
+    assert!(signed(&client, Some(cheat.id())) <= 8, "only the request may be paid for");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_answers_pings_and_carries_nothing_is_left() {
+    let world = World::new(&[true, true]).await;
+    let client = world.client(world.config(), 2).await;
+    let stalling = world.exit_of(&client);
+    *stalling.conduct.act.lock() = Act::Swallow;
+    tokio::select! {
+        fetched = world.fetch(&client, 1000) => panic!("{fetched:?}"),
+        () = until("it to be left", || world.why_left(stalling) == Some(Departure::Stalling)) => {}
+    }
+    world.fetch(&client, 1000).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_relay_is_left_and_the_stream_on_it_goes_on() {
+    let world = World::new(&[true, true]).await;
+    let client = world.client(world.config(), 2).await;
+    let slow = world.exit_of(&client);
+    *slow.conduct.act.lock() = Act::Trickle;
+    let mut connection = client.connect("localhost", 1).await.unwrap();
+    connection.write_u8(0).await.unwrap();
+    let mut sink = tokio::io::sink();
+    tokio::select! {
+        ended = tokio::io::copy(&mut connection, &mut sink) => panic!("{ended:?}"),
+        () = until("it to be left", || world.why_left(slow) == Some(Departure::Slow)) => {}
+    }
+    world.fetch(&client, 1000).await.unwrap();
+    connection.read_exact(&mut [0; 10_000]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_blames_destinations_that_others_reach_is_left_and_no_connection_fails() {
+    let world = World::new(&[true, true]).await;
+    let client = world.client(world.config(), 2).await;
+    let liar = world.exit_of(&client);
+    *liar.conduct.act.lock() = Act::Deny(Denial::NoSuchHost);
+    for _ in 0..3 {
+        world.fetch(&client, 1000).await.unwrap();
+    }
+    assert_eq!(world.why_left(liar), Some(Departure::Stalling));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_destination_is_not_held_against_any_relay() {
+    let world = World::new(&[true, true]).await;
+    let client = world.client(world.config(), 2).await;
+    for _ in 0..10 {
+        let error = client.connect("localhost", 1).await.err().unwrap();
+        assert_eq!(error.to_string(), TunnelError::from(Denial::Refused).to_string());
+    }
+    assert_eq!(*world.departures.lock(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_hops_are_each_paid_on_their_own_channel_and_the_first_sees_no_destination() {
+    let world = World::new(&[false, true]).await;
+    let client = world.client(Config { hops: Hops::Two, ..small_channels(&world) }, 1).await;
+    let moved = world.fetch(&client, 10_000_000).await.unwrap();
+    client.stop().await.unwrap();
+    let [first, exit] = [0, 1].map(|place| signed(&client, Some(world.relays[place].id())));
+    assert_eq!(exit, moved);
+    assert!(moved < first && first < moved + moved / 50, "{first} for {moved}");
+    assert!(world.relays[0].conduct.targets.lock().iter().all(|it| matches!(it, Target::Relay(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_client_starts_again_without_the_ledger_from_the_relays_total() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let before = world.fetch(&client, 2_000_000).await.unwrap();
+    until("the receipt to be saved", || {
+        let saved = |id| world.chain.ledger(|ledger| ledger.channel(id)).unwrap().saved.0;
+        client.wallet().channels().iter().map(|it| saved(it.id)).sum::<u64>() == before
+    })
+    .await;
+    drop(client);
+    world.ledger_up.send_replace(false);
+    let client = world.client(world.config(), 1).await;
+    let after = world.fetch(&client, 1_000_000).await.unwrap();
+    client.stop().await.unwrap();
+    assert_eq!(signed(&client, None), before + after);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cloned_wallet_works_on_both_devices_and_pays_once() {
+    let world = World::new(&[true]).await;
+    let (first, copy) = (world.client(world.config(), 1).await, tempfile::tempdir().unwrap());
+    for file in ["wallet", "relays"] {
+        let from = world.config().data.join(file);
+        until("the file", || std::fs::copy(&from, copy.path().join(file)).is_ok()).await;
+    }
+    let second = world.client(Config { data: copy.path().into(), ..world.config() }, 1).await;
+    let mut moved = 0;
+    for _ in 0..5 {
+        moved += world.fetch(&first, 300_000).await.unwrap()
+            + world.fetch(&second, 200_000).await.unwrap();
+    }
+    tokio::try_join!(first.stop(), second.stop()).unwrap();
+    let mut totals = std::collections::BTreeMap::new();
+    for channel in [first, second].iter().flat_map(|client| client.wallet().channels()) {
+        let total = totals.entry(channel.id).or_default();
+        *total = channel.signed_bytes.0.max(*total);
+    }
+    assert_eq!(totals.values().sum::<u64>(), moved);
+}

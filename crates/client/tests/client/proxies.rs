@@ -1,0 +1,143 @@
+//! The two proxies, spoken to as applications speak to them.
+
+use std::net::SocketAddr;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tollgate_client::{Client, Config, Invitation};
+
+use crate::world::{Act, World, content, listen, signed, until};
+
+/// Sends the greeting, the request and `early` in one piece, and returns the reply's code.
+async fn socks(client: &Client, port: u16, early: &[u8]) -> (u8, TcpStream) {
+    let mut stream = TcpStream::connect(client.addresses().socks.unwrap()).await.unwrap();
+    let request = [b"\x05\x01\x00\x05\x01\x00\x03\x09localhost", &port.to_be_bytes()[..], early];
+    stream.write_all(&request.concat()).await.unwrap();
+    let mut replies = [0; 12];
+    stream.read_exact(&mut replies).await.unwrap();
+    (replies[3], stream)
+}
+
+async fn exchange(address: Option<SocketAddr>, request: &[u8]) -> Vec<u8> {
+    let (mut stream, mut answer) =
+        (TcpStream::connect(address.unwrap()).await.unwrap(), Vec::new());
+    stream.write_all(request).await.unwrap();
+    stream.read_to_end(&mut answer).await.unwrap();
+    answer
+}
+
+async fn get(address: Option<SocketAddr>, what: &str) -> String {
+    let request = format!("GET {what} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n");
+    String::from_utf8(exchange(address, request.as_bytes()).await).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn both_proxies_carry_bytes_sent_before_their_answer_and_only_payload_is_paid_for() {
+    for optimistic in [true, false] {
+        let world = World::new(&[true]).await;
+        let client = world.client(Config { optimistic, ..world.config() }, 1).await;
+        let (size, port, mut answer) = (3_000_000u64, world.origin.port(), Vec::new());
+        let (code, mut stream) = socks(&client, port, &size.to_be_bytes()).await;
+        stream.shutdown().await.unwrap();
+        stream.read_to_end(&mut answer).await.unwrap();
+        assert!(code == 0 && answer == content(size));
+
+        let request = format!("CONNECT localhost:{port} HTTP/1.1\r\n\r\n");
+        let answer =
+            exchange(client.addresses().http, &[request.as_bytes(), &size.to_be_bytes()].concat())
+                .await;
+        assert!(answer.strip_prefix(b"HTTP/1.1 200 OK\r\n\r\n") == Some(&content(size)));
+        client.stop().await.unwrap();
+        assert_eq!(signed(&client, None), 2 * (size + 8));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn plain_requests_on_one_connection_each_reach_their_own_site_without_the_proxys_headers() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (mut requests, mut sites) = (String::new(), Vec::new());
+    for (name, last) in [("first", "keep-alive"), ("second", "close")] {
+        let site = listen().await;
+        let address = site.local_addr().unwrap();
+        requests += &format!(
+            "GET http://{address}/{name}?q HTTP/1.1\r\nHost: elsewhere\r\nProxy-Authorization: secret\r\nConnection: {last}\r\n\r\n"
+        );
+        sites.push(tokio::spawn(async move {
+            let (mut stream, mut head) = (site.accept().await.unwrap().0, Vec::new());
+            while !head.ends_with(b"\r\n\r\n") {
+                head.push(stream.read_u8().await.unwrap());
+            }
+            stream
+                .write_all(format!("HTTP/1.1 200 OK\r\n\r\nfrom the {name}").as_bytes())
+                .await
+                .unwrap();
+            let expected =
+                format!("get /{name}?q http/1.1\r\nhost: {address}\r\nconnection: close\r\n\r\n");
+            assert_eq!(String::from_utf8(head).unwrap().to_lowercase(), expected);
+        }));
+    }
+    let answers =
+        String::from_utf8(exchange(client.addresses().http, requests.as_bytes()).await).unwrap();
+    assert!(answers.contains("from the first") && answers.contains("from the second"), "{answers}");
+    futures::future::try_join_all(sites).await.unwrap();
+    assert!(get(client.addresses().http, "/").await.starts_with("HTTP/1.1 400"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_destination_is_a_reset_to_an_optimist_and_a_code_otherwise() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (code, mut stream) = socks(&client, 1, b"").await;
+    assert_eq!(
+        (code, stream.read_u8().await.unwrap_err().kind()),
+        (0, std::io::ErrorKind::ConnectionReset)
+    );
+    client.stop().await.unwrap();
+    drop(client);
+    let client = world.client(Config { optimistic: false, ..world.config() }, 1).await;
+    assert_eq!(socks(&client, 1, b"").await.0, 5);
+    assert!(get(client.addresses().http, "http://localhost:25/").await.starts_with("HTTP/1.1 403"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn padding_inside_tls_is_neither_delivered_nor_paid_for() {
+    let world = World::new(&[true, true]).await;
+    let client = world.client(world.config(), 2).await;
+    let (cheat, hello) = (world.exit_of(&client), [22, 3, 1, 0, 1, 1]);
+    *cheat.conduct.act.lock() = Act::Send([&[22, 3, 3, 0, 1, 2][..], &[0xaa; 500_000]].concat());
+    for _ in 0..2 {
+        let mut delivered = Vec::new();
+        socks(&client, 443, &hello).await.1.read_to_end(&mut delivered).await.unwrap_err();
+        assert!(!delivered.contains(&0xaa));
+    }
+    until("the relay to be left", || world.why_left(cheat).is_some()).await;
+    client.stop().await.unwrap();
+    assert!(signed(&client, None) <= 2 * 12);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_wallet_is_named_by_both_proxies_and_the_health_check() {
+    let world = World::new(&[true]).await;
+    let invite = world.config().invite.map(|invitation| Invitation { gift: None, ..invitation });
+    let client = world.client(Config { invite, ..world.config() }, 0).await;
+    let answer = get(client.addresses().http, "http://localhost/").await;
+    assert!(answer.starts_with("HTTP/1.1 402") && answer.contains("empty wallet"), "{answer}");
+    assert_eq!(socks(&client, 80, b"").await.0, 2);
+    assert!(get(client.addresses().api, "/health").await.contains("empty wallet"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_port_in_use_is_named_before_the_gift_is_touched() {
+    let (world, taken) = (World::new(&[true]).await, listen().await);
+    let error = world
+        .try_client(Config { socks: taken.local_addr().ok(), ..world.config() })
+        .await
+        .err()
+        .unwrap();
+    assert!(error.to_string().starts_with("port in use"), "{error}");
+    assert_eq!(
+        world.chain.ledger(|it| it.account(world.gift.account())).balance,
+        world.gift.amount()
+    );
+}

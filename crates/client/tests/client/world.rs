@@ -1,0 +1,278 @@
+//! Real relays on loopback, each behind a wire that can be cut, and an origin that checks itself.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tollgate_client::{
+    Client, Config, Departure, Gift, Hooks, Introduction, Invitation, StartError,
+};
+use tollgate_node::files::FolderLock;
+use tollgate_protocol::*;
+use tollgate_relay::{Customer, Dial, ExitPolicy, Internet, Parts, Relay};
+use tollgate_tunnel::{Denial, Target, Transport};
+
+use crate::chain::{Chain, Fate};
+
+pub const GIFT: Amount = Amount(10 << 30);
+/// Only a limit on a failing test: a passing one waits for events, however slow the machine.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+pub struct World {
+    pub chain: Arc<Chain>,
+    pub relays: Vec<Member>,
+    pub origin: SocketAddr,
+    pub gift: Gift,
+    pub key: SecretKey,
+    pub folder: TempDir,
+    /// While false, no relay can reach the ledger.
+    pub ledger_up: watch::Sender<bool>,
+    pub departures: Arc<Mutex<Vec<(RelayId, Departure)>>>,
+}
+
+pub struct Member {
+    pub relay: Relay,
+    pub introduction: Introduction,
+    /// While false, the wire to it swallows everything, as a firewall does.
+    pub reachable: watch::Sender<bool>,
+    pub conduct: Arc<Conduct>,
+}
+
+impl Member {
+    pub fn id(&self) -> RelayId {
+        self.relay.id()
+    }
+}
+
+impl World {
+    /// One relay for each flag, which says whether it is an exit.
+    pub async fn new(exits: &[bool]) -> Self {
+        let params = Params::for_epoch_ms(20_000);
+        let (keys, gift) =
+            (exits.iter().map(|_| SecretKey::generate()).collect::<Vec<_>>(), Gift::new(GIFT));
+        let stakes = keys.iter().map(|key| (key.id(), params.relay_stake));
+        let chain = Chain::start(
+            params.clone(),
+            &stakes.chain([(gift.account(), GIFT)]).collect::<Vec<_>>(),
+        );
+        let (folder, ledger_up) = (tempfile::tempdir().unwrap(), watch::Sender::new(true));
+        let mut relays = Vec::new();
+        for (key, &exit) in keys.into_iter().zip(exits) {
+            let (wire, up) = (listen().await, ledger_up.subscribe());
+            let inner = listen().await.local_addr().unwrap();
+            let config = tollgate_relay::Config {
+                data: folder.path().join(key.public().to_string()),
+                listen: inner,
+                public_address: Some(wire.local_addr().unwrap()),
+                claim_mbps: 10_000.0,
+                exit: ExitPolicy { enabled: exit, allow_private: true, ..ExitPolicy::default() },
+                ..tollgate_relay::Config::default()
+            };
+
+            let conduct = Arc::new(Conduct {
+                honest: Internet::new(&config),
+                act: Mutex::default(),
+                targets: Mutex::default(),
+            });
+            let uplink = chain
+                .uplink_with(move |_| if *up.borrow() { Fate::Answer } else { Fate::LoseRequest });
+            let parts = Parts { dial: Some(conduct.clone()), ..Parts::default() };
+            let (relay, reachable) = (
+                tollgate_relay::start_with(config, key, uplink, parts).unwrap(),
+                watch::Sender::new(true),
+            );
+            tokio::spawn(carry(wire, inner, reachable.subscribe()));
+            let introduction = Introduction { contact: relay.listed().await, exit };
+            relays.push(Member { relay, introduction, reachable, conduct });
+        }
+        let (key, departures) = (SecretKey::generate(), Arc::default());
+        Self { chain, relays, origin: origin().await, gift, key, folder, ledger_up, departures }
+    }
+
+    /// A user who can reach nothing but these relays, and has only the gift.
+    pub fn config(&self) -> Config {
+        let relays = self.relays.iter().map(|member| member.introduction.clone()).collect();
+        let local = Some(([127, 0, 0, 1], 0).into());
+        Config {
+            data: self.folder.path().join("client"),
+            invite: Some(Invitation {
+                network: self.chain.network().id(),
+                relays,
+                gift: Some(self.gift),
+            }),
+            socks: local,
+            http: local,
+            api: local,
+            ..Config::default()
+        }
+    }
+
+    pub async fn try_client(&self, config: Config) -> Result<Client, StartError> {
+        let departures = self.departures.clone();
+        let left = move |relay, why: &Departure| departures.lock().push((relay, why.clone()));
+        let hooks = Hooks { left: Some(Arc::new(left)), ..Hooks::default() };
+        Client::start_with(config, self.key.clone(), None, hooks).await
+    }
+
+    /// A client with this many paths up, the first of which will stay the first.
+    pub async fn client(&self, config: Config, paths: usize) -> Client {
+        until("an earlier client's tasks to end", || FolderLock::take(&config.data).is_ok()).await;
+        let client = self.try_client(config).await.unwrap();
+        until("the client's paths", || client.status().paths.len() >= paths).await;
+        client
+    }
+
+    /// The relay that a client's next connection leaves by.
+    pub fn exit_of(&self, client: &Client) -> &Member {
+        let exit = client.status().paths[0].hops.last().unwrap().relay;
+        self.relays.iter().find(|member| member.id() == exit).unwrap()
+    }
+
+    pub fn why_left(&self, member: &Member) -> Option<Departure> {
+        self.departures.lock().iter().rfind(|it| it.0 == member.id()).map(|it| it.1.clone())
+    }
+
+    /// Downloads, checking each byte before it is paid for. It returns the bytes moved both ways.
+    pub async fn fetch(&self, client: &Client, size: u64) -> Result<u64, String> {
+        let connect = client.connect("localhost", self.origin.port());
+        let mut connection = connect.await.map_err(|error| error.to_string())?;
+        connection.write_u64(size).await.map_err(|error| error.to_string())?;
+        let expected = content(size);
+        let mut expected = &expected[..];
+        loop {
+            let piece = connection.fill_buf().await.map_err(|error| error.to_string())?;
+            match (piece.len(), expected.strip_prefix(piece)) {
+                (0, Some([])) => return Ok(8 + size),
+                (0, _) => return Err("cut short".into()),
+                (length, Some(rest)) => {
+                    expected = rest;
+                    connection.consume(length);
+                }
+                (_, None) => {
+                    connection.reject();
+                    return Err("bad data".into());
+                }
+            }
+        }
+    }
+}
+
+/// What a client has signed to one relay, or to all.
+pub fn signed(client: &Client, relay: Option<RelayId>) -> u64 {
+    let channels = client.wallet().channels().into_iter();
+    channels
+        .filter(|it| relay.is_none_or(|relay| it.relay == relay))
+        .map(|it| it.signed_bytes.0)
+        .sum()
+}
+
+pub async fn until(what: &str, mut holds: impl FnMut() -> bool) {
+    let wait = async {
+        while !holds() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(PATIENCE, wait).await.unwrap_or_else(|_| panic!("gave up waiting for {what}"));
+}
+
+pub fn content(size: u64) -> Vec<u8> {
+    let mut bytes = vec![0; size as usize];
+    SmallRng::seed_from_u64(size).fill_bytes(&mut bytes);
+    bytes
+}
+
+pub async fn listen() -> TcpListener {
+    TcpListener::bind("127.0.0.1:0").await.unwrap()
+}
+
+/// What an exit does with the streams that it is asked for.
+pub struct Conduct {
+    honest: Internet,
+    pub act: Mutex<Act>,
+    pub targets: Mutex<Vec<Target>>,
+}
+
+#[derive(Clone, Default)]
+pub enum Act {
+    #[default]
+    Honest,
+    /// Sends these bytes, whatever the destination would have.
+    Send(Vec<u8>),
+    /// Accepts the stream and never sends anything.
+    Swallow,
+    /// Sends 2 kB every tenth of a second.
+    Trickle,
+    Deny(Denial),
+}
+
+#[async_trait]
+impl Dial for Conduct {
+    async fn dial(
+        &self,
+        customer: Customer,
+        target: &Target,
+    ) -> Result<Box<dyn Transport>, Denial> {
+        self.targets.lock().push(target.clone());
+        let act = self.act.lock().clone();
+        let (near, far) = tokio::io::duplex(64 << 10);
+        match act {
+            Act::Honest => return self.honest.dial(customer, target).await,
+            Act::Deny(denial) => return Err(denial),
+            act => tokio::spawn(pretend(act, far)),
+        };
+        Ok(Box::new(near))
+    }
+}
+
+async fn pretend(act: Act, mut stream: DuplexStream) -> std::io::Result<u64> {
+    stream.read_u8().await?;
+    match act {
+        Act::Send(bytes) => stream.write_all(&bytes).await?,
+        Act::Trickle => loop {
+            stream.write_all(&[0; 2000]).await?;
+            sleep(Duration::from_millis(100)).await;
+        },
+        _ => {}
+    }
+    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+}
+
+/// Answers eight bytes with that much [`content`].
+async fn origin() -> SocketAddr {
+    let listener = listen().await;
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                let size = stream.read_u64().await?;
+                stream.write_all(&content(size)).await
+            });
+        }
+    });
+    address
+}
+
+async fn carry(wire: TcpListener, relay: SocketAddr, reachable: watch::Receiver<bool>) {
+    while let Ok((mut outer, _)) = wire.accept().await {
+        let mut reachable = reachable.clone();
+        tokio::spawn(async move {
+            let mut inner = TcpStream::connect(relay).await?;
+            [&outer, &inner].into_iter().try_for_each(|stream| stream.set_nodelay(true))?;
+            tokio::select! {
+                biased;
+                _ = reachable.wait_for(|reachable| !reachable) => {}
+                copied = tokio::io::copy_bidirectional(&mut outer, &mut inner) => return copied.map(drop),
+            }
+            std::future::pending().await
+        });
+    }
+}
