@@ -6,9 +6,13 @@
 
 pub mod attack;
 pub mod dice;
+pub mod flood;
+pub mod full;
 pub mod html;
 pub mod live;
 pub mod measures;
 pub mod population;
 pub mod report;
+pub mod rig;
 pub mod scenario;
+pub mod usage;

@@ -5,10 +5,10 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::Parser;
-use tollgate_lab::live;
-use tollgate_lab::population::Population;
-use tollgate_lab::report::Report;
+use tollgate_lab::flood::Flood;
+use tollgate_lab::rig::{self, Placement};
 use tollgate_lab::scenario::{Changes, Form, Scenario};
+use tollgate_lab::{full, live};
 use tracing_subscriber::EnvFilter;
 
 /// Load, faults and attackers for Tollgate.
@@ -17,11 +17,16 @@ use tracing_subscriber::EnvFilter;
 enum Command {
     /// Acts out a scenario, and writes a report. Fails if a promise was broken.
     Run(Run),
+    /// Releases a receipt for every channel at the instant an epoch ends, and times the validators.
+    Flood(Flood),
     /// Writes a live run's reports again, from what it left in its folder.
     Report { folder: PathBuf },
     /// Plays one node of a live run.
     #[command(hide = true)]
     Member { member: String, folder: PathBuf },
+    /// Plays one validator of a flood or of the full form.
+    #[command(hide = true)]
+    RigValidator { folder: PathBuf, place: usize },
 }
 
 #[derive(clap::Args)]
@@ -38,6 +43,8 @@ struct Run {
     changes: Changes,
     #[command(flatten)]
     live: live::Options,
+    #[command(flatten)]
+    placement: Placement,
 }
 
 fn main() -> ExitCode {
@@ -45,6 +52,10 @@ fn main() -> ExitCode {
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
     let outcome = match Command::parse() {
         Command::Run(run) => run.act(),
+        Command::Flood(flood) => flood.run(),
+        Command::RigValidator { folder, place } => {
+            rig::serve(&folder, place, true).map(|()| ExitCode::SUCCESS)
+        }
         Command::Report { folder } => live::conclude(&folder),
         Command::Member { member, folder } => live::member::play(&member, &folder),
     };
@@ -59,12 +70,14 @@ impl Run {
         let unreadable = || format!("cannot read {}", self.scenario.display());
         let text = std::fs::read_to_string(&self.scenario).with_context(unreadable)?;
         let scenario = Scenario::parse(&text, self.form, &self.changes).with_context(unreadable)?;
-        if self.form == Form::Live {
-            return live::run(text, self.changes, &self.live, &self.out);
+        match self.form {
+            Form::Live => live::run(text, self.changes, &self.live, &self.out),
+            Form::Full => full::run(
+                &scenario,
+                (&self.live.tune, !self.live.no_control),
+                &self.placement,
+                &self.out,
+            ),
         }
-        let population = Population::of(&scenario);
-        let mut report = Report { not_run: scenario.not_run.clone(), ..Report::default() };
-        report.void(format!("its {} members were not started", population.members().count()));
-        report.conclude(&scenario.targets, &self.out)
     }
 }

@@ -28,7 +28,7 @@ pub use overview::{Notice, Overview};
 pub use policy::{BadHostRule, ExitPolicy, HostRule};
 pub use relay::{PaidObserver, Parts, ReceiptObserver, Relay, StartError, start, start_with};
 pub use schedule::{Customer, Fair, Lane, Pace, Scheduler};
-pub use settle::claims::CLAIM_PATIENCE;
+pub use settle::claims::{CLAIM_PATIENCE, CLAIM_TIMEOUT};
 pub use settle::{
     Acknowledged, ClaimBook, EpochRecord, LedgerTime, Paid, Statement, StatementLine, Unsaved,
 };

@@ -17,9 +17,9 @@ use super::address::Layout;
 use super::bulletin::Bulletin;
 use super::cast::{Plan, Script};
 use super::observer::Settled;
-use super::process::Usage;
 use super::{Cast, Note, Stage, Timetable, events};
 use crate::population::Member;
+use crate::usage::Usage;
 
 /// Closed channels are forgotten in the end, so what they saved is read this often, in epochs.
 const READ_SAVED_EVERY: usize = 12;

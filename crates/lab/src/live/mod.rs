@@ -59,10 +59,10 @@ pub struct Options {
     /// Change the system under test, as in `--tune params.score_epochs=3`. A key begins with
     /// `params`, `validator`, `relay`, `prober` or `client`.
     #[arg(long, value_name = "KEY=VALUE")]
-    tune: Vec<String>,
+    pub tune: Vec<String>,
     /// Make no control run, and so leave out the measures that need one.
     #[arg(long)]
-    no_control: bool,
+    pub no_control: bool,
     /// Share the run among these hosts. Start the same command on each; the first writes the report.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "host_index")]
     hosts: Vec<String>,

@@ -24,17 +24,6 @@ pub struct Process {
     log: PathBuf,
 }
 
-/// What a process is using.
-#[derive(Clone, Copy, Debug)]
-pub struct Usage {
-    /// Resident memory.
-    pub bytes: u64,
-    /// The most that there has been.
-    pub peak_bytes: u64,
-    /// Processor time.
-    pub cpu_s: f64,
-}
-
 impl Process {
     /// Starts a member.
     pub fn start(stage: &Arc<Stage>, member: Member, now: &Circumstances) -> anyhow::Result<Self> {
@@ -95,21 +84,5 @@ impl Node for Process {
 
     fn pid(&self) -> Option<u32> {
         Some(self.child.id())
-    }
-}
-
-impl Usage {
-    /// Asks the kernel.
-    pub fn of(pid: u32) -> Option<Self> {
-        const TICKS_PER_S: f64 = 100.0;
-        let read = |file| std::fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
-        let (status, stat) = (read("status")?, read("stat")?);
-        let bytes = |name| {
-            let line = status.lines().find_map(|line| line.strip_prefix(name))?;
-            Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
-        };
-        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-        let cpu_s = times.filter_map(|ticks| ticks.parse::<f64>().ok()).sum::<f64>() / TICKS_PER_S;
-        Some(Self { bytes: bytes("VmRSS:")?, peak_bytes: bytes("VmHWM:")?, cpu_s })
     }
 }

@@ -14,7 +14,7 @@ use crate::shared::Shared;
 const MOST_IN_FLIGHT: usize = 16;
 /// After this a batch is made afresh, with newer receipts. A validator that is only slow still logs
 /// the old one.
-const PATIENCE: Duration = Duration::from_secs(6);
+pub const CLAIM_TIMEOUT: Duration = Duration::from_secs(6);
 /// A validator that sits on a batch for this long is not waited for alone. The grace is two seconds.
 pub const CLAIM_PATIENCE: Duration = Duration::from_millis(600);
 
@@ -43,7 +43,7 @@ pub(crate) async fn run(relay: &Shared) {
 async fn submit(relay: &Shared, claims: Claims) {
     let signed = Signed::new(relay.network().id(), &relay.key, claims.clone());
     let uplink = relay.uplink.with_patience(CLAIM_PATIENCE);
-    let answer = timeout(PATIENCE, uplink.submit(Transaction::Claims(signed))).await;
+    let answer = timeout(CLAIM_TIMEOUT, uplink.submit(Transaction::Claims(signed))).await;
     let Ok(Ok(Answer { fact: Fact::Saved { epoch, refused }, .. })) = answer else {
         let error = answer.ok().and_then(Result::err).map(tracing::field::display);
         tracing::debug!(receipts = claims.receipts.len(), error, "claims were not acknowledged");

@@ -1,0 +1,191 @@
+//! The worst moment that settlement can have: every channel's receipt arrives as an epoch ends.
+//!
+//! The receipts are signed beforehand. At the epoch's end every relay starts to submit its own, a
+//! full transaction at a time, through the real uplink; it verifies each acknowledgement, and then
+//! its payout. Afterwards every channel is read back, and every relay's rows must add up to exactly
+//! what its channels signed.
+
+mod stock;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use indicatif::ProgressBar;
+use tokio::time::Instant;
+use tollgate_checker::{Reader, Recorder};
+use tollgate_protocol::{ByteCount, Epoch, Fact, Params, Timestamp, Transaction};
+use tollgate_uplink::Uplink;
+
+use self::stock::{Stock, verify_us};
+use crate::measures::quantile;
+use crate::report::Report;
+use crate::rig::{Charter, Lines, Paths, Placement, Rig, persist};
+use crate::scenario::Targets;
+
+/// What to flood with.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Flood {
+    /// How many channels are open.
+    #[arg(long)]
+    channels: usize,
+    /// How many relays they lead to. Some have a hundred times as many as others.
+    #[arg(long)]
+    relays: usize,
+    /// How many receipts to send, by default one for each channel. With more, channels get several,
+    /// out of order, as from relays that never compact; with fewer, some channels stay idle.
+    #[arg(long)]
+    receipts: Option<usize>,
+    /// How many validators to start on this host.
+    #[arg(long, default_value_t = 4)]
+    validators: usize,
+    /// The epoch's length. It must leave the validators time to start.
+    #[arg(long, default_value_t = 30)]
+    epoch_s: u64,
+    /// Where the report and the logs go.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    #[command(flatten)]
+    placement: Placement,
+}
+
+/// How one relay fared.
+struct Fate {
+    acknowledged: Instant,
+    paid: Instant,
+    /// The last epoch in which a receipt of its was saved.
+    epoch: Epoch,
+    refused: usize,
+}
+
+impl Flood {
+    /// Runs it, and writes the report.
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        ensure!(self.channels > 0 && self.relays > 0, "a flood needs channels and relays");
+        let (keys, epoch_ms) = (self.placement.keys(), self.epoch_s * 1000);
+        // The epoch is short so that it ends soon, but has the grace of a real one.
+        let Params { grace_ms, max_grace_ms, .. } = Params::for_epoch_ms(600_000);
+        let params = Params { grace_ms, max_grace_ms, ..Params::for_epoch_ms(epoch_ms) };
+        let stock = Stock::new(&keys, self.channels, self.relays, self.receipts);
+        let charter = Charter { params, validators: self.validators, accounts: Vec::new() };
+        let mut rig =
+            Rig::found(&self.out, (&self.placement, &keys), charter, |it| stock.fill(it))?;
+        if let Some(place) = self.placement.serve {
+            drop(stock);
+            return rig.serve(place).map(|()| ExitCode::SUCCESS);
+        }
+        let mut report = Report::default();
+        report.measures.set("verify_us_per_receipt", verify_us(rig.network.id()));
+        tokio::runtime::Runtime::new()?.block_on(flood(&mut rig, &stock, &mut report))?;
+        report.conclude(&Targets::default(), &self.out)
+    }
+}
+
+async fn flood(rig: &mut Rig, stock: &Stock, report: &mut Report) -> anyhow::Result<()> {
+    let recorder = Recorder::in_memory();
+    let claims = stock.sign(rig.network.id(), &recorder);
+    (0..rig.endpoints.len()).try_for_each(|place| rig.start(place, &Paths::default()))?;
+    rig.ready().await?;
+    let lines = Lines::to(rig, &recorder);
+    let (observer, progress) = (lines.uplink(0), ProgressBar::new(stock.receipts() as u64));
+    let release = next_end(&observer, &recorder).await?;
+    let mut relays = tokio::task::JoinSet::new();
+    for (index, claims) in claims.into_iter().enumerate().filter(|(_, it)| !it.is_empty()) {
+        relays.spawn(relay(lines.uplink(index), claims, release, progress.clone()));
+    }
+    tokio::time::sleep_until(release - Duration::from_millis(200)).await;
+    let before = rig.usage().await;
+    let fates = tokio::select! {
+        fates = relays.join_all() => fates.into_iter().collect::<anyhow::Result<Vec<_>>>()?,
+        failure = watch(rig, &progress) => return Err(failure),
+    };
+    let after = rig.usage().await;
+    progress.finish_and_clear();
+
+    let (measures, receipts) = (&mut report.measures, stock.receipts() as f64);
+    let since = |moment: Instant| (moment - release).as_secs_f64();
+    let drained_s = fates.iter().map(|fate| since(fate.acknowledged)).reduce(f64::max);
+    let waits: Vec<_> = fates.iter().map(|fate| since(fate.paid)).collect();
+    let cpu_s = before.iter().zip(&after).filter_map(|(a, b)| Some((*b)?.cpu_s - (*a)?.cpu_s));
+    let peak = after.iter().flatten().map(|usage| usage.peak_bytes).max();
+    measures.set("backlog_s", drained_s);
+    measures.set("receipts_per_s", drained_s.map(|seconds| receipts / seconds));
+    measures.set("payout_wait_p99_s", quantile(&waits, 0.99));
+    measures.set("payout_wait_max_s", quantile(&waits, 1.0));
+    measures
+        .set("validator_cpu_us_per_receipt", cpu_s.reduce(f64::max).map(|s| s * 1e6 / receipts));
+    measures.set("validator_rss_gib", peak.map(|bytes| bytes as f64 / f64::from(1 << 30)));
+
+    let refused: usize = fates.iter().map(|fate| fate.refused).sum();
+    report
+        .violations
+        .extend((refused > 0).then(|| format!("{refused} good receipts were refused")));
+    let mut signed = stock.owed();
+    for epoch in (0..=fates.iter().map(|fate| fate.epoch.0).max().unwrap_or(0)).map(Epoch) {
+        for row in persist(|| observer.payouts(epoch)).await?.0 {
+            signed.entry(row.relay).or_default().1 += row.signed_bytes;
+        }
+    }
+    let wrong = signed.iter().filter(|(_, (due, rows))| due != rows).take(10);
+    report.violations.extend(wrong.map(|(relay, (ByteCount(due), ByteCount(rows)))| {
+        format!("{relay}'s channels signed for {due} bytes, and its rows show {rows}")
+    }));
+    Reader::new(rig.network.clone(), rig.endpoints.clone(), recorder.clone()).sweep().await?;
+    report.violations.extend(recorder.check(&rig.network)?.iter().map(ToString::to_string));
+    rig.check()
+}
+
+/// The next end of an epoch that leaves time to get ready. The ledger's time is this machine's, or
+/// as near as the hosts' clocks are.
+async fn next_end(uplink: &Uplink, clock: &Recorder) -> anyhow::Result<Instant> {
+    loop {
+        let ends: Timestamp = persist(|| uplink.tip()).await?.epoch_ends;
+        let left = Duration::from_millis(ends.ms_since(clock.now()));
+        if left > Duration::from_secs(3) {
+            return Ok(Instant::now() + left);
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
+async fn relay(
+    uplink: Uplink,
+    claims: Vec<Transaction>,
+    release: Instant,
+    progress: ProgressBar,
+) -> anyhow::Result<Fate> {
+    // A relay has a connection to its validator long before an epoch ends.
+    persist(|| uplink.tip()).await?;
+    tokio::time::sleep_until(release).await;
+    let impatient = uplink.with_patience(tollgate_relay::CLAIM_PATIENCE);
+    let (mut id, mut last, mut refusals) = (None, Epoch(0), 0);
+    for transaction in claims {
+        let fact = persist(|| impatient.submit(transaction.clone())).await?.fact;
+        if let (Fact::Saved { epoch, refused }, Transaction::Claims(sent)) = (fact, transaction) {
+            (id, last, refusals) = (Some(sent.signer()), epoch, refusals + refused.len());
+            progress.inc(sent.unverified().receipts.len() as u64);
+        }
+    }
+    let (id, acknowledged) =
+        (id.context("claims were answered as something else")?, Instant::now());
+    let patient =
+        uplink.with_patience(Duration::from_millis(uplink.network().params().grace_ms + 700));
+    persist(|| patient.payout(last, id)).await?;
+    Ok(Fate { acknowledged, paid: Instant::now(), epoch: last, refused: refusals })
+}
+
+/// Returns only when a validator has died, or nothing has been acknowledged for two minutes.
+async fn watch(rig: &mut Rig, progress: &ProgressBar) -> anyhow::Error {
+    let (mut saved, mut since) = (0, Instant::now());
+    while since.elapsed() < Duration::from_secs(120) {
+        if let Err(failure) = rig.check() {
+            return failure;
+        }
+        if std::mem::replace(&mut saved, progress.position()) != saved {
+            since = Instant::now();
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    anyhow::anyhow!("the flood stalled with {saved} receipts acknowledged")
+}

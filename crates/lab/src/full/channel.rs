@@ -1,0 +1,79 @@
+//! A channel as its payer has it, with both ends' real meters.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use tollgate_client::ChannelSize;
+use tollgate_protocol::{ByteCount, Purpose, Receipt, SecretKey, Spend, Terms, Transaction};
+use tollgate_tunnel::{Account, Payer, Tab};
+use tollgate_uplink::Uplink;
+
+use super::identity::Identity;
+use super::world::World;
+use crate::rig::persist;
+
+pub struct Channel {
+    pub key: SecretKey,
+    pub relay: Arc<Identity>,
+    /// The relay's view of it.
+    pub account: Account,
+    /// Whether an honest user pays with it.
+    pub honest: bool,
+}
+
+impl Channel {
+    /// Buys a channel with notes from the bank, unless the ledger refuses.
+    pub async fn open(
+        world: &World,
+        uplink: &Uplink,
+        relay: Arc<Identity>,
+        size: ChannelSize,
+        honest: bool,
+    ) -> Option<Self> {
+        let mut notes = world.bank.take(world, size).await?;
+        let spend = Spend::new(world.network.id(), &notes, Purpose::Channel(relay.id));
+        let answer = persist(|| uplink.submit(Transaction::Spend(spend.clone()))).await.ok()?;
+        let key = notes.swap_remove(0).1;
+        let terms = answer.fact.channel(key.id())?.terms;
+        world.tally.opened.add(1);
+        Some(Self::new(key, relay, terms, honest))
+    }
+
+    pub fn new(key: SecretKey, relay: Arc<Identity>, terms: Terms, honest: bool) -> Self {
+        Self { key, relay, account: Account::new(terms, ByteCount::ZERO), honest }
+    }
+
+    /// Signs for as much of `bytes` as it can afford, and hands the receipt to its relay.
+    ///
+    /// The meters are set up for the occasion, since three million of them would not fit in memory.
+    pub fn pay(&mut self, world: &World, bytes: ByteCount) -> Option<Receipt> {
+        let (Account { terms, paid, .. }, bytes) = (self.account, bytes.min(self.account.left()));
+        let (mut payer, now) = (Payer::default(), Instant::now());
+        payer.attach(world.network.id(), self.key.clone(), terms, paid);
+        payer.handle_taken(0, bytes, now);
+        payer.hurry();
+        let receipt = payer.poll_payment(now)?.receipts.pop()?;
+        world.recorder.signed(terms.id, receipt.total);
+
+        let mut tab = self.tab();
+        tab.handle_sent(0, bytes);
+        let verified = receipt.verify(world.network.id()).expect("the real payer signs well");
+        self.account = tab.handle_receipt(&verified).expect("the real payer signs what it owes");
+        self.relay.take_receipt(world, receipt, bytes, self.honest);
+        Some(receipt)
+    }
+
+    /// The relay's meter, with only this channel on it.
+    pub fn tab(&self) -> Tab {
+        let mut tab = Tab::new(self.relay.credit);
+        tab.attach(self.account);
+        tab
+    }
+
+    /// Says goodbye, so that the relay closes it and the change can be collected.
+    pub fn release(self, world: &World) {
+        if self.account.left() > ByteCount::ZERO {
+            self.relay.close(world, self.key, self.account);
+        }
+    }
+}

@@ -1,0 +1,294 @@
+//! Starts everyone, follows the epochs, and does to the validators what the scenario says.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep};
+use tollgate_checker::{Entry, Reader, Recorder, Span};
+use tollgate_protocol::{Draw, Epoch};
+
+use super::bank::Bank;
+use super::judge::{Judge, Settled};
+use super::mischief;
+use super::relay::{self, Volunteer};
+use super::seat::{Round, Seat};
+use super::user::{self, Heirloom};
+use super::weather::{Weather, hits_validators};
+use super::world::{Cast, Tally, World};
+use crate::measures::Histories;
+use crate::population::Member;
+use crate::report::Report;
+use crate::rig::{Lines, Paths, Rig, persist};
+use crate::scenario::{Happening, Target};
+
+/// Runs the world to its end, and reports all but the measures that follow from the histories.
+pub async fn conduct(
+    cast: Cast,
+    founders: Vec<Vec<Heirloom>>,
+    rig: &mut Rig,
+    report: &mut Report,
+) -> anyhow::Result<Histories> {
+    let recorder = Recorder::in_memory();
+    recorder.note_all(founders.iter().flatten().map(Heirloom::entry).collect());
+    (0..rig.endpoints.len()).try_for_each(|place| rig.start(place, &Paths::default()))?;
+    rig.ready().await?;
+    let world = Arc::new(create(cast, recorder, rig, report).await?);
+    let reader = || Reader::new(rig.network.clone(), rig.endpoints.clone(), world.recorder.clone());
+    let (watcher, auditor) = (reader(), reader());
+    tokio::spawn(async move { watcher.watch().await });
+    let (settle, mut settlements) = mpsc::channel(4);
+    tokio::spawn(keep_time(world.clone()));
+    tokio::spawn(follow_payouts(world.clone(), settle));
+    populate(&world, founders, report);
+
+    let (mut judge, mut faults) = (Judge::new(world.clone()), Faults::new(&world, rig, report));
+    let mut ticks = tokio::time::interval(Duration::from_millis(100));
+    while !judge.is_over() {
+        tokio::select! {
+            Some(settled) = settlements.recv() => judge.note_epoch(settled, &rig.usage().await),
+            _ = ticks.tick() => faults.act(&world, rig, &mut judge).await?,
+        }
+        let overdue = world.now() > 2.0 * world.closing_time() + 4.0;
+        ensure!(!overdue, "the ledger has stopped settling epochs");
+    }
+    // Relays are still fetching the last payouts.
+    sleep(world.epochs(0.25).min(Duration::from_secs(30))).await;
+    let seen = judge.conclude(&rig.usage().await, report);
+    auditor.sweep().await?;
+    report.violations.extend(world.recorder.check(&rig.network)?.iter().map(ToString::to_string));
+    rig.check().map(|()| seen)
+}
+
+async fn create(
+    cast: Cast,
+    recorder: Recorder,
+    rig: &Rig,
+    report: &mut Report,
+) -> anyhow::Result<World> {
+    let lines = Lines::to(rig, &recorder);
+    let observer = lines.uplink(0);
+    let tip = persist(|| observer.tip()).await?;
+    ensure!(tip.epoch == Epoch(0), "the validators took more than an epoch to start");
+    let left = Duration::from_millis(tip.epoch_ends.ms_since(recorder.now()));
+    let start = Instant::now() + left - Duration::from_millis(cast.params.epoch_ms);
+    let weather = Arc::new(Weather::new(&cast, start, &mut report.not_run));
+    let Cast { scenario, all, params, .. } = &cast;
+    for (from, until) in weather.partitions() {
+        let first = tip.epoch_ends.0 - params.epoch_ms;
+        let time =
+            |at: f64| tollgate_protocol::Timestamp(first + (at * params.epoch_ms as f64) as u64);
+        let until = time(until.min(scenario.epochs as f64));
+        recorder.note(Entry::Partition(Span { from: time(from), until }));
+    }
+    // Those who arrive come with gifts, which were bought beforehand.
+    let newcomers = all.users.len() - scenario.size.users;
+    Ok(World {
+        bank: Bank::new(&cast.keys, 3 * newcomers / 2 + all.relays.len()),
+        relays: (0..all.relays.len())
+            .map(|it| Volunteer::new(it, cast.first_score_bps(it)))
+            .collect(),
+        links: all.relays.iter().map(|_| Mutex::default()).collect(),
+        odds: RwLock::new(cast.odds(|it| cast.first_score_bps(it))),
+        identities: RwLock::default(),
+        ended: watch::Sender::new(0),
+        tally: Tally::default(),
+        network: rig.network.clone(),
+        cast,
+        recorder,
+        lines,
+        weather,
+        observer,
+    })
+}
+
+fn populate(world: &Arc<World>, founders: Vec<Vec<Heirloom>>, report: &mut Report) {
+    let Cast { scenario, all, .. } = &world.cast;
+    Bank::open(world);
+    for index in 0..scenario.size.relays {
+        world.relays[index].state.lock().identity = Some(relay::begin(world, index, 0));
+    }
+    for index in 0..all.relays.len() {
+        tokio::spawn(relay::live(world.clone(), index));
+    }
+    let seats: Vec<_> = (0..all.probers.len()).map(|it| Arc::new(Seat::new(world, it))).collect();
+    for (seat, prober) in seats.iter().zip(&all.probers) {
+        if prober.traits.arrives > 0.0 {
+            tokio::spawn(seat.clone().join(world.clone()));
+        }
+        if !prober.traits.honest() {
+            world.recorder.note(Entry::Dishonest(seat.id.key()));
+        }
+    }
+    tokio::spawn(follow_draws(world.clone(), seats));
+    let heirlooms = founders.into_iter().chain(std::iter::repeat_with(Vec::new));
+    for (index, heirlooms) in (0..all.users.len()).zip(heirlooms) {
+        tokio::spawn(user::live(world.clone(), index, heirlooms));
+    }
+    mischief::start(world, &mut report.not_run);
+}
+
+async fn keep_time(world: Arc<World>) {
+    let listen = async {
+        loop {
+            world.observer.tip().await.ok();
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let announce = async {
+        loop {
+            let Epoch(ended) = world.ledger_time().current_epoch();
+            world.ended.send_if_modified(|known| std::mem::replace(known, ended) != ended);
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::join!(listen, announce);
+}
+
+/// Sets the seats to work on each draw. They share one copy of it, where real ones each fetch theirs.
+async fn follow_draws(world: Arc<World>, seats: Vec<Arc<Seat>>) {
+    let in_ring = seats.iter().zip(&world.cast.all.probers).filter(|(_, it)| it.traits.ring);
+    let ring: Arc<BTreeSet<_>> = Arc::new(in_ring.map(|(seat, _)| seat.id).collect());
+    let (mut ended, params) = (world.ended.subscribe(), &world.cast.params);
+    for epoch in (0..).map(Epoch) {
+        ended.wait_for(|&ended| ended >= epoch.0).await.map(drop).ok();
+        let proof = loop {
+            match world.observer.draw(epoch).await {
+                Err(_) if world.ledger_time().epoch <= epoch => {
+                    sleep(Duration::from_millis(200)).await
+                }
+                answer => break answer,
+            }
+        };
+        let (Ok(proof), Ok(tip)) = (proof, persist(|| world.observer.tip()).await) else {
+            continue;
+        };
+        let left = Duration::from_millis(tip.epoch_ends.ms_since(world.ledger_time().now));
+        let start = Instant::now() + left - Duration::from_millis(params.epoch_ms);
+        let draw = Draw::new(params, proof.roster, proof.beacon.signature().randomness());
+        let round = Arc::new(Round { draw, start, ring: ring.clone() });
+        for seat in &seats {
+            tokio::spawn(seat.clone().work(world.clone(), round.clone()));
+        }
+        let world = world.clone();
+        tokio::task::spawn_blocking(move || mischief::steer(&world, &round));
+    }
+}
+
+/// Hands on each settled epoch, once relays and users have learnt its scores.
+async fn follow_payouts(world: Arc<World>, judge: mpsc::Sender<Settled>) {
+    let mut ended = world.ended.subscribe();
+    for epoch in (0..).map(Epoch) {
+        ended.wait_for(|&ended| ended > epoch.0).await.map(drop).ok();
+        persist(|| world.observer.epoch(epoch)).await.ok();
+        let at = world.now();
+        let Ok((rows, summary)) = persist(|| world.observer.payouts(epoch)).await else { return };
+        let rows: Vec<_> = {
+            let identities = world.identities.read();
+            rows.into_iter()
+                .filter_map(|row| Some((identities.get(&row.relay)?.index, row)))
+                .collect()
+        };
+        let mut scores = vec![None; world.relays.len()];
+        for (index, row) in &rows {
+            scores[*index] = row.capacity_bps.map(|score| score.0 as f64).or(scores[*index]);
+        }
+        for (relay, score) in world.relays.iter().zip(&scores) {
+            relay.state.lock().score_bps = *score;
+        }
+        *world.odds.write() = world.cast.odds(|index| scores[index]);
+        if judge.send(Settled { summary, rows, at }).await.is_err() {
+            return;
+        }
+    }
+}
+
+/// The events that hit validators' processes, and the paths between them.
+struct Faults {
+    /// Places in the scenario's events, each with whom it hit once it has begun.
+    pending: Vec<(usize, Option<Vec<usize>>)>,
+    paths: Vec<Paths>,
+    /// Validators that are back and do not answer yet, and since when.
+    rejoining: Vec<(usize, f64)>,
+}
+
+impl Faults {
+    fn new(world: &World, rig: &Rig, report: &mut Report) -> Self {
+        let events = world.cast.scenario.events.iter().enumerate();
+        let hits = events.filter(|(_, it)| {
+            hits_validators(it.target)
+                && matches!(it.kind, Happening::Kill | Happening::Pause | Happening::WipeDisk)
+        });
+        let mut pending: Vec<_> = hits.map(|(place, _)| (place, None)).collect();
+        if !rig.local && (!pending.is_empty() || world.weather.partitions().next().is_some()) {
+            report
+                .not_run
+                .push("events on validators: those on other hosts are their operator's".into());
+            pending.clear();
+        }
+        Self { pending, paths: vec![Paths::default(); rig.endpoints.len()], rejoining: Vec::new() }
+    }
+
+    async fn act(&mut self, world: &World, rig: &mut Rig, judge: &mut Judge) -> anyhow::Result<()> {
+        let (scenario, now) = (&world.cast.scenario, world.now());
+        for (place, hit) in std::mem::take(&mut self.pending) {
+            let (event, epoch_s) = (&scenario.events[place], scenario.size.epoch_s);
+            let (starts, ends) = (event.starts(epoch_s), event.ends(epoch_s).unwrap_or(0.0));
+            match hit {
+                None if now >= starts => {
+                    let victims = victims(world, rig, place).await;
+                    for &victim in &victims {
+                        eprintln!("{now:6.2}  {:?}: validator {victim}", event.kind);
+                        match event.kind {
+                            Happening::Pause => rig.freeze(victim, true),
+                            Happening::WipeDisk => rig.wipe(victim)?,
+                            _ => rig.kill(victim),
+                        }
+                    }
+                    self.pending.push((place, Some(victims)));
+                }
+                Some(victims) if now >= ends => {
+                    for victim in victims {
+                        rig.freeze(victim, false);
+                        rig.start(victim, &self.paths[victim])?;
+                        self.rejoining.push((victim, now));
+                    }
+                }
+                _ => self.pending.push((place, hit)),
+            }
+        }
+        for (victim, since) in std::mem::take(&mut self.rejoining) {
+            match rig.status(victim).await {
+                Some(status) if status.caught_up => judge.note_rejoin(world.now() - since),
+                _ => self.rejoining.push((victim, since)),
+            }
+        }
+        for from in 0..self.paths.len() {
+            let path = |(to, endpoint): (usize, &tollgate_protocol::Endpoint)| {
+                let open =
+                    world.weather.carries(Member::Validator(from), Member::Validator(to), now);
+                (endpoint.id, open.then(|| world.weather.distance(Member::Validator(from), to) / 2))
+            };
+            let paths = Paths(rig.endpoints.iter().enumerate().map(path).collect());
+            if paths != self.paths[from] {
+                rig.shape(from, &paths);
+                self.paths[from] = paths;
+            }
+        }
+        rig.check()
+    }
+}
+
+async fn victims(world: &World, rig: &Rig, event: usize) -> Vec<usize> {
+    let scenario = &world.cast.scenario;
+    if scenario.events[event].target == Some(Target::Leader)
+        && let Some(leader) = rig.status(0).await.and_then(|status| status.leader)
+        && let Some(place) = rig.endpoints.iter().position(|it| it.id == leader)
+    {
+        return vec![place];
+    }
+    world.cast.all.victims(scenario, event).into_iter().map(super::weather::index).collect()
+}

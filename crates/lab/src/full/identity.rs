@@ -1,0 +1,208 @@
+//! A relay under one key, as the ledger knows it: its receipts, its claims and its payouts.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{
+    Action, Amount, ByteCount, ChannelId, Claims, Denomination, Epoch, Fact, Order, Receipt,
+    RelayId, SecretKey, Signed, Timestamp, Transaction,
+};
+use tollgate_relay::{CLAIM_PATIENCE, CLAIM_TIMEOUT, ClaimBook};
+use tollgate_tunnel::{Account, CreditRule};
+use tollgate_uplink::{Answer, Backoff, CallError, Uplink};
+
+use super::mischief;
+use super::world::{World, rate};
+use crate::population::Member;
+use crate::rig::persist;
+
+pub struct Identity {
+    /// Its place in the population.
+    pub index: usize,
+    pub id: RelayId,
+    pub key: SecretKey,
+    pub uplink: Uplink,
+    pub credit: CreditRule,
+    desk: Mutex<Desk>,
+}
+
+struct Desk {
+    book: ClaimBook,
+    /// Signed by honest users, and not refused.
+    honest_bytes: u64,
+    /// The channels in the book that are not honest users'.
+    foreign: HashSet<ChannelId>,
+    /// The key and the change of each channel that is being closed.
+    closing: HashMap<ChannelId, (SecretKey, Amount)>,
+    /// For each epoch in which it was given receipts, the last in which any of them was saved.
+    saved_in: BTreeMap<Epoch, Epoch>,
+    /// When it had verified each epoch's payout.
+    paid_at: BTreeMap<Epoch, Timestamp>,
+}
+
+impl Identity {
+    /// Makes it known to the run, and starts its claiming. It may not be bonded yet.
+    pub fn start(world: &Arc<World>, index: usize, life: u64) -> Arc<Self> {
+        let (key, params) = (world.cast.relay_key(index, life), &world.cast.params);
+        let (id, speed) = (key.id(), rate(world.cast.all.relays[index].claim_mbps * 1e6));
+        let (honest_bytes, foreign, closing, saved_in, paid_at) = Default::default();
+        let book = ClaimBook::new(id, params, Vec::new());
+        let desk = Mutex::new(Desk { book, honest_bytes, foreign, closing, saved_in, paid_at });
+        let (uplink, credit) = (world.uplink(Member::Relay(index)), CreditRule::new(params, speed));
+        let identity = Arc::new(Self { index, id, key, uplink, credit, desk });
+        world.identities.write().insert(id, identity.clone());
+        tokio::spawn(identity.clone().claim(world.clone()));
+        tokio::spawn(identity.clone().collect(world.clone()));
+        identity
+    }
+
+    pub fn take_receipt(&self, world: &World, receipt: Receipt, more: ByteCount, honest: bool) {
+        let (time, mut desk) = (world.ledger_time(), self.desk.lock());
+        desk.book.handle_receipt(receipt, more, time);
+        if honest {
+            desk.honest_bytes += more.0;
+        } else {
+            desk.foreign.insert(receipt.channel);
+        }
+        world.tally.receipts.add(1);
+    }
+
+    pub fn close(&self, world: &World, key: SecretKey, account: Account) {
+        let change = Denomination::split(account.left().price()).map(Denomination::value).sum();
+        let (time, mut desk) = (world.ledger_time(), self.desk.lock());
+        desk.book.handle_close(account.terms.id, time);
+        desk.closing.insert(account.terms.id, (key, change));
+    }
+
+    /// Has the ledger carry out an order of its own.
+    pub async fn order(&self, action: Action) -> bool {
+        let Ok(order) = persist(|| self.uplink.sign_order(&self.key, action.clone())).await else {
+            return false;
+        };
+        persist(|| self.uplink.submit(order.clone())).await.is_ok()
+    }
+
+    /// Sends all that it holds, as a relay does when it is stopped.
+    pub async fn flush(self: &Arc<Self>, world: &Arc<World>) {
+        self.desk.lock().book.flush();
+        let due = || self.desk.lock().book.poll_claims(world.ledger_time());
+        while let Some(claims) = due() {
+            self.submit(world, &claims).await;
+        }
+    }
+
+    /// What the ledger has saved of all that honest users signed.
+    pub fn honest_saved_bytes(&self) -> u64 {
+        let desk = self.desk.lock();
+        let unsaved = desk.book.unsaved().filter(|it| !desk.foreign.contains(&it.channel));
+        desk.honest_bytes.saturating_sub(unsaved.map(|it| it.bytes.0).sum())
+    }
+
+    /// When it held a verified payout that covered all of an epoch's receipts: never, so far, if
+    /// that is `Some(None)`. It waits for nothing if it was given none.
+    pub fn covered_at(&self, epoch: Epoch) -> Option<Option<Timestamp>> {
+        let desk = self.desk.lock();
+        if desk.book.unsaved().any(|it| it.receipt.is_some() && it.since <= epoch) {
+            return Some(None);
+        }
+        desk.saved_in.get(&epoch).map(|last| desk.paid_at.get(last).copied())
+    }
+
+    async fn claim(self: Arc<Self>, world: Arc<World>) {
+        loop {
+            let time = world.ledger_time();
+            let running = world.relays[self.index].is_running(&world);
+            if running && !mischief::hoards(&world, self.index) {
+                let due = || self.desk.lock().book.poll_claims(time);
+                while let Some(claims) = due() {
+                    let (this, world) = (self.clone(), world.clone());
+                    tokio::spawn(async move { this.insist(&world, claims).await });
+                }
+            }
+            let next = self.desk.lock().book.poll_timeout(time);
+            let pause = Duration::from_millis(next.map_or(u64::MAX, |at| at.ms_since(time.now)));
+            world.sleep_until(tokio::time::Instant::now() + pause.min(world.epochs(0.05))).await;
+        }
+    }
+
+    /// Submits claims, and after each failure whatever is due by then.
+    async fn insist(self: &Arc<Self>, world: &Arc<World>, mut claims: Claims) {
+        while !self.submit(world, &claims).await && world.relays[self.index].is_running(world) {
+            let Some(due) = self.desk.lock().book.poll_claims(world.ledger_time()) else { return };
+            claims = due;
+        }
+    }
+
+    async fn submit(self: &Arc<Self>, world: &Arc<World>, claims: &Claims) -> bool {
+        let signed =
+            Transaction::Claims(Signed::new(world.network.id(), &self.key, claims.clone()));
+        mischief::overhear(world, self, &signed);
+        let uplink = self.uplink.with_patience(CLAIM_PATIENCE);
+        let answer = timeout(CLAIM_TIMEOUT, uplink.submit(signed)).await;
+        let Ok(Ok(Answer { fact: Fact::Saved { epoch, refused }, .. })) = answer else {
+            sleep(Duration::from_millis(rand::random_range(200..600))).await;
+            self.desk.lock().book.handle_failure(claims);
+            return false;
+        };
+        world.tally.submitted.add(claims.receipts.len() as u64);
+        let Desk { book, honest_bytes, foreign, closing, saved_in, .. } = &mut *self.desk.lock();
+        let outcome = book.handle_saved(claims, &refused);
+        *honest_bytes = honest_bytes.saturating_sub(outcome.refused.0);
+        for given in outcome.since.into_iter().flat_map(|since| since.0..=epoch.0) {
+            let last = saved_in.entry(Epoch(given)).or_default();
+            *last = epoch.max(*last);
+        }
+        for channel in &claims.close {
+            foreign.remove(channel);
+        }
+        for (key, change) in claims.close.iter().filter_map(|channel| closing.remove(channel)) {
+            tokio::spawn(collect_change(world.clone(), key, change));
+        }
+        true
+    }
+
+    /// Verifies each epoch's payout as soon as it can, and then reads how it was measured.
+    async fn collect(self: Arc<Self>, world: Arc<World>) {
+        let patience = Duration::from_millis(world.cast.params.grace_ms + 700);
+        let (uplink, mut ended) = (self.uplink.with_patience(patience), world.ended.subscribe());
+        for epoch in (world.ledger_time().epoch.0..).map(Epoch) {
+            ended.wait_for(|&ended| ended > epoch.0).await.map(drop).ok();
+            sleep(Duration::from_millis(rand::random_range(0..200))).await;
+            if world.relays[self.index].is_running(&world) {
+                Box::pin(self.verify_payout(&world, &uplink, epoch)).await;
+            }
+        }
+    }
+
+    async fn verify_payout(&self, world: &World, uplink: &Uplink, epoch: Epoch) {
+        let has_saved = || self.desk.lock().saved_in.values().any(|&last| last == epoch);
+        let mut backoff = Backoff::default();
+        loop {
+            match uplink.payout(epoch, self.id).await {
+                Ok(_) => break,
+                Err(CallError::Unanswered(RpcError::NotFound)) if !has_saved() => break,
+                Err(_) => backoff.pause().await,
+            }
+        }
+        self.desk.lock().paid_at.insert(epoch, world.recorder.now());
+        timeout(Duration::from_secs(5), uplink.measurement(epoch, self.id)).await.ok();
+    }
+}
+
+/// Empties a closed channel's account some time later, so that the ledger can forget it.
+async fn collect_change(world: Arc<World>, key: SecretKey, amount: Amount) {
+    sleep(world.epochs(rand::random_range(0.0..0.5))).await;
+    let action = Action::Transfer { to: world.bank.account, amount };
+    let order = Order {
+        nonce: 0,
+        valid_through: world.ledger_time().epoch.plus(Order::LIFE_EPOCHS),
+        action,
+    };
+    let order = Transaction::Order(Signed::new(world.network.id(), &key, order));
+    let uplink = world.lines.uplink(rand::random::<u16>().into());
+    timeout(world.epochs(1.0), Box::pin(uplink.submit(order))).await.ok();
+}

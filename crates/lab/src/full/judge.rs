@@ -1,0 +1,214 @@
+//! From the settled epochs and the members' counts to the relays' histories and the run's measures.
+
+use std::sync::Arc;
+
+use tollgate_protocol::{Epoch, EpochSummary, Payout};
+
+use super::world::World;
+use crate::measures::{Histories, RelayEpoch, RelayHistory, quantile, ratio};
+use crate::population::Member;
+use crate::report::{Measures, Report};
+use crate::usage::Usage;
+
+const GIB: f64 = (1u64 << 30) as f64;
+
+/// A settled epoch.
+pub struct Settled {
+    pub summary: EpochSummary,
+    /// Each with its relay's place in the population.
+    pub rows: Vec<(usize, Payout)>,
+    /// When it was first seen.
+    pub at: f64,
+}
+
+pub struct Judge {
+    world: Arc<World>,
+    epochs: Vec<Settled>,
+    /// The largest validator's memory as each epoch settled.
+    footprints: Vec<f64>,
+    peak_bytes: u64,
+    rejoins: Vec<f64>,
+    /// Receipts, claims, openings and reports as the last epoch settled.
+    counts: [u64; 4],
+}
+
+impl Judge {
+    /// When honest relays wait for less than this share of their pay, nothing is left to drain.
+    const DRAINED: f64 = 0.002;
+    /// A run is void if more than this share of its members' wakings come late.
+    const MOST_LATE: f64 = 0.01;
+
+    pub fn new(world: Arc<World>) -> Self {
+        let (epochs, footprints, peak_bytes, rejoins, counts) = Default::default();
+        Self { world, epochs, footprints, peak_bytes, rejoins, counts }
+    }
+
+    pub fn note_epoch(&mut self, settled: Settled, usage: &[Option<Usage>]) {
+        let bytes = usage.iter().flatten().map(|it| it.bytes).max().unwrap_or(0);
+        self.footprints.push(bytes as f64);
+        self.peak_bytes =
+            usage.iter().flatten().map(|it| it.peak_bytes).fold(self.peak_bytes, u64::max);
+        let tally = &self.world.tally;
+        let counts =
+            [&tally.receipts, &tally.submitted, &tally.opened, &tally.reports].map(|it| it.get());
+        let before = std::mem::replace(&mut self.counts, counts);
+        let [receipts, claims, opened, reports] = std::array::from_fn(|it| counts[it] - before[it]);
+        let scored = settled.rows.iter().filter(|(_, row)| row.capacity_bps.is_some()).count();
+        eprintln!(
+            "{:6.2}  epoch {} settled: {receipts} receipts, {claims} claimed, {opened} channels \
+             opened, {reports} reports, {scored} scores; {:.2} GiB a validator; {} late wakings",
+            settled.at,
+            settled.summary.epoch,
+            bytes as f64 / GIB,
+            tally.late_wakings.get(),
+        );
+        self.epochs.push(settled);
+    }
+
+    pub fn note_rejoin(&mut self, epochs: f64) {
+        self.rejoins.push(epochs);
+    }
+
+    /// Whether the busy epochs have settled, and the quiet ones that were needed.
+    pub fn is_over(&self) -> bool {
+        let closing = self.world.closing_time();
+        let after = self.epochs.iter().filter(|epoch| epoch.at >= closing).count();
+        let Some(last) = self.epochs.last().filter(|_| after > 0) else { return false };
+        let honest =
+            |(index, _): &&(usize, Payout)| self.world.cast.all.relays[*index].traits.honest();
+        let held: u64 = last.rows.iter().filter(honest).map(|(_, row)| row.held_bytes.0).sum();
+        let rows = self.epochs.iter().flat_map(|epoch| &epoch.rows).filter(honest);
+        let paid: u64 = rows.map(|(_, row)| row.paid_bytes.0).sum();
+        let delivered: u64 = self.world.relays.iter().map(|relay| relay.delivered.get()).sum();
+        let saved: u64 =
+            self.world.identities.read().values().map(|it| it.honest_saved_bytes()).sum();
+        after > 2 || (held + delivered.saturating_sub(saved)) as f64 <= Self::DRAINED * paid as f64
+    }
+
+    pub fn conclude(self, usage: &[Option<Usage>], report: &mut Report) -> Histories {
+        let (seen, World { cast, tally, .. }) = (self.histories(), &*self.world);
+        let (measures, busy_s) =
+            (&mut report.measures, self.world.epochs(self.world.closing_time()));
+        self.costs(usage, measures);
+        measures.set("receipts_per_s", tally.receipts.get() as f64 / busy_s.as_secs_f64());
+        measures
+            .set("carried_gbps", tally.carried_bytes.get() as f64 * 8e-9 / busy_s.as_secs_f64());
+        measures.set("channels_opened", tally.opened.get() as f64);
+        measures.set("new_user_first_byte_p95_s", self.first_byte_p95_s());
+        let stolen = ratio(tally.stolen_bytes.get() as f64, tally.carried_bytes.get() as f64);
+        measures.set("unpaid_to_cheating_users_share", stolen);
+
+        let ring = cast.all.relays.iter().zip(&seen).filter(|(relay, _)| !relay.traits.honest());
+        let beyond_users = |history: &RelayHistory| {
+            history.epochs.iter().map(|it| it.paid_bytes as f64).sum::<f64>()
+                - history.honest_pay_bytes()
+        };
+        let income = ring.map(|(_, history)| beyond_users(history)).sum::<f64>();
+        let kept = 1.0 - cast.params.fee_ppm as f64 / 1e6;
+        measures.set("ring_net_gain", (income * kept).floor() - tally.ring_spent.get() as f64);
+
+        let healed = self.world.weather.partitions().map(|(_, until)| until);
+        let catch_up =
+            |healed: f64| Some(self.epochs.iter().find(|it| it.at > healed)?.at - healed);
+        measures.set("catch_up_epochs", healed.filter_map(catch_up).reduce(f64::max));
+        measures.set("node_rejoin_epochs", quantile(&self.rejoins, 1.0));
+
+        let late = ratio(tally.late_wakings.get() as f64, tally.wakings.get() as f64);
+        measures.set("generator_late_share", late);
+        if let Some(late) = late.filter(|&late| late > Self::MOST_LATE) {
+            report.void(format!("the generator fell behind, for {:.1}% of its work", 100.0 * late));
+        }
+        let breaches = tally.breaches.lock();
+        report
+            .violations
+            .extend(breaches.iter().map(|(what, times)| format!("{what}, {times} times")));
+        seen
+    }
+
+    fn costs(&self, usage: &[Option<Usage>], measures: &mut Measures) {
+        let peak = usage.iter().flatten().map(|it| it.peak_bytes).fold(self.peak_bytes, u64::max);
+        measures.set("validator_rss_gib", peak as f64 / GIB);
+        let cpu_s = usage.iter().flatten().map(|it| it.cpu_s).reduce(f64::max);
+        let lasted_s = self.world.epochs(self.world.now()).as_secs_f64();
+        measures.set("validator_cores", cpu_s.map(|cpu_s| cpu_s / lasted_s));
+        let last = self.footprints.len().min(self.world.cast.scenario.epochs as usize) - 1;
+        let earlier = last.checked_sub(4).map(|epoch| self.footprints[epoch]);
+        measures.set("footprint_growth", earlier.and_then(|it| ratio(self.footprints[last], it)));
+    }
+
+    /// One who never got a byte has waited until the end.
+    fn first_byte_p95_s(&self) -> Option<f64> {
+        let (world, mut waits) = (&self.world, self.world.tally.first_byte_s.lock().clone());
+        let newcomers = world.cast.all.users.iter().skip(world.cast.scenario.size.users);
+        let due = newcomers.filter(|user| user.traits.arrives < world.closing_time()).count();
+        waits.resize(due.max(waits.len()), world.epochs(world.now()).as_secs_f64());
+        quantile(&waits, 0.95)
+    }
+
+    fn histories(&self) -> Histories {
+        let world = &*self.world;
+        let history = |index: usize| {
+            let delivered_bytes = world.relays[index].delivered.get();
+            let epochs = (0..self.epochs.len()).map(|epoch| self.truth(index, epoch)).collect();
+            RelayHistory {
+                epochs,
+                delivered_bytes,
+                direct_bytes: delivered_bytes,
+                honest_saved_bytes: 0,
+            }
+        };
+        let mut seen: Histories = (0..world.relays.len()).map(history).collect();
+        for (epoch, settled) in self.epochs.iter().enumerate() {
+            for (index, row) in &settled.rows {
+                let it = &mut seen[*index].epochs[epoch];
+                it.earned_bytes += (row.signed_bytes - row.probe_bytes).0;
+                it.paid_bytes += row.paid_bytes.0;
+                let score =
+                    row.capacity_bps.map(|score| score.0 as f64 + it.score_bps.unwrap_or(0.0));
+                it.score_bps = score.or(it.score_bps);
+            }
+        }
+        for identity in world.identities.read().values() {
+            let history = &mut seen[identity.index];
+            history.honest_saved_bytes += identity.honest_saved_bytes();
+            for (epoch, settled) in self.epochs.iter().enumerate() {
+                let connected = self.is_up(identity.index, epoch as f64 + 0.5);
+                let covered = identity.covered_at(Epoch(epoch as u64));
+                let until = covered.map(|at| at.unwrap_or_else(|| world.recorder.now()));
+                let it = &mut history.epochs[epoch];
+                let wait_s = until.map(|until| until.ms_since(settled.summary.end_ms) as f64 / 1e3);
+                it.payout_wait_s = wait_s.filter(|_| it.up && connected);
+            }
+        }
+        seen
+    }
+
+    /// What was really so for a relay in an epoch.
+    fn truth(&self, index: usize, epoch: usize) -> RelayEpoch {
+        let relay = &self.world.relays[index];
+        let link_bps = relay.link_bps(&self.world, epoch as f64 + 0.5);
+        let up = self.is_up(index, epoch as f64);
+        let state = relay.state.lock();
+        let shares = || state.offered.iter().filter(|it| it.0 == epoch).map(|it| it.1);
+        let offered = ratio(shares().sum(), shares().count() as f64).unwrap_or(1.0);
+        let probed_bytes = state.probed_bytes.get(epoch).copied().unwrap_or(0);
+        RelayEpoch {
+            up,
+            link_bps,
+            offered_bps: link_bps * offered,
+            probed_bytes,
+            ..RelayEpoch::default()
+        }
+    }
+
+    /// Whether a relay runs, and can reach some validator, for an epoch's length from this time.
+    fn is_up(&self, index: usize, from: f64) -> bool {
+        let world = &*self.world;
+        let reaches = |at| {
+            let mut validators = (0..world.cast.all.validators.len()).map(Member::Validator);
+            validators.any(|it| world.weather.carries(Member::Relay(index), it, at))
+        };
+        let mut samples = (0..=20).map(|step| from + f64::from(step) / 20.0);
+        samples.all(|at| world.relays[index].is_running_at(world, at) && reaches(at))
+    }
+}

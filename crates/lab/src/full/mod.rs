@@ -1,0 +1,101 @@
+//! The full form: real validators, under the load of a world too large to run for real.
+//!
+//! Every user, relay and seat is a task that sends really signed messages. The real [`Payer`] signs
+//! each receipt and the real [`Tab`] takes it; the real [`ClaimBook`] decides what is submitted when;
+//! seats keep the real [`Plan`]; every channel is bought with real blind notes; and every answer is
+//! verified by the real uplink and put on the checker's record.
+//!
+//! What is modelled is the bytes. No socket carries any, so a probe finds what [`link`] says, and
+//! this form proves nothing about the accuracy of probes. `docs/lab.md` lists what else is left out.
+//!
+//! [`Payer`]: tollgate_tunnel::Payer
+//! [`Tab`]: tollgate_tunnel::Tab
+//! [`ClaimBook`]: tollgate_relay::ClaimBook
+//! [`Plan`]: tollgate_prober::Plan
+
+mod bank;
+mod channel;
+mod conductor;
+mod identity;
+mod judge;
+mod link;
+mod mischief;
+mod relay;
+mod seat;
+mod user;
+mod weather;
+mod world;
+
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use tollgate_protocol::Params;
+
+use self::world::Cast;
+use crate::measures::{self, Histories};
+use crate::population::Population;
+use crate::report::Report;
+use crate::rig::{Placement, Rig};
+use crate::scenario::Scenario;
+
+/// Acts out a scenario and writes the report. `tuning` changes the rules, as in
+/// `params.closed_epochs=2`, and `control` allows a second run for the targets that need one.
+pub fn run(
+    scenario: &Scenario,
+    (tuning, control): (&[String], bool),
+    placement: &Placement,
+    out: &Path,
+) -> anyhow::Result<ExitCode> {
+    let mut rules =
+        toml::Table::try_from(Params::for_epoch_ms((scenario.size.epoch_s * 1e3) as u64))?;
+    for change in tuning {
+        let change = change.strip_prefix("params.").context("the full form tunes only params")?;
+        crate::scenario::apply(&mut rules, change)?;
+    }
+    let params = &rules.try_into()?;
+    let mut report = Report { not_run: scenario.not_run.clone(), ..Report::default() };
+    let Some(seen) = act(scenario, params, placement, out, &mut report)? else {
+        return Ok(ExitCode::SUCCESS);
+    };
+    let all = Population::of(scenario);
+    measures::of_relays(scenario, &all, &seen, &mut report);
+    let compares = scenario.targets.bounds().any(|bound| bound.measure == "victim_score_share");
+    if compares && control && placement.validators_at.is_empty() {
+        eprintln!("Again, with nobody cheating, to compare.");
+        let mut other = Report::default();
+        let calm = act(&scenario.control(), params, placement, &out.join("control"), &mut other)?;
+        let share =
+            calm.and_then(|calm| measures::victim_score_share(scenario, &all, &seen, &calm));
+        report.measures.set("victim_score_share", share);
+        report.violations.extend(other.violations.iter().map(|it| format!("in the control: {it}")));
+        report.not_run.extend(other.not_run.iter().map(|it| format!("in the control: {it}")));
+    }
+    let code = report.conclude(&scenario.targets, out)?;
+    crate::html::write(scenario, &all, &seen, &[], &report, out)?;
+    Ok(code)
+}
+
+/// One run. A host that only serves as a validator sees nothing.
+fn act(
+    scenario: &Scenario,
+    params: &Params,
+    placement: &Placement,
+    out: &Path,
+    report: &mut Report,
+) -> anyhow::Result<Option<Histories>> {
+    let cast = Cast::new(scenario.clone(), params.clone(), placement.keys());
+    let founders = user::founders(&cast);
+    let mut rig = Rig::found(out, (placement, &cast.keys), cast.charter(), |preload| {
+        cast.fill(preload);
+        founders.iter().flatten().for_each(|channel| preload.channel(channel.terms()));
+    })?;
+    if let Some(place) = placement.serve {
+        drop((cast, founders));
+        return rig.serve(place).map(|()| None);
+    }
+    let runtime = tokio::runtime::Runtime::new()?;
+    let seen = runtime.block_on(conductor::conduct(cast, founders, &mut rig, report));
+    runtime.shutdown_background();
+    seen.map(Some)
+}

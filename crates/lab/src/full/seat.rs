@@ -1,0 +1,212 @@
+//! A seat: the real timetable, channels and reports, with the link model for a stopwatch.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
+use tollgate_client::ChannelSize;
+use tollgate_prober::{Plan, Visit};
+use tollgate_protocol::{
+    Action, Draw, Epoch, Finding, Probe, ProbeChannel, Rate, Report, Reports, RosterRelay, SeatId,
+    SecretKey, Signed, Transaction, TurnSecret,
+};
+use tollgate_uplink::Uplink;
+
+use super::channel::Channel;
+use super::world::{World, rate};
+use crate::attack::{Bias, Visitor};
+use crate::population::Member;
+use crate::rig::persist;
+
+pub struct Seat {
+    index: usize,
+    pub id: SeatId,
+    key: SecretKey,
+    uplink: Uplink,
+    bias: Bias,
+}
+
+/// What all seats know of an epoch.
+pub struct Round {
+    pub draw: Draw,
+    /// When it began, or would have if it had not been stretched.
+    pub start: Instant,
+    pub ring: Arc<BTreeSet<SeatId>>,
+}
+
+impl Seat {
+    /// The most reports that the real seat puts in one transaction.
+    const REPORTS_AT_ONCE: usize = 512;
+
+    pub fn new(world: &World, index: usize) -> Self {
+        let key = world.cast.keys.of("seat", index);
+        let bias = Bias::of(&world.cast.scenario, &world.cast.all, index);
+        Self { index, id: key.id(), key, uplink: world.uplink(Member::Prober(index)), bias }
+    }
+
+    /// Bonds a seat that is not a founder, when its time comes.
+    pub async fn join(self: Arc<Self>, world: Arc<World>) {
+        world.until(world.cast.all.probers[self.index].traits.arrives).await;
+        let (stake, link) = world.cast.seat_entry(self.index);
+        let sign = || self.uplink.sign_order(&self.key, Action::Seat { stake, link });
+        if let Ok(order) = persist(sign).await {
+            persist(|| self.uplink.submit(order.clone())).await.ok();
+        }
+    }
+
+    /// Does one epoch's work. Like the real seat, it holds its reports until the last fifth.
+    pub async fn work(self: Arc<Self>, world: Arc<World>, round: Arc<Round>) {
+        let (params, epoch) = (&world.cast.params, round.epoch());
+        let secret = TurnSecret::of(world.network.id(), &self.key, epoch);
+        let mut span = Plan::span(params);
+        span.start = span.start.max(round.start.elapsed().as_millis() as u64);
+        let plan = Plan::new(params, &round.draw, (self.id, secret), span, |_| true);
+        let gathered = Arc::new(Mutex::new(Vec::new()));
+        for visit in plan.visits {
+            let (this, world, round, gathered) =
+                (self.clone(), world.clone(), round.clone(), gathered.clone());
+            tokio::spawn(async move {
+                world.sleep_until(round.at(visit.connect_ms)).await;
+                let meet = |relay| this.meet(&world, &round, &visit, relay, &gathered);
+                join_all(visit.relays.iter().map(meet)).await;
+            });
+        }
+        let ends = round.at(params.epoch_ms);
+        let mut next = ends - world.epochs(0.2) + world.epochs(rand::random_range(0.0..0.025));
+        loop {
+            world.sleep_until(next.min(ends)).await;
+            let reports = std::mem::take(&mut *gathered.lock());
+            for reports in reports.chunks(Self::REPORTS_AT_ONCE) {
+                tokio::spawn(self.clone().submit(world.clone(), epoch, reports.to_vec()));
+            }
+            if next >= ends {
+                return;
+            }
+            next += world.epochs(0.025);
+        }
+    }
+
+    /// Visits one of the relays at an address.
+    async fn meet(
+        &self,
+        world: &World,
+        round: &Round,
+        visit: &Visit,
+        listed: &RosterRelay,
+        gathered: &Mutex<Vec<Report>>,
+    ) -> Option<()> {
+        let (params, epoch) = (&world.cast.params, round.epoch());
+        let identity = world.identities.read().get(&listed.id).cloned()?;
+        let (index, relay) = (identity.index, &world.relays[identity.index]);
+        let bytes = listed.expected.over_ms(visit.fetches.iter().map(|it| it.link_ms).sum());
+        let size = ChannelSize::covering(bytes + params.open_fee.buys()).max(ChannelSize::FIRST);
+        let opening = Channel::open(world, &self.uplink, identity, size, false);
+        let channel = timeout_at(round.at(params.epoch_ms), Box::pin(opening)).await.ok()?;
+        let last = visit.fetches.last()?;
+        world.sleep_until(round.at(last.at_ms + last.link_ms)).await;
+        if world.weather.is_down(Member::Prober(self.index), world.now()) {
+            return None;
+        }
+
+        let at_ms = visit.fetches[0].at_ms as u32;
+        let (finding, channels) = (Finding::Unreachable, Vec::new());
+        let mut report =
+            Report { relay: listed.id, bps: Rate::ZERO, finding, audit_bps: None, at_ms, channels };
+        let mut channel = channel.filter(|_| relay.is_running(world));
+        if listed.tag != world.cast.tag(index) {
+            report.finding = Finding::WrongAddress;
+        } else if let Some(channel) = &mut channel {
+            if f64::from(channel.account.terms.id.0[0]) < relay.posture(world).junk * 256.0 {
+                report.finding = Finding::Corrupt;
+                report.audit_bps = visit.is_audit().then_some(Rate::ZERO);
+            } else {
+                // A fetch that is sized for so much less is over too soon to be timed.
+                let most = Rate(4 * listed.expected.0);
+                let time = |visitor| {
+                    let (bps, finding) = self.time(world, index, visitor, visit.relays.len());
+                    (bps.min(most), finding)
+                };
+                (report.bps, report.finding) = time(Visitor::Turn);
+                report.audit_bps = visit.is_audit().then(|| time(Visitor::Audit).0);
+                let probe = Probe { seat: self.id, relay: listed.id, epoch };
+                let signature = channel.key.sign(world.network.id(), &probe);
+                report.channels.extend(
+                    channel.pay(world, bytes).map(|receipt| ProbeChannel { receipt, signature }),
+                );
+                let probed = &mut relay.state.lock().probed_bytes;
+                probed.resize(probed.len().max(epoch.0 as usize + 1), 0);
+                probed[epoch.0 as usize] += bytes.0;
+            }
+        }
+        let report = self.bend(round, index, listed, report);
+        gathered.lock().extend(report);
+        world.sleep_until(Instant::now() + Duration::from_millis(visit.linger_ms)).await;
+        channel?.release(world);
+        Some(())
+    }
+
+    /// What it finds at a relay that shares the seat's attention, and its own link, with others.
+    fn time(
+        &self,
+        world: &World,
+        relay: usize,
+        visitor: Visitor,
+        together: usize,
+    ) -> (Rate, Finding) {
+        let (seat, now) = (&world.cast.all.probers[self.index], world.now());
+        let posture = world.relays[relay].posture(world);
+        let tipped = if seat.traits.ring { posture.pace(Visitor::RingSeat) } else { 0.0 };
+        let allowed = world.relays[relay].link_bps(world, now) * posture.pace(visitor).max(tipped);
+        let found = world.links[world.cast.all.relays[relay].link].lock().probe_bps(allowed);
+        let own = seat.mbps * 1e6 * world.weather.throttle(Member::Prober(self.index), now);
+        let finding = if found > own { Finding::SeatLimited } else { Finding::Measured };
+        (rate(found.min(own) / together as f64), finding)
+    }
+
+    /// What it says, given what it found.
+    fn bend(
+        &self,
+        round: &Round,
+        relay: usize,
+        listed: &RosterRelay,
+        found: Report,
+    ) -> Option<Report> {
+        let committee = round.draw.committee(round.draw.group_of(listed.id)?);
+        let seats = committee.fold((0, 0), |(ring, all), it| {
+            (ring + usize::from(round.ring.contains(&it)), all + 1)
+        });
+        let say = |bps: Rate| {
+            let figures = (bps.0 as f64, listed.claim.0 as f64);
+            self.bias.report(round.epoch().0, relay, figures, seats).map(rate)
+        };
+        let bps = say(found.bps)?;
+        let finding = match bps {
+            same if same == found.bps => found.finding,
+            Rate::ZERO => Finding::Stalled,
+            _ => Finding::Measured,
+        };
+        Some(Report { bps, finding, audit_bps: found.audit_bps.and_then(say), ..found })
+    }
+
+    async fn submit(self: Arc<Self>, world: Arc<World>, epoch: Epoch, reports: Vec<Report>) {
+        let (network, count) = (world.network.id(), reports.len() as u64);
+        let revealed = epoch.previous().map(|before| TurnSecret::of(network, &self.key, before));
+        let signed = Signed::new(network, &self.key, Reports { epoch, revealed, reports });
+        if persist(|| self.uplink.submit(Transaction::Reports(signed.clone()))).await.is_ok() {
+            world.tally.reports.add(count);
+        }
+    }
+}
+
+impl Round {
+    pub fn epoch(&self) -> Epoch {
+        self.draw.roster().epoch
+    }
+
+    fn at(&self, ms: u64) -> Instant {
+        self.start + Duration::from_millis(ms)
+    }
+}

@@ -1,0 +1,274 @@
+//! A user: sessions of traffic through a relay or two, paid for as it goes.
+//!
+//! It signs once for each megabyte, at least once an epoch, and as a session ends. It takes a relay
+//! as clients do, by score, and leaves one that is gone, full or sends junk.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use rand::distr::Distribution;
+use rayon::prelude::*;
+use tollgate_checker::Entry;
+use tollgate_client::ChannelSize;
+use tollgate_protocol::{ByteCount, ChannelState, Epoch, RelayId, SecretKey, Terms};
+
+use super::channel::Channel;
+use super::link::Link;
+use super::world::{Cast, World};
+use crate::dice::Stream;
+use crate::population::Member;
+use crate::scenario::Attack;
+
+/// A channel that a founder has from the start.
+pub struct Heirloom {
+    key: SecretKey,
+    relay: usize,
+    terms: Terms,
+}
+
+const RECEIPT_BYTES: f64 = 1e6;
+/// What a client has taken by the time that its own TLS shows it to be junk: one record.
+const JUNK_BYTES: ByteCount = ByteCount(16 << 10);
+/// The longest that the real payer leaves bytes unsigned.
+const UNSIGNED_S: f64 = 0.25;
+/// To the relay and for its TLS, to the first relay for the opening, and to the destination.
+const ROUND_TRIPS_TO_FIRST_BYTE: f64 = 6.0;
+
+/// Every founding user's channels, in the population's order.
+pub fn founders(cast: &Cast) -> Vec<Vec<Heirloom>> {
+    let (size, relays) = (&cast.scenario.size, &cast.all.relays);
+    let ids: Vec<RelayId> =
+        (0..size.relays).into_par_iter().map(|it| cast.relay_key(it, 0).id()).collect();
+    let odds = cast.odds(|it| cast.first_score_bps(it).or((it >= size.relays).then_some(0.0)));
+    let Some(odds) = odds else { return (0..size.users).map(|_| Vec::new()).collect() };
+    let mut links: Vec<_> = relays.iter().map(|_| Link::default()).collect();
+    let choose = |user| {
+        let stream = &mut cast.scenario.dice.stream("first relays", user);
+        let count = relays_at_once(cast, stream);
+        let demand_bps = cast.all.users[user].demand_bps / count as f64;
+        let mut admits =
+            |&it: &usize| links[relays[it].link].admit(demand_bps, relays[it].up_mbps * 1e6);
+        let pick = |_| (0..8).map(|_| odds.sample(stream)).find(&mut admits);
+        (0..count).filter_map(pick).collect::<Vec<_>>()
+    };
+    let chosen: Vec<_> = (0..size.users).map(choose).collect();
+    let inherit = |(user, chosen): (usize, Vec<usize>)| {
+        let two_epochs = ByteCount((cast.all.users[user].demand_bps * size.epoch_s / 4.0) as u64);
+        let value = ChannelSize::covering(two_epochs).max(ChannelSize::FIRST).value();
+        let heirloom = |(nth, relay): (usize, usize)| {
+            let key = cast.keys.of(&format!("heirloom/{nth}"), user);
+            let (deposit, expires) =
+                ((value - cast.params.open_fee).buys(), Epoch(cast.params.channel_epochs));
+            Heirloom {
+                terms: Terms { id: key.id(), relay: ids[relay], deposit, expires },
+                key,
+                relay,
+            }
+        };
+        chosen.into_iter().enumerate().map(heirloom).collect()
+    };
+    chosen.into_par_iter().enumerate().map(inherit).collect()
+}
+
+impl Heirloom {
+    pub fn terms(&self) -> Terms {
+        self.terms
+    }
+
+    pub fn entry(&self) -> Entry {
+        Entry::Preloaded(ChannelState { terms: self.terms, saved: ByteCount::ZERO, closed: false })
+    }
+}
+
+/// Lives the life of the user at this place.
+pub async fn live(world: Arc<World>, index: usize, heirlooms: Vec<Heirloom>) {
+    let Cast { scenario, all, .. } = &world.cast;
+    let (traits, habits) = (&all.users[index].traits, &scenario.sessions);
+    let inherit = |Heirloom { key, relay, terms }| {
+        let identity = world.relays[relay].state.lock().identity.clone()?;
+        Some(Channel::new(key, identity, terms, traits.adversary.is_none()))
+    };
+    let channels: Vec<_> = heirlooms.into_iter().map(inherit).collect();
+    let (stream, online) = (scenario.dice.stream("sessions", index), scenario.traffic.online_share);
+    let mut user = User { world: &world, index, stream, channels, is_new: traits.arrives > 0.0 };
+    world.until(traits.arrives).await;
+    // A founder is somewhere in the middle of a session, or of the time between two.
+    let mut under_way = (!user.is_new).then(|| user.stream.random::<f64>());
+    let mut offline = under_way.is_some() && user.stream.random::<f64>() >= online;
+    while world.now() < world.closing_time() {
+        let length =
+            habits.length_epochs.as_ref().map_or(f64::MAX, |it| it.sample(&mut user.stream));
+        let length = (length * under_way.take().unwrap_or(1.0)).min(world.closing_time());
+        if !std::mem::take(&mut offline) {
+            user.session(world.now() + length).await;
+        }
+        world.until(world.now() + length * (1.0 / online - 1.0)).await;
+    }
+}
+
+struct User<'a> {
+    world: &'a World,
+    index: usize,
+    stream: Stream,
+    /// One place for each relay that it uses at once.
+    channels: Vec<Option<Channel>>,
+    is_new: bool,
+}
+
+impl User<'_> {
+    async fn session(&mut self, ends: f64) {
+        let (world, member) = (self.world, Member::User(self.index));
+        let scenario = &world.cast.scenario;
+        if self.channels.is_empty() {
+            self.channels.resize_with(relays_at_once(&world.cast, &mut self.stream), || None);
+        }
+        self.book_all(1.0);
+        let epoch_bytes =
+            self.demand_bps() * self.channels.len() as f64 * scenario.size.epoch_s / 8.0;
+        let (mut last, mut spread) = (world.now(), 0.0..1.0);
+        while last < ends {
+            for place in 0..self.channels.len() {
+                if self.channels[place].is_none() && !world.weather.is_down(member, last) {
+                    Box::pin(self.connect(place)).await;
+                }
+            }
+            let load = scenario.traffic.load_at(last);
+            let gap = (RECEIPT_BYTES / (epoch_bytes * load)).min(1.0);
+            // The first gap is of any length, so that those who start together do not stay in step.
+            let gap = gap * self.stream.random_range(std::mem::replace(&mut spread, 0.5..1.5));
+            let from = world.now();
+            last = (from + gap).min(ends).max(from);
+            world.until(last).await;
+            if world.now() >= world.closing_time() {
+                return;
+            }
+            if !world.weather.is_down(member, last) {
+                let place = self.stream.random_range(0..self.channels.len());
+                if let Some((size, rest)) = self.fetch(place, epoch_bytes * load * (last - from)) {
+                    Box::pin(self.top_up(place, size, rest)).await;
+                }
+            }
+        }
+        self.end_session();
+    }
+
+    /// Takes a relay and opens a channel to it, if any will have it.
+    async fn connect(&mut self, place: usize) {
+        let (world, demand_bps) = (self.world, self.demand_bps());
+        let admits = |_| {
+            let relay = &world.relays[world.pick_relay()?];
+            let (identity, link_bps) =
+                (relay.open_to_users(world)?, relay.link_bps(world, world.now()));
+            let claim_bps = world.cast.all.relays[identity.index].claim_mbps * 1e6;
+            let limit_bps = link_bps.min(relay.state.lock().score_bps.unwrap_or(claim_bps));
+            link(world, identity.index).admit(demand_bps, limit_bps).then_some(identity)
+        };
+        let Some(relay) = (0..8).find_map(admits) else { return };
+        let (index, member) = (relay.index, Member::User(self.index));
+        let (uplink, honest) = (world.uplink(member), world.cast.adversary(member).is_none());
+        self.channels[place] =
+            Channel::open(world, &uplink, relay, ChannelSize::FIRST, honest).await;
+        if self.channels[place].is_none() {
+            link(world, index).book(-demand_bps);
+        } else if std::mem::take(&mut self.is_new) {
+            let user = &world.cast.all.users[self.index];
+            let waited = world.epochs(world.now() - user.traits.arrives).as_secs_f64();
+            let first_byte_s = waited + ROUND_TRIPS_TO_FIRST_BYTE * user.rtt_ms / 1e3;
+            world.tally.first_byte_s.lock().push(first_byte_s);
+        }
+    }
+
+    /// Moves bytes on a channel. If that spends it, returns its size and what is still wanted.
+    fn fetch(&mut self, place: usize, wanted: f64) -> Option<(ChannelSize, f64)> {
+        let (world, channel) = (self.world, self.channels[place].as_mut()?);
+        let (relay, now) = (&world.relays[channel.relay.index], world.now());
+        if !relay.open_to_users(world).is_some_and(|it| Arc::ptr_eq(&it, &channel.relay)) {
+            self.leave(place);
+            return None;
+        }
+        let posture = relay.posture(world);
+        if f64::from(channel.account.terms.id.0[0]) < posture.junk * 256.0 {
+            channel.pay(world, JUNK_BYTES);
+            self.leave(place)?.release(world);
+            return None;
+        }
+        let speed_bps = relay.link_bps(world, now) * posture.user_pace;
+        let affordable = wanted.min(channel.account.left().0 as f64);
+        let now_s = world.epochs(now).as_secs_f64();
+        let carried = link(world, channel.relay.index).carry(affordable, speed_bps, now_s) as u64;
+        channel.pay(world, ByteCount(carried));
+        world.tally.carried_bytes.add(carried);
+        relay.delivered.add(if channel.honest { carried } else { 0 });
+        let size = ChannelSize::covering(channel.account.terms.deposit);
+        (channel.account.left() == ByteCount::ZERO).then_some((size, wanted - affordable))
+    }
+
+    /// Goes on in a larger successor of a spent channel, or else with another relay.
+    async fn top_up(&mut self, place: usize, size: ChannelSize, wanted: f64) {
+        let (world, Some(spent)) = (self.world, self.leave(place)) else { return };
+        if self.stream.random::<f64>() < world.cast.scenario.sessions.top_up_share {
+            let (index, uplink) = (spent.relay.index, world.uplink(Member::User(self.index)));
+            let opening = Channel::open(world, &uplink, spent.relay, size.grown(), spent.honest);
+            self.channels[place] = opening.await;
+            if self.channels[place].is_some() {
+                link(world, index).book(self.demand_bps());
+                self.fetch(place, wanted);
+            }
+        }
+    }
+
+    fn end_session(&mut self) {
+        let (world, habits) = (self.world, &self.world.cast.scenario.sessions);
+        let adversary = world.cast.adversary(Member::User(self.index));
+        let runs = adversary
+            .is_some_and(|it| matches!(it.kind, Attack::TakeAndRun) && it.from <= world.now());
+        let silent = self.stream.random::<f64>() < habits.silent_end_share;
+        self.book_all(-1.0);
+        for channel in self.channels.iter().flatten() {
+            let fee = world.cast.params.open_fee.buys();
+            let unsigned = match (runs, silent && channel.honest) {
+                (true, _) => channel.tab().room_to_forward(),
+                (_, true) => ByteCount((self.demand_bps() * UNSIGNED_S / 8.0) as u64),
+                _ => continue,
+            };
+            world.tally.carried_bytes.add(unsigned.0);
+            match runs {
+                true => world.tally.stolen_bytes.add(unsigned.saturating_sub(fee).0),
+                false => world.relays[channel.relay.index].delivered.add(unsigned.0),
+            }
+        }
+        if runs || self.stream.random::<f64>() >= habits.same_relay_next_time {
+            let channels = self.channels.drain(..).flatten();
+            channels.filter(|_| !silent && !runs).for_each(|channel| channel.release(world));
+        }
+    }
+
+    fn leave(&mut self, place: usize) -> Option<Channel> {
+        let channel = self.channels[place].take()?;
+        link(self.world, channel.relay.index).book(-self.demand_bps());
+        Some(channel)
+    }
+
+    fn book_all(&self, sign: f64) {
+        for channel in self.channels.iter().flatten() {
+            link(self.world, channel.relay.index).book(sign * self.demand_bps());
+        }
+    }
+
+    /// What it asks of each of its relays during a session.
+    fn demand_bps(&self) -> f64 {
+        let Cast { scenario, all, .. } = &self.world.cast;
+        all.users[self.index].demand_bps
+            / scenario.traffic.online_share
+            / self.channels.len() as f64
+    }
+}
+
+fn link(world: &World, relay: usize) -> parking_lot::MutexGuard<'_, Link> {
+    world.links[world.cast.all.relays[relay].link].lock()
+}
+
+fn relays_at_once(cast: &Cast, stream: &mut Stream) -> usize {
+    let given = cast.scenario.sessions.relays_at_once.as_ref();
+    given.map_or(1, |it| it.sample(stream).round() as usize).max(1)
+}

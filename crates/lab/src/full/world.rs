@@ -1,0 +1,260 @@
+//! What all the members of a run share.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use rand::distr::Distribution;
+use rand::distr::weighted::WeightedIndex;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use tollgate_checker::Recorder;
+use tollgate_ledger::Preload;
+use tollgate_protocol::{
+    AddressTag, Allocation, Amount, ByteCount, ChannelId, Digest, Epoch, Network, Params, Rate,
+    RelayId, SecretKey, Terms,
+};
+use tollgate_relay::LedgerTime;
+use tollgate_uplink::Uplink;
+
+use super::bank::Bank;
+use super::identity::Identity;
+use super::link::Link;
+use super::relay::Volunteer;
+use super::weather::Weather;
+use crate::attack::{self, Posture, Sight};
+use crate::population::{Member, Population};
+use crate::rig::{Charter, Keys, Lines, Reach};
+use crate::scenario::{Adversary, Scenario};
+
+/// A run before it has a network.
+pub struct Cast {
+    pub scenario: Scenario,
+    pub all: Population,
+    pub params: Params,
+    pub keys: Keys,
+}
+
+/// A run under way.
+pub struct World {
+    pub cast: Cast,
+    pub network: Network,
+    pub recorder: Recorder,
+    pub lines: Lines,
+    pub weather: Arc<Weather>,
+    pub bank: Bank,
+    /// In the population's order, as are `links`.
+    pub relays: Vec<Volunteer>,
+    pub links: Vec<Mutex<Link>>,
+    pub identities: RwLock<HashMap<RelayId, Arc<Identity>>>,
+    /// How likely a user is to try each relay.
+    pub odds: RwLock<Option<WeightedIndex<f64>>>,
+    /// Keeps the ledger's time for everyone.
+    pub observer: Uplink,
+    /// How many epochs have ended.
+    pub ended: watch::Sender<u64>,
+    pub tally: Tally,
+}
+
+/// What a run counts as it goes.
+#[derive(Default)]
+pub struct Tally {
+    pub receipts: Counter,
+    pub submitted: Counter,
+    pub opened: Counter,
+    pub reports: Counter,
+    pub carried_bytes: Counter,
+    /// Taken by users who ran, beyond the opening fees that they paid.
+    pub stolen_bytes: Counter,
+    /// What the ring's own clients paid for traffic that never was, fees included.
+    pub ring_spent: Counter,
+    /// How often a member woke, and how often too late.
+    pub wakings: Counter,
+    pub late_wakings: Counter,
+    pub first_byte_s: Mutex<Vec<f64>>,
+    /// Attacks that must fail and did not, each with how often.
+    pub breaches: Mutex<BTreeMap<&'static str, u64>>,
+}
+
+#[derive(Default)]
+pub struct Counter(AtomicU64);
+
+impl Cast {
+    pub fn new(scenario: Scenario, params: Params, keys: Keys) -> Self {
+        Self { all: Population::of(&scenario), scenario, params, keys }
+    }
+
+    pub fn adversary(&self, member: Member) -> Option<&Adversary> {
+        self.all.traits(member).adversary.map(|place| &self.scenario.adversaries[place])
+    }
+
+    /// A relay's key, after it has changed it so many times.
+    pub fn relay_key(&self, relay: usize, life: u64) -> SecretKey {
+        self.keys.of(&format!("relay/{life}"), relay)
+    }
+
+    pub fn tag(&self, relay: usize) -> AddressTag {
+        AddressTag((self.all.relays[relay].link as u128).to_be_bytes())
+    }
+
+    pub fn posture(&self, relay: usize, epoch: f64, score_bps: Option<f64>) -> Posture {
+        let it = &self.all.relays[relay];
+        let (link_mbps, score_mbps) =
+            (self.all.relays[it.link].up_mbps, score_bps.map(|s| s / 1e6));
+        let form = self.scenario.form;
+        let sight = Sight { form, epoch, link_mbps, claim_mbps: it.claim_mbps, score_mbps };
+        Posture::of(self.adversary(Member::Relay(relay)), sight)
+    }
+
+    /// The score that a founder starts with: what it would have earned by being honest so far.
+    pub fn first_score_bps(&self, relay: usize) -> Option<f64> {
+        let it = &self.all.relays[relay];
+        let alone = it.link == relay;
+        (it.traits.arrives == 0.0 && alone).then(|| it.up_mbps.min(it.claim_mbps) * 1e6)
+    }
+
+    /// Clients choose by score, and give a relay that has none a small share.
+    pub fn odds(&self, score_bps: impl Fn(usize) -> Option<f64>) -> Option<WeightedIndex<f64>> {
+        let unscored = self.params.starter_bps.0 as f64 / 4.0;
+        let relays = self.all.relays.iter().enumerate();
+        WeightedIndex::new(relays.map(|(at, it)| score_bps(at).unwrap_or(unscored) * it.pull)).ok()
+    }
+
+    /// Stake for every key that will have to bond during the run, and money for the bank.
+    pub fn charter(&self) -> Charter {
+        let mut accounts: Vec<_> = Bank::allocations(&self.keys).collect();
+        let mut fund =
+            |key: SecretKey, amount| accounts.push(Allocation { account: key.id(), amount });
+        for (index, relay) in self.all.relays.iter().enumerate() {
+            let lives = |it| attack::life(it, self.scenario.epochs as f64 + 4.0);
+            let last = self.adversary(Member::Relay(index)).map_or(0, lives);
+            for life in u64::from(relay.traits.arrives == 0.0)..=last {
+                fund(self.relay_key(index, life), self.params.relay_stake);
+            }
+        }
+        for index in (0..self.all.probers.len()).filter(|&it| self.is_late(Member::Prober(it))) {
+            fund(self.keys.of("seat", index), self.seat_entry(index).0);
+        }
+        Charter {
+            params: self.params.clone(),
+            validators: self.scenario.size.settlement_nodes,
+            accounts,
+        }
+    }
+
+    /// Bonds the founders and opens the idle channels.
+    pub fn fill(&self, preload: &mut Preload) {
+        let mut ids = Vec::<RelayId>::new();
+        for index in 0..self.scenario.size.relays {
+            let id = self.relay_key(index, 0).id();
+            preload.relay(
+                id,
+                rate(self.posture(index, 0.0, None).claim_mbps * 1e6),
+                self.tag(index),
+            );
+            self.first_score_bps(index).into_iter().for_each(|bps| preload.score(id, rate(bps)));
+            ids.push(id);
+        }
+        for index in 0..self.scenario.size.probers {
+            let (stake, link) = self.seat_entry(index);
+            preload.seat(self.keys.of("seat", index).id(), stake, link);
+        }
+        for (index, &relay) in (0..self.scenario.size.idle_channels as u64).zip(ids.iter().cycle())
+        {
+            let (id, deposit) = (ChannelId(Digest::of("idle", &index).0), ByteCount(63 << 20));
+            let expires = Epoch(1 + index % self.params.channel_epochs);
+            preload.channel(Terms { id, relay, deposit, expires });
+        }
+    }
+
+    /// The stake and the link that a seat declares.
+    pub fn seat_entry(&self, seat: usize) -> (Amount, Rate) {
+        let seat = &self.all.probers[seat];
+        let link = rate(seat.mbps * 1e6);
+        let declared =
+            if seat.traits.ring { attack::declared_link(&self.scenario, link) } else { link };
+        (Amount((self.params.seat_stake.0 as f64 * seat.stake) as u64), declared)
+    }
+
+    pub fn is_late(&self, member: Member) -> bool {
+        self.all.traits(member).arrives > 0.0
+    }
+}
+
+impl World {
+    /// The time, in epochs of the usual length since the first block.
+    pub fn now(&self) -> f64 {
+        self.weather.now()
+    }
+
+    /// When users stop.
+    pub fn closing_time(&self) -> f64 {
+        self.cast.scenario.epochs as f64
+    }
+
+    pub fn epochs(&self, count: f64) -> Duration {
+        Duration::from_secs_f64(count.max(0.0) * self.cast.scenario.size.epoch_s)
+    }
+
+    /// Sleeps until a time in epochs.
+    pub async fn until(&self, epoch: f64) {
+        self.sleep_until(self.weather.start + self.epochs(epoch)).await;
+    }
+
+    /// Sleeps, and notes whether this machine was too busy to wake it in time.
+    pub async fn sleep_until(&self, moment: Instant) {
+        const TOO_LATE: Duration = Duration::from_secs(1);
+        if moment > Instant::now() {
+            tokio::time::sleep_until(moment).await;
+            self.tally.wakings.add(1);
+            self.tally.late_wakings.add((moment.elapsed() > TOO_LATE).into());
+        }
+    }
+
+    pub fn ledger_time(&self) -> LedgerTime {
+        let heard = self.observer.now().zip(self.observer.latest());
+        let (now, latest) = heard.expect("members start only once the ledger has been heard");
+        LedgerTime::new(now, &latest)
+    }
+
+    /// A member's own way to the validators, through whatever weather it has.
+    pub fn uplink(&self, member: Member) -> Uplink {
+        let weather = self.weather.clone();
+        let reach: Reach = Arc::new(move |place| weather.round_trip(member, place));
+        let (Member::Relay(index)
+        | Member::Prober(index)
+        | Member::User(index)
+        | Member::Validator(index)) = member;
+        self.lines.uplink_over(index, &reach)
+    }
+
+    /// A relay, as a client would pick one.
+    pub fn pick_relay(&self) -> Option<usize> {
+        Some(self.odds.read().as_ref()?.sample(&mut rand::rng()))
+    }
+}
+
+impl Tally {
+    /// Notes that an attack got through, if it did.
+    pub fn must_fail(&self, succeeded: bool, attack: &'static str) {
+        if succeeded {
+            *self.breaches.lock().entry(attack).or_default() += 1;
+        }
+    }
+}
+
+impl Counter {
+    pub fn add(&self, more: u64) {
+        self.0.fetch_add(more, Relaxed);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+pub fn rate(bps: f64) -> Rate {
+    Rate(bps as u64)
+}

@@ -1,0 +1,112 @@
+//! How synthetic nodes reach the validators.
+//!
+//! Each has its own [`Uplink`], and so its own favourite validator and its own failover, as a real
+//! node does. Only the sockets are shared: forty thousand nodes use a few hundred.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use http_body_util::{BodyExt, Empty};
+use hyper_util::client::legacy::Client;
+use hyper_util::rt::TokioExecutor;
+use tollgate_checker::Recorder;
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{Endpoint, Network, Refusal};
+use tollgate_uplink::{Backoff, CallError, Direct, Route, Uplink};
+
+use super::Rig;
+
+/// Connections to every validator, with all that passes over them on record.
+#[derive(Clone)]
+pub struct Lines {
+    network: Network,
+    /// For each line, a route to each validator.
+    routes: Arc<[Vec<Arc<dyn Route>>]>,
+}
+
+/// The round trip from a node to the validator at some place just now, or `None` if they are cut off.
+pub type Reach = Arc<dyn Fn(usize) -> Option<Duration> + Send + Sync>;
+
+impl Lines {
+    const COUNT: u8 = 200;
+
+    /// On loopback each line has an address of its own, since validators are fair among addresses.
+    pub fn to(rig: &Rig, recorder: &Recorder) -> Self {
+        let line = |line| {
+            let source = rig.local.then_some(Ipv4Addr::new(127, 0, 1, line).into());
+            let route = |it: &Endpoint| Arc::new(Direct::new(&it.api, source));
+            rig.endpoints.iter().map(|it| recorder.tap(&rig.network, route(it))).collect()
+        };
+        Self { network: rig.network.clone(), routes: (1..=Self::COUNT).map(line).collect() }
+    }
+
+    /// The uplink of a node that is next door to the validators.
+    pub fn uplink(&self, node: usize) -> Uplink {
+        Uplink::new(self.network.clone(), self.routes[node % self.routes.len()].clone())
+    }
+
+    /// The uplink of a node that is some way off.
+    pub fn uplink_over(&self, node: usize, reach: &Reach) -> Uplink {
+        let far = |(place, route): (usize, &Arc<dyn Route>)| {
+            Arc::new(Far { route: route.clone(), place, reach: reach.clone() }) as _
+        };
+        let routes = self.routes[node % self.routes.len()].iter().enumerate().map(far);
+        Uplink::new(self.network.clone(), routes.collect())
+    }
+}
+
+/// Calls until the ledger has answered, one way or the other.
+pub async fn persist<T, Call: Future<Output = Result<T, CallError>>>(
+    mut call: impl FnMut() -> Call,
+) -> Result<T, Refusal> {
+    let mut backoff = Backoff::default();
+    loop {
+        match call().await {
+            Ok(answer) => return Ok(answer),
+            Err(CallError::Refused(refusal)) => return Err(refusal),
+            Err(error) => tracing::debug!(%error, "trying again"),
+        }
+        backoff.pause().await;
+    }
+}
+
+/// The body of a page.
+pub(super) async fn get(api: &str, path: &str) -> Option<Bytes> {
+    let client = Client::builder(TokioExecutor::new()).build_http::<Empty<Bytes>>();
+    let fetch = async {
+        let response = client.get(format!("http://{api}{path}").parse().ok()?).await.ok()?;
+        Some(response.into_body().collect().await.ok()?.to_bytes())
+    };
+    tokio::time::timeout(Duration::from_secs(3), fetch).await.ok()?
+}
+
+struct Far {
+    route: Arc<dyn Route>,
+    place: usize,
+    reach: Reach,
+}
+
+#[async_trait]
+impl Route for Far {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        self.travel().await?;
+        let reply = self.route.exchange(request).await?;
+        self.travel().await.map(|()| reply)
+    }
+}
+
+impl Far {
+    /// How long a real route takes to give up on a silent validator.
+    const SILENCE: Duration = Duration::from_secs(5);
+
+    async fn travel(&self) -> Result<(), RpcError> {
+        let round_trip = (self.reach)(self.place);
+        if round_trip != Some(Duration::ZERO) {
+            tokio::time::sleep(round_trip.map_or(Self::SILENCE, |it| it / 2)).await;
+        }
+        round_trip.map(drop).ok_or(RpcError::Unreachable)
+    }
+}

@@ -1,0 +1,265 @@
+//! Real validators, each a process of its own, for synthetic load to run against.
+//!
+//! A rig is a folder with a network that is born busy. Everything in it follows from a secret and
+//! what is preloaded, so hosts that are given the same command line found the same network, and
+//! each can run its own validator without any file being copied.
+
+mod lines;
+mod node;
+mod wan;
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tollgate_engine::Founding;
+use tollgate_ledger::Preload;
+use tollgate_protocol::{
+    Allocation, Digest, Endpoint, Genesis, Network, NetworkFile, Params, SecretKey, ValidatorId,
+};
+
+pub use self::lines::{Lines, Reach, persist};
+pub use self::node::serve;
+pub use self::wan::Paths;
+use crate::usage::Usage;
+
+/// Where the validators run.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Validators on other hosts")]
+pub struct Placement {
+    /// The validators' addresses. Run the same command on each, adding `--serve`.
+    #[arg(long, value_delimiter = ',', value_name = "HOST,...", requires = "secret")]
+    pub validators_at: Vec<String>,
+    /// Any phrase, the same on all hosts and new for each run. Every key follows from it.
+    #[arg(long)]
+    pub secret: Option<String>,
+    /// Be the validator at this place in the list, counted from 0, until stopped.
+    #[arg(long, value_name = "PLACE", requires = "validators_at")]
+    pub serve: Option<usize>,
+}
+
+/// Makes every key of a run.
+#[derive(Clone, Debug)]
+pub struct Keys(SecretKey);
+
+/// What a network is founded with.
+pub struct Charter {
+    /// Its rules.
+    pub params: Params,
+    /// How many validators it has, unless they are placed on other hosts.
+    pub validators: usize,
+    /// Who has money.
+    pub accounts: Vec<Allocation>,
+}
+
+/// A network and its validators' processes, which end when it is dropped.
+pub struct Rig {
+    /// The network.
+    pub network: Network,
+    /// Its validators.
+    pub endpoints: Vec<Endpoint>,
+    /// Whether they run on this host, and so can be started and stopped from here.
+    pub local: bool,
+    folder: PathBuf,
+    processes: Vec<Option<Child>>,
+}
+
+/// What a validator says of itself.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Status {
+    /// Whether it answers.
+    pub caught_up: bool,
+    /// Who is making the next block.
+    pub leader: Option<ValidatorId>,
+}
+
+impl Placement {
+    /// The run's keys.
+    pub fn keys(&self) -> Keys {
+        let given = |secret: &String| SecretKey::from_seed(Digest::of("tollgate/lab/1", secret).0);
+        Keys(self.secret.as_ref().map_or_else(SecretKey::generate, given))
+    }
+
+    fn addresses(&self, count: usize) -> anyhow::Result<Vec<[String; 2]>> {
+        if !self.validators_at.is_empty() {
+            let at = |host| [7000, 7001].map(|port| format!("{host}:{port}"));
+            return Ok(self.validators_at.iter().map(at).collect());
+        }
+        // Below the ports that the system hands to outgoing connections, which could take one of
+        // these while its validator is down.
+        let first = rand::random_range(10_000..30_000);
+        let free = (first..32_000).filter(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+        let free: Vec<_> = free.take(2 * count).map(|port| format!("127.0.0.1:{port}")).collect();
+        ensure!(free.len() == 2 * count, "there are too few free ports");
+        Ok(free.chunks(2).map(|pair| [pair[0].clone(), pair[1].clone()]).collect())
+    }
+}
+
+impl Keys {
+    /// The key of the `index`th thing of this kind.
+    pub fn of(&self, kind: &str, index: usize) -> SecretKey {
+        SecretKey::from_seed(self.0.derive(kind, &(index as u64)))
+    }
+}
+
+impl Rig {
+    const NETWORK: &str = "network.toml";
+    const FOUNDING: &str = "founding";
+    const GENESIS: &str = "genesis";
+
+    /// Founds a network in the folder `rig` under `out`, replacing any that was there.
+    pub fn found(
+        out: &Path,
+        (placement, keys): (&Placement, &Keys),
+        Charter { params, validators, accounts }: Charter,
+        fill: impl FnOnce(&mut Preload),
+    ) -> anyhow::Result<Self> {
+        let folder = out.join("rig");
+        if folder.join(Self::FOUNDING).exists() {
+            fs::remove_dir_all(&folder)?;
+        }
+        fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
+        let addresses = placement.addresses(validators)?;
+        let founders: Vec<_> = (0..addresses.len()).map(|it| keys.of("validator", it)).collect();
+        let founding = Founding::seeded(&founders, keys.of("ceremony", 0).seed())?;
+        fs::write(folder.join(Self::FOUNDING), founding.to_bytes())?;
+
+        let (key, mint, validators) = (founding.key(), founding.mint(), founding.validators());
+        let mut genesis =
+            Genesis { name: "lab".into(), key, mint, params, validators, accounts, snapshot: None };
+        let mut preload = Preload::new(&Network::new(genesis.clone())?);
+        fill(&mut preload);
+        genesis.snapshot = Some(preload.finish().write(File::create(folder.join(Self::GENESIS))?)?);
+
+        let endpoint =
+            |(key, [peers, api]): (&SecretKey, [String; 2])| Endpoint { id: key.id(), peers, api };
+        let endpoints: Vec<_> = founders.iter().zip(addresses).map(endpoint).collect();
+        let file = NetworkFile { genesis, endpoints: endpoints.clone() };
+        tollgate_node::config::save(&folder.join(Self::NETWORK), &file)?;
+        for (place, key) in founders.iter().enumerate() {
+            tollgate_node::files::write_key(&node::identity(&folder, place), key)?;
+        }
+        let (local, processes) =
+            (placement.validators_at.is_empty(), founders.iter().map(|_| None).collect());
+        Ok(Self { network: Network::new(file.genesis)?, endpoints, local, folder, processes })
+    }
+
+    /// Runs one validator in this process, until it is stopped.
+    pub fn serve(&self, place: usize) -> anyhow::Result<()> {
+        ensure!(place < self.endpoints.len(), "there is no validator {place}");
+        serve(&self.folder, place, false)
+    }
+
+    /// Starts a validator, unless it is running or on another host.
+    pub fn start(&mut self, place: usize, paths: &Paths) -> anyhow::Result<()> {
+        if self.local && self.processes[place].is_none() {
+            let log = File::options().create(true).append(true).open(self.log(place))?;
+            // By this name it is still the same program if someone has rebuilt the file meanwhile.
+            let mut command = Command::new("/proc/self/exe");
+            command.arg("rig-validator").arg(&self.folder).arg(place.to_string());
+            let process = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).spawn();
+            self.processes[place] = Some(process.context("cannot start a validator")?);
+            self.shape(place, paths);
+        }
+        Ok(())
+    }
+
+    /// Changes what becomes of a validator's messages to the others.
+    pub fn shape(&mut self, place: usize, paths: &Paths) {
+        if let Some(input) = self.processes[place].as_mut().and_then(|it| it.stdin.as_mut()) {
+            // One that has died is found out by `check`.
+            let _ = writeln!(input, "{}", json(paths));
+        }
+    }
+
+    /// Kills a validator, as a crash would.
+    pub fn kill(&mut self, place: usize) {
+        if let Some(mut process) = self.processes[place].take() {
+            let _ = process.kill().and_then(|()| process.wait());
+        }
+    }
+
+    /// Stops a validator in its tracks, or lets it go on.
+    pub fn freeze(&self, place: usize, frozen: bool) {
+        if let Some(process) = &self.processes[place] {
+            let signal = if frozen { Signal::SIGSTOP } else { Signal::SIGCONT };
+            let _ = kill(Pid::from_raw(process.id() as i32), signal);
+        }
+    }
+
+    /// Kills a validator, and deletes its data.
+    pub fn wipe(&mut self, place: usize) -> anyhow::Result<()> {
+        self.kill(place);
+        Ok(fs::remove_dir_all(node::data(&self.folder, place))?)
+    }
+
+    /// Fails if a validator has stopped by itself.
+    pub fn check(&mut self) -> anyhow::Result<()> {
+        for place in 0..self.processes.len() {
+            if let Some(status) =
+                self.processes[place].as_mut().and_then(|it| it.try_wait().ok()?)
+            {
+                let log = fs::read_to_string(self.log(place)).unwrap_or_default();
+                bail!("validator {place} ended ({status}): {}", log.lines().last().unwrap_or(""));
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until every validator answers.
+    pub async fn ready(&mut self) -> anyhow::Result<()> {
+        let deadline = Instant::now() + Duration::from_secs(300);
+        for place in 0..self.endpoints.len() {
+            while !self.status(place).await.is_some_and(|status| status.caught_up) {
+                self.check()?;
+                ensure!(Instant::now() < deadline, "validator {place} never came up");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// What a validator says of itself, if it answers.
+    pub async fn status(&self, place: usize) -> Option<Status> {
+        self.get(place, "/v1/status").await
+    }
+
+    /// What each validator that is running has used.
+    pub async fn usage(&self) -> Vec<Option<Usage>> {
+        let each = self.processes.iter().enumerate().map(async |(place, process)| match process {
+            _ if !self.local => self.get(place, node::USAGE).await,
+            process => Usage::of(process.as_ref()?.id()),
+        });
+        futures::future::join_all(each).await
+    }
+
+    async fn get<T: DeserializeOwned>(&self, place: usize, path: &str) -> Option<T> {
+        serde_json::from_slice(&lines::get(&self.endpoints[place].api, path).await?).ok()
+    }
+
+    fn log(&self, place: usize) -> PathBuf {
+        self.folder.join(format!("validator-{place}.log"))
+    }
+}
+
+impl Drop for Rig {
+    /// Only the logs and the network file stay: the rest runs to gigabytes.
+    fn drop(&mut self) {
+        for place in 0..self.processes.len() {
+            let _ = self.wipe(place);
+        }
+        let _ = fs::remove_file(self.folder.join(Self::GENESIS));
+    }
+}
+
+fn json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("plain data can be written")
+}

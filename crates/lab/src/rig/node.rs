@@ -1,0 +1,63 @@
+//! A rig's validator: the real one, with a [`Wan`] between it and the others.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use axum::routing::get;
+use axum::{Json, Router};
+use tollgate_validator::{Config, Hooks};
+
+use super::Rig;
+use super::wan::Wan;
+use crate::usage::Usage;
+
+/// Where a validator on another host says what it has used.
+pub(super) const USAGE: &str = "/lab/usage";
+
+/// Runs a validator of the rig in this folder. One that is `attended` reads its
+/// [`Paths`](super::Paths) from its input, a line of JSON each, and ends with that input.
+pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> {
+    tollgate_node::process::stop_on_panic();
+    let network = folder.join(Rig::NETWORK);
+    let endpoint = tollgate_node::config::load_network(&network)?.1.swap_remove(place);
+    let listen = |address: &str| -> anyhow::Result<SocketAddr> {
+        let port = address.rsplit_once(':').context("an address has no port")?.1.parse()?;
+        Ok((if attended { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED }, port).into())
+    };
+    let config = Config {
+        network,
+        founding: folder.join(Rig::FOUNDING),
+        key: identity(folder, place),
+        data: data(folder, place),
+        genesis_snapshot: Some(folder.join(Rig::GENESIS)),
+        ..Config::new(folder, listen(&endpoint.peers)?, listen(&endpoint.api)?)
+    };
+    let runtime = tokio::runtime::Runtime::new()?;
+    let wan = Arc::new(Wan::new(runtime.handle().clone()));
+    if attended {
+        let wan = wan.clone();
+        std::thread::spawn(move || {
+            let lines = std::io::stdin().lines().map_while(Result::ok);
+            let paths = lines.filter_map(|line| serde_json::from_str(&line).ok());
+            paths.for_each(|paths| *wan.paths.write() = paths);
+            std::process::exit(0)
+        });
+    }
+    let usage = get(async || Json(Usage::of(std::process::id())));
+    let api = Box::new(|routes: Router| routes.route(USAGE, usage));
+    runtime.block_on(async {
+        let hooks = Hooks { courier: Some(wan), api: Some(api), ..Hooks::default() };
+        let validator = tollgate_validator::start(&config, hooks)?;
+        bail!("the validator stopped: {}", validator.stopped().await)
+    })
+}
+
+pub(super) fn identity(folder: &Path, place: usize) -> PathBuf {
+    folder.join(format!("validator-{place}.key"))
+}
+
+pub(super) fn data(folder: &Path, place: usize) -> PathBuf {
+    folder.join(format!("validator-{place}"))
+}
