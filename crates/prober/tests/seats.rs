@@ -1,0 +1,204 @@
+//! Seats at work among real validators and relays, all in this process. How close their figures
+//! come to the truth is the lab's to say: nothing here depends on the machine's speed.
+
+#![allow(clippy::unwrap_used, reason = "helpers of tests")]
+
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tollgate_engine::Founding;
+use tollgate_node::{config, files};
+use tollgate_prober::{
+    Conduct, Config, Hooks, Host, HostConfig, MeasurerConfig, Prober, RemoteMeasurer, StartError,
+    host_key,
+};
+use tollgate_protocol::*;
+use tollgate_relay::{ExitPolicy, Parts, Relay};
+use tollgate_uplink::Uplink;
+
+const RELAY: Rate = Rate::mbps(8);
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exit_and_a_non_exit_are_scored_earn_nothing_from_it_and_an_impostor_is_withheld() {
+    let world = World::new();
+    let (exit, non_exit) = (world.relay(10, true).await, world.relay(11, false).await);
+    let tag = world.uplink().line(None).await.unwrap().tag();
+    let impostor = Action::Relay { stake: Amount(1 << 30), claim: Rate::mbps(1000), tag };
+    world
+        .uplink()
+        .submit(world.uplink().sign_order(&key(12), impostor).await.unwrap())
+        .await
+        .unwrap();
+    let _seats = [20, 21, 22].map(|seat| world.seat(seat, alone(), Hooks::default()).unwrap());
+
+    let (rows, payouts) = world
+        .epoch_when(|rows, payouts| {
+            let audited = |row: &&Measurement| row.reports.iter().any(|it| it.audit_bps.is_some());
+            let whole = |row: &&Measurement| row.capacity_bps.is_some() && row.reports.len() == 3;
+            let netted = payouts.iter().all(|row| row.signed_bytes == row.probe_bytes);
+            rows.iter().filter(audited).filter(whole).count() == 2 && netted
+        })
+        .await;
+    for relay in [exit.id(), non_exit.id()] {
+        let payout = payouts.iter().find(|row| row.relay == relay).unwrap();
+        assert!(payout.capacity_bps.unwrap() <= RELAY && payout.probe_bytes > ByteCount::ZERO);
+    }
+    let row = rows.iter().find(|row| row.relay == key(12).id()).unwrap();
+    assert_eq!((row.capacity_bps, row.reason), (None, Reason::Failed));
+    assert!(row.reports.iter().all(|vote| vote.finding == Finding::NotListed));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_slow_hosts_pull_together_and_one_carries_on_when_the_other_dies() {
+    let world = World::new();
+    let _relay = world.relay(10, true).await;
+    let mut hosts = vec![world.host(20), world.host(20)];
+    let remote = |host: &Host| RemoteMeasurer { address: host.address(), link_mbps: 5.0 };
+    let config = Config { hosts: hosts.iter().map(remote).collect(), ..Config::default() };
+    let said = Arc::new(Said::default());
+    let hooks = Hooks { conduct: Some(said.clone()), ..Hooks::default() };
+    let _seats = [world.seat(20, config, hooks), world.seat(21, alone(), Hooks::default())];
+
+    for legs in [2, 1] {
+        said.0.lock().clear();
+        let found = |it: &Report| it.channels.len() == legs && it.bps > Rate::ZERO;
+        let scored = |rows: &[Measurement]| rows.iter().any(|row| row.capacity_bps.is_some());
+        world.epoch_when(|rows, _| said.0.lock().iter().any(found) && scored(rows)).await;
+        hosts.pop();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_seat_with_no_link_or_no_origin_says_so() {
+    let world = World::new();
+    let start = |config| world.seat(20, config, Hooks::default()).err().unwrap();
+    assert!(matches!(start(Config::default()), StartError::NoLink));
+    assert!(matches!(start(Config { listen: None, ..alone() }), StartError::NoOrigin));
+}
+
+#[derive(Default)]
+struct Said(Mutex<Vec<Report>>);
+
+impl Conduct for Said {
+    fn report(&self, _: Epoch, report: Report) -> Option<Report> {
+        self.0.lock().push(report.clone());
+        Some(report)
+    }
+}
+
+struct World {
+    network: Network,
+    endpoints: Vec<Endpoint>,
+    _validators: Vec<tollgate_validator::Handle>,
+    folder: TempDir,
+}
+
+impl World {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let founders: Vec<_> = (0..4).map(key).collect();
+        let founding = Founding::among(&founders).unwrap();
+        let funds = |id| Allocation { account: key(id).id(), amount: Amount(1 << 40) };
+        let genesis = Genesis {
+            name: "test".into(),
+            key: founding.key(),
+            mint: founding.mint(),
+            params: Params { committee_seats: 3, ..Params::for_epoch_ms(8_000) },
+            validators: founding.validators(),
+            accounts: (10..23).map(funds).collect(),
+            snapshot: None,
+        };
+        let port = || TcpListener::bind(loopback()).unwrap().local_addr().unwrap();
+        let home = |key: &SecretKey| folder.path().join(key.public().to_string());
+        let config = |key| tollgate_validator::Config::new(&home(key), port(), port());
+        let validators: Vec<_> = founders.iter().map(|key| (key, config(key))).collect();
+        let endpoints = validators.iter().map(|(key, config)| Endpoint {
+            id: key.id(),
+            peers: config.peers.to_string(),
+            api: config.api.to_string(),
+        });
+        let file = NetworkFile { genesis, endpoints: endpoints.collect() };
+        let running = validators.iter().map(|(key, config)| {
+            files::create_folder(&config.data).unwrap();
+            files::write_key(&config.key, key).unwrap();
+            files::write(&config.founding, &founding.to_bytes()).unwrap();
+            config::save(&config.network, &file).unwrap();
+            tollgate_validator::start(config, Default::default()).unwrap()
+        });
+        let _validators = running.collect();
+        let network = Network::new(file.genesis).unwrap();
+        Self { network, endpoints: file.endpoints, _validators, folder }
+    }
+
+    fn uplink(&self) -> Uplink {
+        Uplink::direct(self.network.clone(), &self.endpoints, None)
+    }
+
+    async fn relay(&self, id: u8, exit: bool) -> Relay {
+        let config = tollgate_relay::Config {
+            data: self.folder.path().join(id.to_string()),
+            listen: loopback(),
+            claim_mbps: RELAY.0 as f64 / 1e6,
+            exit: ExitPolicy { enabled: exit, allow_private: true, ..ExitPolicy::default() },
+            ..Default::default()
+        };
+        let relay = tollgate_relay::start_with(config, key(id), self.uplink(), Parts::default());
+        let relay = relay.unwrap();
+        relay.listed().await;
+        relay
+    }
+
+    fn seat(&self, id: u8, config: Config, hooks: Hooks) -> Result<Prober, StartError> {
+        let config = Config { data: self.folder.path().join(id.to_string()), ..config };
+        tollgate_prober::start(&config, key(id), self.uplink(), hooks)
+    }
+
+    fn host(&self, seat: u8) -> Host {
+        let Config { network, key: file, .. } = Config::default();
+        let (sources, origins) = (Vec::new(), Vec::new());
+        let config = HostConfig { network, key: file, listen: loopback(), sources, origins };
+        Host::start(&config, &host_key(&key(seat)), self.network.clone()).unwrap()
+    }
+
+    /// The rows of the first epoch to settle from now on that is as wanted.
+    async fn epoch_when(
+        &self,
+        wanted: impl Fn(&[Measurement], &[Payout]) -> bool,
+    ) -> (Vec<Measurement>, Vec<Payout>) {
+        let (uplink, mut last) = (self.uplink(), Default::default());
+        let watch = async {
+            let mut epoch = uplink.tip().await.map_or(Epoch(0), |tip| tip.epoch);
+            loop {
+                let Ok(((rows, _), (payouts, _))) =
+                    tokio::try_join!(uplink.measurements(epoch), uplink.payouts(epoch))
+                else {
+                    tokio::time::sleep(Duration::from_millis(200)).await;
+                    continue;
+                };
+                if wanted(&rows, &payouts) {
+                    return (rows, payouts);
+                }
+                (epoch, last) = (epoch.next(), (rows, payouts));
+            }
+        };
+        let found = tokio::time::timeout(Duration::from_secs(150), watch).await;
+        found.unwrap_or_else(|_| panic!("no such epoch; the last had {last:#?}"))
+    }
+}
+
+/// A seat that is its own measurer and origin.
+fn alone() -> Config {
+    let measurer = MeasurerConfig { link_mbps: 100.0, ..MeasurerConfig::default() };
+    Config { listen: Some(loopback()), measurer, ..Config::default() }
+}
+
+fn loopback() -> SocketAddr {
+    ([127, 0, 0, 1], 0).into()
+}
+
+fn key(id: u8) -> SecretKey {
+    SecretKey::from_seed([id; 32])
+}
