@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_node::web;
-use tollgate_protocol::{ByteCount, Digest, Knock, Network, SecretKey, codec};
+use tollgate_protocol::{ByteCount, Digest, Network, SecretKey, codec};
 use tollgate_tunnel::tls::Identity;
 use tollgate_tunnel::{Transport, tcp};
 
@@ -33,6 +33,23 @@ pub fn host_key(seat: &SecretKey) -> SecretKey {
 pub struct Host {
     address: SocketAddr,
     _running: DropGuard,
+}
+
+/// What a seat's hosts know each other by.
+#[derive(Clone)]
+pub(crate) struct Badge {
+    pub identity: Identity,
+    /// Not the identity's knock, which a relay is told when it forwards to a host.
+    pub password: Password,
+}
+
+type Password = [u8; 32];
+
+impl Badge {
+    pub fn of(host_key: &SecretKey) -> Self {
+        let password = host_key.derive("tollgate/host-password/1", &());
+        Self { identity: Identity::of(host_key), password }
+    }
 }
 
 /// What a connection to a host is for.
@@ -67,7 +84,7 @@ impl Host {
         local: Arc<Local>,
     ) -> Result<Self, StartError> {
         let (address, stop) = (address_of(&listener)?, CancellationToken::new());
-        let accepting = accept(listener, Identity::of(key), local, stop.clone());
+        let accepting = accept(listener, Badge::of(key), local, stop.clone());
         tokio::spawn(stop.clone().run_until_cancelled_owned(accepting));
         Ok(Self { address, _running: stop.drop_guard() })
     }
@@ -80,10 +97,10 @@ pub(crate) fn address_of(listener: &TcpListener) -> Result<SocketAddr, StartErro
 /// Opens a connection to a host, once TLS is up.
 pub(crate) async fn greet(
     to: &mut impl Transport,
-    knock: Knock,
+    password: Password,
     purpose: Purpose,
 ) -> io::Result<()> {
-    send(to, &(VERSION, knock, purpose)).await
+    send(to, &(VERSION, password, purpose)).await
 }
 
 /// Sends one message, after its length.
@@ -113,12 +130,7 @@ const GREETING_TIME: Duration = Duration::from_secs(10);
 /// Longer than any measurer waits.
 const DOWNLOAD_TIME: Duration = Duration::from_secs(120);
 
-async fn accept(
-    listener: TcpListener,
-    identity: Identity,
-    local: Arc<Local>,
-    stop: CancellationToken,
-) {
+async fn accept(listener: TcpListener, badge: Badge, local: Arc<Local>, stop: CancellationToken) {
     let strangers = Arc::new(Semaphore::new(MOST_STRANGERS));
     while let Ok(stranger) = strangers.clone().acquire_owned().await {
         let Ok((stream, _)) = listener.accept().await else {
@@ -126,9 +138,9 @@ async fn accept(
             tokio::time::sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let (identity, local) = (identity.clone(), local.clone());
+        let (badge, local) = (badge.clone(), local.clone());
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
-            let (mut stream, purpose) = timeout(GREETING_TIME, admit(stream, &identity)).await??;
+            let (mut stream, purpose) = timeout(GREETING_TIME, admit(stream, &badge)).await??;
             drop(stranger);
             match purpose {
                 Purpose::Download(size) => timeout(DOWNLOAD_TIME, pour(&mut stream, size)).await?,
@@ -138,16 +150,13 @@ async fn accept(
     }
 }
 
-async fn admit(
-    stream: TcpStream,
-    identity: &Identity,
-) -> io::Result<(impl Transport + use<>, Purpose)> {
+async fn admit(stream: TcpStream, badge: &Badge) -> io::Result<(impl Transport + use<>, Purpose)> {
     tcp::tune(&stream, 256 << 10);
-    let mut stream = identity.acceptor().accept(stream).await?;
-    let (version, knock, purpose): (u8, Knock, _) = receive(&mut stream, 64).await?;
+    let mut stream = badge.identity.acceptor().accept(stream).await?;
+    let (version, shown, purpose): (u8, Password, _) = receive(&mut stream, 64).await?;
     // Comparing digests takes no longer for a guess that is nearly right.
-    let digest = |knock| Digest::of("tollgate/password/1", &knock);
-    if version != VERSION || digest(knock) != digest(identity.knock) {
+    let digest = |password| Digest::of("tollgate/password/1", &password);
+    if version != VERSION || digest(shown) != digest(badge.password) {
         return Err(io::ErrorKind::PermissionDenied.into());
     }
     Ok((stream, purpose))

@@ -15,7 +15,7 @@ use tollgate_protocol::{ByteCount, Contact, Finding, SecretKey};
 use tollgate_tunnel::tls::{self, Identity};
 use tollgate_tunnel::{Target, Tunnel};
 
-use crate::host::{Purpose, greet};
+use crate::host::{Badge, Purpose, greet};
 
 /// Something to download through a relay.
 #[async_trait]
@@ -34,14 +34,14 @@ pub trait Origin: Send + Sync + 'static {
 #[derive(Clone)]
 pub(crate) struct OwnHosts {
     key: SecretKey,
-    identity: Identity,
+    badge: Badge,
     addresses: Vec<SocketAddr>,
     as_relay: bool,
 }
 
 impl OwnHosts {
     pub fn new(key: &SecretKey, addresses: Vec<SocketAddr>) -> Self {
-        Self { key: key.clone(), identity: Identity::of(key), addresses, as_relay: false }
+        Self { key: key.clone(), badge: Badge::of(key), addresses, as_relay: false }
     }
 
     /// The same hosts, asked for as second hops.
@@ -51,7 +51,7 @@ impl OwnHosts {
 
     fn target(&self) -> Option<Target> {
         let &address = self.addresses.choose(&mut rand::rng())?;
-        let Identity { pin, knock, .. } = self.identity;
+        let Identity { pin, knock, .. } = self.badge.identity;
         let contact = Contact { relay: self.key.id(), address, pin, knock, via: None };
         Some(if self.as_relay { Target::Relay(contact) } else { address.into() })
     }
@@ -66,10 +66,13 @@ impl Origin for OwnHosts {
         arrived: &mut (dyn FnMut(usize) + Send),
     ) -> Result<(), Finding> {
         let target = self.target().ok_or(Finding::Refused)?;
-        let stream = tunnel.open(&target).await.or(Err(Finding::Refused))?;
+        let stream = tunnel.open(&target).await.map_err(|error| {
+            tracing::debug!(%error, "no stream to the origin");
+            Finding::Refused
+        })?;
         let (mut stream, _) =
-            tls::connect(stream, self.identity.pin).await.or(Err(Finding::Corrupt))?;
-        let asked = greet(&mut stream, self.identity.knock, Purpose::Download(size)).await;
+            tls::connect(stream, self.badge.identity.pin).await.or(Err(Finding::Corrupt))?;
+        let asked = greet(&mut stream, self.badge.password, Purpose::Download(size)).await;
         asked.or(Err(Finding::Stalled))?;
         let (mut left, mut piece) = (size.0, vec![0; 64 << 10]);
         while left > 0 {

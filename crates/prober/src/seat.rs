@@ -11,12 +11,11 @@ use tollgate_protocol::{
     Action, Amount, ChannelId, Epoch, Rate, RelayId, Report, Role, SeatId, SecretKey,
 };
 use tollgate_tunnel::Observer;
-use tollgate_tunnel::tls::Identity;
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
 use crate::config::rate;
 use crate::fleet::{Fleet, Machine};
-use crate::host::address_of;
+use crate::host::{Badge, address_of};
 use crate::measurer::Local;
 use crate::measurer::remote::Remote;
 use crate::status::Status;
@@ -42,10 +41,9 @@ pub fn start(
         host = listener.map(|it| Host::serve(it, &hosts_key, local.clone())).transpose()?;
         machines.push(Machine::new("this host".into(), rate(config.measurer.link_mbps), local));
     }
-    let identity = Identity::of(&hosts_key);
+    let badge = Badge::of(&hosts_key);
     machines.extend(config.hosts.iter().map(|host| {
-        let remote =
-            Remote { address: host.address, source: config.source, identity: identity.clone() };
+        let remote = Remote { address: host.address, source: config.source, badge: badge.clone() };
         Machine::new(host.address.to_string(), rate(host.link_mbps), Arc::new(remote))
     }));
     let fleet = Fleet::new(machines);

@@ -85,7 +85,8 @@ async fn measure<'a>(round: &'a Round, visit: &Visit, parties: &mut Vec<Party<'a
 
     let Some((at, figures)) = fetch(round, &crew, parties, turn).await else { return reports };
     let mut audits = vec![None; parties.len()];
-    for (place, &next) in visit.fetches.iter().enumerate().skip(1) {
+    let served = figures.iter().any(|figure| figure.bps > Rate::ZERO);
+    for (place, &next) in visit.fetches.iter().enumerate().skip(1).filter(|_| served) {
         sleep(Duration::from_millis(LEAST_PAUSE_MS)).await;
         let Some((_, figures)) = fetch(round, &crew, parties, next).await else { break };
         for (audit, figure) in audits.iter_mut().zip(figures) {

@@ -176,7 +176,8 @@ fn share_link(rows: &mut [Measurement]) {
 /// Steps 4 and 5. A withheld epoch leaves the confirmed level as it was.
 fn weigh_history(params: &Params, mut row: Measurement) -> (Measurement, Track) {
     let [last, before] = row.before.measured_bps;
-    let audits = row.reports.iter().filter_map(|vote| vote.audit_bps);
+    // A turn that failed has been counted once, and must not haunt a relay that was merely down.
+    let audits = row.reports.iter().filter(|it| it.bps > Rate::ZERO).filter_map(|it| it.audit_bps);
     let [a, b, c] = row.before.shortfalls_ppm;
     let track = Track {
         shortfalls_ppm: row.capacity_bps.map_or([a, b, c], |_| [mean(&shortfalls(&row)), a, b]),

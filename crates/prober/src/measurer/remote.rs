@@ -11,17 +11,16 @@ use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::Finding;
-use tollgate_tunnel::tls::{self, Identity};
-use tollgate_tunnel::{Transport, tcp};
+use tollgate_tunnel::{Transport, tcp, tls};
 
 use super::{Errand, Fetched, Leg, Limits, Local, Lost, Measurer};
-use crate::host::{Purpose, greet, receive, send};
+use crate::host::{Badge, Purpose, greet, receive, send};
 
 /// Another of the seat's hosts.
 pub struct Remote {
     pub address: SocketAddr,
     pub source: Option<IpAddr>,
-    pub identity: Identity,
+    pub badge: Badge,
 }
 
 /// Carries out one errand for the seat at the other end.
@@ -67,8 +66,8 @@ impl Measurer for Remote {
     async fn begin(&self, errand: Errand) -> Result<Box<dyn Leg>, Lost> {
         let reach = async {
             let stream = tcp::connect(self.address, self.source).await?;
-            let (mut host, _) = tls::connect(stream, self.identity.pin).await?;
-            greet(&mut host, self.identity.knock, Purpose::Errand).await?;
+            let (mut host, _) = tls::connect(stream, self.badge.identity.pin).await?;
+            greet(&mut host, self.badge.password, Purpose::Errand).await?;
             send(&mut host, &errand).await.map(|()| host)
         };
         let host = timeout(PATIENCE / 5, reach).await.or(Err(Lost))?.or(Err(Lost))?;
