@@ -179,6 +179,6 @@ impl Inbox {
     /// The next letter. It is safe to cancel.
     pub async fn next(&mut self) -> Letter {
         let parcel = self.0.switchboard.queue(Lane::Letters).pop().await;
-        Letter { from: parcel.from, body: parcel.body.clone() }
+        Letter { from: parcel.peer, body: parcel.body.clone() }
     }
 }

@@ -14,7 +14,9 @@ use tokio::runtime::{Handle, Id};
 use crate::failure::{Failure, panic_text};
 use crate::net::tcp;
 use crate::shared::{Progress, Shared};
-use crate::{Application, Config, Engine, Inbox, Log, StartError, Stop, consensus, handle};
+use crate::{
+    Application, Config, Engine, Inbox, Log, MAX_PAYLOAD_BYTES, StartError, Stop, consensus, handle,
+};
 
 /// Enough for a large block to be hashed while votes are counted.
 const THREADS: usize = 3;
@@ -71,10 +73,10 @@ fn supervise(shared: &Arc<Shared>, listen: SocketAddr, folder: &Path) -> Stop {
                 return Stop::Disk(why);
             }
             Err(Failure::Damaged(why)) => {
-                tracing::warn!(why, "the log is damaged: setting it aside to fetch it again");
-                if let Err(error) = quarantine(&log, folder) {
-                    return Stop::Disk(error.to_string());
+                if let Err(error) = check_writable(folder).and_then(|()| quarantine(&log, folder)) {
+                    return Stop::Disk(format!("{error} ({why})"));
                 }
+                tracing::warn!(why, "the log was damaged, and is set aside to be fetched again");
                 set_aside = Some(Instant::now());
             }
         }
@@ -120,6 +122,14 @@ fn claim_panics() {
             }
         }));
     });
+}
+
+/// Some of Commonware's panics drop their cause, and a good log must not be set aside for a full disk.
+fn check_writable(folder: &Path) -> io::Result<()> {
+    let probe = folder.join("probe");
+    let written = fs::write(&probe, vec![1; 2 * MAX_PAYLOAD_BYTES])
+        .and_then(|()| fs::File::open(&probe)?.sync_all());
+    written.and(fs::remove_file(probe))
 }
 
 /// Keeps the latest damaged log, for whoever wants to know what happened.

@@ -24,7 +24,7 @@ use commonware_utils::acknowledgement::Exact;
 use commonware_utils::{Acknowledgement, NZDuration, NZU64, NZUsize};
 use parking_lot::Mutex;
 
-use super::{BUFFER_BYTES, FORMAT, MAILBOX, Marshal, Run, Runtime, Scheme, vote_namespace};
+use super::{BUFFER_BYTES, FORMAT, MAILBOX, Marshal, Run, Runtime, Scheme};
 use crate::MAX_VALIDATORS;
 use crate::block::Framed;
 use crate::committee::signing_key;
@@ -196,8 +196,8 @@ impl Provider for Committees {
     type Scheme = Scheme;
 
     fn scoped(&self, era: Epoch) -> Option<Scoped<Scheme>> {
-        let members = self.0.position.read(|at| Some(at.committee_of(era.get())?.keys()))?;
-        let scheme = Scheme::verifier(&vote_namespace(self.0.network.id()), members);
+        let committee = self.0.position.read(|at| at.committee_of(era.get()).cloned())?;
+        let scheme = Scheme::verifier(self.0.network.id(), &committee);
         Some(Scoped::scheme(Arc::new(scheme)))
     }
 }

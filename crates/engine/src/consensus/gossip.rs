@@ -26,7 +26,7 @@ use crate::net::Lane;
 use crate::shared::Progress;
 use crate::{Bookmark, MAX_VALIDATORS};
 
-pub(super) const TICK: Duration = Duration::from_millis(250);
+const TICK: Duration = Duration::from_millis(250);
 const FRESH_FOR: Duration = Duration::from_secs(2);
 /// A voter leaves fetching to simplex until the log has stood still for this long.
 const STALLED: Duration = Duration::from_millis(500);
@@ -91,7 +91,7 @@ pub(super) async fn gossip(run: &Run, marshal: &Marshal) -> Infallible {
                         votes.shrink_to_fit();
                     }
                     let heard = Heard { report, at: shared.host.uptime() };
-                    run.heard.update(|all| all.insert(parcel.from, heard));
+                    run.heard.update(|all| all.insert(parcel.peer, heard));
                 }
                 Some(Gossip::Floor { finalization, block }) => {
                     take_floor(run, marshal, finalization, block);

@@ -11,8 +11,12 @@
 //!    quorum has answered, and the journal has all of those votes, the disk is believed. The votes
 //!    are signed, so a liar cannot invent one to keep a validator silent.
 //! 3. **Reminded.** If votes are missing, the validator counts as faulty, and waits to be greeted.
-//!    But if the log stays still although *every* member answers, more than a third have lost their
-//!    disks. They write the peers' copies into their journals, and go on from there.
+//!    But if the log stays still although *every* member answers, its vote is needed after all.
+//!    It then goes on from the peers' copies, and signs nothing against them.
+//!
+//! The last two have a gap that nothing can close. If a lost vote reached only validators who have
+//! forgotten it too, or hide it, or are away, then the disk looks exactly like a good one. The
+//! validator may then contradict that vote, which makes it one of the faults that simplex tolerates.
 
 use std::time::Duration;
 
@@ -22,83 +26,103 @@ use commonware_cryptography::blake3::Digest;
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
 
-use super::gossip::{Report, TICK};
+use super::gossip::Report;
 use super::memory::{Memory, Past};
-use super::{Run, Runtime, Scheme, Vote, vote_namespace};
+use super::{Run, Runtime, Scheme, Vote};
 use crate::failure::Failure;
 use crate::{Bookmark, Committee};
 
 /// Long enough for the others to get past a dead leader, and for every live peer to reconnect.
 const VOUCH_AFTER: Duration = Duration::from_secs(3);
 const REMIND_AFTER: Duration = Duration::from_secs(10);
+/// A liar could show every vote that a wiped validator ever cast. Only the last ones matter.
+const MAX_FORGOTTEN: usize = 256;
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// Waits until it is safe to vote, in the era of the validator's position and above its last
-/// finalization.
-pub(super) async fn clear<E: Runtime>(run: &Run, memory: &Memory<E>) -> Result<(), Failure> {
-    let past = memory.past(run).await?;
-    let greeted = async {
-        let height = run.shared.progress.find(|progress| progress.greeted).await;
-        run.shared.position.until(|at| at.height() >= height).await;
-    };
-    let (at, forgotten) = tokio::select! {
-        biased;
-        () = greeted => return Ok(()),
-        found = standstill(run, &past) => found,
-    };
-    if forgotten.is_empty() {
-        tracing::info!("the log stands still, and the peers know of no vote that is not on disk");
-        return Ok(());
-    }
-    tracing::warn!("the log stands still, so voting resumes from the peers' copies of lost votes");
-    let Some(index) = at.committee().index(run.shared.me) else { return Ok(()) };
-    let votes = (forgotten.into_iter())
-        .filter(|vote| vote.round().epoch().get() == at.era())
-        .map(|vote| signed_as(vote, Participant::from_usize(index)));
-    memory.restore(run, at.era(), votes.collect()).await
-}
-
-/// Ends when the log has stood still for long enough, with its position and the votes that were lost.
-async fn standstill(run: &Run, past: &Past) -> (Bookmark, Vec<Vote>) {
+/// finalization. Returns the lost votes that it has been shown, and must not contradict.
+pub(super) async fn clear<E: Runtime>(run: &Run, memory: &Memory<E>) -> Result<Vec<Vote>, Failure> {
     let shared = &run.shared;
+    let past = memory.past(run).await?;
     let mut forgotten = Vec::new();
-    let (mut height, mut since) = (0, shared.host.uptime());
+    learn(run, &past, &mut forgotten, &memory.forgotten().await);
+    let mut still = Standstill { height: 0, since: shared.host.uptime() };
     loop {
-        shared.host.sleep(TICK / 5).await;
-        let (at, progress, now) =
-            (shared.position.get(), shared.progress.get(), shared.host.uptime());
-        let committee = at.committee();
-        let answers = answers(run, committee);
-        for vote in answers.iter().flat_map(|report| &report.echo).flat_map(|(_, votes)| votes) {
-            if let Ok(vote) = Vote::decode(Copying(vote))
-                && vote.round() > past.settled
-                && !past.votes.iter().chain(&forgotten).any(|known| same(known, &vote))
-                && is_mine(run, &vote)
-            {
-                if forgotten.is_empty() {
-                    tracing::warn!("this validator has lost votes, and will wait to be greeted");
-                }
-                forgotten.push(vote);
-            }
+        let at = shared.position.get();
+        if shared.progress.read(|now| now.greeted.is_some_and(|height| height <= at.height())) {
+            return Ok(forgotten);
         }
-        let eras = forgotten.iter().map(Roundable::round).chain([past.settled]);
-        let behind = at.height() < progress.finalized.max(progress.heard)
-            || eras.into_iter().any(|round| round.epoch().get() > at.era());
-        let present = answers.len() + 1;
-        if behind || at.height() != height || present < committee.quorum() {
-            (height, since) = (at.height(), now);
+        let answers = answers(run, at.committee());
+        let known = forgotten.len();
+        for (_, votes) in answers.iter().flat_map(|report| &report.echo) {
+            learn(run, &past, &mut forgotten, votes);
         }
-        if behind || present < committee.quorum() || !committee.contains(shared.me) {
+        if forgotten.len() > known {
+            tracing::warn!(lost = forgotten.len(), "this validator has lost votes, and must wait");
+            memory.keep_forgotten(&forgotten).await?;
             continue;
         }
-        let everyone = present == committee.members().len();
-        let needed = answers.iter().filter(|report| report.voting).count() < committee.quorum();
-        let cleared = if forgotten.is_empty() {
-            (everyone && needed) || now - since >= VOUCH_AFTER
-        } else {
-            everyone && now - since >= REMIND_AFTER
-        };
-        if cleared {
-            return (at, forgotten);
+        let rounds = forgotten.iter().map(Roundable::round).chain([past.settled]);
+        let last_era = rounds.map(|round| round.epoch().get()).max().unwrap_or_default();
+        if at.committee().contains(shared.me)
+            && let Some(lasted) = still.lasted(run, &at, last_era, answers.len())
+        {
+            let everyone = answers.len() + 1 == at.committee().members().len();
+            let needed = answers.iter().filter(|it| it.voting).count() < at.committee().quorum();
+            if forgotten.is_empty() && ((everyone && needed) || lasted >= VOUCH_AFTER) {
+                tracing::info!("the log stands still, and the peers know of no vote not on disk");
+                return Ok(forgotten);
+            }
+            if everyone && lasted >= REMIND_AFTER {
+                tracing::warn!("the log stands still, so the peers' copies replace the lost votes");
+                return Ok(forgotten);
+            }
+        }
+        shared.host.sleep(LOOK_EVERY).await;
+    }
+}
+
+struct Standstill {
+    height: u64,
+    since: Duration,
+}
+
+impl Standstill {
+    /// For how long this validator has been at the end of a still log, with a quorum answering.
+    fn lasted(
+        &mut self,
+        run: &Run,
+        at: &Bookmark,
+        last_era: u64,
+        answers: usize,
+    ) -> Option<Duration> {
+        let (progress, now) = (run.shared.progress.get(), run.shared.host.uptime());
+        let behind = at.height() < progress.finalized.max(progress.heard) || at.era() < last_era;
+        let heard = !behind && answers + 1 >= at.committee().quorum();
+        if !heard || at.height() != self.height {
+            *self = Self { height: at.height(), since: now };
+        }
+        heard.then(|| now - self.since)
+    }
+}
+
+/// Adds to `forgotten` those of these votes that are this validator's, and should be in its journal.
+fn learn(run: &Run, past: &Past, forgotten: &mut Vec<Vote>, shown: &[Vec<u8>]) {
+    for vote in shown.iter().filter_map(|vote| Vote::decode(Copying(vote)).ok()) {
+        if vote.round() > past.settled
+            && !past.votes.iter().chain(&*forgotten).any(|known| same(known, &vote))
+        {
+            if !is_mine(run, &vote) {
+                // No honest peer would show it, so the rest are not worth checking.
+                return;
+            }
+            if forgotten.len() < MAX_FORGOTTEN {
+                forgotten.push(vote);
+            } else if let Some(oldest) = forgotten.iter_mut().min_by_key(|known| known.round())
+                && oldest.round() < vote.round()
+            {
+                *oldest = vote;
+            }
         }
     }
 }
@@ -125,7 +149,7 @@ fn same(a: &Vote, b: &Vote) -> bool {
 fn is_mine(run: &Run, vote: &Vote) -> bool {
     let Some(alone) = Committee::new(&[run.shared.me]) else { return false };
     // The vote may be from an era whose committee is not known here.
-    let scheme = Scheme::verifier(&vote_namespace(run.shared.network.id()), alone.keys());
+    let scheme = Scheme::verifier(run.shared.network.id(), &alone);
     let (rng, first) = (&mut rand::rng(), Participant::new(0));
     match &signed_as(vote.clone(), first) {
         Vote::Notarize(vote) => vote.verify(rng, &scheme, &Sequential),

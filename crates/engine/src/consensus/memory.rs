@@ -4,8 +4,7 @@
 
 use std::time::Duration;
 
-use commonware_codec::RangeCfg;
-use commonware_consensus::Viewable;
+use commonware_codec::{Encode, RangeCfg};
 use commonware_consensus::simplex::types::Artifact;
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::blake3::Digest;
@@ -23,7 +22,9 @@ use crate::failure::Failure;
 /// The last two eras in which simplex was started.
 const ERAS: U64 = U64::new(0);
 const WITNESS: U64 = U64::new(1);
-const SAVE_WITNESS_EVERY: Duration = Duration::from_secs(1);
+/// Votes of this validator's own that peers have shown it, and that its journal lacked.
+const FORGOTTEN: U64 = U64::new(2);
+const SAVE_WITNESS_EVERY: Duration = Duration::from_millis(250);
 
 type Entry = Artifact<Scheme, Digest>;
 type Notes<E> = Metadata<E, U64, Vec<u8>>;
@@ -88,6 +89,19 @@ impl<E: Runtime> Memory<E> {
         Ok(past)
     }
 
+    /// Keeps the proof that votes were lost, since whoever showed it may be away next time.
+    pub async fn keep_forgotten(&self, votes: &[Vote]) -> Result<(), Failure> {
+        let votes: Vec<Vec<u8>> = votes.iter().map(|vote| vote.encode().into()).collect();
+        self.note(FORGOTTEN, codec::encode(&votes)).await
+    }
+
+    /// What [`Self::keep_forgotten`] kept last, encoded.
+    pub async fn forgotten(&self) -> Vec<Vec<u8>> {
+        let notes = self.notes.lock().await;
+        let saved = notes.as_ref().and_then(|notes| notes.get(&FORGOTTEN));
+        saved.and_then(|saved| codec::decode(saved, saved.len()).ok()).unwrap_or_default()
+    }
+
     /// Waits until a simplex that was aborted has let go of its journal.
     pub async fn released(&self, run: &Run) {
         loop {
@@ -98,21 +112,6 @@ impl<E: Runtime> Memory<E> {
                 return;
             }
         }
-    }
-
-    /// Writes forgotten votes back into an era's journal, so that simplex stands by them.
-    pub async fn restore(&self, run: &Run, era: u64, votes: Vec<Vote>) -> Result<(), Failure> {
-        let mut journal = self.replay(run, era, drop).await?;
-        for vote in votes {
-            let view = vote.view().get();
-            let entry = match vote {
-                Vote::Notarize(vote) => Artifact::Notarize(vote),
-                Vote::Nullify(vote) => Artifact::Nullify(vote),
-                Vote::Finalize(vote) => Artifact::Finalize(vote),
-            };
-            journal = journal.append(view, &entry).await.map_err(Failure::of_storage)?.0;
-        }
-        journal.sync_all().await.map(drop).map_err(Failure::of_storage)
     }
 
     /// Notes that votes are about to be cast in an era, and drops an old journal: not the last,
@@ -145,7 +144,7 @@ impl<E: Runtime> Memory<E> {
         run: &Run,
         era: u64,
         mut each: impl FnMut(Entry),
-    ) -> Result<Journal<E, Entry>, Failure> {
+    ) -> Result<(), Failure> {
         let config = variable::Config {
             partition: journal_partition(era),
             compression: None,
@@ -159,7 +158,7 @@ impl<E: Runtime> Memory<E> {
             while let Some(entry) = entries.next().await {
                 each(entry?.3);
             }
-            entries.finish()
+            entries.finish().map(drop)
         };
         replay.await.map_err(Failure::of_storage)
     }

@@ -14,6 +14,7 @@ mod builder;
 mod gossip;
 mod guard;
 mod memory;
+mod scheme;
 mod voter;
 mod witness;
 
@@ -22,27 +23,24 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use commonware_consensus::marshal::{self, standard::Standard};
-use commonware_consensus::simplex::{scheme::ed25519, types};
+use commonware_consensus::simplex::types;
 use commonware_cryptography::blake3::Digest;
 use commonware_runtime::buffer::paged::{self, CacheRef};
 use commonware_runtime::{Clock, Metrics, Spawner, Storage};
 use commonware_utils::NZUsize;
 use rand::CryptoRng;
-use tollgate_protocol::{NetworkId, ValidatorId};
+use tollgate_protocol::ValidatorId;
 
 pub(crate) use self::gossip::Gossip;
 use self::gossip::Heard;
 use self::memory::Memory;
+pub use self::scheme::{Scheme, Vote, vote_namespace};
 pub(crate) use self::witness::Witness;
 use crate::Watch;
 use crate::block::{Framed, Greeting};
 use crate::failure::Failure;
 use crate::shared::Shared;
 
-/// How votes are signed. Unlike threshold votes, these prove who cast them.
-pub type Scheme = ed25519::Scheme;
-/// A vote as it travels, after its era.
-pub type Vote = types::Vote<Scheme, Digest>;
 type Finalization = types::Finalization<Scheme, Digest>;
 type Marshal = marshal::core::Mailbox<Scheme, Standard<Framed>>;
 
@@ -62,11 +60,6 @@ struct Run {
     greeting: Greeting,
     /// Each peer's latest report.
     heard: Watch<BTreeMap<ValidatorId, Heard>>,
-}
-
-/// The namespace under which a network's votes are signed.
-pub fn vote_namespace(network: NetworkId) -> Vec<u8> {
-    [&b"tollgate/vote/1"[..], &network.0].concat()
 }
 
 /// Orders blocks until something fails.

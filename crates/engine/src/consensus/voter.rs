@@ -24,8 +24,7 @@ use parking_lot::Mutex;
 
 use super::builder::Builder;
 use super::memory::{Memory, journal_partition};
-use super::{BUFFER_BYTES, MAILBOX, Marshal, Run, Runtime, Scheme, guard, vote_namespace};
-use crate::committee::signing_key;
+use super::{BUFFER_BYTES, MAILBOX, Marshal, Run, Runtime, Scheme, guard};
 use crate::failure::Failure;
 use crate::net::{Lane, Link};
 use crate::{Bookmark, Committee};
@@ -50,13 +49,13 @@ pub(super) async fn vote<E: Runtime>(
     memory: &Memory<E>,
 ) -> Result<Infallible, Failure> {
     let shared = &run.shared;
-    guard::clear(run, memory).await?;
+    let forgotten: Arc<[_]> = guard::clear(run, memory).await?.into();
     let mut doublings = 0;
     loop {
         let at = shared.position.get();
         let era_over = shared.position.until(|now| now.era() != at.era());
-        let (namespace, key) = (vote_namespace(shared.network.id()), signing_key(&shared.identity));
-        let scheme = Scheme::signer(&namespace, at.committee().keys(), key);
+        let scheme = Scheme::signer(shared.network.id(), at.committee(), &shared.identity);
+        let scheme = scheme.map(|scheme| scheme.standing_by(forgotten.clone()));
         let (Some(scheme), Some(floor)) = (scheme, floor(run, marshal, &at).await) else {
             shared.progress.update(|progress| (progress.voting, progress.leader) = (false, None));
             era_over.await;

@@ -128,8 +128,8 @@ impl Ceremony {
                     () = &mut connections => return Err(CeremonyError::Absent(self.awaited(&heard))),
                     _ = ticks.tick() => {}
                     parcel = inbox.pop() => {
-                        heard.insert(parcel.from);
-                        parcel.decode().map_or(Ok(()), |turn| self.hear(parcel.from, turn))?;
+                        heard.insert(parcel.peer);
+                        parcel.decode().map_or(Ok(()), |turn| self.hear(parcel.peer, turn))?;
                         continue;
                     }
                 }

@@ -53,7 +53,7 @@ async fn take_part(shared: &Arc<Shared>, round: &Arc<Round>) {
         }
         let inbox = shared.switchboard.queue(Lane::Dealing);
         let Some(parcel) = host.within(next_repeat - now, inbox.pop()).await else { continue };
-        let from = parcel.from;
+        let from = parcel.peer;
         match parcel.decode::<(u64, Message)>() {
             Some((number, Message::Offer(offer))) if number == round.number() => {
                 let (terms, identity) = (round.clone(), shared.identity.clone());

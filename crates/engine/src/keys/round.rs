@@ -6,9 +6,9 @@ use std::num::NonZeroU32;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
-use commonware_codec::{Copying, Decode, Encode, Read};
+use commonware_codec::{Copying, Decode, Encode, FixedSize};
 use commonware_cryptography::bls12381::dkg::feldman_desmedt as dkg;
-use commonware_cryptography::bls12381::primitives::group::Share;
+use commonware_cryptography::bls12381::primitives::group::{G2, Share};
 use commonware_cryptography::bls12381::primitives::sharing::{Mode, ModeVersion};
 use commonware_cryptography::bls12381::primitives::variant::MinSig;
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
@@ -108,7 +108,7 @@ impl Round {
         let Some(logs) = self.infos().and_then(|infos| checked(&infos, dealer, dealing)) else {
             return false;
         };
-        let Some(deal) = commitments(&logs).map(|all| self.deal(dealer, &all)) else {
+        let Some(deal) = dealing.commitments().map(|all| self.deal(dealer, &all)) else {
             return false;
         };
         let vouched = |(&player, envelope): (&_, &Envelope)| {
@@ -146,7 +146,7 @@ impl Round {
         let infos = self.infos()?;
         let offers = dealings.iter().filter_map(|(&dealer, dealing)| {
             let envelope = dealing.envelopes.get(&identity.id())?;
-            let commitments = commitments(&checked(&infos, dealer, dealing)?)?;
+            let commitments = dealing.commitments()?;
             let secrets = envelope.open(identity, self.deal(dealer, &commitments))?;
             Some((dealer, Offer { commitments, secrets }))
         });
@@ -273,9 +273,14 @@ fn checked(infos: &[Info], dealer: ValidatorId, dealing: &Dealing) -> Option<Vec
         .collect()
 }
 
-/// Commonware does not show a log's commitment, but its stable encoding begins with it.
-fn commitments(logs: &[DealerLog]) -> Option<ByKey> {
-    let first =
-        |log: &DealerLog| dkg::DealerPubMsg::<MinSig>::read_cfg(&mut log.encode(), &MAX_PLAYERS);
-    logs.iter().map(|log| Some(first(log).ok()?.encode().into())).collect()
+impl Dealing {
+    /// Commonware does not show a log's commitment, but its encoding is stable: the dealer's key,
+    /// a count below 128 in one byte, and that many points.
+    fn commitments(&self) -> Option<ByKey> {
+        let commitment = |log: &Vec<u8>| {
+            let rest = log.get(PublicKey::SIZE..)?;
+            Some(rest.get(..1 + usize::from(*rest.first()?) * G2::SIZE)?.to_vec())
+        };
+        self.logs.iter().map(commitment).collect()
+    }
 }

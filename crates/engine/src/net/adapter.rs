@@ -99,7 +99,7 @@ impl Receiver for Link {
     async fn recv(&mut self) -> Result<Message<PublicKey>, Infallible> {
         loop {
             let parcel = self.queue.pop().await;
-            if let Some(key) = self.switchboard.key(parcel.from) {
+            if let Some(key) = self.switchboard.key(parcel.peer) {
                 return Ok((key, parcel.body.clone().into()));
             }
         }

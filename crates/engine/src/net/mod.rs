@@ -74,7 +74,7 @@ impl Lane {
         }
     }
 
-    /// How much one sender may have waiting.
+    /// How much may be waiting from one peer, and as much again to go to it.
     const fn budget_bytes(self) -> usize {
         match self {
             Self::Votes | Self::Certificates | Self::Repair => 1 << 20,

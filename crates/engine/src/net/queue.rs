@@ -17,17 +17,39 @@ const OVERHEAD_BYTES: usize = 1024;
 pub(crate) struct Queue {
     waiting: Mutex<VecDeque<Parcel>>,
     arrived: Notify,
-    budget_bytes: usize,
+    budget: Budget,
+}
+
+/// How many bytes of messages may be held for each peer.
+#[derive(Debug)]
+pub(super) struct Budget {
+    bytes: usize,
     held: Arc<Mutex<BTreeMap<ValidatorId, usize>>>,
 }
 
-/// A message. It counts against its sender's budget until it is dropped, not merely until it is
+/// A message. It counts against its peer's budget until it is dropped, not merely until it is
 /// taken from the queue.
 #[derive(Debug)]
 pub(crate) struct Parcel {
-    pub from: ValidatorId,
+    pub peer: ValidatorId,
     pub body: Bytes,
     held: Arc<Mutex<BTreeMap<ValidatorId, usize>>>,
+}
+
+impl Budget {
+    pub fn new(bytes: usize) -> Self {
+        Self { bytes, held: Arc::default() }
+    }
+
+    /// Counts a message against a peer, unless that peer is over budget.
+    pub fn charge(&self, peer: ValidatorId, body: Bytes) -> Option<Parcel> {
+        let mut held = self.held.lock();
+        let held = held.entry(peer).or_default();
+        (*held < self.bytes).then(|| {
+            *held += body.len() + OVERHEAD_BYTES;
+            Parcel { peer, body, held: self.held.clone() }
+        })
+    }
 }
 
 impl Queue {
@@ -35,23 +57,16 @@ impl Queue {
         Self {
             waiting: Mutex::default(),
             arrived: Notify::new(),
-            budget_bytes,
-            held: Arc::default(),
+            budget: Budget::new(budget_bytes),
         }
     }
 
     /// Drops the message if its sender is over budget.
     pub fn push(&self, from: ValidatorId, body: Bytes) {
-        {
-            let mut held = self.held.lock();
-            let held = held.entry(from).or_default();
-            if *held >= self.budget_bytes {
-                return;
-            }
-            *held += body.len() + OVERHEAD_BYTES;
+        if let Some(parcel) = self.budget.charge(from, body) {
+            self.waiting.lock().push_back(parcel);
+            self.arrived.notify_one();
         }
-        self.waiting.lock().push_back(Parcel { from, body, held: self.held.clone() });
-        self.arrived.notify_one();
     }
 
     /// It is safe to cancel.
@@ -72,13 +87,19 @@ impl Parcel {
     }
 }
 
+impl AsRef<[u8]> for Parcel {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
+}
+
 impl Drop for Parcel {
     fn drop(&mut self) {
         let mut held = self.held.lock();
-        if let Some(bytes) = held.get_mut(&self.from) {
+        if let Some(bytes) = held.get_mut(&self.peer) {
             *bytes -= self.body.len() + OVERHEAD_BYTES;
             if *bytes == 0 {
-                held.remove(&self.from);
+                held.remove(&self.peer);
             }
         }
     }
@@ -98,7 +119,7 @@ mod tests {
         (0..100).for_each(|_| queue.push(flooder, Bytes::new()));
         queue.push(other, Bytes::new());
         let in_hand = drain();
-        let senders: Vec<_> = in_hand.iter().map(|parcel| parcel.from).collect();
+        let senders: Vec<_> = in_hand.iter().map(|parcel| parcel.peer).collect();
         assert_eq!(senders, [flooder, flooder, flooder, other]);
 
         queue.push(flooder, Bytes::new());

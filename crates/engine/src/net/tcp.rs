@@ -22,6 +22,7 @@ use commonware_utils::{Hostname, NZU32, NZUsize};
 use parking_lot::Mutex;
 use tollgate_protocol::{SecretKey, ValidatorId};
 
+use super::queue::Budget;
 use super::{Lane, MAX_PEERS, Transport};
 use crate::Watch;
 use crate::committee::{peer_key, signing_key, validator_id};
@@ -33,7 +34,8 @@ const NOWHERE: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCAL
 pub(crate) type Addresses = BTreeMap<ValidatorId, Option<String>>;
 
 struct Tcp {
-    senders: Vec<Mutex<lookup::Sender<PublicKey, runtime::Context>>>,
+    /// Commonware bounds its queues by count, which lets a peer that reads slowly hold gigabytes.
+    lanes: Vec<(Mutex<lookup::Sender<PublicKey, runtime::Context>>, Budget)>,
     keys: Mutex<BTreeMap<ValidatorId, PublicKey>>,
 }
 
@@ -60,7 +62,7 @@ where
 {
     let config = config(identity, namespace, listen);
     let (mut network, mut oracle) = lookup::Network::new(context.child("network"), config);
-    let senders = Lane::ALL.map(|lane| {
+    let lanes = Lane::ALL.map(|lane| {
         let (sender, mut receiver) = network.register(lane as u64, quota(lane));
         let receive = receive.clone();
         context.child("lane").spawn(move |_| async move {
@@ -68,9 +70,9 @@ where
                 receive(lane, validator_id(&from), body.into());
             }
         });
-        Mutex::new(sender)
+        (Mutex::new(sender), Budget::new(lane.budget_bytes()))
     });
-    let tcp = Arc::new(Tcp { senders: senders.into(), keys: Mutex::default() });
+    let tcp = Arc::new(Tcp { lanes: lanes.into(), keys: Mutex::default() });
     let (transport, running) = (tcp.clone(), network.start());
     let follow = async move {
         let mut known = None;
@@ -96,12 +98,18 @@ where
 
 impl Transport for Tcp {
     fn send(&self, lane: Lane, to: &[ValidatorId], body: Bytes) {
-        let keys: Vec<_> = {
-            let keys = self.keys.lock();
-            to.iter().filter_map(|peer| keys.get(peer).cloned()).collect()
-        };
-        if !keys.is_empty() && body.len() <= lane.max_bytes() {
-            self.senders[lane as usize].lock().send(Recipients::Some(keys), body, lane.is_urgent());
+        if body.len() > lane.max_bytes() {
+            return;
+        }
+        let (sender, unsent) = &self.lanes[lane as usize];
+        for &peer in to {
+            let key = self.keys.lock().get(&peer).cloned();
+            if let Some(key) = key
+                && let Some(parcel) = unsent.charge(peer, body.clone())
+            {
+                let body = Bytes::from_owner(parcel);
+                sender.lock().send(Recipients::One(key), body, lane.is_urgent());
+            }
         }
     }
 }

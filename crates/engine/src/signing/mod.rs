@@ -110,13 +110,14 @@ impl Signer {
             Demand::Common => (true, Vec::new()),
             Demand::Mine { evidence } => (false, evidence),
         };
+        // First, because parts of a statement that is agreed but not being collected are dropped.
+        let collection = self.collect(id);
         if common && let Some(signature) = *self.state.lock().agreed.or_insert(id, None) {
             return Ok(vec![signature]);
         }
         let ask = codec::encode(&Message::Ask { subject: subject.clone(), evidence }).into();
         let minting = matches!(subject, Subject::Notes(_));
         let job = Arc::new(self.compute(minting, move || Job::new(&subject)).await?);
-        let collection = self.collect(id);
         let signatures = loop {
             let ring = self.ring.find(Option::clone).await;
             tokio::select! {
@@ -137,10 +138,10 @@ impl Signer {
         loop {
             let parcel = self.switchboard.queue(Lane::Signing).pop().await;
             match parcel.decode() {
-                Some(Message::Reply { id, reply }) => self.file(parcel.from, id, reply),
+                Some(Message::Reply { id, reply }) => self.file(parcel.peer, id, reply),
                 Some(Message::Ask { subject, evidence }) => {
                     let id = job::id(&subject);
-                    if self.state.lock().answering.insert((parcel.from, id)) {
+                    if self.state.lock().answering.insert((parcel.peer, id)) {
                         let answer = self.clone().answer(parcel, id, subject, evidence);
                         self.host.spawn(Box::pin(answer));
                     }
@@ -206,9 +207,9 @@ impl Signer {
     /// The parcel is held to the end, so that its sender's budget bounds the work in hand.
     async fn answer(self: Arc<Self>, ask: Parcel, id: Digest, subject: Subject, evidence: Vec<u8>) {
         if let Some(reply) = self.opinion(id, subject, &evidence).await {
-            self.reply(&[ask.from], id, reply);
+            self.reply(&[ask.peer], id, reply);
         }
-        self.state.lock().answering.remove(&(ask.from, id));
+        self.state.lock().answering.remove(&(ask.peer, id));
     }
 
     async fn opinion(&self, id: Digest, subject: Subject, evidence: &[u8]) -> Option<Reply> {

@@ -13,6 +13,7 @@ mod liar;
 mod machine;
 mod network;
 mod storm;
+mod survey;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -30,6 +31,7 @@ pub use self::liar::Liar;
 pub use self::machine::{Boot, Machine};
 use self::network::Network;
 pub use self::network::Weather;
+pub use self::survey::survey;
 use crate::Host;
 
 /// When every simulation begins: the start of 2027.
@@ -122,12 +124,16 @@ impl Simulation {
         let (host, started) = (&self.0.host, self.0.host.uptime());
         while !holds() {
             if host.uptime() - started > limit {
-                let machines = self.machines().iter().map(Machine::describe).collect::<Vec<_>>();
-                panic!("waited {limit:?} for {what}:\n{}", machines.join("\n"));
+                panic!("waited {limit:?} for {what}:\n{}", self.describe());
             }
             host.sleep(Duration::from_millis(20)).await;
         }
         host.uptime() - started
+    }
+
+    /// Where each machine's engine has got to, a line each.
+    pub fn describe(&self) -> String {
+        self.machines().iter().map(Machine::describe).collect::<Vec<_>>().join("\n")
     }
 }
 

@@ -15,13 +15,15 @@ struct Storm<'a> {
     backups: Vec<Image>,
     amnesiacs: BTreeSet<usize>,
     tolerated: usize,
-    story: Vec<String>,
 }
 
 impl Simulation {
     /// Does harm for this long, to a network whose committees all tolerate so many faults. Then it
-    /// heals everything, boots every machine, and returns what it did.
-    pub async fn storm(&self, duration: Duration, tolerated: usize) -> Vec<String> {
+    /// heals everything, and boots every machine. It logs what it does.
+    ///
+    /// Faults pile up, and keep the log still for most of the time. With `lulls`, all is put right
+    /// after about every third, so that they strike a network that is busy.
+    pub async fn storm(&self, duration: Duration, tolerated: usize, lulls: bool) {
         let machines = self.machines();
         let liars = machines.iter().map(Machine::id).filter(|&id| !self.is_honest(id));
         let mut storm = Storm {
@@ -30,20 +32,22 @@ impl Simulation {
             backups: machines.iter().map(Machine::image).collect(),
             machines,
             amnesiacs: BTreeSet::new(),
-            story: Vec::new(),
         };
         let host = self.host();
         let end = host.uptime() + duration;
         while host.uptime() < end {
-            let event = format!("{:.2?}: {}", host.uptime(), storm.strike());
-            tracing::info!("{event}");
-            storm.story.push(event);
+            let event = storm.strike();
+            tracing::info!("{:.2?}: {event}", host.uptime());
             // Some faults come close enough together to catch a view halfway.
             let longest = [50, 1_000, 4_000][self.roll(0..3)];
             self.wait(Duration::from_millis(self.roll(0..longest))).await;
+            if lulls && self.roll(0..3) == 0 {
+                tracing::info!("{:.2?}: a lull", host.uptime());
+                storm.calm();
+                self.wait(Duration::from_millis(self.roll(0..5_000))).await;
+            }
         }
         storm.calm();
-        storm.story
     }
 }
 

@@ -1,13 +1,10 @@
 //! Random faults from a seed. `TOLLGATE_SEEDS=0..2000` runs many, and `TOLLGATE_SEEDS=17..18` with
 //! `RUST_LOG=info` and `--nocapture` retells one.
 
-use std::ops::Range;
-use std::panic::catch_unwind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rayon::prelude::*;
-use tollgate_engine::simulation::{Liar, Simulation};
+use tollgate_engine::simulation::{Liar, Simulation, survey};
 
 use crate::chain::Order;
 use crate::stage::{Stage, seconds};
@@ -48,7 +45,7 @@ fn weather(seed: u64) -> (Tale, String) {
                 }
             }
         };
-        futures::join!(simulation.storm(seconds(30), (founders - 1) / 3), clients);
+        futures::join!(simulation.storm(seconds(30), (founders - 1) / 3, false), clients);
 
         let recovery = stage.all_well(seconds(40)).await;
         stage.committee_becomes(&committee, seconds(90)).await;
@@ -62,35 +59,24 @@ fn weather(seed: u64) -> (Tale, String) {
     })
 }
 
-fn seeds() -> Range<u64> {
-    let Ok(range) = std::env::var("TOLLGATE_SEEDS") else { return 0..12 };
-    let (first, end) = range.split_once("..").expect("TOLLGATE_SEEDS looks like 0..2000");
-    first.parse().expect("a first seed")..end.parse().expect("a seed to stop at")
-}
-
 #[test]
 fn no_storm_forks_the_log_makes_a_validator_vote_twice_or_stops_it_for_good() {
     let _ = tracing_subscriber::fmt::try_init();
-    let tell = |seed| {
-        (
-            seed,
-            catch_unwind(|| weather(seed).0).inspect_err(|_| println!("seed {seed} failed")).ok(),
-        )
-    };
-    let tales: Vec<_> = seeds().into_par_iter().map(tell).collect();
-    let failed: Vec<_> = tales.iter().filter(|it| it.1.is_none()).map(|it| it.0).collect();
-    let mut tales: Vec<Tale> = tales.into_iter().filter_map(|it| it.1).collect();
-    tales.sort_by_key(|tale| tale.recovery);
-    println!(
-        "{} storms passed: {} blocks, {} jumps, {} lies; well again after {:.1?} (median), {:.1?} (worst)",
-        tales.len(),
-        tales.iter().map(|tale| tale.blocks).sum::<u64>(),
-        tales.iter().map(|tale| tale.jumps).sum::<usize>(),
-        tales.iter().map(|tale| tale.lies).sum::<usize>(),
-        tales.get(tales.len() / 2).map(|tale| tale.recovery),
-        tales.last().map(|tale| tale.recovery),
+    survey(
+        0..12,
+        |seed| weather(seed).0,
+        |mut tales| {
+            tales.sort_by_key(|tale| tale.recovery);
+            println!(
+                "{} blocks, {} jumps, {} lies; well again after {:.1?} (median), {:.1?} (worst)",
+                tales.iter().map(|tale| tale.blocks).sum::<u64>(),
+                tales.iter().map(|tale| tale.jumps).sum::<usize>(),
+                tales.iter().map(|tale| tale.lies).sum::<usize>(),
+                tales[tales.len() / 2].recovery,
+                tales[tales.len() - 1].recovery,
+            );
+        },
     );
-    assert_eq!(failed, [0; 0], "these seeds failed");
 }
 
 #[test]
