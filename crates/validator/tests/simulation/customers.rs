@@ -1,0 +1,162 @@
+//! A user, a relay and a reader, who believe only certificates, and hold the network to its word.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::{
+    Action, Blank, ByteCount, Checkpoint, Claims, Denomination, Epoch, EpochSummary, Fact,
+    Generation, Note, NoteRequest, Order, Payout, Purpose, Query, Receipt, SecretKey, Signed,
+    Spend, Transaction,
+};
+
+use crate::town::{RELAY, Seat, Town, USER, key};
+
+pub struct Customers<'a> {
+    town: &'a Town,
+    channels: RefCell<Vec<Channel>>,
+    /// The highest epoch in which a receipt was said to count.
+    pub last_epoch: Cell<Epoch>,
+    pub acknowledgements: Cell<usize>,
+    epochs: RefCell<BTreeMap<Epoch, (EpochSummary, Vec<Payout>)>>,
+}
+
+#[derive(Clone)]
+struct Channel {
+    key: SecretKey,
+    signed: u64,
+    acknowledged: u64,
+}
+
+impl<'a> Customers<'a> {
+    pub fn new(town: &'a Town) -> Self {
+        let (last_epoch, acknowledgements) = Default::default();
+        Self {
+            town,
+            channels: RefCell::default(),
+            last_epoch,
+            acknowledgements,
+            epochs: RefCell::default(),
+        }
+    }
+
+    /// Has an order carried out once, signing it again if it expires on the way.
+    pub async fn order(&self, signer: &SecretKey, action: Action) {
+        let account = async || match self.query(Query::Accounts(vec![signer.id()])).await {
+            (Fact::Accounts(accounts), at) => (accounts[0].next_nonce, at.epoch),
+            other => panic!("{other:?}"),
+        };
+        let (nonce, mut epoch) = account().await;
+        loop {
+            let (valid_through, action) = (epoch.plus(Order::LIFE_EPOCHS), action.clone());
+            let order =
+                Signed::new(self.town.network.id(), signer, Order { nonce, valid_through, action });
+            // A validator may refuse an order that has expired without logging it.
+            let sent = self.submit(Transaction::Order(order));
+            self.town.simulation.host().within(Duration::from_secs(8), sent).await;
+            match account().await {
+                (next, now) if next == nonce => epoch = now,
+                (next, _) => return assert_eq!(next, nonce + 1, "an order was carried out twice"),
+            }
+        }
+    }
+
+    /// Buys a blind note, and opens a channel to the relay with it.
+    pub async fn open_channel(&self) {
+        let (network, number) = (&self.town.network, self.channels.borrow().len());
+        let (channel, denomination) = (key(100 + number), Denomination::all().next_back().unwrap());
+        let blank = Blank::new(&channel, Generation(0));
+        let blinded = blank.blind(network.id());
+        self.order(&key(USER), Action::Withdraw(vec![NoteRequest { denomination, blinded }])).await;
+        let minted = self.town.insist(Request::Mint(vec![blinded]), |response| match response {
+            Response::Minted(signed) => Some(signed[0].expect("a paid note was called unpaid")),
+            _ => None,
+        });
+        let note = blank.unblind(&minted.await).unwrap();
+        assert_eq!(Note::verify_all(network, &[note]), [true]);
+        let spend =
+            Spend::new(network.id(), &[(note, channel.clone())], Purpose::Channel(key(RELAY).id()));
+        let (fact, _) = self.submit(Transaction::Spend(spend)).await;
+        assert!(fact.channel(channel.id()).is_some(), "{fact:?}");
+        self.channels.borrow_mut().push(Channel { key: channel, signed: 0, acknowledged: 0 });
+    }
+
+    /// Signs for more bytes on every channel, and waits until that is saved.
+    pub async fn pay(&self) {
+        let (id, simulation) = (self.town.network.id(), &self.town.simulation);
+        let receipt = |channel: &mut Channel| {
+            channel.signed += simulation.roll(1..500_000);
+            *Receipt::sign(id, &channel.key, ByteCount(channel.signed))
+        };
+        let receipts: Vec<_> = self.channels.borrow_mut().iter_mut().map(receipt).collect();
+        let sent = self.channels.borrow().clone();
+        let claims = Signed::new(id, &key(RELAY), Claims { receipts, close: Vec::new() });
+        let (Fact::Saved { epoch, refused }, _) = self.submit(Transaction::Claims(claims)).await
+        else {
+            panic!("claims were answered with something else");
+        };
+        assert_eq!(refused, []);
+        for (channel, sent) in self.channels.borrow_mut().iter_mut().zip(sent) {
+            channel.acknowledged = channel.acknowledged.max(sent.signed);
+        }
+        self.last_epoch.set(self.last_epoch.get().max(epoch));
+        self.acknowledgements.set(self.acknowledgements.get() + 1);
+    }
+
+    /// Promises 1 and 2: what was acknowledged is still saved, and no more than was signed.
+    pub async fn check_channels(&self) -> u64 {
+        let before = self.channels.borrow().clone();
+        let (fact, _) =
+            self.query(Query::Channels(before.iter().map(|it| it.key.id()).collect())).await;
+        let saved = |(before, after): (&Channel, &Channel)| {
+            let saved = fact.channel(before.key.id()).expect("a channel was lost").saved.0;
+            assert!(
+                (before.acknowledged..=after.signed).contains(&saved),
+                "a receipt was lost or made up"
+            );
+            saved
+        };
+        before.iter().zip(&*self.channels.borrow()).map(saved).sum()
+    }
+
+    /// Promise 3: whatever a validator shows of an epoch is certified, and what all others showed.
+    /// Returns the bytes newly saved in it.
+    pub async fn read_epoch(&self, seat: &Seat, epoch: Epoch) -> Option<u64> {
+        let Response::Payouts(summary, rows) = seat.ask(Request::Payouts(epoch)).await? else {
+            return None;
+        };
+        let shown = (summary.verify(&self.town.network).unwrap().clone(), rows);
+        // A fast clock may be 0.9 s ahead, and is given half a second more.
+        let now = self.town.simulation.host().now();
+        assert!(shown.0.end_ms <= now.plus_ms(1_400), "{epoch:?} was closed early");
+        let mut epochs = self.epochs.borrow_mut();
+        assert_eq!(
+            *epochs.entry(epoch).or_insert_with(|| shown.clone()),
+            shown,
+            "an epoch changed"
+        );
+        let (first, _) = epochs.values().next().unwrap();
+        assert_eq!(shown.0.supply.total(), first.supply.total(), "money was not conserved");
+        if let Some((previous, _)) = epoch.0.checked_sub(1).and_then(|it| epochs.get(&Epoch(it))) {
+            assert_eq!(shown.0.previous, previous.root());
+        }
+        Some(shown.1.iter().map(|row| row.signed_bytes.0).sum())
+    }
+
+    async fn query(&self, query: Query) -> (Fact, Checkpoint) {
+        self.submit(Transaction::Query { nonce: self.town.simulation.roll(..=u128::MAX), query })
+            .await
+    }
+
+    async fn submit(&self, transaction: Transaction) -> (Fact, Checkpoint) {
+        let digest = transaction.digest();
+        let proven = |response| {
+            let Response::Proof(proof) = response else { return None };
+            let (outcome, checkpoint) = proof.verify(&self.town.network).unwrap();
+            assert_eq!(outcome.transaction, digest);
+            Some((outcome.fact.clone(), *checkpoint))
+        };
+        self.town.insist(Request::Submit(transaction), proven).await
+    }
+}

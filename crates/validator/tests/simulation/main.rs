@@ -1,0 +1,145 @@
+//! Real validators in seeded storms, on the engine's deterministic runtime: crashes, power cuts,
+//! partitions, lost disks, wrong clocks, a Byzantine member and changes of committee, under payments.
+//!
+//! `TOLLGATE_SEEDS=0..2000` runs many. `TOLLGATE_SEEDS=17..18`, with `RUST_LOG=info` and
+//! `--nocapture`, retells one.
+
+#![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
+
+mod customers;
+mod town;
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tollgate_engine::simulation::{Simulation, survey};
+use tollgate_protocol::{Action, AddressTag, Epoch, Rate, Role};
+
+use crate::customers::Customers;
+use crate::town::{RELAY, Town, endpoint, key};
+
+const STORM: Duration = Duration::from_secs(40);
+/// How long anything may take while there are no faults but the liar's.
+const IN_CALM: Duration = Duration::from_secs(60);
+
+#[derive(Debug, PartialEq)]
+struct Tale {
+    acknowledgements: usize,
+    epochs: u64,
+    lies: usize,
+    /// From the storm's end until every honest validator answers and votes.
+    recovery: Duration,
+}
+
+async fn soon<T>(simulation: &Simulation, what: &str, work: impl Future<Output = T>) -> T {
+    let result = simulation.host().within(IN_CALM, work).await;
+    result.unwrap_or_else(|| panic!("waited {IN_CALM:?} for {what}:\n{}", simulation.describe()))
+}
+
+async fn story(simulation: Simulation, seed: u64) -> Tale {
+    let founders = if seed % 4 == 3 { 7 } else { 4 };
+    let (has_liar, changes_committee) = (seed.is_multiple_of(3), seed % 5 < 2);
+    let mut town = Town::new(&simulation, founders);
+    let machines = (0..founders + usize::from(changes_committee)).chain(has_liar.then_some(0));
+    machines.for_each(|number| town.add(number, has_liar && number == 0));
+    let (customers, params) = (Customers::new(&town), town.network.params());
+    soon(&simulation, "a first channel", async {
+        let (stake, claim, tag) = (params.relay_stake, Rate::mbps(50), AddressTag([0; 16]));
+        customers.order(&key(RELAY), Action::Relay { stake, claim, tag }).await;
+        customers.open_channel().await;
+    })
+    .await;
+
+    let mut committee = town.network.genesis().validators.clone();
+    let calm = Cell::new(false);
+    let pause = async |longest_ms| {
+        simulation.wait(Duration::from_millis(simulation.roll(0..longest_ms))).await
+    };
+    let pay = async {
+        while !calm.get() {
+            customers.pay().await;
+            pause(1_000).await;
+        }
+    };
+    let check = async {
+        while !calm.get() {
+            customers.check_channels().await;
+            let seat = &town.hosts[simulation.roll(..town.hosts.len())];
+            let newest = seat.status().settled_epoch.unwrap_or_default();
+            customers.read_epoch(seat, Epoch(simulation.roll(0..=newest.0))).await;
+            pause(3_000).await;
+        }
+    };
+    let change = async {
+        pause(10_000).await;
+        customers.open_channel().await;
+        if changes_committee {
+            let (joiner, leaver) = (key(founders), key(simulation.roll(..founders)));
+            let (stake, endpoint) = (params.validator_stake, endpoint(joiner.id()));
+            customers.order(&joiner, Action::Validator { stake, endpoint }).await;
+            customers.order(&leaver, Action::Unbond(Role::Validator)).await;
+            committee.retain(|&id| id != leaver.id());
+            committee.push(joiner.id());
+            committee.sort();
+        }
+    };
+    let mut clients = Box::pin(async { futures::join!(pay, check, change) });
+    tokio::select! {
+        biased;
+        _ = simulation.storm(STORM, (founders - 1) / 3, !seed.is_multiple_of(7)) => calm.set(true),
+        _ = &mut clients => unreachable!("they go on until it is calm"),
+    }
+    let ended = simulation.host().uptime();
+    soon(&simulation, "the clients' last answers", clients).await;
+    let honest = town.honest(&committee);
+    let well = || honest.iter().all(|seat| seat.machine.is_well() && seat.status().caught_up);
+    simulation.expect("everyone to be well", IN_CALM, well).await;
+    let recovery = simulation.host().uptime() - ended;
+    let seated = || honest.iter().all(|seat| seat.status().committee == committee);
+    simulation.expect("the new committee", 2 * IN_CALM, seated).await;
+
+    soon(&simulation, "a last payment", customers.pay()).await;
+    let saved = soon(&simulation, "a last read", customers.check_channels()).await;
+    let last = customers.last_epoch.get();
+    let settled = || honest.iter().all(|seat| seat.status().settled_epoch >= Some(last));
+    simulation.expect("the last epoch to settle", IN_CALM, settled).await;
+    for seat in honest {
+        let mut counted = 0;
+        for epoch in (0..=last.0).map(Epoch) {
+            counted += customers.read_epoch(seat, epoch).await.expect("a settled epoch was lost");
+        }
+        assert_eq!(counted, saved, "the epochs must count each saved byte exactly once");
+    }
+    let (acknowledgements, lies) = (customers.acknowledgements.get(), simulation.contradictions());
+    Tale { acknowledgements, epochs: last.0 + 1, lies, recovery }
+}
+
+fn tell(seed: u64) -> (Tale, String) {
+    Simulation::run(seed, async |simulation| story(simulation, seed).await)
+}
+
+#[test]
+fn no_storm_loses_a_receipt_changes_an_epoch_or_stops_the_network_for_good() {
+    let _ = tracing_subscriber::fmt::try_init();
+    survey(
+        0..8,
+        |seed| tell(seed).0,
+        |mut tales| {
+            tales.sort_by_key(|tale| tale.recovery);
+            println!(
+                "{} acknowledgements, {} epochs, {} lies; well again after {:.1?} (median), {:.1?} (worst)",
+                tales.iter().map(|tale| tale.acknowledgements).sum::<usize>(),
+                tales.iter().map(|tale| tale.epochs).sum::<u64>(),
+                tales.iter().map(|tale| tale.lies).sum::<usize>(),
+                tales[tales.len() / 2].recovery,
+                tales[tales.len() - 1].recovery,
+            );
+        },
+    );
+}
+
+#[test]
+fn a_seed_replays_its_storm_exactly() {
+    let again = std::thread::spawn(|| tell(6));
+    assert_eq!(tell(6), again.join().unwrap());
+}

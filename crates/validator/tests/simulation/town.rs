@@ -1,0 +1,174 @@
+//! Real validators on simulated machines, and a way to ask them things.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tollgate_engine::simulation::{self, Boot, Liar, Machine, Simulation};
+use tollgate_engine::wire::Courier;
+use tollgate_engine::{Config, Founding, Host, StartError};
+use tollgate_ledger::Ledger;
+use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::{
+    Allocation, Amount, Endpoint, Genesis, Line, Network, Params, SecretKey, ValidatorId,
+};
+use tollgate_validator::{Disk, Setup, Status, Validator};
+
+/// Short, so that a storm sees epochs settle, snapshots taken and the log pruned.
+const EPOCH_MS: u64 = 5_000;
+const ERA_BLOCKS: u64 = 24;
+/// Keys below this number are validators', and all keys are funded.
+pub const USER: usize = 8;
+pub const RELAY: usize = 9;
+
+pub struct Town {
+    pub simulation: Simulation,
+    pub network: Network,
+    pub hosts: Vec<Seat>,
+    founding: Founding,
+}
+
+pub struct Seat {
+    pub machine: Machine,
+    running: Arc<Mutex<Option<Running>>>,
+}
+
+type Running = (Arc<dyn Host>, Arc<Validator>);
+
+struct Files(simulation::Disk);
+
+pub fn key(number: usize) -> SecretKey {
+    SecretKey::from_seed([number as u8 + 1; 32])
+}
+
+pub fn endpoint(id: ValidatorId) -> Endpoint {
+    Endpoint { id, peers: "simulated:1".into(), api: "simulated:2".into() }
+}
+
+impl Town {
+    /// A network of so many founders, none of them running yet.
+    pub fn new(simulation: &Simulation, founders: usize) -> Self {
+        static FOUNDINGS: [OnceLock<Founding>; USER] = [const { OnceLock::new() }; _];
+        let found = || Founding::seeded(&Vec::from_iter((0..founders).map(key)), [0; 32]).unwrap();
+        let founding = FOUNDINGS[founders].get_or_init(found).clone().with_era_blocks(ERA_BLOCKS);
+        let funds = |number| Allocation { account: key(number).id(), amount: Amount(1 << 50) };
+        let genesis = Genesis {
+            name: "simulation".into(),
+            key: founding.key(),
+            mint: founding.mint(),
+            params: Params::for_epoch_ms(EPOCH_MS),
+            validators: founding.validators(),
+            accounts: (0..=RELAY).map(funds).collect(),
+            snapshot: None,
+        };
+        let network = Network::new(genesis).unwrap();
+        Self { simulation: simulation.clone(), network, hosts: Vec::new(), founding }
+    }
+
+    /// Boots a new machine with one of the keys.
+    pub fn add(&mut self, number: usize, lies: bool) {
+        let courier = lies.then(|| Arc::new(Liar(self.simulation.clone())) as Arc<dyn Courier>);
+        let (network, founding) = (self.network.clone(), self.founding.clone());
+        let running = Arc::new(Mutex::new(None));
+        let slot = running.clone();
+        let machine = self.simulation.machine(key(number).id(), move |boot: Boot| {
+            let endpoints: Vec<_> = founding.validators().into_iter().map(endpoint).collect();
+            let setup = Setup {
+                network: network.clone(),
+                id: key(number).id(),
+                endpoints: endpoints.clone(),
+                host: boot.host.clone(),
+                disk: Arc::new(Files(boot.disk.clone())),
+                workers: 1,
+                allowance: Default::default(),
+            };
+            let launch = |application, resume| {
+                let config = Config {
+                    network: network.clone(),
+                    founding: founding.clone(),
+                    identity: key(number),
+                    endpoints,
+                    resume,
+                    timing: Default::default(),
+                    host: boot.host.clone(),
+                    courier: courier.clone(),
+                };
+                boot.start(config, application)
+            };
+            let genesis = || Ok::<_, StartError>(Ledger::new(&network));
+            *slot.lock() =
+                Some((boot.host.clone(), Validator::start(setup, genesis, launch).unwrap()));
+        });
+        machine.disk().set_sync_time(Duration::from_millis(1));
+        machine.boot();
+        self.hosts.push(Seat { machine, running });
+    }
+
+    /// The machines whose word should be true. A validator that has left is no longer told anything.
+    pub fn honest(&self, committee: &[ValidatorId]) -> Vec<&Seat> {
+        let counts = |id| self.simulation.is_honest(id) && committee.contains(&id);
+        self.hosts.iter().filter(|seat| counts(seat.machine.id())).collect()
+    }
+
+    /// Asks one validator after another, at random, until one gives something of use.
+    pub async fn insist<T>(
+        &self,
+        request: Request,
+        mut take: impl FnMut(Response) -> Option<T>,
+    ) -> T {
+        loop {
+            let seat = &self.hosts[self.simulation.roll(..self.hosts.len())];
+            let answer = self
+                .simulation
+                .host()
+                .within(Duration::from_secs(3), seat.ask(request.clone()))
+                .await;
+            if let Some(taken) = answer.flatten().and_then(&mut take) {
+                return taken;
+            }
+            self.simulation.wait(Duration::from_millis(100)).await;
+        }
+    }
+}
+
+impl Seat {
+    /// The request is handled on the machine, and so dies with it.
+    pub async fn ask(&self, request: Request) -> Option<Response> {
+        let (host, validator) = self.running.lock().clone()?;
+        let (reply, replied) = oneshot::channel();
+        host.spawn(Box::pin(async move {
+            let _ = reply.send(validator.answer(request, Line::of([192, 0, 2, 1].into())).await);
+        }));
+        replied.await.ok()?.ok()
+    }
+
+    pub fn status(&self) -> Status {
+        self.running.lock().as_ref().unwrap().1.status()
+    }
+}
+
+impl Disk for Files {
+    fn append(&self, name: &str, bytes: &[u8]) {
+        self.0.append(name, bytes);
+    }
+
+    fn write(&self, name: &str, bytes: &[u8]) {
+        self.0.write(name, bytes.to_vec().into());
+    }
+
+    fn read(&self, name: &str, offset: u64, limit: usize) -> Option<Vec<u8>> {
+        let content = self.0.read(name)?;
+        let rest = content.get(offset as usize..).unwrap_or_default();
+        Some(rest[..limit.min(rest.len())].to_vec())
+    }
+
+    fn list(&self, shelf: &str) -> Vec<String> {
+        let on_shelf = |name: &String| Some(name.strip_prefix(shelf)?.strip_prefix('/')?.into());
+        self.0.list().iter().filter_map(on_shelf).collect()
+    }
+
+    fn remove(&self, name: &str) {
+        self.0.remove(name);
+    }
+}
