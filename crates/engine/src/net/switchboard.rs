@@ -116,6 +116,10 @@ impl Switchboard {
         if now < peer.shunned_until && lane <= Lane::Backfill {
             return;
         }
+        // Proposals are held in memory unasked, so mere candidates may not send them.
+        if lane == Lane::Blocks && !state.involved.contains(&from) {
+            return;
+        }
         if !lane.is_by_era() {
             return self.queue(lane).push(from, body);
         }
