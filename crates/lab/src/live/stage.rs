@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use nix::mount::{MsFlags, mount};
+use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::{Condvar, Mutex};
 use rayon::prelude::*;
 use tollgate_checker::Recorder;
@@ -43,6 +44,8 @@ pub struct Stage {
     pub relays: HashMap<RelayId, usize>,
     /// What the terminal shows.
     pub progress: ProgressBar,
+    /// Users before this place get the network file, and the rest an invitation.
+    pub users_with_files: usize,
     machines: BTreeMap<Member, Machine>,
     timetable: OnceLock<Timetable>,
     notes: Mutex<Vec<Note>>,
@@ -74,6 +77,7 @@ impl Stage {
             anyhow::Ok((member, Machine::new(member, disk, all.traits(member).clock_error_s)))
         };
         let here: Vec<_> = all.members().filter(|&member| layout.has(all, member)).collect();
+        let users_with_files = users_with_files(&cast, &here)?;
         let machines = here.into_par_iter().map(machine).collect::<Result<_, _>>();
 
         let recorder =
@@ -92,6 +96,7 @@ impl Stage {
         Ok(Self {
             machines: machines.context("cannot make the disks")?,
             relays: cast.relays_by_id(),
+            users_with_files,
             timetable: OnceLock::new(),
             notes: Mutex::default(),
             contacts: Mutex::default(),
@@ -243,4 +248,27 @@ impl Stage {
         }
         Ok(())
     }
+}
+
+/// A user who has the network file keeps a socket to each validator, and a process may have only so
+/// many open. Those for whom there is no room reach the ledger through relays, as behind a wall.
+fn users_with_files(cast: &Cast, here: &[Member]) -> anyhow::Result<usize> {
+    const FILES_EACH: usize = 8;
+    let users: Vec<_> = here
+        .iter()
+        .filter_map(|it| if let Member::User(user) = *it { Some(user) } else { None })
+        .collect();
+    let most = getrlimit(Resource::RLIMIT_NOFILE)?.0 as usize;
+    let spare = most.checked_sub(FILES_EACH * here.len()).with_context(|| {
+        format!(
+            "{} members need more than {most} open files: raise `ulimit -n`, or use more hosts",
+            here.len()
+        )
+    })?;
+    let room = if cast.scenario.network.users_reach_only_relays {
+        0
+    } else {
+        spare / (cast.endpoints.len() + 1)
+    };
+    Ok(users.get(room).copied().unwrap_or(usize::MAX))
 }

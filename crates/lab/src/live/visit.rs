@@ -86,12 +86,12 @@ impl<'a> Visit<'a> {
 
     async fn start_client(&self) -> anyhow::Result<Client> {
         let (Self { stage, user, session, .. }, cast) = (self, &self.stage.cast);
-        let walled = cast.scenario.network.users_reach_only_relays;
+        let invited = *user >= stage.users_with_files;
         loop {
             let usual = Config::default();
             let config = Config {
                 data: self.data.to_owned(),
-                invite: walled.then(|| self.invitation()),
+                invite: invited.then(|| self.invitation()),
                 source: Some(self.source),
                 relays_at_once: session
                     .relays_at_once
@@ -102,7 +102,7 @@ impl<'a> Visit<'a> {
                     .map_or(usual.first_channel_bytes, ByteCount),
                 ..usual
             };
-            let network = (!walled).then(|| (cast.network.clone(), cast.endpoints.clone()));
+            let network = (!invited).then(|| (cast.network.clone(), cast.endpoints.clone()));
             let (config, key) =
                 (cast.script.tune("client", config)?, cast.key(Member::User(*user)));
             match Client::start_with(config, key, network, self.hooks()).await {
