@@ -81,7 +81,7 @@ impl Layout {
     /// The host that acts a member out. Given enough hosts, each validator has one to itself.
     pub fn host_of(self, all: &Population, member: Member) -> usize {
         let reserved = all.validators.len();
-        let reserved = if self.hosts >= 3 * reserved { reserved } else { 0 };
+        let reserved = if self.hosts >= 2 * reserved { reserved } else { 0 };
         let dealt = |index: usize| reserved + index % (self.hosts - reserved);
         match member {
             Member::Validator(index) => index % self.hosts,

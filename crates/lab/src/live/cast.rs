@@ -12,6 +12,7 @@ use anyhow::{Context, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tollgate_engine::Founding;
+use tollgate_node::files;
 use tollgate_protocol::{
     Allocation, Amount, Endpoint, Genesis, Network, NetworkFile, Params, RelayId, SecretKey,
 };
@@ -164,9 +165,14 @@ impl Plan {
 
     /// Writes the files that [`Cast::load`] and the nodes read.
     pub fn save(&self, out: &Path) -> anyhow::Result<()> {
-        std::fs::write(out.join(Cast::PLAN), serde_json::to_vec(self)?)?;
-        std::fs::write(out.join(Cast::FOUNDING), &self.founding)?;
-        Ok(tollgate_node::config::save(&out.join(Cast::NETWORK), &self.network)?)
+        files::write(&out.join(Cast::FOUNDING), &self.founding)?;
+        tollgate_node::config::save(&out.join(Cast::NETWORK), &self.network)?;
+        Ok(files::write(&out.join(Cast::PLAN), &serde_json::to_vec(self)?)?)
+    }
+
+    /// Whether a folder is already this run's.
+    pub fn is_saved_in(&self, out: &Path) -> bool {
+        Cast::load(out).is_ok_and(|cast| cast.secret.seed() == self.secret)
     }
 }
 

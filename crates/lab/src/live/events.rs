@@ -25,8 +25,8 @@ const BOOT_CLOCK_S: f64 = 30.0;
 
 type Job = Box<dyn FnOnce(&Arc<Stage>) -> anyhow::Result<()> + Send>;
 
-/// Starts a thread for everything that is to happen.
-pub fn schedule(stage: &Arc<Stage>) {
+/// Starts a thread for everything that is to happen, but for events that were over by `since`.
+pub fn schedule(stage: &Arc<Stage>, since: f64) {
     let (scenario, all) = (&stage.cast.scenario, &stage.cast.all);
     let spawn = |what: String, act: Job| {
         let stage = stage.clone();
@@ -37,6 +37,9 @@ pub fn schedule(stage: &Arc<Stage>) {
         });
     };
     for (place, event) in scenario.events.iter().enumerate() {
+        if event.undone(scenario.size.epoch_s) < since {
+            continue;
+        }
         let event = event.clone();
         let what = format!("the event at {}", event.at);
         spawn(what, Box::new(move |stage| Act { stage, place, event: &event }.perform()));
@@ -174,8 +177,7 @@ impl Act<'_> {
 
     fn warn_checker(&self, victims: &[Member]) {
         let Self { stage, event, .. } = *self;
-        let ends = event.ends(stage.cast.scenario.size.epoch_s);
-        let ends = ends.unwrap_or(if event.kind.lasts() { f64::from(u16::MAX) } else { 0.0 });
+        let ends = event.undone(stage.cast.scenario.size.epoch_s);
         let linger_s = match event.kind {
             Happening::Disconnect { return_within_s } => return_within_s.unwrap_or(0.0),
             _ => 0.0,
@@ -202,10 +204,8 @@ impl Act<'_> {
         members.par_iter().filter_map(|member| self.stage.machine(*member)).try_for_each(act)
     }
 
-    /// Waits for `for_epochs`. Without that, a restart is immediate and anything else is for good.
     fn until_undone(&self) -> anyhow::Result<()> {
-        let never = if self.event.kind.lasts() { f64::from(u16::MAX) } else { 0.0 };
-        self.stage.reach(self.event.ends(self.stage.cast.scenario.size.epoch_s).unwrap_or(never))
+        self.stage.reach(self.event.undone(self.stage.cast.scenario.size.epoch_s))
     }
 
     fn toggle(&self, victims: &[Member], set: impl Fn(&Machine, bool)) -> anyhow::Result<()> {
@@ -257,7 +257,7 @@ impl Act<'_> {
 
     fn disk_full(&self, victims: &[Member]) -> anyhow::Result<()> {
         let timetable = self.stage.timetable();
-        let ends = self.event.ends(timetable.epoch_s).unwrap_or(f64::MAX);
+        let ends = self.event.undone(timetable.epoch_s);
         loop {
             self.each(victims, |machine| {
                 machine.excuse(Duration::from_secs(5));
@@ -300,7 +300,7 @@ impl Act<'_> {
     ) -> anyhow::Result<()> {
         let (stage, timetable) = (self.stage, self.stage.timetable());
         let cut = Cut::Partition { sides: self.deal(sides)?, one_way };
-        let ends = self.event.ends(timetable.epoch_s).unwrap_or(f64::from(u16::MAX));
+        let ends = self.event.undone(timetable.epoch_s);
         let step = flap_s.map_or(f64::MAX, |flap_s| flap_s.max(0.01) / timetable.epoch_s);
         let (mut now, mut apart) = (self.event.starts(timetable.epoch_s), true);
         while now < ends {
@@ -403,7 +403,7 @@ fn depart(stage: &Arc<Stage>, index: usize, departure: Departure) -> anyhow::Res
     let (member, timetable) = (Member::Relay(index), stage.timetable());
     let Some(machine) = stage.machine(member) else { return Ok(()) };
     stage.reach(departure.at)?;
-    let until = timetable.moment(departure.returns.unwrap_or(u16::MAX.into()));
+    let until = timetable.moment(departure.returns.unwrap_or(Event::NEVER));
     stage
         .recorder
         .note(Entry::Outage(stage.cast.key(member).id(), Span { from: true_time(), until }));

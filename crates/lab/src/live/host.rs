@@ -1,4 +1,7 @@
 //! The course of a run on one host: set up, act, drain, and hand in what was seen.
+//!
+//! A host that has only a validator may really crash or lose power. Started again with the same
+//! command, it finds the same run in its folder, and takes it up with whatever its disk has kept.
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -17,6 +20,7 @@ use super::address::Layout;
 use super::bulletin::Bulletin;
 use super::cast::{Plan, Script};
 use super::observer::Settled;
+use super::quirks::true_time;
 use super::{Cast, Note, Stage, Timetable, events};
 use crate::population::Member;
 use crate::usage::Usage;
@@ -42,6 +46,7 @@ pub fn act(
     hosts: Vec<SocketAddr>,
     here: usize,
 ) -> anyhow::Result<Option<Seen>> {
+    let began = true_time();
     let layout = Layout { hosts: hosts.len().max(1), here };
     let progress =
         if script.control.is_some() { ProgressBar::hidden() } else { ProgressBar::no_length() };
@@ -51,11 +56,19 @@ pub fn act(
         plan.is_of(&script),
         "the first host was given another scenario, or other options"
     );
-    plan.save(out)?;
+    let resumed = plan.is_saved_in(out);
+    if !resumed {
+        super::clear(out);
+        plan.save(out)?;
+    }
     let stage = Arc::new(Stage::build(Cast::load(out)?, (layout, hosts), bulletin, progress)?);
     let timetable = set_up(&stage)?;
 
-    events::schedule(&stage);
+    if resumed {
+        let (at, there) = (began, stage.machines().filter(|it| it.pid().is_some()));
+        there.for_each(|machine| stage.note(Note::Restarted { member: machine.member, at }));
+    }
+    events::schedule(&stage, if resumed { timetable.now() } else { f64::MIN });
     let watcher = stage.clone();
     std::thread::spawn(move || {
         if let Some(error) = watch(&watcher).err().filter(|_| !watcher.over()) {
@@ -148,7 +161,7 @@ fn read_saved(stage: &Stage) -> anyhow::Result<()> {
 fn watch(stage: &Arc<Stage>) -> anyhow::Result<()> {
     let timetable = stage.timetable();
     let (mut stock, mut told) = (Stock::new(stage), 0);
-    for epoch in 0.. {
+    for epoch in timetable.now() as usize.. {
         let end = (epoch + 1) as f64;
         while !timetable.until(end).is_zero() {
             stage.reach(end.min(timetable.now() + 0.5 / timetable.epoch_s))?;

@@ -185,11 +185,7 @@ impl<'a> Judge<'a> {
         let Cast { scenario, all, .. } = self.cast;
         for (place, event) in scenario.events.iter().enumerate() {
             let starts = event.starts(scenario.size.epoch_s);
-            let ends = event.ends(scenario.size.epoch_s).unwrap_or(if event.kind.lasts() {
-                f64::MAX
-            } else {
-                starts
-            });
+            let ends = event.undone(scenario.size.epoch_s);
             let linger_s = if let Happening::Disconnect { return_within_s: Some(s) } = event.kind {
                 s
             } else {

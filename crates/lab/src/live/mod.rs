@@ -32,7 +32,7 @@ mod user;
 mod visit;
 
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Child, Command, ExitCode};
 
 use anyhow::{Context, ensure};
@@ -90,7 +90,13 @@ pub fn run(
     if let Some(code) = sandbox::enter()? {
         return Ok(code);
     }
-    let out = &prepare(options.control.map_or(out.to_owned(), |control| control.folder(out)))?;
+    let out = options.control.map_or(out.to_owned(), |control| control.folder(out));
+    std::fs::create_dir_all(&out).with_context(|| format!("cannot make {}", out.display()))?;
+    let out = &out.canonicalize()?;
+    // Another host first has to learn whether its folder is from this same run.
+    if options.host_index.unwrap_or(0) == 0 {
+        clear(out);
+    }
     let wanted = [
         (Control::Calm, "victim_score_share"),
         (Control::Calm, "partition_goodput_share"),
@@ -200,20 +206,14 @@ fn check_tools(scenario: &Scenario) -> anyhow::Result<()> {
 }
 
 /// Clears a folder of what an earlier run left, and of nothing else.
-fn prepare(out: PathBuf) -> anyhow::Result<PathBuf> {
+fn clear(out: &Path) {
     if out.join(Cast::PLAN).exists() {
-        let controls = [Control::Calm, Control::Unprobed].map(|control| control.folder(&out));
-        for folder in
-            ["machines", "logs", "record"].map(|it| out.join(it)).into_iter().chain(controls)
-        {
-            let _ = std::fs::remove_dir_all(folder);
-        }
-        for file in [SEEN, "report.json", "report.html"] {
-            let _ = std::fs::remove_file(out.join(file));
-        }
+        let controls = [Control::Calm, Control::Unprobed].map(|control| control.folder(out));
+        let folders = ["machines", "logs", "record"].map(|it| out.join(it));
+        folders.into_iter().chain(controls).for_each(|it| drop(std::fs::remove_dir_all(it)));
+        let files = [SEEN, "report.json", "report.html", Cast::PLAN].map(|it| out.join(it));
+        files.into_iter().for_each(|it| drop(std::fs::remove_file(it)));
     }
-    std::fs::create_dir_all(&out).with_context(|| format!("cannot make {}", out.display()))?;
-    Ok(out.canonicalize()?)
 }
 
 fn start_control(control: Control) -> anyhow::Result<Child> {

@@ -97,6 +97,8 @@ impl Happening {
 }
 
 impl Event {
+    /// An epoch that no run reaches.
+    pub const NEVER: f64 = 1e5;
     pub(super) const COMMON_KEYS: &[&str] = &["at", "offset_s", "for_epochs", "target", "share"];
 
     /// When it happens, in epochs of this length.
@@ -104,7 +106,13 @@ impl Event {
         self.at + self.offset_s / epoch_s
     }
 
-    /// When it is undone, if ever.
+    /// When it is over. Without `for_epochs`, a restart is immediate and anything else is for good.
+    pub fn undone(&self, epoch_s: f64) -> f64 {
+        let otherwise = if self.kind.lasts() { Self::NEVER } else { self.starts(epoch_s) };
+        self.ends(epoch_s).unwrap_or(otherwise)
+    }
+
+    /// When it is undone, if the file says.
     pub fn ends(&self, epoch_s: f64) -> Option<f64> {
         Some(self.starts(epoch_s) + self.for_epochs?)
     }
