@@ -1,0 +1,69 @@
+//! Mistakes and garbage get a clear error, and disturb nobody.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use crate::devnet::{Devnet, tollgate};
+use crate::origin::{Origin, Proxy};
+use crate::promises::{self, earned};
+
+const ROLES: [&str; 4] = ["validator", "relay", "prober", "client"];
+
+/// Runs the program, which must fail without panicking, and say this.
+fn assert_fails(arguments: &[&str], saying: &str) {
+    let output = tollgate(arguments);
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1), "{arguments:?}: {error}");
+    assert!(error.contains(saying), "{arguments:?} should say {saying:?}: {error}");
+}
+
+#[test]
+fn a_missing_or_misspelt_configuration_is_named() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("node.toml");
+    let path = path.to_str().unwrap();
+    for role in ROLES {
+        assert_fails(&[role, "run", "--config", path], path);
+    }
+    fs::write(path, "colour = 'blue'").unwrap();
+    for role in ROLES {
+        assert_fails(&[role, "run", "--config", path], "unknown field `colour`");
+    }
+    assert_fails(&["verify", "--network", path], "bad configuration");
+    assert_fails(&["devnet", "--dir", folder.path().to_str().unwrap()], "is not empty");
+}
+
+#[test]
+fn garbage_and_a_port_in_use_are_refused_and_users_carry_on() {
+    let (mut net, origin) = (Devnet::start(&["--relays", "1", "--probers", "1"]), Origin::start());
+    for node in ROLES.map(|role| net.all(role).remove(0)) {
+        net.stop(&node, Signal::TERM);
+        let squatter = TcpListener::bind(node.api.strip_prefix("http://").unwrap()).unwrap();
+        let arguments: Vec<_> = node.command[1..].iter().map(String::as_str).collect();
+        assert_fails(&arguments, "port in use");
+        drop(squatter);
+        net.restart(&node);
+    }
+
+    let client = net.client();
+    client.read("/v1/channels");
+    let validator = net.all("validator").remove(1).api;
+    let rpc = |length: usize| format!("POST /v1/rpc HTTP/1.0\r\nContent-Length: {length}\r\n\r\n");
+    let doors = [&validator[7..], client.socks.as_ref().unwrap(), client.http.as_ref().unwrap()];
+    for door in doors {
+        for opening in [String::new(), "\x05\x7f".into(), rpc(64), rpc(1 << 40)] {
+            let mut stream = TcpStream::connect(door).unwrap();
+            stream.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+            // Being hung up on halfway is a fine answer.
+            let _ = stream.write_all(&[opening.as_bytes(), &[0xfe; 100_000]].concat());
+            let _ = stream.read(&mut [0; 1024]);
+        }
+    }
+
+    let moved = origin.download(&client, Proxy::Socks, 1_000_000);
+    assert!(earned(&promises::hold_through(&net, net.settle(2))) >= moved);
+}

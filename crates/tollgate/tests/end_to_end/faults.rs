@@ -1,0 +1,135 @@
+//! Nodes are killed, frozen, wiped and restarted under traffic.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+
+use crate::devnet::{Devnet, EPOCH_S, Node, total, wait};
+use crate::origin::{Origin, Proxy};
+use crate::promises::{self, earned};
+
+const ONE_RELAY: &[&str] = &["--relays", "1", "--probers", "0"];
+
+/// Each channel's total, once this validator has saved all that the client has signed.
+fn all_saved(net: &Devnet, validator: &Node) -> BTreeMap<String, u64> {
+    wait("every receipt to be saved", || {
+        let used = net.channels().into_iter().filter(|channel| channel["signed_bytes"] != 0);
+        let saved = used.map(|channel| {
+            let path = format!("/v1/channels/{}", channel["id"].as_str().unwrap());
+            let saved = total([&validator.get(&path)?], "saved_bytes");
+            (channel["signed_bytes"] == saved).then_some((path, saved))
+        });
+        saved.collect::<Option<BTreeMap<_, _>>>().filter(|saved| !saved.is_empty())
+    })
+}
+
+/// A validator that has just come back may be slow to answer, but its first answer must be right.
+fn assert_remembers(validator: &Node, saved: &BTreeMap<String, u64>) {
+    for (path, &before) in saved {
+        let after = total([&validator.read(path)], "saved_bytes");
+        assert!(after >= before, "{} answered {after}, after {before} was saved", validator.name);
+    }
+}
+
+#[test]
+fn one_dead_validator_stops_nothing_and_a_lost_quorum_stops_only_settlement() {
+    let (mut net, origin) = (Devnet::start(&["--relays", "2"]), Origin::start());
+    let (client, validators) = (net.client(), net.all("validator"));
+    let witness = &validators[3];
+    let mut moved = origin.download(&client, Proxy::Socks, 1_000_000);
+
+    net.stop(&validators[0], Signal::KILL);
+    moved += origin.download(&client, Proxy::Socks, 1_000_000);
+    let saved = all_saved(&net, witness);
+    let first = witness.read("/v1/epochs/0/payouts");
+
+    net.signal(&validators[1], Signal::STOP);
+    // A block that was already voted on may still become final.
+    std::thread::sleep(Duration::from_secs(2));
+    let (stuck_at, since, mut requests) = (witness.settled(), Instant::now(), 2);
+    while since.elapsed() < Duration::from_secs(2 * EPOCH_S) {
+        moved += origin.download(&client, Proxy::Socks, 500_000);
+        requests += 1;
+        assert!(witness.settled() <= stuck_at, "two of four validators settled an epoch");
+        std::thread::sleep(Duration::from_secs(1));
+    }
+
+    net.signal(&validators[1], Signal::CONT);
+    net.restart(&validators[0]);
+    assert_remembers(&validators[0], &saved);
+    all_saved(&net, &validators[0]);
+    let rows = promises::hold_through(&net, net.settle(4));
+    assert_eq!(validators[0].read("/v1/epochs/0/payouts"), first, "a settled epoch changed");
+    let signed = total(&net.channels(), "signed_bytes");
+    assert!((moved..moved + requests * Origin::HEADER_BYTES).contains(&signed));
+    assert!(total(&rows, "paid_bytes") >= signed, "the backlog was not paid in full");
+}
+
+#[test]
+fn what_was_saved_survives_all_validators_dying_at_once_and_one_losing_its_disk() {
+    let (mut net, origin) = (Devnet::start(ONE_RELAY), Origin::start());
+    let (client, validators) = (net.client(), net.all("validator"));
+    origin.download(&client, Proxy::Socks, 2_000_000);
+    net.settle(1);
+    origin.download(&client, Proxy::Socks, 2_000_000);
+    let saved = all_saved(&net, &validators[0]);
+
+    validators.iter().for_each(|validator| net.signal(validator, Signal::STOP));
+    validators.iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    fs::remove_dir_all(&validators[0].data).unwrap();
+    validators.iter().for_each(|validator| net.restart(validator));
+    validators.iter().for_each(|validator| assert_remembers(validator, &saved));
+
+    // With another gone, nothing more is saved unless the wiped one votes again.
+    net.stop(&validators[1], Signal::KILL);
+    origin.download(&client, Proxy::Socks, 2_000_000);
+    all_saved(&net, &validators[0]);
+    net.restart(&validators[1]);
+    let rows = promises::hold_through(&net, net.settle(2));
+    assert_eq!(earned(&rows), total(&net.channels(), "signed_bytes"));
+}
+
+#[test]
+fn every_node_can_be_restarted_in_turn_without_losing_a_byte() {
+    let (mut net, origin) = (Devnet::start(ONE_RELAY), Origin::start());
+    let (client, mut moved) = (net.client(), 0);
+    let nodes = [net.all("validator"), net.all("relay"), net.all("client")].concat();
+    for node in &nodes {
+        net.stop(node, Signal::TERM);
+        net.restart(node);
+        if node.role == "validator" {
+            node.read("/v1/supply");
+        }
+        moved += wait("a download", || origin.try_download(&client, Proxy::Socks, 1_000_000).ok());
+    }
+    let rows = promises::hold_through(&net, net.settle(2));
+    assert_eq!(earned(&rows), total(&net.channels(), "signed_bytes"));
+    assert!((moved..moved + 20 * Origin::HEADER_BYTES).contains(&earned(&rows)));
+}
+
+#[test]
+fn a_killed_client_keeps_its_wallet_and_moves_on_from_a_killed_relay() {
+    let (mut net, origin) = (Devnet::start(&["--relays", "3", "--probers", "0"]), Origin::start());
+    let (client, validator) = (net.client(), net.all("validator").remove(0));
+    let mut moved = origin.download(&client, Proxy::Socks, 3_000_000);
+    all_saved(&net, &validator);
+    let before = net.channels();
+
+    net.stop(&client, Signal::KILL);
+    net.restart(&client);
+    moved += wait("a download", || origin.try_download(&client, Proxy::Socks, 1_000_000).ok());
+    let after = net.channels();
+    assert!(before.iter().all(|old| after.iter().any(|new| new["id"] == old["id"])));
+
+    let busiest = after.iter().max_by_key(|channel| channel["signed_bytes"].as_u64()).unwrap();
+    let relay = net.all("relay").into_iter().find(|relay| busiest["relay"] == relay.id).unwrap();
+    all_saved(&net, &validator);
+    net.stop(&relay, Signal::KILL);
+    moved += origin.download(&client, Proxy::Socks, 3_000_000);
+
+    net.restart(&relay);
+    let rows = promises::hold_through(&net, net.settle(2));
+    assert!((moved..moved + 20 * Origin::HEADER_BYTES).contains(&earned(&rows)));
+}

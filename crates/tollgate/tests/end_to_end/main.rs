@@ -1,0 +1,11 @@
+//! Whole networks of real processes, seen only from outside: through curl, signals and the JSON API.
+
+#![allow(clippy::unwrap_used, reason = "a test's helpers fail by panicking")]
+
+mod devnet;
+mod origin;
+mod promises;
+
+mod bad_input;
+mod faults;
+mod main_job;

@@ -1,0 +1,64 @@
+//! Bytes become pay, and only under a measured cap.
+
+use rustix::process::Signal;
+
+use crate::devnet::{Devnet, list, total, wait};
+use crate::origin::{Origin, Proxy};
+use crate::promises::{self, earned};
+
+#[test]
+fn every_byte_through_either_proxy_is_signed_for_once_and_paid() {
+    let (net, origin) = (Devnet::start(&["--relays", "3"]), Origin::start());
+    let client = net.client();
+    let moved = origin.upload(&client, 3_000_000)
+        + origin.download(&client, Proxy::Socks, 9_000_000)
+        + origin.download(&client, Proxy::HttpConnect, 2_000_000)
+        + origin.download(&client, Proxy::HttpPlain, 300);
+    let rows = promises::hold_through(&net, net.settle(4));
+
+    let channels = net.channels();
+    let signed = total(&channels, "signed_bytes");
+    assert!((moved..moved + 4 * Origin::HEADER_BYTES).contains(&signed), "{signed} for {moved}");
+    for relay in net.all("relay") {
+        let due = total(channels.iter().filter(|it| it["relay"] == relay.id), "signed_bytes");
+        let own = || rows.iter().filter(|row| row["relay"] == relay.id);
+        assert_eq!(total(own(), "paid_bytes"), due, "{} earns from users alone", relay.name);
+        assert!(total(own(), "amount") * 100 >= due * 98, "the fee is 2%");
+        assert!(total(own(), "probe_bytes") > 0, "{} was never probed", relay.name);
+        let best = own().filter_map(|row| row["capacity_bps"].as_u64()).max();
+        assert!(best.is_some_and(|best| best <= 50_000_000), "{} scored {best:?}", relay.name);
+    }
+}
+
+#[test]
+fn a_download_longer_than_a_channel_crosses_to_its_successors() {
+    let net = Devnet::start(&["--relays", "1", "--probers", "0", "--relay-mbps", "2000"]);
+    let moved = Origin::start().download(&net.client(), Proxy::Socks, 400_000_000);
+    let rows = promises::hold_through(&net, net.settle(2));
+
+    let channels = net.channels();
+    assert!(channels.iter().filter(|it| it["signed_bytes"] != 0).count() > 1, "{channels:?}");
+    assert!((moved..moved + Origin::HEADER_BYTES).contains(&earned(&rows)));
+}
+
+#[test]
+fn without_a_majority_of_probers_the_score_is_withheld_and_the_pay_waits() {
+    let (mut net, origin) = (Devnet::start(&["--relays", "1"]), Origin::start());
+    let absent = net.all("prober").split_off(4);
+    absent.iter().for_each(|prober| net.stop(prober, Signal::KILL));
+    let moved = origin.download(&net.client(), Proxy::Socks, 2_000_000);
+    let (last, validator) = (net.settle(3), net.all("validator").remove(0));
+
+    let probes = list(validator.read(&format!("/v1/epochs/{last}/probes")));
+    assert!(!list(probes[0]["reports"].clone()).is_empty(), "the minority did report");
+    let rows = promises::hold_through(&net, last);
+    assert!(rows.iter().all(|row| row["capacity_bps"].is_null() && row["paid_bytes"] == 0));
+    assert!(total(rows.last(), "held_bytes") >= moved);
+
+    absent.iter().for_each(|prober| net.restart(prober));
+    let paid = wait("the held pay", || {
+        let rows = list(validator.get(&format!("/v1/epochs/{}/payouts", validator.settled()?))?);
+        Some(total(&rows, "paid_bytes")).filter(|&paid| paid > 0)
+    });
+    assert_eq!(paid, total(&net.channels(), "signed_bytes"));
+}
