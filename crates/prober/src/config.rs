@@ -4,11 +4,12 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use tollgate_client::Invitation;
 use tollgate_node::files::FileError;
 use tollgate_protocol::{Amount, Rate};
 
 /// A seat's configuration, `prober.toml`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
     /// The network file.
@@ -27,6 +28,9 @@ pub struct Config {
     pub listen: Option<SocketAddr>,
     /// This process as a measurer. With no link it only directs the others.
     pub measurer: MeasurerConfig,
+    /// An invitation to relays through which to make every visit, so that none shows the seat's
+    /// addresses. They must be as fast as its link and trusted not to slow it: its owner's, say.
+    pub first_hops: Option<Invitation>,
     /// The seat's other measurers.
     pub hosts: Vec<RemoteMeasurer>,
 }
@@ -41,6 +45,9 @@ pub struct MeasurerConfig {
     pub sources: Vec<IpAddr>,
     /// The seat's hosts to fetch from, as relays reach them. By default, `listen`.
     pub origins: Vec<SocketAddr>,
+    /// Large files on fast HTTPS sites, to fetch through exits instead. A relay can learn a seat's
+    /// hosts, but users visit these sites too.
+    pub files: Vec<String>,
 }
 
 /// Another machine of the same seat.
@@ -69,6 +76,9 @@ pub struct HostConfig {
     /// As in [`MeasurerConfig`].
     #[serde(default)]
     pub origins: Vec<SocketAddr>,
+    /// As in [`MeasurerConfig`].
+    #[serde(default)]
+    pub files: Vec<String>,
 }
 
 impl Default for Config {
@@ -82,6 +92,7 @@ impl Default for Config {
             stake: None,
             listen: None,
             measurer: MeasurerConfig::default(),
+            first_hops: None,
             hosts: Vec::new(),
         }
     }

@@ -67,8 +67,8 @@ impl Host {
         network: Network,
     ) -> Result<Self, StartError> {
         let listener = web::listen(config.listen)?;
-        let (sources, origins) = (config.sources.clone(), config.origins.clone());
-        let measurer = MeasurerConfig { sources, origins, ..MeasurerConfig::default() };
+        let HostConfig { sources, origins, files, .. } = config.clone();
+        let measurer = MeasurerConfig { sources, origins, files, ..MeasurerConfig::default() };
         let local = Local::new(network, key, &measurer, Some(address_of(&listener)?), None, None)?;
         Self::serve(listener, key, Arc::new(local))
     }

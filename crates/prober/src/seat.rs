@@ -8,7 +8,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_client::{Change, Wallet, WalletError};
 use tollgate_node::web::{self, ListenError};
 use tollgate_protocol::{
-    Action, Amount, ChannelId, Epoch, Rate, RelayId, Report, Role, SeatId, SecretKey,
+    Action, Amount, ChannelId, Contact, Epoch, Rate, RelayId, Report, Role, SeatId, SecretKey,
 };
 use tollgate_tunnel::Observer;
 use tollgate_uplink::{Backoff, CallError, Uplink};
@@ -58,7 +58,19 @@ pub fn start(
     }
     let (stop, status) = (CancellationToken::new(), Status::default());
     let conduct = hooks.conduct.unwrap_or(Arc::new(Plain));
-    let seat = Arc::new(Seat { id: key.id(), key, uplink, wallet, fleet, conduct, status, stop });
+    let first_hops =
+        config.first_hops.iter().flat_map(|it| &it.relays).map(|it| it.contact.clone()).collect();
+    let seat = Arc::new(Seat {
+        id: key.id(),
+        key,
+        uplink,
+        wallet,
+        fleet,
+        first_hops,
+        conduct,
+        status,
+        stop,
+    });
     let api_address = api.as_ref().map(address_of).transpose()?;
     if let Some(api) = api {
         tokio::spawn(web::serve(api, page::routes(seat.clone()), seat.stop.clone()));
@@ -123,6 +135,8 @@ pub enum StartError {
          or name one in origins"
     )]
     NoOrigin,
+    #[error("{0} is not an https address")]
+    BadUrl(String),
     #[error(transparent)]
     Listen(#[from] ListenError),
     #[error("a socket has no address: {0}")]
@@ -156,6 +170,7 @@ pub(crate) struct Seat {
     pub uplink: Uplink,
     pub wallet: Wallet,
     pub fleet: Fleet,
+    pub first_hops: Vec<Contact>,
     pub conduct: Arc<dyn Conduct>,
     pub status: Status,
     stop: CancellationToken,

@@ -5,16 +5,18 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
+use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tollgate_client::{Change, ChannelSize};
 use tollgate_protocol::{
-    ByteCount, Descriptor, Finding, Line, Probe, ProbeChannel, Rate, Receipt, Report, RosterRelay,
-    SecretKey,
+    ByteCount, ChannelId, Contact, Descriptor, Finding, Line, Probe, ProbeChannel, Rate, Receipt,
+    Report, RosterRelay, SecretKey,
 };
+use tollgate_tunnel::Funding;
 
 use crate::fleet::{Crew, Machine};
-use crate::measurer::{Errand, Fetched, Leg, Limits, Lost};
+use crate::measurer::{Errand, Fare, Fetched, Leg, Limits, Lost};
 use crate::plan::LEAST_PAUSE_MS;
 use crate::round::Round;
 use crate::tally::{Figure, tally};
@@ -38,6 +40,7 @@ pub async fn make(round: &Round, visit: &Visit, deliver: impl FnOnce(Vec<Report>
         party.legs.iter_mut().map(move |paid| async move {
             paid.leg.leave().await;
             round.seat.wallet.give_back(paid.key.id(), change);
+            paid.hop_channel.inspect(|&id| round.seat.wallet.give_back(id, Change::Notes));
         })
     });
     join_all(leave).await;
@@ -57,6 +60,7 @@ struct PaidLeg<'a> {
     /// The speed that it is expected to see.
     speed: Rate,
     key: SecretKey,
+    hop_channel: Option<ChannelId>,
     receipt: Option<Receipt>,
     /// The shortest round trip so far, or why it is not connected.
     round_trip: Result<Duration, Finding>,
@@ -156,15 +160,26 @@ impl<'a> Party<'a> {
             let speed = relay.expected.part(share, visit.room());
             let most = speed.over_ms(link_ms + PaidLeg::LONGEST_RAMP_MS) + params.open_fee.buys();
             let size = ChannelSize::covering(most).max(ChannelSize::FIRST);
-            let funding = round.open_channel(relay.id, size).await?;
-            let (key, proof) = (funding.key, funding.proof);
+            let first_hop =
+                seat.first_hops.iter().filter(|hop| hop.relay != relay.id).choose(&mut rand::rng());
+            let pay = async |contact: &Contact| {
+                let Funding { key, proof, .. } = round.open_channel(contact.relay, size).await?;
+                Some((Fare { contact: contact.clone(), channel_seed: key.seed(), proof }, key))
+            };
+            let (fare, key) = pay(&contact).await?;
+            let (first_hop, hop_key) =
+                OptionFuture::from(first_hop.map(pay)).await.flatten().unzip();
+            let hop_channel = hop_key.map(|key| key.id());
             let (epoch, channel, audit) = (round.epoch(), key.id(), visit.is_audit());
             let turn = round.at(visit.fetches[0].at_ms).into_std();
             seat.conduct.before_visit(&Notice { epoch, relay: relay.id, channel, audit, turn });
-            let errand = Errand { contact: contact.clone(), exit, channel_seed: key.seed(), proof };
+            let errand = Errand { relay: fare, exit, first_hop };
             let Ok(leg) = machine.measurer.begin(errand).await else {
                 machine.note_lost();
-                seat.wallet.give_back(channel, Change::Notes);
+                hop_channel
+                    .into_iter()
+                    .chain([channel])
+                    .for_each(|it| seat.wallet.give_back(it, Change::Notes));
                 return None;
             };
             Some(PaidLeg {
@@ -172,6 +187,7 @@ impl<'a> Party<'a> {
                 machine,
                 speed,
                 key,
+                hop_channel,
                 receipt: None,
                 round_trip: Err(Finding::Unreachable),
             })

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tempfile::TempDir;
+use tollgate_client::{Introduction, Invitation};
 use tollgate_engine::Founding;
 use tollgate_node::{config, files};
 use tollgate_prober::{
@@ -69,6 +70,25 @@ async fn two_slow_hosts_pull_together_and_one_carries_on_when_the_other_dies() {
         world.epoch_when(|rows, _| said.0.lock().iter().any(found) && scored(rows)).await;
         hosts.pop();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_visit_by_way_of_a_first_hop_is_measured_and_pays_the_hop() {
+    let world = World::new();
+    let (far, hop) = (world.relay(10, true).await, world.relay(11, false).await);
+    let relays = vec![Introduction { contact: hop.contact(), exit: false }];
+    let first_hops = Some(Invitation { network: world.network.id(), relays, gift: None });
+    let config = Config { first_hops, ..alone() };
+    let _seats = [20, 21].map(|seat| world.seat(seat, config.clone(), Hooks::default()).unwrap());
+
+    world
+        .epoch_when(|_, payouts| {
+            let row = |relay| payouts.iter().find(|row| row.relay == relay);
+            let carried = |row: &Payout| row.signed_bytes - row.probe_bytes;
+            let (Some(far), Some(hop)) = (row(far.id()), row(hop.id())) else { return false };
+            far.capacity_bps.is_some() && carried(hop) > far.probe_bytes
+        })
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -158,8 +178,8 @@ impl World {
 
     fn host(&self, seat: u8) -> Host {
         let Config { network, key: file, .. } = Config::default();
-        let (sources, origins) = (Vec::new(), Vec::new());
-        let config = HostConfig { network, key: file, listen: loopback(), sources, origins };
+        let MeasurerConfig { sources, origins, files, .. } = MeasurerConfig::default();
+        let config = HostConfig { network, key: file, listen: loopback(), sources, origins, files };
         Host::start(&config, &host_key(&key(seat)), self.network.clone()).unwrap()
     }
 

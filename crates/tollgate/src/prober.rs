@@ -103,7 +103,7 @@ fn init(
         network: std::path::absolute(network)?,
         api: Some(([127, 0, 0, 1], 8082).into()),
         listen: Some(SocketAddr::new(anywhere, origin.port())),
-        measurer: MeasurerConfig { link_mbps, origins: vec![origin], sources: Vec::new() },
+        measurer: MeasurerConfig { link_mbps, origins: vec![origin], ..MeasurerConfig::default() },
         ..Config::default()
     };
     let key = files::read_or_create_key(&path.with_file_name(&config.key))?;

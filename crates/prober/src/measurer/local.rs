@@ -10,10 +10,10 @@ use rand::seq::SliceRandom;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{ByteCount, Contact, Finding, Network, SecretKey};
-use tollgate_tunnel::{Funding, Observer, Options, Tunnel, TunnelError};
+use tollgate_tunnel::{Funding, Observer, Options, Target, Tunnel, TunnelError};
 
-use super::{Errand, Fetched, Leg, Limits, Lost, Measurer};
-use crate::origin::OwnHosts;
+use super::{Errand, Fare, Fetched, Leg, Limits, Lost, Measurer};
+use crate::origin::{OwnHosts, WebFiles};
 use crate::{MeasurerConfig, Origin, StartError, Trace};
 
 /// Makes legs from this machine.
@@ -46,12 +46,17 @@ impl Local {
         }
         let (hosts, mut sources) = (OwnHosts::new(host_key, origins), config.sources.clone());
         sources.shuffle(&mut rand::rng());
+        let through_exits: Arc<dyn Origin> = match origin {
+            Some(origin) => origin,
+            None if config.files.is_empty() => Arc::new(hosts.clone()),
+            None => Arc::new(WebFiles::new(&config.files, hosts.clone())?),
+        };
         Ok(Self {
             network,
             sources,
             visits: AtomicUsize::new(0),
             through_others: Arc::new(hosts.as_relays()),
-            through_exits: origin.unwrap_or(Arc::new(hosts)),
+            through_exits,
             observer,
         })
     }
@@ -60,59 +65,94 @@ impl Local {
 #[async_trait]
 impl Measurer for Local {
     async fn begin(&self, errand: Errand) -> Result<Box<dyn Leg>, Lost> {
-        let Errand { contact, exit, channel_seed, proof } = errand;
+        let Errand { relay, exit, first_hop } = errand;
         let turn = self.visits.fetch_add(1, Ordering::Relaxed).checked_rem(self.sources.len());
         let source = turn.map(|turn| self.sources[turn]);
         Ok(Box::new(LocalLeg {
             network: self.network.clone(),
-            contact,
+            relay: relay.into(),
+            first_hop: first_hop.map(Hop::from),
             options: Options { source, observer: self.observer.clone() },
-            funding: Funding {
-                key: SecretKey::from_seed(channel_seed),
-                proof,
-                signed: ByteCount::ZERO,
-            },
             origin: if exit { &self.through_exits } else { &self.through_others }.clone(),
-            tunnel: None,
         }))
     }
 }
 
 struct LocalLeg {
     network: Network,
-    contact: Contact,
     options: Options,
-    funding: Funding,
     origin: Arc<dyn Origin>,
+    relay: Hop,
+    first_hop: Option<Hop>,
+}
+
+struct Hop {
+    contact: Contact,
+    funding: Funding,
     tunnel: Option<Tunnel>,
+}
+
+impl From<Fare> for Hop {
+    fn from(Fare { contact, channel_seed, proof }: Fare) -> Self {
+        let key = SecretKey::from_seed(channel_seed);
+        Self { contact, funding: Funding { key, proof, signed: ByteCount::ZERO }, tunnel: None }
+    }
+}
+
+impl Hop {
+    /// Times a round trip, after connecting if the last connection is gone.
+    async fn ping(
+        &mut self,
+        network: &Network,
+        options: &Options,
+        through: Option<&Tunnel>,
+    ) -> Result<Duration, TunnelError> {
+        if let Some(tunnel) = &self.tunnel {
+            if let Ok(round_trip) = tunnel.ping().await {
+                return Ok(round_trip);
+            }
+            let receipt = tunnel.receipt(self.funding.key.id());
+            self.funding.signed = receipt.map_or(self.funding.signed, |receipt| receipt.total);
+        }
+        self.tunnel = None;
+        let tunnel = match through {
+            None => Tunnel::connect(&self.contact, options).await?,
+            Some(first) => {
+                let stream = first.open(&Target::Relay(self.contact.clone())).await?;
+                Tunnel::over(stream, &self.contact, options).await?
+            }
+        };
+        tunnel.attach(network, self.funding.clone()).await?;
+        self.tunnel.insert(tunnel).ping().await
+    }
+
+    async fn leave(&mut self) {
+        if let Some(tunnel) = self.tunnel.take() {
+            // A relay that does not hear this keeps the change locked up until the channel expires.
+            let _ = tunnel.release(self.funding.key.id()).await;
+            tunnel.close().await;
+        }
+    }
 }
 
 impl LocalLeg {
     /// For a handshake or a first byte. A user would have gone elsewhere by then.
     const PATIENCE: Duration = Duration::from_secs(6);
-
-    async fn open(&self) -> Result<Tunnel, TunnelError> {
-        let tunnel = Tunnel::connect(&self.contact, &self.options).await?;
-        tunnel.attach(&self.network, self.funding.clone()).await?;
-        Ok(tunnel)
-    }
-
-    async fn ping(&mut self) -> Result<Duration, TunnelError> {
-        if let Some(tunnel) = &self.tunnel
-            && let Ok(round_trip) = tunnel.ping().await
-        {
-            return Ok(round_trip);
-        }
-        self.tunnel = None;
-        let tunnel = self.open().await?;
-        self.tunnel.insert(tunnel).ping().await
-    }
 }
 
 #[async_trait]
 impl Leg for LocalLeg {
     async fn connect(&mut self) -> Result<Result<Duration, Finding>, Lost> {
-        Ok(match timeout(Self::PATIENCE, self.ping()).await {
+        let Self { network, options, relay, first_hop, .. } = self;
+        if let Some(hop) = first_hop {
+            // The seat chose this hop, so its failure is the seat's.
+            timeout(Self::PATIENCE, hop.ping(network, options, None))
+                .await
+                .or(Err(Lost))?
+                .or(Err(Lost))?;
+        }
+        let through = first_hop.as_ref().and_then(|hop| hop.tunnel.as_ref());
+        Ok(match timeout(Self::PATIENCE, relay.ping(network, options, through)).await {
             Ok(Ok(round_trip)) => Ok(round_trip),
             Ok(Err(TunnelError::Rejected(_) | TunnelError::Ended(_))) => Err(Finding::Refused),
             _ => Err(Finding::Unreachable),
@@ -120,7 +160,9 @@ impl Leg for LocalLeg {
     }
 
     async fn fetch(&mut self, limits: Limits) -> Result<Fetched, Lost> {
-        let Some(tunnel) = &self.tunnel else { return Ok(Fetched::nothing(Finding::Unreachable)) };
+        let Some(tunnel) = &self.relay.tunnel else {
+            return Ok(Fetched::nothing(Finding::Unreachable));
+        };
         let (began, mut trace, flowing) = (Instant::now(), Trace::default(), SetOnce::new());
         let mut arrived = |bytes| {
             trace.push(began.elapsed(), bytes);
@@ -140,16 +182,13 @@ impl Leg for LocalLeg {
             // Otherwise a relay could send half of a fetch quickly, and sit out the rest.
             trace.cut(began.elapsed());
         }
-        let receipt = tunnel.receipt(self.funding.key.id());
-        self.funding.signed = receipt.map_or(self.funding.signed, |receipt| receipt.total);
+        let receipt = tunnel.receipt(self.relay.funding.key.id());
         Ok(Fetched { trace, finding: ending.err().unwrap_or(Finding::Measured), receipt })
     }
 
     async fn leave(&mut self) {
-        if let Some(tunnel) = self.tunnel.take() {
-            // A relay that does not hear this keeps the change locked up until the channel expires.
-            let _ = tunnel.release(self.funding.key.id()).await;
-            tunnel.close().await;
+        for hop in std::iter::once(&mut self.relay).chain(&mut self.first_hop) {
+            hop.leave().await;
         }
     }
 }

@@ -36,11 +36,18 @@ pub trait Leg: Send {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Lost;
 
-/// Whom to visit, and what to pay with.
+/// Whom to visit, and by what way.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Errand {
-    pub contact: Contact,
+    pub relay: Fare,
     pub exit: bool,
+    pub first_hop: Option<Fare>,
+}
+
+/// A relay, and a channel to pay it with.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Fare {
+    pub contact: Contact,
     pub channel_seed: [u8; 32],
     pub proof: Proof,
 }

@@ -59,7 +59,7 @@ enum Order {
 /// A trace of a minute.
 const MOST_BYTES: usize = 1 << 20;
 /// Beyond what the measurer itself may wait.
-const PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(15);
 
 #[async_trait]
 impl Measurer for Remote {

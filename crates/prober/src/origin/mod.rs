@@ -6,6 +6,9 @@
 //! A host shakes hands exactly as a relay does, so a relay that is not an exit will forward to it
 //! too. Such a relay's second hop is therefore the seat's own, and nobody else can slow it down.
 
+mod web;
+
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 
 use async_trait::async_trait;
@@ -13,8 +16,9 @@ use rand::seq::IndexedRandom;
 use tokio::io::AsyncReadExt;
 use tollgate_protocol::{ByteCount, Contact, Finding, SecretKey};
 use tollgate_tunnel::tls::{self, Identity};
-use tollgate_tunnel::{Target, Tunnel};
+use tollgate_tunnel::{Stream, Target, Transport, Tunnel};
 
+pub(crate) use self::web::WebFiles;
 use crate::host::{Badge, Purpose, greet};
 
 /// Something to download through a relay.
@@ -66,28 +70,37 @@ impl Origin for OwnHosts {
         arrived: &mut (dyn FnMut(usize) + Send),
     ) -> Result<(), Finding> {
         let target = self.target().ok_or(Finding::Refused)?;
-        let stream = tunnel.open(&target).await.map_err(|error| {
-            tracing::debug!(%error, "no stream to the origin");
-            Finding::Refused
-        })?;
+        let stream = open(tunnel, &target).await?;
         let (mut stream, _) =
             tls::connect(stream, self.badge.identity.pin).await.or(Err(Finding::Corrupt))?;
         let asked = greet(&mut stream, self.badge.password, Purpose::Download(size)).await;
         asked.or(Err(Finding::Stalled))?;
-        let (mut left, mut piece) = (size.0, vec![0; 64 << 10]);
-        while left > 0 {
-            match stream.read(&mut piece).await {
-                Ok(0) => return Err(Finding::Stalled),
-                Ok(count) => {
-                    arrived(count);
-                    left = left.saturating_sub(count as u64);
-                }
-                Err(error) if error.kind() == std::io::ErrorKind::InvalidData => {
-                    return Err(Finding::Corrupt);
-                }
-                Err(_) => return Err(Finding::Stalled),
-            }
-        }
-        Ok(())
+        download(stream, size, arrived).await
     }
+}
+
+async fn open(tunnel: &Tunnel, target: &Target) -> Result<Stream, Finding> {
+    tunnel.open(target).await.map_err(|error| {
+        tracing::debug!(%error, "no stream to the origin");
+        Finding::Refused
+    })
+}
+
+/// Reads so much from inside TLS, which does the checking.
+async fn download(
+    mut body: impl Transport,
+    ByteCount(mut left): ByteCount,
+    arrived: &mut (dyn FnMut(usize) + Send),
+) -> Result<(), Finding> {
+    let mut piece = vec![0; 64 << 10];
+    while left > 0 {
+        let count = match body.read(&mut piece).await {
+            Err(error) if error.kind() == ErrorKind::InvalidData => return Err(Finding::Corrupt),
+            Ok(0) | Err(_) => return Err(Finding::Stalled),
+            Ok(count) => count,
+        };
+        arrived(count);
+        left = left.saturating_sub(count as u64);
+    }
+    Ok(())
 }
