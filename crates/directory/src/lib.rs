@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    BadListing, Certified, Descriptor, Discover, Epoch, Fact, Locate, Network, Payout, Rate,
+    BadListing, Certified, Descriptor, Discover, Epoch, Fact, Locate, Meet, Network, Payout, Rate,
     RelayId, SeatId, Signed, Statement, Timestamp, Transaction,
 };
 
@@ -132,6 +132,29 @@ impl Directory {
                 exit: entry.descriptor.unverified().exit,
                 fresh: now.ms_since(entry.heard) < Self::FRESH_EPOCHS * params.epoch_ms,
             })
+        });
+        Ok(self.descriptors(picked))
+    }
+
+    /// A few other relays that take connections, for a relay that may not.
+    pub fn meet(
+        &self,
+        request: &Signed<Meet>,
+        is_bonded: impl FnOnce(RelayId) -> bool,
+        now: Timestamp,
+    ) -> Result<Vec<Signed<Descriptor>>, RpcError> {
+        let (ring, asker) = (self.ring.as_ref().ok_or(RpcError::CatchingUp)?, request.signer());
+        if !is_bonded(asker) || request.verify(self.network.id()).is_err() {
+            return Err(RpcError::Forbidden);
+        }
+        let picked = ring.pick(request.signer(), |relay| {
+            let entry = self.entries.get(&relay).filter(|_| relay != asker)?;
+            let fresh =
+                now.ms_since(entry.heard) < Self::FRESH_EPOCHS * self.network.params().epoch_ms;
+            // A score shows that strangers have got through, and speed does not matter here.
+            let weight = if self.scores.contains_key(&relay) { 16 } else { 1 };
+            let is_direct = entry.descriptor.unverified().contact.via.is_none();
+            is_direct.then_some(Candidate { weight, exit: false, fresh })
         });
         Ok(self.descriptors(picked))
     }

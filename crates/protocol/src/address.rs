@@ -73,6 +73,10 @@ message! {
         pub pass: Proof,
     }
 
+    /// Asks for a few relays that can be reached, to test a relay's own door or to meet at. Only a
+    /// bonded relay may ask, and it always gets the same few.
+    pub struct Meet;
+
     /// Asks for relays that the signer may know: those that its seat is drawn for.
     pub struct Locate {
         /// The epoch of the draw.
@@ -155,6 +159,10 @@ impl Statement for Descriptor {
 
 impl Statement for Discover {
     const DOMAIN: &'static str = "tollgate/discover/1";
+}
+
+impl Statement for Meet {
+    const DOMAIN: &'static str = "tollgate/meet/1";
 }
 
 impl Statement for Locate {

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::codec::{self, DecodeError};
 use crate::{
     BlindSignature, Blinded, Certified, Checkpoint, Descriptor, Discover, DrawProof, Epoch,
-    EpochSummary, Line, Listing, Locate, Measurement, NetworkFile, Payout, Proof, Refusal, RelayId,
-    RowProof, Signed, Transaction,
+    EpochSummary, Line, Listing, Locate, Measurement, Meet, NetworkFile, Payout, Proof, Refusal,
+    RelayId, RowProof, Signed, Transaction,
 };
 
 /// Where requests are posted.
@@ -55,6 +55,8 @@ message! {
         Discover(Signed<Discover>),
         /// The relays that a seat is drawn for.
         Locate(Signed<Locate>),
+        /// Meeting points for a relay.
+        Meet(Signed<Meet>),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -73,7 +75,7 @@ message! {
         Draw(DrawProof),
         Line(Certified<Line>),
         Announced,
-        /// Answers both `Discover` and `Locate`.
+        /// Answers `Discover`, `Locate` and `Meet`.
         Listings(Vec<Listing>),
     }
 

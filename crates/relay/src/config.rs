@@ -27,6 +27,8 @@ pub struct Config {
     pub source: Option<IpAddr>,
     /// Where clients reach `listen` from outside, if the operator forwards a port by hand.
     pub public_address: Option<SocketAddr>,
+    /// Whether to ask the router to forward the port, with UPnP, PCP or NAT-PMP.
+    pub map_port: bool,
     /// The speed to register. No score can exceed it.
     pub claim_mbps: f64,
     /// The speed to hold all traffic to, if it is not the claim.
@@ -55,6 +57,7 @@ impl Default for Config {
             api: None,
             source: None,
             public_address: None,
+            map_port: true,
             claim_mbps: 0.0,
             limit_mbps: None,
             monthly_quota_gb: None,

@@ -1,24 +1,27 @@
 //! Joining the network: learning the relay's address, bonding its stake, and telling the directory.
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, Line, Rate, Refusal,
-    Role, Signed,
+    AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, Fact, Line, Rate,
+    Refusal, Role, Signed,
 };
-use tollgate_uplink::{Backoff, CallError};
+use tollgate_uplink::{Backoff, CallError, Uplink};
 
+use crate::reach::Door;
 use crate::shared::Shared;
+use crate::{Config, Reach};
 
 /// How far a relay has got with joining.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Enrolment {
     pub contact: Option<Contact>,
+    pub reach: Option<Reach>,
     pub account: Option<AccountState>,
     pub obstacle: Option<Obstacle>,
     /// Validators have its address.
@@ -26,22 +29,29 @@ pub(crate) struct Enrolment {
 }
 
 /// What keeps a relay from being found by users.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "each variant's message describes it")]
-pub enum Obstacle {
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Obstacle {
     #[error("No validator has answered: {0}.")]
     NoLedger(String),
     #[error("The relay's stake is {needed}, and its account has {available}.")]
     NoStake { needed: Amount, available: Amount },
     #[error("The ledger would not register the relay: {0}.")]
     Refused(Refusal),
+    #[error("`public_address` is not {0}, where the validators see this machine.")]
+    WrongAddress(IpAddr),
+    #[error("Nobody can connect to port {0}, and no other relay would pass calls on.")]
+    NoWayIn(u16),
 }
 
 impl Obstacle {
     /// What the operator can do about it.
     pub fn remedy(&self) -> &'static str {
         match self {
+            Self::WrongAddress(_) => "Correct it, or remove it and let the relay find its address.",
+            Self::NoWayIn(_) => {
+                "Turn on UPnP in your router; or forward that TCP port to this machine, open it in \
+                 the firewall, and set `public_address`."
+            }
             Self::NoLedger(_) => "Check the connection, and the endpoints in the network file.",
             Self::NoStake { .. } => {
                 "Send the difference to the relay's id; it then joins by itself."
@@ -65,11 +75,11 @@ impl From<CallError> for Obstacle {
     }
 }
 
-pub(crate) async fn run(relay: &Shared, listening: SocketAddr) {
+pub(crate) async fn run(relay: &Arc<Shared>, listening: SocketAddr) {
     // A validator that has lost the directory gets it back within this time.
     let epoch = Duration::from_millis(relay.network().params().epoch_ms);
     let pause = (epoch / 4).min(Duration::from_secs(120));
-    let mut enroller = Enroller { relay, listening, registered: None };
+    let mut enroller = Enroller { relay, listening, registered: None, door: None };
     let (mut backoff, mut claim) = (Backoff::default(), relay.claim.subscribe());
     loop {
         let _ = relay.status.subscribe().wait_for(|status| status.rest.is_none()).await;
@@ -81,66 +91,73 @@ pub(crate) async fn run(relay: &Shared, listening: SocketAddr) {
             }
             (enrolment.obstacle, enrolment.is_listed) = (obstacle, enrolment.is_listed || is_done);
         });
-        if is_done {
-            backoff = Backoff::default();
-            tokio::select! {
-                () = sleep(pause.mul_f32(rand::random_range(0.7..1.0))) => {}
-                _ = claim.changed() => {}
+        match &mut enroller.door {
+            Some(door) if is_done => {
+                backoff = Backoff::default();
+                tokio::select! {
+                    () = sleep(pause.mul_f32(rand::random_range(0.7..1.0))) => {}
+                    _ = claim.changed() => {}
+                    () = door.closed() => {}
+                }
             }
-        } else {
-            backoff.pause().await;
+            _ => backoff.pause().await,
         }
     }
 }
 
+/// The line that most validators see this machine on. One alone could name any.
+pub(crate) async fn line(
+    uplink: &Uplink,
+    config: &Config,
+) -> Result<(Line, Certified<Line>), CallError> {
+    let mut votes = HashMap::new();
+    for response in uplink.ask_all(&Request::Line).await? {
+        let Response::Line(certificate) = response else { continue };
+        let Ok(&line) = certificate.verify(uplink.network()) else { continue };
+        votes.entry(line).or_insert((0, certificate)).0 += 1;
+    }
+    let stated = config.public_address.map(|address| Line::of(address.ip()));
+    let best = votes.into_iter().max_by_key(|(line, (votes, _))| (Some(*line) == stated, *votes));
+    best.map(|(line, (_, certificate))| (line, certificate)).ok_or(CallError::Forged)
+}
+
 struct Enroller<'a> {
-    relay: &'a Shared,
+    relay: &'a Arc<Shared>,
     listening: SocketAddr,
     registered: Option<(Rate, AddressTag)>,
+    door: Option<Door>,
 }
 
 impl Enroller<'_> {
     async fn renew(&mut self) -> Result<(), Obstacle> {
-        let Shared { uplink, identity, config, .. } = self.relay;
-        let (line, certificate) = self.line().await?;
-        let seen = match self.listening.ip() {
-            own if Line::of(own) == line => self.listening,
-            _ => SocketAddr::new(line.first_address(), self.listening.port()),
-        };
-        let address = config.public_address.unwrap_or(seen);
-        let (relay, pin, knock) = (self.relay.id, identity.pin, identity.knock);
-        let contact = Contact { relay, address, pin, knock, via: None };
-        self.relay.enrolment.send_modify(|enrolment| enrolment.contact = Some(contact.clone()));
-
+        let Shared { uplink, config, key, .. } = &**self.relay;
+        let (line, certificate) = line(uplink, config).await?;
         let entry = (*self.relay.claim.borrow(), certificate.tag());
         if self.registered != Some(entry) {
             self.register(entry.0, entry.1).await?;
             self.registered = Some(entry);
         }
+        let door = match self.door.take().filter(|door| door.is_open_on(line)) {
+            Some(door) => door,
+            None => Door::open(self.relay, self.listening, line).await?,
+        };
+        let (contact, reach) = (door.contact.clone(), door.reach);
+        self.door = Some(door);
+        self.relay.enrolment.send_modify(|enrolment| {
+            if enrolment.reach.replace(reach) != Some(reach) {
+                tracing::info!("users reach the relay {reach}");
+            }
+            enrolment.contact = Some(contact.clone());
+        });
         let (exit, serial) = (config.exit.enabled, self.relay.ledger_time().now.0);
         let descriptor = Descriptor { contact, exit, line: certificate, serial };
-        uplink.announce(Signed::new(uplink.network().id(), &self.relay.key, descriptor)).await?;
+        uplink.announce(Signed::new(uplink.network().id(), key, descriptor)).await?;
         Ok(())
-    }
-
-    /// The line that most validators see the relay on. One alone could name any.
-    async fn line(&self) -> Result<(Line, Certified<Line>), CallError> {
-        let Shared { uplink, config, .. } = self.relay;
-        let mut votes = HashMap::new();
-        for response in uplink.ask_all(&Request::Line).await? {
-            let Response::Line(certificate) = response else { continue };
-            let Ok(&line) = certificate.verify(uplink.network()) else { continue };
-            votes.entry(line).or_insert((0, certificate)).0 += 1;
-        }
-        let stated = config.public_address.map(|address| Line::of(address.ip()));
-        let best =
-            votes.into_iter().max_by_key(|(line, (votes, _))| (Some(*line) == stated, *votes));
-        best.map(|(line, (_, certificate))| (line, certificate)).ok_or(CallError::Forged)
     }
 
     /// Repeating this does no harm: the order names the whole bond, not an addition to it.
     async fn register(&self, claim: Rate, tag: AddressTag) -> Result<(), CallError> {
-        let Shared { uplink, key, id, .. } = self.relay;
+        let Shared { uplink, key, id, .. } = &**self.relay;
         let account = uplink.account(id.account()).await?;
         let bonded = account.bonds.iter().find(|bond| bond.role == Role::Relay);
         let bonded = bonded.map_or(Amount::ZERO, |bond| bond.stake);
@@ -151,7 +168,7 @@ impl Enroller<'_> {
             return Err(Refusal::InsufficientFunds { needed: stake, available }.into());
         }
         let order = uplink.sign_order(key, Action::Relay { stake, claim, tag }).await?;
-        if let tollgate_protocol::Fact::Accounts(mut accounts) = uplink.submit(order).await?.fact {
+        if let Fact::Accounts(mut accounts) = uplink.submit(order).await?.fact {
             self.relay.enrolment.send_modify(|enrolment| enrolment.account = accounts.pop());
         }
         tracing::info!(%claim, %stake, "registered");

@@ -3,7 +3,7 @@
 //! - `carry` serves connections: the decoy, the control stream, metered streams, and the exit.
 //! - `schedule` shares the link among them, so that a busy relay is still measured fairly.
 //! - `settle` checks channels, keeps receipts until they are acknowledged, and verifies payouts.
-//! - `enrol` registers the relay and announces where it is, and `upkeep` is its routine.
+//! - `reach` finds a way in through NAT, `enrol` registers and announces it, and `upkeep` is its routine.
 //!
 //! `docs/relay.md` describes the whole. Nothing here logs or stores a user's address or destination.
 
@@ -14,6 +14,7 @@ mod enrol;
 mod hours;
 mod overview;
 mod policy;
+mod reach;
 mod relay;
 mod schedule;
 mod settle;
@@ -26,6 +27,7 @@ pub use config::Config;
 pub use hours::{BadHours, Hours};
 pub use overview::{Notice, Overview};
 pub use policy::{BadHostRule, ExitPolicy, HostRule};
+pub use reach::{Reach, check_door};
 pub use relay::{PaidObserver, Parts, ReceiptObserver, Relay, StartError, start, start_with};
 pub use schedule::{Customer, Fair, Lane, Pace, Scheduler};
 pub use settle::claims::{CLAIM_PATIENCE, CLAIM_TIMEOUT};

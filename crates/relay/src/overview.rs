@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, RelayId, Role};
 
 use crate::shared::Shared;
-use crate::{EpochRecord, Statement};
+use crate::{EpochRecord, Reach, Statement};
 
 /// The answer to `GET /v1/status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,6 +15,8 @@ pub struct Overview {
     pub epoch: Option<Epoch>,
     /// Whether users can find it.
     pub listed: bool,
+    /// How they get to it, once that is known.
+    pub reach: Option<Reach>,
     /// Whether it is an exit.
     pub exit: bool,
     /// What its operator should know, gravest first.
@@ -71,6 +73,7 @@ impl Overview {
             id: relay.id,
             epoch: status.has_heard_ledger.then(|| relay.ledger_time().epoch),
             listed: enrolment.is_listed,
+            reach: enrolment.reach,
             exit: relay.config.exit.enabled,
             notices: Vec::new(),
             claim_bps: *relay.claim.borrow(),
@@ -98,6 +101,9 @@ impl Overview {
                 format!("The relay is resting: {rest}."),
                 "It takes no new users.",
             );
+        }
+        if let Some((reach, advice)) = enrolment.reach.and_then(|it| Some((it, it.advice()?))) {
+            overview.note(false, format!("Users reach the relay {reach}."), advice);
         }
         overview.note_score();
         overview

@@ -16,7 +16,7 @@ use tollgate_tunnel::{CreditRule, tls};
 use tollgate_uplink::Uplink;
 
 use crate::bucket::Bucket;
-use crate::carry::{Decoy, Lobby, session};
+use crate::carry::{self, Decoy, Lobby, Switchboard, session};
 use crate::settle::store::Store;
 use crate::settle::{Desk, claims, payouts};
 use crate::shared::Shared;
@@ -85,6 +85,7 @@ pub fn start_with(
     shared.spawn(|relay| async move { upkeep::keep_hours(&relay).await });
     shared.spawn(|relay| async move { upkeep::keep_in_touch(&relay).await });
     shared.spawn(|relay| async move { enrol::run(&relay, address).await });
+    shared.spawn(|relay| async move { carry::reflect(&relay, address).await });
     if let Some(api) = api {
         tokio::spawn(web::serve(api, crate::web::routes(&shared), shared.killed.clone()));
     }
@@ -213,6 +214,7 @@ fn assemble(
         decoy: Decoy::new(&key, home),
         credit,
         lobby: Arc::new(Lobby::new(config.max_clients)),
+        switchboard: Switchboard::default(),
         streams: Semaphore::new(Shared::MAX_STREAMS),
         ledger_rations: [ration(), ration()],
         desk: Mutex::new(desk),

@@ -13,7 +13,7 @@ use tollgate_tunnel::{CreditRule, tls};
 use tollgate_uplink::Uplink;
 
 use crate::bucket::Bucket;
-use crate::carry::{Decoy, Lobby};
+use crate::carry::{Decoy, Lobby, Switchboard};
 use crate::enrol::Enrolment;
 use crate::settle::{Accounts, Desk};
 use crate::{Config, Dial, LedgerTime, Pace, Parts, Rest, Scheduler};
@@ -32,6 +32,7 @@ pub(crate) struct Shared {
     pub decoy: Decoy,
     pub credit: CreditRule,
     pub lobby: Arc<Lobby>,
+    pub switchboard: Switchboard,
     pub streams: Semaphore,
     /// Ledger requests forwarded for guests, and for clients.
     pub ledger_rations: [Mutex<Bucket>; 2],

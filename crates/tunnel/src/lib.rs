@@ -12,6 +12,7 @@
 mod error;
 mod link;
 mod payer;
+pub mod punch;
 mod stream;
 mod tab;
 pub mod tcp;

@@ -1,7 +1,7 @@
 //! A connection to a relay, with no meter: TLS, HTTP/2 and the knock.
 
 use std::future::poll_fn;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,13 +9,14 @@ use bytes::{Bytes, BytesMut};
 use h2::client::{ResponseFuture, SendRequest};
 use h2::{RecvStream, SendStream};
 use http::{HeaderValue, Method, Request, Response, header};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
-use tollgate_protocol::Contact;
 use tollgate_protocol::codec::{self, DecodeError};
+use tollgate_protocol::{Contact, Digest, Knock, Meeting};
 
 use crate::wire::{self, Binding};
-use crate::{Denial, Target, Transport, TunnelError, tcp, tls};
+use crate::{Denial, Target, Transport, TunnelError, punch, tcp, tls};
 
 /// The requests of [`wire`], as bare HTTP/2 streams. Clones share the connection, and the last one
 /// to be dropped closes it.
@@ -46,37 +47,38 @@ impl Link {
         contact: &Contact,
         source: Option<IpAddr>,
     ) -> Result<Box<dyn Transport>, TunnelError> {
-        let stream = timeout(Self::PATIENCE, tcp::connect(contact.address, source))
+        match contact.via {
+            None => Ok(Box::new(Self::dial_tcp(contact.address, source).await?)),
+            Some(meeting) => {
+                timeout(Self::PATIENCE, punch::call(contact, meeting, source)).await.map_err(
+                    |_| TunnelError::Unreachable("no hole could be punched in time".into()),
+                )?
+            }
+        }
+    }
+
+    /// Reaches a relay that serves as a meeting point.
+    pub async fn meet(meeting: Meeting, source: Option<IpAddr>) -> Result<Self, TunnelError> {
+        Self::start(Self::dial_tcp(meeting.address, source).await?, meeting.pin, meeting.knock)
             .await
-            .map_err(|_| TunnelError::Unreachable("timed out".into()))?
-            .map_err(|error| TunnelError::Unreachable(error.to_string()))?;
-        tcp::tune(&stream, Self::UNSENT_BYTES);
-        Ok(Box::new(stream))
     }
 
     /// Speaks to a relay at the far end of a byte stream.
     pub async fn over(transport: impl Transport, contact: &Contact) -> Result<Self, TunnelError> {
-        let handshake = timeout(Self::PATIENCE, tls::connect(transport, contact.pin));
-        let (stream, binding) = handshake.await.map_err(|_| TunnelError::Silent)??;
-        let (requests, connection) = h2::client::Builder::new()
-            .initial_window_size(Self::STREAM_WINDOW)
-            .initial_connection_window_size(Self::CONNECTION_WINDOW)
-            .max_frame_size(Self::LARGEST_FRAME)
-            .max_send_buffer_size(Self::UNSENT_BYTES as usize)
-            .max_header_list_size(16 << 10)
-            .enable_push(false)
-            .handshake(stream)
-            .await?;
-        // How the connection ended is told to each of its streams.
-        let connection = tokio::spawn(async move { drop(connection.await) });
-        let token = HeaderValue::try_from(format!("Bearer {}", contact.knock))
-            .expect("hexadecimal digits are allowed in a header");
-        Ok(Self { requests, token, binding, connection: AbortOnDropHandle::new(connection).into() })
+        Self::start(transport, contact.pin, contact.knock).await
     }
 
     /// What a channel's key has to sign to be used here.
     pub fn binding(&self) -> Binding {
         self.binding
+    }
+
+    /// Begins one of the `POST`s.
+    pub async fn post(
+        &self,
+        path: &str,
+    ) -> Result<(ResponseFuture, SendStream<Bytes>), TunnelError> {
+        self.send(Request::post(format!("https://localhost{path}"))).await
     }
 
     /// Opens the control stream.
@@ -105,7 +107,12 @@ impl Link {
 
     /// Has the relay put one encoded request to the validators. Nothing vouches for the answer.
     pub async fn rpc(&self, request: Bytes) -> Result<Bytes, TunnelError> {
-        let (response, mut body) = self.post(wire::LEDGER_PATH).await?;
+        self.exchange(wire::LEDGER_PATH, request).await
+    }
+
+    /// Makes a `POST` that has one short body each way.
+    pub async fn exchange(&self, path: &str, request: Bytes) -> Result<Bytes, TunnelError> {
+        let (response, mut body) = self.post(path).await?;
         body.send_data(request, true)?;
         let (mut body, mut reply) = (Self::granted(response.await?)?, BytesMut::new());
         while let Some(chunk) = body.data().await.transpose()? {
@@ -132,8 +139,36 @@ impl Link {
         self.connection.abort();
     }
 
-    async fn post(&self, path: &str) -> Result<(ResponseFuture, SendStream<Bytes>), TunnelError> {
-        self.send(Request::post(format!("https://localhost{path}"))).await
+    async fn dial_tcp(to: SocketAddr, source: Option<IpAddr>) -> Result<TcpStream, TunnelError> {
+        let stream = timeout(Self::PATIENCE, tcp::connect(to, source))
+            .await
+            .map_err(|_| TunnelError::Unreachable("timed out".into()))?
+            .map_err(|error| TunnelError::Unreachable(error.to_string()))?;
+        tcp::tune(&stream, Self::UNSENT_BYTES);
+        Ok(stream)
+    }
+
+    async fn start(
+        transport: impl Transport,
+        pin: Digest,
+        knock: Knock,
+    ) -> Result<Self, TunnelError> {
+        let handshake = timeout(Self::PATIENCE, tls::connect_to_relay(transport, pin, knock));
+        let (stream, binding) = handshake.await.map_err(|_| TunnelError::Silent)??;
+        let (requests, connection) = h2::client::Builder::new()
+            .initial_window_size(Self::STREAM_WINDOW)
+            .initial_connection_window_size(Self::CONNECTION_WINDOW)
+            .max_frame_size(Self::LARGEST_FRAME)
+            .max_send_buffer_size(Self::UNSENT_BYTES as usize)
+            .max_header_list_size(16 << 10)
+            .enable_push(false)
+            .handshake(stream)
+            .await?;
+        // How the connection ended is told to each of its streams.
+        let connection = tokio::spawn(async move { drop(connection.await) });
+        let token = HeaderValue::try_from(format!("Bearer {knock}"))
+            .expect("hexadecimal digits are allowed in a header");
+        Ok(Self { requests, token, binding, connection: AbortOnDropHandle::new(connection).into() })
     }
 
     async fn send(

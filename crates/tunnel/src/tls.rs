@@ -62,6 +62,10 @@ impl Identity {
     pub fn acceptor(&self) -> TlsAcceptor {
         self.config.clone().into()
     }
+
+    pub(crate) fn server_config(&self) -> ServerConfig {
+        ServerConfig::clone(&self.config)
+    }
 }
 
 /// Shakes hands with the holder of the pinned key. Like a browser given an address, it names no host.

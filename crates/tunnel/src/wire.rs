@@ -7,6 +7,7 @@
 //! | `POST` [`SESSION_PATH`] | [`FromClient`] and [`FromRelay`] messages, each after a 4-byte length |
 //! | `POST` [`LEDGER_PATH`] | One ledger request, forwarded |
 //! | `CONNECT host:port` | A metered stream; with [`CONTACT_HEADER`], to another relay |
+//! | `POST` [`STANDBY_PATH`], [`CALL_PATH`], [`CALLBACK_PATH`] | For relays behind NAT: see [`punch`](crate::punch) |
 //!
 //! A request that is turned down has a [`Denial`] as its status.
 
@@ -23,6 +24,12 @@ use tollgate_protocol::{ByteCount, ChannelId, Contact, Proof, Receipt, Signature
 pub const SESSION_PATH: &str = "/v1/session";
 /// Forwards a request to the validators.
 pub const LEDGER_PATH: &str = "/v1/ledger";
+/// Keeps a relay that is behind NAT on call.
+pub const STANDBY_PATH: &str = "/v1/standby";
+/// Passes a call on to such a relay.
+pub const CALL_PATH: &str = "/v1/call";
+/// Tries to connect to the asker, to see whether anyone can.
+pub const CALLBACK_PATH: &str = "/v1/callback";
 /// On a `CONNECT`, the [`Contact`] of the relay that is said to be there, in hexadecimal.
 pub const CONTACT_HEADER: &str = "next-hop";
 /// The longest control message.

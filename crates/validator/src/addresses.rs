@@ -12,7 +12,7 @@ use tokio::sync::RwLock;
 use tollgate_directory::{Directory, DirectorySecret};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Certified, Descriptor, Discover, Epoch, Line, Listing, Locate, RelayId, Role, Signed,
+    Certified, Descriptor, Discover, Epoch, Line, Listing, Locate, Meet, RelayId, Role, Signed,
 };
 
 use crate::archive::Archive;
@@ -88,6 +88,11 @@ impl Addresses {
             draw.is_some_and(|draw| draw.place(seat, relay).is_some())
         };
         self.list(move |directory| directory.locate(&request, is_drawn)).await
+    }
+
+    pub async fn meet(&self, request: Signed<Meet>) -> Result<Vec<Listing>, RpcError> {
+        let (bonded, now) = (self.is_bonded(request.signer()).await, self.context.tip().time);
+        self.list(move |directory| directory.meet(&request, |_| bonded, now)).await
     }
 
     async fn list(

@@ -112,6 +112,10 @@ impl Validator {
                 self.charge_lookup(from)?;
                 Response::Listings(self.addresses.discover(request).await?)
             }
+            Request::Meet(request) => {
+                self.charge_lookup(from)?;
+                Response::Listings(self.addresses.meet(request).await?)
+            }
             Request::Locate(request) => {
                 self.charge_lookup(from)?;
                 self.draws.get(self.near(request.unverified().epoch)?).await;

@@ -5,34 +5,21 @@
 
 use std::time::Instant;
 
-use bytes::Bytes;
 use h2::RecvStream;
-use h2::server::SendResponse;
-use http::Response;
-use tollgate_protocol::Transaction;
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
+use tollgate_protocol::{Checked, Spend, Transaction};
 use tollgate_tunnel::Denial;
 use tollgate_tunnel::wire::{MAX_LEDGER_REPLY_BYTES, MAX_LEDGER_REQUEST_BYTES};
 use tollgate_uplink::CallError;
 
-use super::session::{Session, deny, read_body};
+use super::session::{Session, read_body};
 use crate::shared::Shared;
 
 /// This many bytes cost as much of a ration as one more request.
 const BYTES_A_REQUEST: f64 = 4096.0;
+const REQUESTS_A_PAIRING: f64 = 3.0;
 
-pub(super) async fn serve(session: &Session, body: RecvStream, mut respond: SendResponse<Bytes>) {
-    match forward(session, body).await {
-        Ok(reply) => {
-            if let Ok(mut stream) = respond.send_response(Response::new(()), false) {
-                let _ = stream.send_data(reply.into(), true);
-            }
-        }
-        Err(denial) => deny(&mut respond, denial),
-    }
-}
-
-async fn forward(session: &Session, body: RecvStream) -> Result<Vec<u8>, Denial> {
+pub(super) async fn forward(session: &Session, body: RecvStream) -> Result<Vec<u8>, Denial> {
     let (relay, now) = (&session.relay, Instant::now());
     // Guests draw on a ration of their own, so that they cannot keep clients from topping up.
     let is_client = session.meter.with_tab(|tab| !tab.accounts().is_empty());
@@ -45,12 +32,12 @@ async fn forward(session: &Session, body: RecvStream) -> Result<Vec<u8>, Denial>
     charge(1.0);
     let request = read_body(body, MAX_LEDGER_REQUEST_BYTES).await?;
     charge(request.len() as f64 / BYTES_A_REQUEST);
-    let reply = rpc::encode(&ask(relay, &request).await);
+    let reply = rpc::encode(&ask(relay, &request, charge).await);
     charge(reply.len() as f64 / BYTES_A_REQUEST);
     if reply.len() > MAX_LEDGER_REPLY_BYTES { Err(Denial::Oversized) } else { Ok(reply) }
 }
 
-async fn ask(relay: &Shared, request: &[u8]) -> Reply {
+async fn ask(relay: &Shared, request: &[u8], charge: impl Fn(f64)) -> Reply {
     let request = rpc::decode_request(request).map_err(|it| RpcError::Malformed(it.to_string()))?;
     let digest = match &request {
         Request::Submit(
@@ -58,7 +45,18 @@ async fn ask(relay: &Shared, request: &[u8]) -> Reply {
         ) => {
             return Err(RpcError::Forbidden);
         }
-        Request::Submit(transaction) => Some(transaction.digest()),
+        Request::Submit(transaction) => {
+            // Validators distrust a line that sends them forgeries, and all of a relay's users
+            // come from its line.
+            if let Transaction::Spend(spend) = transaction {
+                charge(REQUESTS_A_PAIRING + spend.notes.len().min(Spend::MAX_NOTES) as f64);
+            }
+            let checked = Transaction::check_all(relay.network(), vec![transaction.clone()]);
+            let Checked { digest, body } =
+                checked.into_iter().next().ok_or(RpcError::Busy)?.into_inner();
+            body.map_err(RpcError::NotAdmitted)?;
+            Some(digest)
+        }
         Request::Network
         | Request::Tip
         | Request::Mint(_)

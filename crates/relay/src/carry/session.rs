@@ -23,7 +23,7 @@ use tollgate_tunnel::wire::{self, Binding};
 use tollgate_tunnel::{Denial, Ending, Transport, tcp, tls};
 
 use super::lobby::Place;
-use super::{Meter, control, ledger, pipe};
+use super::{Meter, control, ledger, meeting, pipe};
 use crate::bucket::Bucket;
 use crate::shared::Shared;
 
@@ -75,6 +75,18 @@ pub(super) fn deny(respond: &mut SendResponse<Bytes>, denial: Denial) {
     let mut response = Response::new(());
     *response.status_mut() = denial.status();
     let _ = respond.send_response(response, true);
+}
+
+/// Answers a short request.
+fn reply(mut respond: SendResponse<Bytes>, answer: Result<Vec<u8>, Denial>) {
+    match answer {
+        Ok(body) => {
+            if let Ok(mut stream) = respond.send_response(Response::new(()), false) {
+                let _ = stream.send_data(body.into(), true);
+            }
+        }
+        Err(denial) => deny(&mut respond, denial),
+    }
 }
 
 /// Reads a short request's body.
@@ -175,7 +187,19 @@ impl Session {
                 Some(pipe::serve(self, request, respond).map(|()| false).boxed())
             }
             (&Method::POST, wire::LEDGER_PATH) => {
-                Some(ledger::serve(self, request.into_body(), respond).map(|()| false).boxed())
+                let answer = ledger::forward(self, request.into_body());
+                Some(answer.map(|answer| reply(respond, answer)).map(|()| false).boxed())
+            }
+            (&Method::POST, wire::CALL_PATH) => {
+                let answer = meeting::call(self, request.into_body());
+                Some(answer.map(|answer| reply(respond, answer)).map(|()| false).boxed())
+            }
+            (&Method::POST, wire::CALLBACK_PATH) => {
+                let answer = meeting::call_back(self, request.into_body());
+                Some(answer.map(|answer| reply(respond, answer)).map(|()| false).boxed())
+            }
+            (&Method::POST, wire::STANDBY_PATH) if !self.has_control.swap(true, Relaxed) => {
+                Some(meeting::stand_by(self, request.into_body(), respond).map(|_| true).boxed())
             }
             (&Method::POST, wire::SESSION_PATH) if !self.has_control.swap(true, Relaxed) => {
                 let send = respond.send_response(Response::new(()), false).ok();

@@ -112,7 +112,9 @@ impl Desk {
 
     /// Takes the ledger's fresh answer about a channel.
     pub fn handle_lookup(&mut self, terms: Terms, proof: Proof) {
-        let state = proof.unverified().fact.channel(terms.id).copied();
+        // Once the ledger has forgotten a channel, its key can open another, to any relay.
+        let state =
+            proof.unverified().fact.channel(terms.id).copied().filter(|it| it.terms == terms);
         let record = Self::record(&mut self.records, &self.book, terms);
         let is_over = state.is_none_or(|state| state.closed);
         let saved = state.map_or(ByteCount::ZERO, |state| state.saved);
@@ -150,6 +152,9 @@ impl Desk {
             self.end(&holder, Ending::Superseded(id));
         }
         let record = Self::record(&mut self.records, &self.book, state.terms);
+        if record.account.terms != state.terms {
+            return Err(Rejection::Closed);
+        }
         (record.confirmed, record.closed) = (!is_in_doubt, record.closed || state.closed);
         record.account.raise(state.saved);
         if let Some(receipt) = receipt.filter(|it| it.total > record.account.paid && !record.closed)
@@ -196,14 +201,11 @@ impl Desk {
     /// A client gives a channel up. One that leaves owing more than its fee covered gets no early
     /// refund: its change stays locked until the channel expires.
     pub fn release(&mut self, meter: &Meter, channel: ChannelId, time: LedgerTime) {
-        let (account, is_running) = meter.with_tab(|tab| {
-            let account = tab.release(channel);
-            (account, tab.accounts().is_empty() && tab.debt() > self.rule.first_window())
-        });
+        let (account, debt) = meter.with_tab(|tab| (tab.release(channel), tab.debt()));
         let Some(account) = account else { return };
         let record = Self::record(&mut self.records, &self.book, account.terms);
         (record.closed, record.holder) = (true, Weak::new());
-        if !is_running {
+        if debt <= self.rule.first_window() {
             self.book.handle_close(channel, time);
             self.revision += 1;
         }

@@ -4,6 +4,7 @@
 
 mod carrying;
 mod offences;
+mod punching;
 mod settling;
 mod strangers;
 mod world;

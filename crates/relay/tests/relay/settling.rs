@@ -40,7 +40,8 @@ async fn an_epochs_receipts_are_claimed_at_its_end_and_its_statement_adds_up() {
     statement.lines().into_iter().fold(0, |sum, line| match line.sign {
         '+' => sum + line.value,
         '-' => sum - line.value,
-        _ => (sum == line.value).then_some(sum).unwrap_or_else(|| panic!("{line:?} after {sum}")),
+        _ if sum == line.value => sum,
+        _ => panic!("{line:?} after {sum}"),
     });
 }
 

@@ -29,8 +29,8 @@ async fn without_the_knock_there_is_only_a_web_site() {
     }
 
     let guess = Contact { knock: Knock([1; 16]), ..relay.contact() };
-    let tunnel = Tunnel::connect(&guess, &Options::default()).await.unwrap();
-    assert_eq!(tunnel.ping().await, Err(TunnelError::NotARelay));
+    let refused = Tunnel::connect(&guess, &Options::default()).await;
+    assert!(matches!(refused, Err(TunnelError::Handshake(_))));
 }
 
 #[tokio::test]

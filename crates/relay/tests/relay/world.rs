@@ -34,7 +34,13 @@ impl World {
         let funds = |relay| Allocation { account: key(relay).id(), amount: Amount(1 << 40) };
         let authority = Authority::new(Params::for_epoch_ms(EPOCH_MS), (0..4).map(funds).collect());
         let ledger = Ledger::new(authority.network());
-        let state = State { ledger, height: 0, time: Timestamp(1 << 40), epochs: BTreeMap::new() };
+        let state = State {
+            ledger,
+            height: 0,
+            time: Timestamp(1 << 40),
+            epochs: BTreeMap::new(),
+            descriptors: BTreeMap::new(),
+        };
         let chain = Arc::new(Chain { authority, state: Mutex::new(state), is_cut: false.into() });
         Self { chain, origin: origin().await, folder: TempDir::new().unwrap() }
     }
@@ -47,6 +53,7 @@ impl World {
         Config {
             data: self.folder.path().join(relay.to_string()),
             listen: ([127, 0, 0, 1], 0).into(),
+            map_port: false,
             claim_mbps: 10_000.0,
             exit: ExitPolicy { enabled: true, allow_private: true, ..ExitPolicy::default() },
             ..Config::default()
@@ -184,6 +191,7 @@ struct State {
     height: u64,
     time: Timestamp,
     epochs: BTreeMap<Epoch, Box<Settlement>>,
+    descriptors: BTreeMap<RelayId, Signed<Descriptor>>,
 }
 
 impl Chain {
@@ -239,7 +247,16 @@ impl Chain {
             Request::Line => {
                 Response::Line(self.authority.certify(Line::of([127, 0, 0, 1].into())))
             }
-            Request::Announce(_) => Response::Announced,
+            Request::Announce(descriptor) => {
+                self.state.lock().descriptors.insert(descriptor.signer(), descriptor);
+                Response::Announced
+            }
+            Request::Meet(_) => {
+                let descriptors = self.state.lock().descriptors.clone().into_values();
+                Response::Listings(
+                    descriptors.map(|descriptor| Listing { descriptor, standing: None }).collect(),
+                )
+            }
             Request::Epoch(epoch) => {
                 Response::Epoch(self.authority.certify(settled(epoch)?.summary))
             }

@@ -22,11 +22,13 @@ pub async fn status(config: &Config, output: Output) -> anyhow::Result<()> {
     let mut text = format!(
         "relay     {id}\n\
          state     {state}{}\n\
+         reached   {}\n\
          carrying  {speed} for {clients} connected, on {streams} streams; {month_bytes} this month\n\
          score     {} of {claim_bps} claimed\n\
          earned    {}, with {coming} to settle and {} held\n\
          stake     {stake}",
         if overview.exit { ", as an exit" } else { "" },
+        overview.reach.map_or("not yet".into(), |reach| reach.to_string()),
         score(overview.score_bps),
         statement.earned,
         statement.held_bytes,

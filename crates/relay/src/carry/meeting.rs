@@ -1,0 +1,170 @@
+//! Being the meeting point for relays behind NAT. [`tollgate_tunnel::punch`] has the protocol.
+//!
+//! It passes on a few dozen bytes for each call and is not paid, so everything here is rationed.
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use h2::RecvStream;
+use h2::server::SendResponse;
+use http::Response;
+use parking_lot::Mutex;
+use tokio::net::UdpSocket;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+use tollgate_protocol::{RelayId, Role, codec};
+use tollgate_tunnel::punch::{Call, Callback, FromMeeting, OnCall, ToMeeting, stun};
+use tollgate_tunnel::wire::{self, Deframer};
+use tollgate_tunnel::{Denial, poll_drained, tcp, tls};
+
+use super::session::{Session, read_body};
+use crate::shared::Shared;
+
+/// Five times a fair share, if only one relay in fifty can be reached.
+const MOST_STANDBYS: usize = 256;
+const MOST_RINGING: usize = 256;
+const PATIENCE: Duration = Duration::from_secs(4);
+const SILENCE: Duration = Duration::from_secs(75);
+const LONGEST_REQUEST: usize = 256;
+/// What a call costs of its connection's ration of requests.
+const CALL_COST: f64 = 20.0;
+
+type Ringing = (Call, IpAddr, oneshot::Sender<u16>);
+
+/// The relays that stand by here.
+#[derive(Default)]
+pub(crate) struct Switchboard(Mutex<HashMap<RelayId, mpsc::Sender<Ringing>>>);
+
+/// Tells callers how their UDP ports look, on the same port number as the relay's TCP.
+pub(crate) async fn reflect(relay: &Shared, address: SocketAddr) {
+    let Ok(socket) = UdpSocket::bind(address).await else {
+        return tracing::warn!(
+            "UDP port {} is taken, so this relay is a poor meeting point",
+            address.port()
+        );
+    };
+    let mut datagram = [0; stun::LONGEST_MESSAGE];
+    loop {
+        if let Ok((size, from)) = socket.recv_from(&mut datagram).await
+            && let Some(answer) = stun::answer(&datagram[..size], from, relay.identity.knock)
+        {
+            let _ = socket.send_to(&answer, from).await;
+        }
+    }
+}
+
+/// Rings a relay for a caller, and brings back its port.
+pub(super) async fn call(session: &Session, body: RecvStream) -> Result<Vec<u8>, Denial> {
+    let call: Call = admit(session, body).await?;
+    let line = session.relay.switchboard.0.lock().get(&call.relay).cloned();
+    let (pick_up, port) = oneshot::channel();
+    let ringing = (call, session.address.to_canonical(), pick_up);
+    line.ok_or(Denial::Refused)?.try_send(ringing).map_err(|_| Denial::Busy)?;
+    let port = timeout(PATIENCE, port).await.map_err(|_| Denial::TimedOut)?;
+    Ok(codec::encode(&port.map_err(|_| Denial::Refused)?))
+}
+
+/// Tries the asker's own door, and no other.
+pub(super) async fn call_back(session: &Session, body: RecvStream) -> Result<Vec<u8>, Denial> {
+    let (port, pin, knock): Callback = admit(session, body).await?;
+    let (door, config) =
+        (SocketAddr::new(session.address.to_canonical(), port), &session.relay.config);
+    if !config.exit.may_contact(door.ip()) {
+        return Err(Denial::Forbidden);
+    }
+    let greeting = async {
+        let stream = tcp::connect(door, config.source).await.ok()?;
+        tls::connect_to_relay(stream, pin, knock).await.ok()
+    };
+    let greeted = timeout(PATIENCE / 2, greeting).await.ok().flatten();
+    greeted.map(|_| Vec::new()).ok_or(Denial::Refused)
+}
+
+/// Keeps a relay on call, for as long as its stream lasts.
+pub(super) async fn stand_by(
+    session: &Session,
+    mut receive: RecvStream,
+    mut respond: SendResponse<Bytes>,
+) -> Option<()> {
+    let (relay, mut messages) = (&session.relay, Deframer::default());
+    let mut send = respond.send_response(Response::new(()), false).ok()?;
+    let mut hear = async || loop {
+        if let Some(message) = messages.pop().ok()? {
+            return Some(message);
+        }
+        let chunk = receive.data().await?.ok()?;
+        receive.flow_control().release_capacity(chunk.len()).ok()?;
+        messages.push(&chunk);
+    };
+    let ToMeeting::Standby(id, signature) = timeout(PATIENCE, hear()).await.ok()?? else {
+        return None;
+    };
+    id.key().verify(relay.network().id(), &OnCall(session.binding), &signature).ok()?;
+    is_bonded(relay, id).await.then_some(())?;
+    let mut calls = relay.switchboard.join(id)?;
+
+    let (mut ringing, mut rung) = (HashMap::<u64, oneshot::Sender<u16>>::new(), 0);
+    let (mut word, mut status) = (Some(FromMeeting::Ready), relay.status.subscribe());
+    loop {
+        if let Some(word) = word {
+            timeout(PATIENCE, poll_fn(|cx| poll_drained(&mut send, cx))).await.ok()?.ok()?;
+            send.send_data(wire::frame(&word), false).ok()?;
+        }
+        word = tokio::select! {
+            message = timeout(SILENCE, hear()) => match message.ok()?? {
+                ToMeeting::PickUp(number, port) => {
+                    let _ = ringing.remove(&number).map(|caller| caller.send(port));
+                    None
+                }
+                ToMeeting::Ping => Some(FromMeeting::Ready),
+                ToMeeting::Standby(..) => return None,
+            },
+            call = calls.recv() => {
+                let (call, from, pick_up) = call?;
+                ringing.retain(|_, caller| !caller.is_closed());
+                (ringing.len() < MOST_RINGING).then(|| {
+                    rung += 1;
+                    ringing.insert(rung, pick_up);
+                    FromMeeting::Ring(rung, call, from)
+                })
+            }
+            _ = status.wait_for(|status| status.rest.is_some()) => return None,
+        };
+    }
+}
+
+impl Switchboard {
+    /// A relay's newer connection replaces its older.
+    fn join(&self, relay: RelayId) -> Option<mpsc::Receiver<Ringing>> {
+        let (mut lines, (line, calls)) = (self.0.lock(), mpsc::channel(MOST_RINGING));
+        lines.retain(|id, line| *id != relay && !line.is_closed());
+        (lines.len() < MOST_STANDBYS).then(|| lines.insert(relay, line))?;
+        Some(calls)
+    }
+}
+
+async fn admit<T: BorshDeserialize>(session: &Session, body: RecvStream) -> Result<T, Denial> {
+    if !session.requests.lock().is_open(Instant::now()) {
+        return Err(Denial::Busy);
+    }
+    session.requests.lock().charge(CALL_COST);
+    codec::decode(&read_body(body, LONGEST_REQUEST).await?, LONGEST_REQUEST)
+        .map_err(|_| Denial::BadTarget)
+}
+
+/// Keys are free and places are not, so a place takes a stake. Without the ledger, all are believed.
+async fn is_bonded(relay: &Shared, id: RelayId) -> bool {
+    let ration = &relay.ledger_rations[0];
+    if !ration.lock().is_open(Instant::now()) {
+        return false;
+    }
+    ration.lock().charge(1.0);
+    let account = timeout(PATIENCE / 2, relay.uplink.account(id.account())).await.ok();
+    account
+        .and_then(Result::ok)
+        .is_none_or(|it| it.bonds.iter().any(|bond| bond.role == Role::Relay))
+}

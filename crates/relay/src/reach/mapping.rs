@@ -1,0 +1,43 @@
+//! Asking the router to forward a port, by UPnP, PCP or NAT-PMP.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU16;
+use std::time::Duration;
+
+use portmapper::{Client, Protocol};
+use tokio::time::timeout;
+use tollgate_protocol::Line;
+
+use crate::Config;
+
+/// A forwarded port. The library renews it for as long as this is kept.
+pub(super) struct Mapping {
+    pub address: SocketAddr,
+    client: Client,
+}
+
+impl Mapping {
+    const PATIENCE: Duration = Duration::from_secs(4);
+
+    /// A mapping whose outside is on `line`. Behind a second NAT, such as a carrier's, it is not.
+    pub async fn request(config: &Config, port: u16, line: Line) -> Option<Self> {
+        let port = NonZeroU16::new(port).filter(|_| config.map_port)?;
+        let client =
+            Client::new(portmapper::Config { protocol: Protocol::Tcp, ..Default::default() });
+        let mut outside = client.watch_external_address();
+        let mapped = async {
+            let offers = client.probe().await.ok()?.ok()?;
+            (offers.upnp || offers.pcp || offers.nat_pmp)
+                .then(|| client.update_local_port(port))?;
+            *outside.wait_for(Option::is_some).await.ok()?
+        };
+        let address = SocketAddr::from(timeout(Self::PATIENCE, mapped).await.ok()??);
+        (Line::of(address.ip()) == line).then_some(Self { address, client })
+    }
+
+    /// Resolves when the router withdraws or moves the mapping.
+    pub async fn last(self) {
+        let mut outside = self.client.watch_external_address();
+        let _ = outside.wait_for(|now| now.map(SocketAddr::from) != Some(self.address)).await;
+    }
+}

@@ -1,0 +1,118 @@
+//! Waiting for calls at a meeting point, and answering them. [`tollgate_tunnel::punch`] has the protocol.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use h2::{RecvStream, SendStream};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, sleep_until, timeout};
+use tollgate_protocol::Meeting;
+use tollgate_tunnel::punch::{Call, FromMeeting, Hole, OnCall, ToMeeting};
+use tollgate_tunnel::wire::{self, Deframer};
+use tollgate_tunnel::{Link, TunnelError};
+
+use crate::carry::session;
+use crate::shared::Shared;
+
+/// Often enough for any NAT, and to notice a dead meeting point before a whole committee has.
+const PING_EVERY: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_secs(6);
+const MOST_CALLS: usize = 128;
+
+/// Stands by. The future that it returns answers calls until the meeting point is lost.
+pub(super) async fn start(
+    relay: Arc<Shared>,
+    meeting: Meeting,
+) -> Result<impl Future<Output = ()>, TunnelError> {
+    let link = Link::meet(meeting, relay.config.source).await?;
+    let (answer, send) = link.post(wire::STANDBY_PATH).await?;
+    let signature = relay.key.sign(relay.network().id(), &OnCall(link.binding()));
+    let greeting = async {
+        let receive = Link::granted(answer.await?)?;
+        let mut standby = Standby { send, receive, messages: Deframer::default(), _link: link };
+        standby.say(ToMeeting::Standby(relay.id, signature))?;
+        standby.hear().await.map(|_| standby)
+    };
+    let standby = timeout(PATIENCE, greeting).await.map_err(|_| TunnelError::Silent)??;
+    Ok(async move {
+        let Err(error) = standby.run(&relay, meeting).await;
+        tracing::info!(%error, "lost the meeting point; looking for another");
+    })
+}
+
+struct Standby {
+    send: SendStream<Bytes>,
+    receive: RecvStream,
+    messages: Deframer<FromMeeting>,
+    _link: Link,
+}
+
+impl Standby {
+    async fn run(
+        mut self,
+        relay: &Arc<Shared>,
+        meeting: Meeting,
+    ) -> Result<std::convert::Infallible, TunnelError> {
+        let (calls, (picked_up, mut pick_ups)) =
+            (Arc::new(Semaphore::new(MOST_CALLS)), mpsc::channel(MOST_CALLS));
+        let (mut heard, mut pinged) = (Instant::now(), Instant::now());
+        loop {
+            tokio::select! {
+                message = self.hear() => {
+                    heard = Instant::now();
+                    if let FromMeeting::Ring(number, call, caller) = message?
+                        && call.knows(relay.identity.knock)
+                        && relay.config.exit.may_contact(caller)
+                        && let Ok(place) = calls.clone().try_acquire_owned()
+                    {
+                        let picked_up = picked_up.clone();
+                        relay.spawn(|relay| async move {
+                            let pick_up = |port| picked_up.try_send(ToMeeting::PickUp(number, port)).ok();
+                            answer(&relay, meeting, call, caller, pick_up).await;
+                            drop(place);
+                        });
+                    }
+                }
+                Some(pick_up) = pick_ups.recv() => self.say(pick_up)?,
+                () = sleep_until(pinged + PING_EVERY) => {
+                    pinged = Instant::now();
+                    self.say(ToMeeting::Ping)?;
+                }
+                () = sleep_until(heard + PING_EVERY + PATIENCE) => return Err(TunnelError::Silent),
+            }
+        }
+    }
+
+    fn say(&mut self, message: ToMeeting) -> Result<(), TunnelError> {
+        Ok(self.send.send_data(wire::frame(&message), false)?)
+    }
+
+    async fn hear(&mut self) -> Result<FromMeeting, TunnelError> {
+        loop {
+            if let Some(message) = self.messages.pop()? {
+                return Ok(message);
+            }
+            let chunk = self.receive.data().await.ok_or(TunnelError::Closed)??;
+            self.receive.flow_control().release_capacity(chunk.len())?;
+            self.messages.push(&chunk);
+        }
+    }
+}
+
+async fn answer(
+    relay: &Arc<Shared>,
+    meeting: Meeting,
+    call: Call,
+    caller: IpAddr,
+    pick_up: impl FnOnce(u16) -> Option<()>,
+) -> Option<()> {
+    let hole = Hole::open(meeting, relay.config.source).await.ok()?;
+    pick_up(hole.port)?;
+    // QUIC has one bound for what is queued and what is in flight: half a second of the link.
+    let send_window = relay.limit.lock().over_ms(500).0.clamp(256 << 10, 32 << 20);
+    let transport = hole.answer(&call, caller, &relay.identity, send_window).await.ok()?;
+    session::admit(relay, transport, caller);
+    Some(())
+}

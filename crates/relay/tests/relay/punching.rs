@@ -1,0 +1,68 @@
+//! Relays that take no connections. One that listens on 127.0.0.2 is seen at 127.0.0.1, where nothing
+//! answers, just as if it were behind NAT. The lab has the tests with real routers.
+
+use tollgate_protocol::{Contact, Knock};
+use tollgate_relay::{Config, Parts, Reach, Relay};
+use tollgate_tunnel::{Options, Target, Tunnel, TunnelError};
+
+use crate::world::*;
+
+fn hidden(world: &World, relay: u8) -> Config {
+    Config { listen: ([127, 0, 0, 2], 0).into(), ..world.config(relay) }
+}
+
+async fn start_hidden(world: &World) -> Relay {
+    let relay = world.start(0, hidden(world, 0), Parts::default()).await;
+    relay.listed().await;
+    relay
+}
+
+#[tokio::test]
+async fn a_hidden_relay_is_reached_and_paid_through_a_hole_and_its_meeting_point_carries_nothing() {
+    let world = World::new().await;
+    let meeting = world.relay_with(1, |_| {}).await;
+    let relay = start_hidden(&world).await;
+    assert_eq!(relay.overview().reach, Some(Reach::Punched));
+    let (tunnel, funding) = world.user(&relay, 15 * MB).await;
+    let moved = world.download(&tunnel, 5 * MB).await;
+    tunnel.close().await;
+    assert_eq!(meeting.overview().statement.carried_bytes.0, 0);
+
+    let guess = Contact { knock: Knock([0; 16]), ..relay.contact() };
+    let refused = Tunnel::connect(&guess, &Options::default()).await;
+    assert!(matches!(refused, Err(TunnelError::Unreachable(_))));
+    relay.stop().await.unwrap();
+    assert_eq!(world.on_ledger(&funding).saved.0, moved);
+}
+
+#[tokio::test]
+async fn a_hidden_relay_can_be_a_second_hop() {
+    let world = World::new().await;
+    let first = world.relay_with(1, |config| config.exit.enabled = false).await;
+    let exit = start_hidden(&world).await;
+    let (outer, _) = world.user(&first, 15 * MB).await;
+    let stream = outer.open(&Target::Relay(exit.contact())).await.unwrap();
+    let inner = Tunnel::over(stream, &exit.contact(), &Options::default()).await.unwrap();
+    inner.attach(world.network(), world.channel(exit.id(), 15 * MB)).await.unwrap();
+    world.download(&inner, 2 * MB).await;
+}
+
+#[tokio::test]
+async fn a_hidden_relay_says_why_it_is_unlisted_and_finds_a_meeting_point_whenever_there_is_one() {
+    let world = World::new().await;
+    let relay = world.start(0, hidden(&world, 0), Parts::default()).await;
+    let notice = until("a notice", || relay.overview().notices.pop()).await;
+    assert!(
+        notice.is_fault
+            && notice.what.contains("Nobody can connect")
+            && notice.advice.contains("UPnP")
+    );
+
+    let first = world.relay_with(1, |_| {}).await;
+    relay.listed().await;
+    let second = world.relay_with(2, |_| {}).await;
+    drop(first);
+    until("the move", || relay.contact().via.filter(|it| it.address == second.contact().address))
+        .await;
+    world.download(&world.user(&relay, 3 * MB).await.0, 1000).await;
+}

@@ -1,0 +1,83 @@
+//! Drives an ICE agent on one socket, until there is a path.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use is::stun::{StunMessage, StunPacket};
+use is::{Candidate, IceAgent, IceAgentEvent, IceCreds, Protocol};
+use tokio::net::UdpSocket;
+use tokio::time::timeout_at;
+use tollgate_protocol::{Digest, Knock, Line};
+
+use super::stun::LONGEST_MESSAGE;
+
+const PATIENCE: Duration = Duration::from_secs(6);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Side {
+    Caller,
+    Relay,
+}
+
+/// Returns the peer's address, which may have another port than expected if its NAT chose one.
+///
+/// The caller is done when a check of its own succeeds. The relay has to go on answering until then,
+/// so it is done when the caller's first QUIC packet is waiting, and leaves that in the socket.
+pub(super) async fn punch(
+    socket: &UdpSocket,
+    side: Side,
+    peer: SocketAddr,
+    knock: Knock,
+    nonce: u128,
+) -> io::Result<SocketAddr> {
+    let (local, is_caller) = (socket.local_addr()?, side == Side::Caller);
+    let mut agent = IceAgent::new(credentials(knock, nonce, is_caller));
+    agent.set_remote_credentials(credentials(knock, nonce, !is_caller));
+    agent.set_controlling(is_caller);
+    agent.set_timing_advance(Duration::from_millis(5));
+    agent.set_initial_stun_rto(Duration::from_millis(100));
+    agent.set_max_stun_rto(Duration::from_millis(500));
+    agent.set_max_stun_retransmits(20);
+    agent.add_local_candidate(Candidate::host(local, "udp").map_err(io::Error::other)?);
+    agent.add_remote_candidate(Candidate::host(peer, "udp").map_err(io::Error::other)?);
+
+    let (deadline, mut datagram) = (Instant::now() + PATIENCE, [0; LONGEST_MESSAGE]);
+    while Instant::now() < deadline {
+        agent.handle_timeout(Instant::now());
+        while let Some(transmit) = agent.poll_transmit() {
+            // A firewall may refuse one datagram and pass the next.
+            let _ = socket.send_to(&transmit.contents, transmit.destination).await;
+        }
+        while let Some(event) = agent.poll_event() {
+            if let (IceAgentEvent::NominatedSend { destination, .. }, Side::Caller) = (event, side)
+            {
+                return Ok(destination);
+            }
+        }
+        let wake = agent.poll_timeout().map_or(deadline, |wake| wake.min(deadline));
+        let Ok(peeked) = timeout_at(wake.into(), socket.peek_from(&mut datagram)).await else {
+            continue;
+        };
+        let (size, source) = peeked?;
+        // A relay is scored for its line, so it may not answer from another.
+        let is_peer = !is_caller || Line::of(source.ip()) == Line::of(peer.ip());
+        match StunMessage::parse(&datagram[..size]) {
+            Ok(message) if is_peer => {
+                let packet =
+                    StunPacket { proto: Protocol::Udp, source, destination: local, message };
+                agent.handle_packet(Instant::now(), packet);
+            }
+            Err(_) if !is_caller && agent.has_viable_remote_candidate(source) => return Ok(source),
+            _ => {}
+        }
+        socket.recv_from(&mut datagram).await?;
+    }
+    Err(io::Error::new(io::ErrorKind::TimedOut, "the two NATs let nothing through"))
+}
+
+fn credentials(knock: Knock, nonce: u128, is_caller: bool) -> IceCreds {
+    let secret = Digest::of("tollgate/ice/1", &(knock, nonce, is_caller)).to_string();
+    // The lengths that browsers use.
+    IceCreds { ufrag: secret[..4].into(), pass: secret[4..28].into() }
+}

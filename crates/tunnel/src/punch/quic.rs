@@ -1,0 +1,77 @@
+//! A reliable byte stream over a punched path: one QUIC connection, with one stream in it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quinn::congestion::BbrConfig;
+use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn::{Endpoint, EndpointConfig, TokioRuntime, TransportConfig, VarInt};
+use tokio::net::UdpSocket;
+use tokio::time::timeout;
+
+use crate::Transport;
+use crate::tls::{Identity, Pinned};
+
+const ALPN: &[u8] = b"h3";
+const PATIENCE: Duration = Duration::from_secs(6);
+/// The tunnel inside has its own, tighter limits on what a peer may send.
+const RECEIVE_WINDOW: u32 = 16 << 20;
+const CALLERS_SEND_WINDOW: u64 = 2 << 20;
+
+pub(super) async fn connect(
+    socket: UdpSocket,
+    relay: SocketAddr,
+    pinned: Pinned,
+) -> io::Result<impl Transport> {
+    let mut tls = pinned.client_config();
+    tls.alpn_protocols = vec![ALPN.to_vec()];
+    let tls = QuicClientConfig::try_from(tls).map_err(io::Error::other)?;
+    let mut config = quinn::ClientConfig::new(Arc::new(tls));
+    config.transport_config(transport(0, CALLERS_SEND_WINDOW));
+    let connecting = endpoint(socket, None)?.connect_with(config, relay, &relay.ip().to_string());
+    let (send, receive) = connecting.map_err(io::Error::other)?.await?.open_bi().await?;
+    Ok(tokio::io::join(receive, send))
+}
+
+pub(super) async fn accept(
+    socket: UdpSocket,
+    identity: &Identity,
+    send_window: u64,
+) -> io::Result<impl Transport + use<>> {
+    let mut tls = identity.server_config();
+    tls.alpn_protocols = vec![ALPN.to_vec()];
+    let tls = QuicServerConfig::try_from(tls).map_err(io::Error::other)?;
+    let mut config = quinn::ServerConfig::with_crypto(Arc::new(tls));
+    config.transport_config(transport(1, send_window)).max_incoming(4);
+    let endpoint = endpoint(socket, Some(config))?;
+    let first_stream = async {
+        let connecting =
+            endpoint.accept().await.ok_or(io::ErrorKind::ConnectionAborted)?.accept()?;
+        endpoint.set_server_config(None);
+        Ok::<_, io::Error>(connecting.await?.accept_bi().await?)
+    };
+    let (send, receive) = timeout(PATIENCE, first_stream).await??;
+    Ok(tokio::io::join(receive, send))
+}
+
+fn endpoint(socket: UdpSocket, server: Option<quinn::ServerConfig>) -> io::Result<Endpoint> {
+    // The usual 200 kB overflows whenever this process is a few milliseconds late.
+    let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(2 << 20);
+    Endpoint::new(EndpointConfig::default(), server, socket.into_std()?, Arc::new(TokioRuntime))
+}
+
+fn transport(incoming_streams: u32, send_window: u64) -> Arc<TransportConfig> {
+    let mut config = TransportConfig::default();
+    config
+        .congestion_controller_factory(Arc::new(BbrConfig::default()))
+        .initial_rtt(Duration::from_millis(150))
+        .max_concurrent_bidi_streams(incoming_streams.into())
+        .max_concurrent_uni_streams(VarInt::from_u32(0))
+        .datagram_receive_buffer_size(None)
+        .stream_receive_window(RECEIVE_WINDOW.into())
+        .send_window(send_window)
+        .keep_alive_interval(Some(Duration::from_secs(12)));
+    Arc::new(config)
+}

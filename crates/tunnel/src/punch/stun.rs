@@ -1,0 +1,76 @@
+//! Learning how a UDP port looks from outside. A relay answers only requests that are keyed with its
+//! knock, so to a scanner its port is as silent as a closed one behind a firewall.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use is::stun::{StunMessage, TransId};
+use is::{DefaultSha1HmacProvider, Sha1HmacProvider};
+use tokio::net::UdpSocket;
+use tokio::time::timeout;
+use tollgate_protocol::{Knock, Meeting};
+
+/// Longer than any message that is used here.
+pub const LONGEST_MESSAGE: usize = 512;
+
+/// The answer to a datagram, if it deserves one. It is shorter than the request.
+pub fn answer(datagram: &[u8], from: SocketAddr, knock: Knock) -> Option<Vec<u8>> {
+    let request = StunMessage::parse(datagram).ok().filter(StunMessage::is_binding_request)?;
+    let reply = StunMessage::binding_reply(request.trans_id(), from);
+    request.verify(&knock.0, hmac).then(|| encode(reply, knock))?
+}
+
+/// The address at which a meeting point sees this socket, if it answers within a second.
+pub async fn ask(socket: &UdpSocket, meeting: Meeting) -> Option<SocketAddr> {
+    let (id, [ours, theirs]) = (TransId::new(), rand::random::<[u16; 2]>());
+    let username = format!("{theirs:04x}:{ours:04x}");
+    let request = StunMessage::binding_request(&username, id, true, rand::random(), 1, false);
+    let request = encode(request, meeting.knock)?;
+    let reply = async || {
+        let mut datagram = [0; LONGEST_MESSAGE];
+        loop {
+            let size = socket.recv(&mut datagram).await.ok()?;
+            if let Ok(reply) = StunMessage::parse(&datagram[..size])
+                && reply.trans_id() == id
+                && reply.verify(&meeting.knock.0, hmac)
+            {
+                return reply.mapped_address();
+            }
+        }
+    };
+    for patience_ms in [200, 300, 500] {
+        socket.send_to(&request, meeting.address).await.ok()?;
+        if let Ok(seen) = timeout(Duration::from_millis(patience_ms), reply()).await {
+            return seen;
+        }
+    }
+    None
+}
+
+fn encode(message: StunMessage<'_>, knock: Knock) -> Option<Vec<u8>> {
+    let mut bytes = vec![0; LONGEST_MESSAGE];
+    let size = message.to_bytes(Some(&knock.0), &mut bytes, hmac).ok()?;
+    bytes.truncate(size);
+    Some(bytes)
+}
+
+fn hmac(key: &[u8], parts: &[&[u8]]) -> [u8; 20] {
+    DefaultSha1HmacProvider.sha1_hmac(key, parts)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_request_with_the_knock_is_answered_and_never_at_greater_length() {
+        let (knock, from) = (Knock([1; 16]), ([192, 0, 2, 1], 9).into());
+        let request = StunMessage::binding_request("a:b", TransId::new(), true, 1, 1, false);
+        let request = encode(request, knock).unwrap();
+        let reply = answer(&request, from, knock).unwrap();
+        assert_eq!(StunMessage::parse(&reply).unwrap().mapped_address(), Some(from));
+        assert!(reply.len() <= request.len());
+        assert_eq!(answer(&request, from, Knock([2; 16])), None);
+        assert_eq!(answer(&reply, from, knock), None);
+    }
+}
