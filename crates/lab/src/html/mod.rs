@@ -17,7 +17,7 @@ use crate::scenario::Scenario;
 /// More points than this only make a plot slow.
 const MOST_POINTS: usize = 2_000;
 
-/// Writes the page. `traffic` has the bytes asked for and moved in each second, where that is known.
+/// Writes the page, and `relays.csv`. `traffic` has the bytes asked for and moved in each second, where that is known.
 pub fn write(
     scenario: &Scenario,
     all: &Population,
@@ -59,7 +59,31 @@ pub fn write(
             }
         }
     };
+    std::fs::write(out.join("relays.csv"), table(scenario, all, seen))?;
     std::fs::write(out.join("report.html"), format!("<!doctype html>{}", markup.into_string()))
+}
+
+/// The numbers behind the plots: a row for each relay in each epoch.
+fn table(scenario: &Scenario, all: &Population, seen: &Histories) -> String {
+    let mut text = "relay,adversary,nat,exit,pull,claim_mbps,epoch,up,link_mbps,offered_mbps,\
+                    score_mbps,probed_bytes,earned_bytes,paid_bytes,payout_wait_s\n"
+        .to_owned();
+    let figure = |value: Option<f64>| value.map(|it| format!("{it:.3}")).unwrap_or_default();
+    for (index, (relay, history)) in all.relays.iter().zip(seen).enumerate() {
+        let Relay { traits, nat, exit, pull, claim_mbps, .. } = relay;
+        let adversary = traits.adversary.map_or("", |it| &scenario.adversaries[it].name);
+        for (epoch, seen) in history.epochs.iter().enumerate() {
+            let RelayEpoch { up, probed_bytes, earned_bytes, paid_bytes, .. } = seen;
+            let rates = [Some(seen.link_bps), Some(seen.offered_bps), seen.score_bps];
+            let rates = rates.map(|bps| figure(bps.map(|bps| bps / 1e6))).join(",");
+            let wait = figure(seen.payout_wait_s);
+            text += &format!(
+                "{index},{adversary},{nat:?},{exit},{pull:.2},{claim_mbps:.1},{epoch},{up},{rates},\
+                 {probed_bytes},{earned_bytes},{paid_bytes},{wait}\n"
+            );
+        }
+    }
+    text
 }
 
 type Group<'a> = Vec<(&'a Relay, &'a RelayHistory)>;

@@ -22,6 +22,7 @@ use super::cast::{Plan, Script};
 use super::observer::Settled;
 use super::quirks::true_time;
 use super::{Cast, Note, Stage, Timetable, events};
+use crate::measures::quantile;
 use crate::population::Member;
 use crate::usage::Usage;
 
@@ -168,7 +169,7 @@ fn watch(stage: &Arc<Stage>) -> anyhow::Result<()> {
             stage.machines().try_for_each(|machine| machine.tend(stage))?;
             stage.progress.set_position((timetable.now() * timetable.epoch_s) as u64);
             for settled in &stage.observer.settled()[told..] {
-                stage.say(describe(settled));
+                stage.say(describe(stage, settled));
                 told += 1;
             }
         }
@@ -181,12 +182,19 @@ fn watch(stage: &Arc<Stage>) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn describe(Settled { summary, payouts, measurements }: &Settled) -> String {
-    let scored = payouts.iter().filter(|row| row.capacity_bps.is_some()).count();
+fn describe(stage: &Stage, Settled { summary, payouts, measurements }: &Settled) -> String {
+    let link = |relay| Some(stage.cast.all.relays[*stage.relays.get(relay)?].up_mbps * 1e6);
+    let shares =
+        payouts.iter().filter_map(|row| Some(row.capacity_bps?.0 as f64 / link(&row.relay)?));
+    let shares: Vec<_> = shares.collect();
+    let (scored, median) = (shares.len(), quantile(&shares, 0.5).unwrap_or(0.0));
     let paid: ByteCount = payouts.iter().map(|row| row.paid_bytes).sum();
     let held: ByteCount = payouts.iter().map(|row| row.held_bytes).sum();
     let (epoch, relays) = (summary.epoch, measurements.len());
-    format!("epoch {epoch} settled: {scored} of {relays} relays scored, {paid} paid, {held} held")
+    format!(
+        "epoch {epoch} settled: {scored} of {relays} relays scored, the median at {median:.2} of its \
+         link; {paid} paid, {held} held"
+    )
 }
 
 /// Running totals, as they were at the last epoch's end.
