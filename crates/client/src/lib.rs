@@ -40,3 +40,9 @@ pub use relays::roster::choice_weight;
 pub use session::Session;
 pub use site::status::{HopStatus, PathStatus, Status};
 pub use wallet::{Balance, Change, ChannelRecord, ChannelSize, Wallet, WalletError};
+
+/// What the proxies read, for whoever tests it.
+pub mod wire {
+    pub use crate::proxy::framing::Framing;
+    pub use crate::proxy::socks::socks_target;
+}

@@ -124,7 +124,7 @@ impl Settled {
     }
 
     /// The epoch in a file, if every row of it is what the network certified for that epoch.
-    pub(crate) fn from_file(network: &Network, epoch: Epoch, file: &[u8]) -> Option<Self> {
+    pub fn from_file(network: &Network, epoch: Epoch, file: &[u8]) -> Option<Self> {
         let (summary, packed) = split(network, epoch, file).filter(|_| Self::is_whole(file))?;
         let (unpacker, mut rows) = (zstd::Decoder::with_buffer(packed).ok()?, Vec::new());
         unpacker.take(Self::MAX_BYTES as u64).read_to_end(&mut rows).ok()?;

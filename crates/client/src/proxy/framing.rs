@@ -7,7 +7,7 @@
 
 /// Follows the records that come back on one connection.
 #[derive(Debug, Default)]
-pub(crate) struct Framing {
+pub struct Framing {
     state: State,
 }
 
@@ -30,6 +30,7 @@ const HANDSHAKE: u8 = 22;
 const LONGEST_RECORD: usize = (16 << 10) + 2048;
 
 impl Framing {
+    /// The application wrote these bytes.
     pub fn sent(&mut self, bytes: &[u8]) {
         if self.state == State::Unknown && !bytes.is_empty() {
             self.state = if is_hello(bytes) { State::Hello } else { State::Opaque };
@@ -63,6 +64,7 @@ impl Framing {
         !self.is_broken()
     }
 
+    /// Whether the thread has been lost.
     pub fn is_broken(&self) -> bool {
         self.state == State::Broken
     }

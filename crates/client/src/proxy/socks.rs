@@ -45,6 +45,11 @@ pub(crate) async fn serve(application: TcpStream, shared: Arc<Shared>) -> io::Re
     promise.keep(&shared, application.into_inner(), &early).await
 }
 
+/// Where a SOCKS5 request wants to go, if it is one that the proxy would act on.
+pub async fn socks_target(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Option<Target> {
+    read_request(stream).await.ok()?.ok()
+}
+
 async fn read_request(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<Result<Target, Reply>> {

@@ -179,7 +179,8 @@ impl Control<'_> {
         }
         let (highest, is_new) = relay.desk.lock().attach(&credentials, meter, time)?;
         place.mark_paying(now.into_std());
-        let customer = Customer { channel: terms.id, address: *address, is_new };
+        let (deposit, proved) = (terms.deposit, credentials.checkpoint.time);
+        let customer = Customer { channel: terms.id, deposit, proved, address: *address, is_new };
         meter.join(customer, || {
             self.unwelcome_at = relay.scheduler.is_crowded().then(|| now + WELCOME);
             relay.scheduler.join(customer)

@@ -16,13 +16,17 @@ use fair_share::{FairShare, LaneId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
-use tollgate_protocol::{ChannelId, Rate};
+use tollgate_protocol::{ByteCount, ChannelId, Rate, Timestamp};
 
 /// Whom a relay is working for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Customer {
     /// The first channel that it attached.
     pub channel: ChannelId,
+    /// What that channel holds.
+    pub deposit: ByteCount,
+    /// When the ledger proved it.
+    pub proved: Timestamp,
     /// Where it connects from.
     pub address: IpAddr,
     /// Whether that channel had never been paid on.

@@ -1,0 +1,233 @@
+//! The ledger, under transactions that are properly signed and otherwise absurd. One panic here would
+//! stop every validator at the same block, and again after every restart.
+
+use std::sync::LazyLock;
+
+use arbitrary::{Result, Unstructured};
+use tollgate_ledger::{Block, Event, Ledger, Settlement};
+use tollgate_protocol::*;
+
+use crate::world::*;
+
+/// The keys from [`KEYS`] on are notes', and so channels'.
+const NOTES: u8 = 12;
+
+/// A ledger, and what has passed through it.
+#[derive(Clone)]
+pub struct Run {
+    pub sent: Vec<Transaction>,
+    pub settled: Option<Settlement>,
+    pub draw: Option<DrawProof>,
+    snapshot: Vec<u8>,
+}
+
+struct Driver {
+    ledger: Ledger,
+    run: Run,
+    awaited: Option<Beacon>,
+}
+
+pub fn transactions(bytes: &[u8]) {
+    let mut driver = Driver::resume(sample());
+    let mut input = Unstructured::new(bytes);
+    for _ in 0..64 {
+        if input.is_empty() || driver.step(&mut input).is_err() {
+            break;
+        }
+    }
+    let restored = Driver::resume(driver.finish());
+    assert_eq!(restored.ledger.supply().total(), restored.ledger.issued());
+}
+
+/// A peer's snapshot is read before its digest can be compared with the certified one.
+pub fn snapshot(mut bytes: &[u8]) {
+    drop(Ledger::restore(network(), &mut bytes));
+}
+
+pub fn snapshots() -> Vec<Vec<u8>> {
+    vec![sample().snapshot]
+}
+
+/// Three relays, nine seats, a channel with a receipt, and two settled epochs.
+pub fn sample() -> Run {
+    static SAMPLE: LazyLock<Run> = LazyLock::new(|| {
+        let run = Run { sent: Vec::new(), settled: None, draw: None, snapshot: Vec::new() };
+        let mut driver = Driver { ledger: Ledger::new(network()), run, awaited: None };
+        let (params, claim) = (network().params(), Rate::mbps(50));
+        let bond = |it: u8| match it {
+            0..3 => {
+                Action::Relay { stake: params.relay_stake, claim, tag: AddressTag([it / 2; 16]) }
+            }
+            _ => Action::Seat { stake: params.seat_stake, link: claim },
+        };
+        let bonds = (0..KEYS).map(|it| driver.order(it, bond(it))).collect();
+        driver.block(0, bonds);
+        let size = Denomination::all().last().expect("there are denominations");
+        let request = |it| NoteRequest { denomination: size, blinded: Blinded([it; 48]) };
+        let withdraw = driver.order(0, Action::Withdraw((0..64).map(request).collect()));
+        let claims = Claims { receipts: vec![receipt(KEYS, 5_000)], close: Vec::new() };
+        let open = spend(&[0], Generation(0), Purpose::Channel(key(0).id()));
+        driver.block(1, vec![withdraw, open, Transaction::Claims(signed(0, claims))]);
+        for _ in 0..2 {
+            let reports =
+                (3..KEYS).map(|seat| driver.reports(seat, [claim; 3], Vec::new())).collect();
+            driver.block(1, reports);
+            driver.end_epoch();
+        }
+        driver.finish()
+    });
+    SAMPLE.clone()
+}
+
+impl Driver {
+    fn resume(run: Run) -> Self {
+        let (ledger, _) =
+            Ledger::restore(network(), &run.snapshot[..]).expect("it wrote this itself");
+        Self { awaited: ledger.awaited_beacon(), ledger, run }
+    }
+
+    fn finish(mut self) -> Run {
+        self.run.snapshot.clear();
+        self.ledger.snapshot().write(&mut self.run.snapshot).expect("memory takes any write");
+        self.run
+    }
+
+    fn step(&mut self, input: &mut Unstructured) -> Result<()> {
+        let (who, other) =
+            (input.int_in_range(0..=KEYS - 1)?, input.int_in_range(0..=KEYS + NOTES - 1)?);
+        let (amount, rate) = (Amount(number(input)?), Rate(number(input)?));
+        let transaction = match input.int_in_range(0..=13)? {
+            0 => self.order(who, Action::Transfer { to: key(other).id(), amount }),
+            1 => {
+                let tag = AddressTag([other % 3; 16]);
+                self.order(who, Action::Relay { stake: amount, claim: rate, tag })
+            }
+            2 => self.order(who, Action::Seat { stake: amount, link: rate }),
+            3 => {
+                let endpoint =
+                    Endpoint { id: key(who).id(), peers: input.arbitrary()?, api: String::new() };
+                self.order(who, Action::Validator { stake: amount, endpoint })
+            }
+            4 => self.order(
+                who,
+                Action::Unbond(*input.choose(&[Role::Relay, Role::Seat, Role::Validator])?),
+            ),
+            5 => {
+                let purposes = [
+                    Purpose::Channel(key(who % 3).id()),
+                    Purpose::Pass,
+                    Purpose::Deposit(key(other).id()),
+                ];
+                let notes: Vec<_> =
+                    [other, who].into_iter().take(input.int_in_range(1..=2)?).collect();
+                spend(&notes, Generation(input.int_in_range(0..=1)?), *input.choose(&purposes)?)
+            }
+            6 | 7 => {
+                let close =
+                    input.arbitrary::<bool>()?.then(|| key(other).id()).into_iter().collect();
+                Transaction::Claims(signed(
+                    who % 3,
+                    Claims { receipts: vec![receipt(other, amount.0)], close },
+                ))
+            }
+            8 => self.reports(who, [rate; 3], vec![receipt(other, amount.0)]),
+            9 => {
+                let rates = [rate, Rate(amount.0), Rate(number(input)?)];
+                let reports =
+                    (who..KEYS).map(|seat| self.reports(seat, rates, Vec::new())).collect();
+                self.block(1, reports);
+                return Ok(());
+            }
+            10 => input.choose(&self.run.sent)?.clone(),
+            11 => {
+                self.block(amount.0 % 100_000, Vec::new());
+                return Ok(());
+            }
+            _ => {
+                self.end_epoch();
+                return Ok(());
+            }
+        };
+        self.block(1, vec![transaction]);
+        Ok(())
+    }
+
+    fn epoch(&self) -> Epoch {
+        self.ledger.checkpoint().map_or(Epoch(0), |it| it.epoch)
+    }
+
+    fn order(&self, who: u8, action: Action) -> Transaction {
+        let nonce = self.ledger.account(key(who).id()).next_nonce;
+        Transaction::Order(signed(who, Order { nonce, valid_through: self.epoch().next(), action }))
+    }
+
+    fn reports(&self, seat: u8, rates: [Rate; 3], receipts: Vec<Receipt>) -> Transaction {
+        let (id, epoch) = (network().id(), self.epoch());
+        let report = |(relay, bps): (u8, Rate)| {
+            let probe = Probe { seat: key(seat).id(), relay: key(relay).id(), epoch };
+            let own = |&receipt: &Receipt| {
+                let owner =
+                    (0..KEYS + NOTES).find(|&it| key(it).id::<ChannelId>() == receipt.channel)?;
+                Some(ProbeChannel { receipt, signature: key(owner).sign(id, &probe) })
+            };
+            let finding = if bps.0 % 4 == 1 { Finding::Corrupt } else { Finding::Measured };
+            let (channels, at_ms) = (receipts.iter().filter_map(own).collect(), bps.0 as u32);
+            Report { relay: probe.relay, bps, finding, audit_bps: Some(rates[2]), at_ms, channels }
+        };
+        let revealed = epoch.previous().map(|before| TurnSecret::of(id, key(seat), before));
+        let reports = (0..).zip(rates).map(report).collect();
+        Transaction::Reports(signed(seat, Reports { epoch, revealed, reports }))
+    }
+
+    fn end_epoch(&mut self) {
+        let settled = self.ledger.checkpoint().and_then(|it| it.settled);
+        while self.ledger.checkpoint().and_then(|it| it.settled) == settled {
+            self.block(1_000, Vec::new());
+        }
+        self.block(1, Vec::new());
+    }
+
+    fn block(&mut self, after_ms: u64, mut transactions: Vec<Transaction>) {
+        transactions
+            .extend(self.awaited.take().map(|it| Transaction::Beacon(AUTHORITY.certify(it))));
+        self.run.sent.extend(transactions.iter().cloned());
+        let last = self.ledger.checkpoint();
+        let height = last.map_or(1, |it| it.height + 1);
+        let executed = self.ledger.execute(&Block {
+            height,
+            time: last.map_or(Timestamp(0), |it| it.time).plus_ms(after_ms),
+            proposer: ValidatorId([height as u8 % 4; 32]),
+            committee: 4,
+            backlog: false,
+            transactions: &Transaction::check_all(network(), transactions),
+        });
+        for event in executed.events {
+            match event {
+                Event::Frozen(roster) => self.awaited = Some(roster.beacon()),
+                Event::Drawn(draw) => self.run.draw = Some(draw),
+                Event::Settled(settled) => self.run.settled = Some(*settled),
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Spends notes of the largest size, which the sample has paid for.
+fn spend(notes: &[u8], generation: Generation, purpose: Purpose) -> Transaction {
+    static MINTED: LazyLock<Vec<Note>> = LazyLock::new(|| {
+        let size = Denomination::all().last().expect("there are denominations");
+        let note = |it: u8| AUTHORITY.note(key(KEYS + it / 2), Generation((it % 2).into()), size);
+        (0..2 * NOTES).map(note).collect()
+    });
+    let note = |it: &u8| {
+        (
+            MINTED[usize::from(2 * (it % NOTES)) + generation.0 as usize],
+            key(KEYS + it % NOTES).clone(),
+        )
+    };
+    Transaction::Spend(Spend::new(
+        network().id(),
+        &notes.iter().map(note).collect::<Vec<_>>(),
+        purpose,
+    ))
+}

@@ -1,0 +1,41 @@
+//! One fuzz target for each decoder that faces the network, and for the code right behind it.
+//!
+//! A target takes any bytes and must not panic. Signatures would stop a fuzzer at the door, so the
+//! targets behind one sign what the fuzzer makes up, as a hostile peer would. `crates/fuzz/run` runs
+//! them under libFuzzer. The test suite replays `findings/` and some mutations of the seeds.
+
+mod control;
+mod engine;
+mod ledger;
+mod links;
+mod proxy;
+mod relay;
+mod rpc;
+mod validator;
+mod world;
+
+/// Something to fuzz.
+pub struct Target {
+    /// Its name on the command line, and its folder in `findings/`.
+    pub name: &'static str,
+    /// Feeds it.
+    pub run: fn(&[u8]),
+    /// Well-formed inputs to start from.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+/// Every target.
+pub const TARGETS: &[Target] = &[
+    Target { name: "request", run: rpc::request, seeds: rpc::requests },
+    Target { name: "reply", run: rpc::reply, seeds: rpc::replies },
+    Target { name: "from_client", run: control::from_client, seeds: control::client_sessions },
+    Target { name: "from_relay", run: control::from_relay, seeds: control::relay_sessions },
+    Target { name: "ledger", run: ledger::transactions, seeds: world::noise },
+    Target { name: "snapshot", run: ledger::snapshot, seeds: ledger::snapshots },
+    Target { name: "engine", run: engine::message, seeds: engine::messages },
+    Target { name: "letter", run: validator::letter, seeds: validator::letters },
+    Target { name: "epoch", run: validator::epoch, seeds: validator::epochs },
+    Target { name: "relay", run: relay::visit, seeds: world::noise },
+    Target { name: "proxy", run: proxy::connection, seeds: proxy::connections },
+    Target { name: "links", run: links::text, seeds: links::texts },
+];

@@ -1,0 +1,41 @@
+//! Text that a stranger pastes in a chat. The checksum is made right, so that the value is reached.
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use tollgate_client::{Gift, Introduction, Invitation};
+use tollgate_protocol::{Amount, Digest};
+
+use crate::world::{contact, key, network};
+
+pub fn text(bytes: &[u8]) {
+    let checksum = Digest::of("tollgate/link/1", bytes);
+    let sealed = URL_SAFE_NO_PAD.encode([bytes, &checksum.0[..4]].concat());
+    let plain = String::from_utf8_lossy(bytes);
+    for text in
+        links().iter().map(|link| format!("{}{sealed}", split(link).0)).chain([plain.into()])
+    {
+        _ = text.parse::<Gift>();
+        drop(text.parse::<Invitation>());
+        drop(tollgate_client::key_of(&text));
+    }
+}
+
+pub fn texts() -> Vec<Vec<u8>> {
+    let value = |link: &String| {
+        let sealed = URL_SAFE_NO_PAD.decode(split(link).1).expect("a link ends in Base64");
+        sealed[..sealed.len() - 4].to_vec()
+    };
+    let phrase = tollgate_client::phrase_of(key(0));
+    links().iter().map(value).chain([phrase.into()]).collect()
+}
+
+fn links() -> Vec<String> {
+    let (gift, relays) =
+        (Gift::new(Amount(5)), vec![Introduction { contact: contact(), exit: true }]);
+    let invitation = Invitation { network: network().id(), relays, gift: Some(gift) };
+    vec![gift.to_string(), invitation.to_string()]
+}
+
+fn split(link: &str) -> (&str, &str) {
+    link.split_at(link.rfind([':', '/', '#']).map_or(0, |place| place + 1))
+}

@@ -1,0 +1,120 @@
+//! A whole running relay, cut off from the ledger, visited by two connections that hold real channels
+//! and make no sense. It must not panic, and afterwards must still answer a newcomer.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use arbitrary::{Result, Unstructured};
+use async_trait::async_trait;
+use tokio::runtime::Runtime;
+use tokio::time::timeout;
+use tollgate_protocol::{ByteCount, Epoch, Receipt, SecretKey, Terms};
+use tollgate_relay::{Config, Customer, Dial, Parts, Relay};
+use tollgate_tunnel::wire::{self, Attach, FromClient, Payment};
+use tollgate_tunnel::{Denial, Link, Options, Target, Transport, Tunnel};
+use tollgate_uplink::Uplink;
+
+use crate::world::*;
+
+static RELAY: LazyLock<(Runtime, Relay, tempfile::TempDir)> = LazyLock::new(|| {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let (runtime, data) = (runtime.expect("a runtime"), tempfile::tempdir().expect("a folder"));
+    let listen = ([127, 0, 0, 1], 0).into();
+    let config = Config { data: data.path().into(), listen, claim_mbps: 1e4, ..Config::default() };
+    let parts = Parts { dial: Some(Arc::new(Nowhere)), ..Parts::default() };
+    let uplink = Uplink::new(network().clone(), Vec::new());
+    let start = async { tollgate_relay::start_with(config, key(0).clone(), uplink, parts) };
+    let relay = runtime.block_on(start).expect("the relay starts");
+    (runtime, relay, data)
+});
+
+pub fn visit(bytes: &[u8]) {
+    let (runtime, relay, _) = &*RELAY;
+    runtime.block_on(async {
+        _ = misbehave(relay, Unstructured::new(bytes)).await;
+        let newcomer =
+            async { Tunnel::connect(&relay.contact(), &Options::default()).await?.ping().await };
+        newcomer.await.expect("the relay should still answer");
+    });
+}
+
+async fn misbehave(relay: &Relay, mut input: Unstructured<'_>) -> Result<()> {
+    static VISITS: AtomicU64 = AtomicU64::new(0);
+    let (id, visit) = (network().id(), VISITS.fetch_add(1, Relaxed));
+    let keys = [0u8, 1, 2].map(|it| SecretKey::from_seed(key(it).derive("visit", &visit)));
+    let (mut ends, mut streams) = (Vec::new(), Vec::new());
+    for _ in 0..2 {
+        let link = Link::connect(&relay.contact(), None).await.expect("the relay should listen");
+        ends.push((link.session().await.expect("a new link has room"), link));
+    }
+    for _ in 0..24 {
+        let ((_, control), link) = &mut ends[input.choose_index(2)?];
+        let (key, total) = (input.choose(&keys)?, ByteCount(number(&mut input)?));
+        let (channel, receipt) = (key.id(), *Receipt::sign(id, key, total));
+        let message = match input.int_in_range(0..=8)? {
+            0 | 1 => {
+                let deposit = ByteCount(1 << (16 + key.public().0[0] % 40));
+                let proof =
+                    proof_of(Terms { id: channel, deposit, expires: Epoch(u64::MAX), ..terms(0) });
+                let (signature, receipt) =
+                    (key.sign(id, &link.binding()), input.arbitrary::<bool>()?.then_some(receipt));
+                wire::frame(&FromClient::Attach(Box::new(Attach {
+                    channel,
+                    proof,
+                    signature,
+                    receipt,
+                })))
+            }
+            2 | 3 => {
+                let taken = vec![(input.int_in_range(0..=9)?, ByteCount(number(&mut input)?))];
+                wire::frame(&FromClient::Payment(Payment { receipts: vec![receipt], taken }))
+            }
+            4 => wire::frame(&FromClient::Release(channel)),
+            5 => input.arbitrary::<Vec<u8>>()?.into(),
+            6 => {
+                drop(
+                    timeout(
+                        Duration::from_millis(1),
+                        link.rpc(input.arbitrary::<Vec<u8>>()?.into()),
+                    )
+                    .await,
+                );
+                continue;
+            }
+            _ => {
+                let host = input.arbitrary::<Option<String>>()?.unwrap_or("example.org".into());
+                if let Ok((answer, mut send)) = link.stream(&Target::Host { host, port: 443 }).await
+                {
+                    drop(
+                        send.send_data(
+                            vec![0; total.0 as usize % 70_000].into(),
+                            input.arbitrary()?,
+                        ),
+                    );
+                    streams.push((answer, send));
+                }
+                streams.truncate(input.int_in_range(0..=8)?);
+                continue;
+            }
+        };
+        drop(control.send_data(message, false));
+        tokio::time::sleep(Duration::ZERO).await;
+    }
+    Ok(())
+}
+
+/// A destination that takes anything and never stops sending, so that nothing leaves this machine.
+struct Nowhere;
+
+#[async_trait]
+impl Dial for Nowhere {
+    async fn dial(
+        &self,
+        _: Customer,
+        _: &Target,
+    ) -> std::result::Result<Box<dyn Transport>, Denial> {
+        Ok(Box::new(tokio::io::join(tokio::io::repeat(7), tokio::io::sink())))
+    }
+}

@@ -1,0 +1,89 @@
+//! Requests to a validator, and its replies. Whatever decodes must have had its one encoding, since
+//! digests and signatures are over that.
+
+use tollgate_directory::{Directory, DirectorySecret};
+use tollgate_protocol::merkle::Tree;
+use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
+use tollgate_protocol::*;
+
+use crate::ledger;
+use crate::world::*;
+
+pub fn request(bytes: &[u8]) {
+    let Ok(request) = rpc::decode_request(bytes) else { return };
+    assert_eq!(rpc::encode(&request), bytes);
+    let directory = || {
+        let mut directory = Directory::new(network().clone());
+        directory.unlock(&Certified::new(DirectorySecret, ThresholdSignature([1; 48])));
+        directory
+    };
+    match request {
+        Request::Submit(transaction) => drop(Transaction::check_all(network(), vec![transaction])),
+        Request::Mint(notes) => notes.iter().for_each(|note| _ = note.point()),
+        Request::Announce(it) => drop(directory().announce(it, |_| true, Timestamp(0))),
+        Request::Discover(it) => drop(directory().discover(&it, Timestamp(0))),
+        Request::Locate(it) => drop(directory().locate(&it, |_, _, _| true)),
+        _ => {}
+    }
+}
+
+pub fn reply(bytes: &[u8]) {
+    let Ok(reply) = rpc::decode_reply(bytes) else { return };
+    assert_eq!(rpc::encode(&reply), bytes);
+    match reply {
+        Ok(Response::Network(file)) => drop(Network::new(file.genesis)),
+        Ok(Response::Tip(tip)) => _ = tip.verify(network()),
+        Ok(Response::Proof(proof)) => _ = proof.verify(network()),
+        Ok(Response::Minted(signatures)) => {
+            let blank = Blank::new(key(0), Generation(0));
+            let notes = signatures.iter().flatten().filter_map(|it| blank.unblind(it).ok());
+            Note::verify_all(network(), &notes.collect::<Vec<_>>());
+        }
+        Ok(Response::Payout(row)) => _ = row.verify(network()),
+        Ok(Response::Measurement(row)) => _ = row.verify(network()),
+        Ok(Response::Payouts(_, rows)) => _ = Tree::new(&rows).root(),
+        Ok(Response::Measurements(_, rows)) => rows.iter().for_each(|row| _ = row.remedy()),
+        Ok(Response::Draw(draw)) => drop(draw.verify(network())),
+        Ok(Response::Listings(all)) => all.iter().for_each(|it| _ = it.verify(network())),
+        Ok(_) => {}
+        Err(error) => drop(error.to_string()),
+    }
+}
+
+pub fn requests() -> Vec<Vec<u8>> {
+    let (epoch, relay) = (Epoch(1), key(0).id());
+    let others = [
+        Request::Tip,
+        Request::Mint(vec![Blank::new(key(0), Generation(0)).blind(network().id())]),
+        Request::Payout(epoch, relay),
+        Request::Announce(descriptor()),
+        Request::Discover(signed(1, Discover { pass: proof(Fact::Pass(key(1).public())) })),
+        Request::Locate(signed(1, Locate { epoch, relays: vec![relay] })),
+    ];
+    let submissions = ledger::sample().sent.into_iter().map(Request::Submit);
+    submissions.chain(others).map(|request| rpc::encode(&request)).collect()
+}
+
+pub fn replies() -> Vec<Vec<u8>> {
+    let sample = ledger::sample();
+    let (settled, draw) = (sample.settled.expect("it settles"), sample.draw.expect("it draws"));
+    let summary = AUTHORITY.certify(settled.summary);
+    let path = settled.payout_tree.path(0).expect("its relay is scored");
+    let row = RowProof::new(settled.payouts[0], path, summary.clone());
+    let note = Blank::new(key(0), Generation(0)).blind(network().id());
+    let mint = |denomination| Some(AUTHORITY.mint(NoteRequest { denomination, blinded: note }));
+    let genesis = network().genesis().clone();
+    let responses = [
+        Response::Network(Box::new(NetworkFile { genesis, endpoints: Vec::new() })),
+        Response::Tip(AUTHORITY.certify(checkpoint())),
+        Response::Proof(channel_proof(1)),
+        Response::Minted(Denomination::all().take(2).map(mint).collect()),
+        Response::Payout(Box::new(row.clone())),
+        Response::Payouts(summary.clone(), settled.payouts),
+        Response::Measurements(summary, settled.measurements),
+        Response::Draw(draw),
+        Response::Listings(vec![Listing { descriptor: descriptor(), standing: Some(row) }]),
+    ];
+    let replies = responses.into_iter().map(Ok).chain([Err(RpcError::Malformed("why".into()))]);
+    replies.map(|reply: Reply| rpc::encode(&reply)).collect()
+}

@@ -1,0 +1,37 @@
+//! Every input that ever broke a target, and a sample of mutations that needs no fuzzer.
+
+use std::fs;
+use std::path::Path;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tollgate_fuzz::TARGETS;
+
+#[test]
+fn nothing_that_was_found_comes_back() {
+    let findings = Path::new(env!("CARGO_MANIFEST_DIR")).join("findings");
+    for target in TARGETS {
+        for finding in fs::read_dir(findings.join(target.name)).into_iter().flatten().flatten() {
+            println!("{}", finding.path().display());
+            (target.run)(&fs::read(finding.path()).unwrap());
+        }
+    }
+}
+
+#[test]
+fn every_target_takes_its_seeds_garbled_and_cut() {
+    for target in TARGETS {
+        let (seeds, mut dice) = ((target.seeds)(), Xoshiro256PlusPlus::seed_from_u64(1));
+        seeds.iter().for_each(|seed| (target.run)(seed));
+        for _ in 0..200 {
+            let mut input = seeds.choose(&mut dice).unwrap().clone();
+            for _ in 0..dice.random_range(1..4) {
+                let place = dice.random_range(0..input.len());
+                input[place] = *[0, 1, 127, 255, dice.random()].choose(&mut dice).unwrap();
+            }
+            input.truncate(dice.random_range(0..8 * input.len()));
+            (target.run)(&input);
+        }
+    }
+}
