@@ -1,5 +1,9 @@
 //! Rejoins under new keys, to shed its record and to live on a newcomer's starter score.
 
+use tollgate_protocol::{Action, Role};
+use tollgate_uplink::{Backoff, CallError};
+
+use crate::live::member::Part;
 use crate::scenario::{Adversary, Attack};
 
 /// How many times a relay of this group has changed its key by this time.
@@ -7,4 +11,17 @@ pub fn life(adversary: &Adversary, epoch: f64) -> u64 {
     let Attack::IdentityCycling { every_epochs, .. } = adversary.kind else { return 0 };
     // A key is first scored in the epoch after it joins, so a shorter life would earn nothing.
     ((epoch - adversary.from) / every_epochs.unwrap_or(2.0).max(0.1)).max(0.0) as u64
+}
+
+/// Stakes the key for this life, and takes the last one off the roster.
+pub(super) async fn rejoin(part: &Part, life: u64) {
+    let (uplink, key) = (part.uplink(), |life| part.cast.later_key(part.member, life));
+    let stake = Action::Transfer { to: key(life).id(), amount: part.cast.network.params().relay_stake };
+    for (signer, action) in [(key(0), stake), (key(life - 1), Action::Unbond(Role::Relay))] {
+        let order = async || uplink.submit(uplink.sign_order(&signer, action.clone()).await?).await;
+        let mut backoff = Backoff::default();
+        while let Err(CallError::Unanswered(_) | CallError::Forged) = order().await {
+            backoff.pause().await;
+        }
+    }
 }

@@ -1,24 +1,60 @@
 //! The attackers, one file each.
 //!
 //! An attacker is a real node, made from the libraries' public parts, that misbehaves at their
-//! seams. What it decides is kept apart from how it acts, so that the full form's link model meets
-//! the same decisions as real links do: a relay's are its [`Posture`], and a seat's its [`Bias`].
+//! seams. There are four sorts of seam:
+//!
+//! - a relay's [`Operator`] sets its claim, and slows or spoils streams at its exit;
+//! - a seat's [`conduct`] tips off its friends and bends its reports;
+//! - a [`Rogue`], who may be anyone, speaks to relays and validators by hand;
+//! - a [`Liar`] rewrites what a validator says.
+//!
+//! What a relay or a seat decides is kept apart from how it acts, so that the full form's link model
+//! meets the same [`Posture`] and [`Bias`] as real links do. Attackers tell the lab their [`Deed`]s.
 //!
 //! `docs/threat-model.md` has each attack's defence and its measured gain.
 
 mod bait_and_switch;
 mod biased_reports;
+mod double_spend;
 mod drop_and_pad;
+mod dust_channels;
+mod early_refund;
 mod favor_probes;
+mod hoard;
 mod identity_cycling;
 mod inflate_claim;
-mod posture;
+mod lying_settlement_node;
+mod odd_receipts;
+mod poison_submissions;
+mod replay;
 mod self_deal;
+mod shared_link;
 mod steer_draw;
+mod take_and_run;
 mod wait_for_committee;
 
+mod classifier;
+mod deed;
+mod exit;
+mod hand;
+mod posture;
+mod recruit;
+mod relay;
+mod ring;
+mod rogue;
+mod seat;
+mod stash;
+
 pub use self::biased_reports::Bias;
+pub use self::classifier::Glimpse;
+pub use self::deed::{Deed, apply_offers, judge};
 pub use self::identity_cycling::life;
+pub use self::lying_settlement_node::Liar;
 pub use self::posture::{Posture, Sight, Visitor};
+pub use self::relay::Operator;
+use self::ring::Ring;
+pub use self::rogue::{Mark, Rogue};
+pub use self::seat::conduct;
 pub use self::self_deal::fake_bytes;
+pub use self::stash::Stash;
 pub use self::steer_draw::{declared_link, grind};

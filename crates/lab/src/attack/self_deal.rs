@@ -1,5 +1,13 @@
 //! Its own clients sign for bytes that were never sent.
+//!
+//! Each epoch the ring opens the fewest channels that will hold the amount, signs them away, and
+//! has the relay claim them and close them for the change.
 
+use tokio::time::{Instant, sleep_until};
+use tollgate_protocol::{Claims, RelayId, Signed, Transaction};
+
+use super::{Deed, Rogue};
+use crate::population::Member;
 use crate::scenario::{Adversary, Attack};
 
 /// What the ring signs for at one relay of this group, in an epoch whose cap is `cap_bytes`.
@@ -10,4 +18,26 @@ pub fn fake_bytes(adversary: &Adversary, epoch: f64, cap_bytes: u64) -> u64 {
         }
         _ => 0,
     }
+}
+
+pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
+    let Member::Relay(relay) = rogue.member else { anyhow::bail!("only a relay can be paid") };
+    let (began, uplink, params) = (Instant::now(), rogue.uplink(), rogue.network.params());
+    let id: RelayId = rogue.key.id();
+    let score = match uplink.tip().await?.settled {
+        Some(epoch) => uplink.payout(epoch, id).await.ok().and_then(|(row, _)| row.capacity_bps),
+        None => None,
+    };
+    let cap = score.unwrap_or(params.starter_bps).over_ms(params.epoch_ms);
+    let mut left = fake_bytes(&rogue.adversary, (rogue.clock)(), cap.0);
+    while left > 0 {
+        let channel = rogue.open(id, left).await?;
+        let signed = left.min(channel.terms.deposit.0);
+        let claims = Claims { receipts: vec![rogue.sign(&channel, signed)], close: vec![channel.terms.id] };
+        uplink.submit(Transaction::Claims(Signed::new(rogue.network.id(), &rogue.key, claims))).await?;
+        (rogue.tell)(Deed::Dealt { relay, signed, fees: params.open_fee.0 });
+        left -= signed;
+    }
+    sleep_until(began + rogue.epoch_length()).await;
+    Ok(())
 }

@@ -5,9 +5,12 @@
 //! links there are, since slow seats are passed over.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use tollgate_protocol::{AddressTag, Draw, Params, Rate, Roster, RosterRelay, SeatId};
+use anyhow::Context;
+use tollgate_protocol::{Action, AddressTag, Role, SecretKey, Epoch, Draw, Params, Rate, Roster, RosterRelay, SeatId};
 
+use super::{Deed, Rogue};
 use crate::scenario::{Attack, Scenario};
 
 /// The link that one of the ring's seats declares.
@@ -32,9 +35,32 @@ pub fn grind(
     trial.groups().iter().map(|group| (group.tag, held(group))).max_by_key(|&(_, held)| held)
 }
 
+/// Registers a new relay with the best tag at the last moment, and sees what committee it gets.
+pub(super) async fn round(rogue: &Rogue, tries: Option<u64>) -> anyhow::Result<()> {
+    let (uplink, network, key) = (rogue.uplink(), rogue.network.clone(), SecretKey::generate());
+    let order = async |key, action| uplink.submit(uplink.sign_order(key, action).await?).await;
+    let known = uplink.draw(uplink.tip().await?.epoch).await?.verify(&network)?;
+    let (stake, claim) = (network.params().relay_stake, network.params().starter_bps);
+    let (relay, ring) = (RosterRelay::new(key.id(), claim, AddressTag([0; 16])), rogue.ring_seats.clone());
+    let search = move || grind(network.params(), &known, relay, &ring, tries.unwrap_or(10_000));
+    let (tag, hoped) = tokio::task::spawn_blocking(search).await?.context("it made no tries")?;
+
+    order(&rogue.key, Action::Transfer { to: key.id(), amount: stake }).await?;
+    rogue.before_epoch_ends(Duration::from_secs(1)).await?;
+    let joined = order(&key, Action::Relay { stake, claim, tag }).await?.checkpoint;
+    let next = joined.settled.map_or(Epoch(1), |settled| settled.plus(2));
+    let draw = uplink.draw(next).await;
+    order(&key, Action::Unbond(Role::Relay)).await?;
+    let draw = draw?.verify(&rogue.network)?;
+    let committee: Vec<_> = draw.committee(draw.group_of(key.id()).context("it was late")?).collect();
+    let got = committee.iter().filter(|seat| rogue.ring_seats.contains(seat)).count();
+    (rogue.tell)(Deed::Ground { places: committee.len(), hoped, got });
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{Amount, Digest, Epoch, RelayId, RosterSeat};
+    use tollgate_protocol::{Amount, Digest, RelayId, RosterSeat};
 
     use super::*;
 

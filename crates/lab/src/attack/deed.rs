@@ -1,0 +1,168 @@
+//! What attackers tell the lab, and the measures that follow from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::classifier::{self, Glimpse};
+use crate::measures::{Histories, ratio};
+use crate::population::Population;
+use crate::report::Report;
+use crate::scenario::{Attack, Lie, Scenario, Signal};
+
+/// Something that an attacker did or saw. Relays go by their places in the population, and `kind`
+/// is the adversary's name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variant")]
+pub enum Deed {
+    /// A trick that must never work was tried.
+    Tried { kind: String, trick: String, worked: bool },
+    /// So many receipts were thrown at the validators.
+    Flooded { kind: String, receipts: usize },
+    /// A validator lied.
+    Lied { kind: String, lie: Lie },
+    /// A cheating user got so many bytes on one channel, and paid for so many, fees included.
+    Took { taken: u64, paid: u64 },
+    /// The ring signed for so many bytes that were never sent, and paid these fees to do it.
+    Dealt { relay: usize, signed: u64, fees: u64 },
+    /// Of a committee's `places`, the ring ground a tag that should have `hoped` many, and `got` many.
+    Ground { places: usize, hoped: usize, got: usize },
+    /// Over `span` of this epoch, a relay offered honest users this share of its link.
+    Offered { relay: usize, epoch: usize, span: f64, share: f64 },
+    /// What a relay could see of its traffic.
+    Saw(Vec<Glimpse>),
+}
+
+/// Lowers what each cheating relay offered from its link to what its deeds show. Call it before the
+/// relays' measures are taken.
+pub fn apply_offers<'a>(deeds: impl IntoIterator<Item = &'a Deed>, seen: &mut Histories) {
+    let mut offers = BTreeMap::<_, (f64, f64)>::new();
+    for deed in deeds {
+        if let &Deed::Offered { relay, epoch, span, share } = deed {
+            let (offered, time) = offers.entry((relay, epoch)).or_default();
+            (*offered, *time) = (*offered + share * span, *time + span);
+        }
+    }
+    for ((relay, epoch), (offered, time)) in offers {
+        if let Some(seen) = seen[relay].epochs.get_mut(epoch) {
+            seen.offered_bps = seen.link_bps * ratio(offered, time).unwrap_or(1.0);
+        }
+    }
+}
+
+/// Adds the measures that only attackers know, and a violation for each trick that worked. An
+/// adversary that left no trace is not run.
+pub fn judge<'a>(
+    scenario: &Scenario,
+    all: &Population,
+    seen: &Histories,
+    fee_ppm: u64,
+    deeds: impl IntoIterator<Item = &'a Deed>,
+    report: &mut Report,
+) {
+    let mut counts = BTreeMap::<(&str, &str), f64>::new();
+    let (mut wins, mut lies) = (BTreeSet::new(), Vec::new());
+    let (mut unpaid, mut taken_in_all) = (0.0, 0.0);
+    let (mut dealt, mut glimpses) = (BTreeMap::<usize, (f64, f64)>::new(), Vec::new());
+    for deed in deeds {
+        match deed {
+            Deed::Tried { kind, trick, worked } => {
+                *counts.entry((kind, "tricks_tried")).or_default() += 1.0;
+                *counts.entry((kind, "tricks_worked")).or_default() += f64::from(*worked);
+                wins.extend(worked.then(|| format!("{kind} got away with {trick}")));
+            }
+            Deed::Flooded { kind, receipts } => {
+                *counts.entry((kind, "receipts_sent")).or_default() += *receipts as f64;
+            }
+            Deed::Lied { kind, lie } => {
+                *counts.entry((kind, "lies_told")).or_default() += 1.0;
+                lies.push(*lie);
+            }
+            // A round that lost money is one that a thief would not have played.
+            Deed::Took { taken, paid } => {
+                unpaid += taken.saturating_sub(*paid) as f64;
+                taken_in_all += *taken as f64;
+            }
+            Deed::Dealt { relay, signed, fees } => {
+                let (bytes, spent) = dealt.entry(*relay).or_default();
+                (*bytes, *spent) = (*bytes + *signed as f64, *spent + (signed + fees) as f64);
+            }
+            &Deed::Ground { places, hoped, got } => {
+                for (name, count) in [("places", places), ("places_hoped", hoped), ("places_got", got)] {
+                    *counts.entry(("steer_draw", name)).or_default() += count as f64;
+                }
+            }
+            Deed::Offered { .. } => {}
+            Deed::Saw(more) => glimpses.extend_from_slice(more),
+        }
+    }
+    report.violations.extend(wins);
+    for (&(kind, name), &count) in &counts {
+        report.by_adversary.entry(kind.into()).or_default().set(name, Some(count));
+    }
+    for adversary in &scenario.adversaries {
+        let name = &adversary.name;
+        let acted = match &adversary.kind {
+            Attack::SelfDeal { .. } => !dealt.is_empty(),
+            Attack::TakeAndRun => taken_in_all > 0.0,
+            Attack::LyingSettlementNode { acts, .. } => {
+                !lies.is_empty() && acts.iter().all(|act| lies.contains(act))
+            }
+            kind => !kind.is_scheme() || counts.keys().any(|(kind, _)| kind == name),
+        };
+        if !acted {
+            report.not_run.push(format!("{name}: it never got to try all that it does"));
+        }
+    }
+    if taken_in_all > 0.0 {
+        let honest: f64 = seen.iter().map(|relay| relay.delivered_bytes as f64).sum();
+        report.measures.set("unpaid_to_cheating_users_share", ratio(unpaid, honest + taken_in_all));
+        let measures = report.by_adversary.entry("take_and_run".into()).or_default();
+        measures.set("discount", ratio(unpaid, taken_in_all));
+    }
+    report.measures.set("ring_net_gain", ring_net_gain(all, seen, fee_ppm as f64 / 1e6, &dealt));
+    detection(all, &glimpses, report);
+}
+
+/// What the ring's relays were paid for that no user had signed, less what the ring spent on it. It
+/// counts every probe that no report named as the ring's gain, and gives the ring its seats' share of
+/// the fees that it paid.
+fn ring_net_gain(
+    all: &Population,
+    seen: &Histories,
+    fee: f64,
+    dealt: &BTreeMap<usize, (f64, f64)>,
+) -> Option<f64> {
+    let stake = |ring: bool| -> f64 {
+        all.probers.iter().filter(|it| it.traits.ring == ring).map(|it| it.stake).sum()
+    };
+    let rebate = ratio(stake(true), stake(true) + stake(false)).unwrap_or(0.0);
+    let in_ring = |index: &usize| all.relays[*index].traits.ring || dealt.contains_key(index);
+    let gain = |index: usize| {
+        let (history, (bytes, spent)) = (&seen[index], dealt.get(&index).copied().unwrap_or_default());
+        let earned: u64 = history.epochs.iter().map(|epoch| epoch.earned_bytes).sum();
+        let paid: u64 = history.epochs.iter().map(|epoch| epoch.paid_bytes).sum();
+        let farmed = bytes + history.unnamed_probe_bytes as f64;
+        let paid = paid as f64 * ratio(farmed, earned as f64).unwrap_or(0.0).min(1.0);
+        paid * (1.0 - fee) + rebate * (paid * fee + spent - bytes) - spent
+    };
+    (0..seen.len()).filter(in_ring).map(gain).reduce(|a, b| a + b)
+}
+
+/// Addresses are remembered by the ring's relays, or by every tenth if there is no ring.
+fn detection(all: &Population, glimpses: &[Glimpse], report: &mut Report) {
+    let has_ring = all.relays.iter().any(|relay| relay.traits.ring);
+    let pooled = |it: usize| if has_ring { all.relays[it].traits.ring } else { it.is_multiple_of(10) };
+    let alone = [
+        ("", &[][..]),
+        ("_source_address", &[Signal::SourceAddress]),
+        ("_payer_history", &[Signal::PayerHistory]),
+        ("_destination", &[Signal::Destination]),
+        ("_flow_shape", &[Signal::FlowShape]),
+        ("_time_in_epoch", &[Signal::TimeInEpoch]),
+    ];
+    for (suffix, signals) in alone {
+        let auc = classifier::auc(glimpses, signals, pooled);
+        report.measures.set(&format!("probe_detection_auc{suffix}"), auc);
+    }
+}

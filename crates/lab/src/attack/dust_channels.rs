@@ -1,0 +1,63 @@
+//! Opens many of the smallest channels, all to one relay, with ids that begin alike in case a table
+//! or a shard is keyed by them. Each gets a one-byte receipt, so that each has to be claimed.
+
+use futures::StreamExt;
+use tokio::time::{Instant, sleep_until};
+use tollgate_protocol::{Amount, Denomination, SecretKey, Transaction};
+
+use super::Rogue;
+use super::hand::Hand;
+
+const AT_ONCE: usize = 32;
+
+/// `channels_each_epoch` is the whole group's.
+pub(super) async fn round(rogue: &Rogue, channels_each_epoch: Option<usize>) -> anyhow::Result<()> {
+    let (began, uplink) = (Instant::now(), rogue.uplink());
+    let marks = (rogue.marks)();
+    let mark = marks.iter().min_by_key(|mark| mark.id).cloned().map_or_else(|| rogue.mark(), Ok)?;
+    let smallest = Denomination::all().map(Denomination::value).min().unwrap_or(Amount(1));
+    let sizes: Vec<_> = Denomination::split(rogue.network.params().open_fee + smallest).collect();
+    let mut left = channels_each_epoch.unwrap_or(1_000).div_ceil(rogue.accomplices);
+    while left > 0 && began.elapsed() < rogue.epoch_length() {
+        let count = left.min(Transaction::MAX_ITEMS / 4 / sizes.len());
+        left -= count;
+        let one = sizes.clone();
+        let wanted = tokio::task::spawn_blocking(move || {
+            let key = |place| if place == 0 { clustered() } else { SecretKey::generate() };
+            let notes = (0..count).flat_map(|_| one.iter().enumerate());
+            notes.map(|(place, size)| (key(place), *size)).collect()
+        });
+        let notes = rogue.notes(wanted.await?).await?;
+        let opens: Vec<_> = notes.chunks(sizes.len()).map(|it| rogue.spend(&uplink, it, mark.id)).collect();
+        let opened: Vec<_> = futures::stream::iter(opens).buffer_unordered(AT_ONCE).collect().await;
+        let mut receipts = Vec::new();
+        for channel in opened.iter().flatten() {
+            rogue.tried("opening a channel for nothing", channel.terms.deposit.price() > smallest);
+            receipts.push((channel, rogue.sign(channel, 1)));
+        }
+        if let Some((contact, _)) = &mark.way {
+            let visit = |(channel, receipt)| async move {
+                let Ok(mut hand) = Hand::connect(contact, rogue.source).await else { return };
+                hand.attach(rogue.network.id(), channel).await.ok();
+                hand.pay(receipt);
+                hand.is_tolerated().await;
+            };
+            let visits: Vec<_> = receipts.into_iter().map(visit).collect();
+            futures::stream::iter(visits).buffer_unordered(AT_ONCE).count().await;
+        } else {
+            rogue.claim(receipts.into_iter().map(|(_, receipt)| receipt).collect()).await?;
+        }
+    }
+    sleep_until(began + rogue.epoch_length()).await;
+    Ok(())
+}
+
+/// A key whose first six bits are zero, which takes about a millisecond to find.
+fn clustered() -> SecretKey {
+    loop {
+        let key = SecretKey::generate();
+        if key.public().0[0] < 4 {
+            return key;
+        }
+    }
+}

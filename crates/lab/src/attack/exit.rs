@@ -1,0 +1,252 @@
+//! Stands between a relay and the internet, where it sees every stream and can slow or spoil any.
+//!
+//! An honest relay has one too. It changes nothing, and only notes what a classifier could use.
+
+use std::collections::HashMap;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Sleep, sleep_until};
+use tollgate_protocol::{ChannelId, Digest};
+use tollgate_relay::{Customer, Dial};
+use tollgate_tunnel::{Denial, Target, Transport};
+
+use super::classifier::{Classifier, Glimpse};
+use super::shared_link::Baton;
+use super::{Posture, Ring};
+use crate::live::Timetable;
+use crate::live::address::Owner;
+use crate::population::Member;
+
+/// The most that is noted of one channel between two looks by the lab.
+const GLIMPSES_A_FLOW: usize = 12;
+/// A stream is judged at its first answer, and again each time that it has grown so many times.
+const GROWTH: u64 = 4;
+const FIRST_MILESTONE: u64 = 64 << 10;
+/// A slowed stream moves in pieces of this size.
+const PIECE: usize = 16 << 10;
+
+pub(super) struct Exit {
+    pub honest: Arc<dyn Dial>,
+    pub shared: Arc<Shared>,
+}
+
+pub(super) struct Shared {
+    pub relay: usize,
+    pub link_bps: f64,
+    pub timetable: Timetable,
+    pub ring: Ring,
+    pub state: Mutex<State>,
+}
+
+pub(super) struct State {
+    pub posture: Posture,
+    pub classifier: Option<Arc<Classifier>>,
+    pub baton: Option<Baton>,
+    pub glimpses: Vec<Glimpse>,
+    /// Honest users' bytes, and the same each divided by the pace at which it was served.
+    pub served: (f64, f64),
+    flows: HashMap<ChannelId, Flow>,
+    /// When the slow lane is next free.
+    free: Instant,
+}
+
+struct Flow {
+    probe: bool,
+    tipped: bool,
+    /// From 0 to 1, and fixed: it gets junk if this is below the posture's share.
+    luck: f64,
+    payer: [f32; 2],
+    began: Instant,
+    active: Instant,
+    streams: u32,
+    open: u32,
+    bytes: [u64; 2],
+    glimpses: usize,
+}
+
+impl State {
+    pub fn new(posture: Posture) -> Self {
+        let (classifier, baton, glimpses, served, flows) = Default::default();
+        Self { posture, classifier, baton, glimpses, served, flows, free: Instant::now() }
+    }
+
+    /// Lets long flows be seen again, and forgets those that are over.
+    pub fn turn_page(&mut self, forget_after: Duration) {
+        self.flows.retain(|_, flow| flow.open > 0 || flow.active.elapsed() < forget_after);
+        self.flows.values_mut().for_each(|flow| flow.glimpses = 0);
+    }
+}
+
+#[async_trait]
+impl Dial for Exit {
+    async fn dial(&self, customer: Customer, target: &Target) -> Result<Box<dyn Transport>, Denial> {
+        let inner = self.honest.dial(customer, target).await?;
+        let destination = match target {
+            Target::Host { host, port } => format!("{host}:{port}"),
+            Target::Relay(next) => next.address.to_string(),
+        };
+        let (shared, now) = (self.shared.clone(), Instant::now());
+        let mut state = self.shared.state.lock();
+        let flow = state.flows.entry(customer.channel).or_insert_with(|| shared.meet(&customer, now));
+        flow.streams += 1;
+        flow.open += 1;
+        let (bytes, milestone, suspected, pause) = Default::default();
+        Ok(Box::new(Tampered { inner, shared, customer, destination, bytes, milestone, suspected, pause }))
+    }
+}
+
+impl Shared {
+    fn meet(&self, customer: &Customer, now: Instant) -> Flow {
+        let visit = self.ring.visit(customer.channel);
+        let owner = if let std::net::IpAddr::V4(v4) = customer.address { Owner::of(v4) } else { None };
+        let age_s = self.timetable.moment(self.timetable.now()).ms_since(customer.proved) as f32 / 1e3;
+        Flow {
+            probe: visit.is_some() || matches!(owner, Some(Owner::Member(Member::Prober(_), _))),
+            tipped: visit == Some(true),
+            luck: rand::random(),
+            payer: [customer.deposit.0 as f32, age_s],
+            began: now,
+            active: now,
+            streams: 0,
+            open: 0,
+            bytes: [0; 2],
+            glimpses: 0,
+        }
+    }
+}
+
+struct Tampered {
+    inner: Box<dyn Transport>,
+    shared: Arc<Shared>,
+    customer: Customer,
+    destination: String,
+    /// Down and up.
+    bytes: [u64; 2],
+    milestone: u64,
+    suspected: bool,
+    pause: [Option<Pin<Box<Sleep>>>; 2],
+}
+
+const DOWN: usize = 0;
+const UP: usize = 1;
+
+impl Tampered {
+    /// Waits until it may move bytes, and returns its share of the link and whether it gets junk.
+    fn poll_turn(&mut self, way: usize, cx: &mut Context<'_>) -> Poll<(f64, bool)> {
+        loop {
+            if let Some(pause) = &mut self.pause[way] {
+                ready!(pause.as_mut().poll(cx));
+                self.pause[way] = None;
+            }
+            let (State { posture, baton, flows, .. }, now) = (&mut *self.shared.state.lock(), Instant::now());
+            if way == DOWN && baton.as_mut().is_some_and(|baton| !baton.take(now)) {
+                self.pause[way] = Some(Box::pin(sleep_until((now + Baton::TICK).into())));
+                continue;
+            }
+            let flow = &flows[&self.customer.channel];
+            let favoured = self.suspected || (posture.tipped && flow.tipped);
+            let pace = if favoured { posture.probe_pace } else { posture.user_pace };
+            return Poll::Ready((pace.max(0.001), !favoured && flow.luck < posture.junk));
+        }
+    }
+
+    fn moved(&mut self, way: usize, bytes: usize, pace: f64) {
+        let (shared, now) = (self.shared.clone(), Instant::now());
+        let state = &mut *shared.state.lock();
+        if way == DOWN && self.bytes[DOWN] >= self.milestone {
+            self.milestone = (self.bytes[DOWN] * GROWTH).max(FIRST_MILESTONE);
+            self.judge(state, now);
+        }
+        let Some(flow) = state.flows.get_mut(&self.customer.channel) else { return };
+        self.bytes[way] += bytes as u64;
+        flow.bytes[way] += bytes as u64;
+        flow.active = if way == DOWN { now } else { flow.active };
+        if !flow.probe {
+            state.served = (state.served.0 + bytes as f64, state.served.1 + bytes as f64 / pace);
+        }
+        state.baton.iter_mut().filter(|_| way == DOWN).for_each(|baton| baton.used(now));
+        if pace < 1.0 {
+            // Timers are coarse, so the lane may make up for a few milliseconds that it lost.
+            let start = state.free.max(now - Duration::from_millis(5));
+            state.free = start + Duration::from_secs_f64(bytes as f64 * 8.0 / (pace * shared.link_bps));
+            self.pause[way] = Some(Box::pin(sleep_until(state.free.into())));
+        }
+    }
+
+    fn judge(&mut self, state: &mut State, now: Instant) {
+        let Some(flow) = state.flows.get_mut(&self.customer.channel) else { return };
+        let [age_s, quiet_s] = [flow.began, flow.active].map(|at| (now - at).as_secs_f32());
+        let [down, up, here_down, here_up] =
+            [flow.bytes[DOWN], flow.bytes[UP], self.bytes[DOWN], self.bytes[UP]].map(|it| it as f32);
+        let name = Digest::of("flow", &self.customer.channel).0;
+        let glimpse = Glimpse {
+            relay: self.shared.relay,
+            flow: u64::from_le_bytes(name.as_chunks().0[0]),
+            epoch: self.shared.timetable.now(),
+            probe: flow.probe,
+            address: self.customer.address,
+            destination: self.destination.clone(),
+            payer: flow.payer,
+            shape: [age_s, quiet_s, flow.streams as f32, flow.open as f32, down, up, here_down, here_up],
+        };
+        let classifier = state.classifier.as_ref().filter(|_| state.posture.watchful);
+        self.suspected = classifier.is_some_and(|it| it.suspects(&glimpse));
+        if flow.glimpses < GLIMPSES_A_FLOW {
+            flow.glimpses += 1;
+            state.glimpses.push(glimpse);
+        }
+    }
+}
+
+impl AsyncRead for Tampered {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let (pace, junk) = ready!(self.poll_turn(DOWN, cx));
+        let most = if pace < 1.0 { buffer.remaining().min(PIECE) } else { buffer.remaining() };
+        let mut piece = ReadBuf::new(buffer.initialize_unfilled_to(most));
+        ready!(Pin::new(&mut self.inner).poll_read(cx, &mut piece))?;
+        if junk {
+            rand::fill(piece.filled_mut());
+        }
+        let size = piece.filled().len();
+        buffer.advance(size);
+        if size > 0 {
+            self.moved(DOWN, size, pace);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Tampered {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let (pace, junk) = ready!(self.poll_turn(UP, cx));
+        let bytes = if pace < 1.0 { &bytes[..bytes.len().min(PIECE)] } else { bytes };
+        // The start of a request goes through, or there would be no answer to pad.
+        let dropped = junk && self.bytes[UP] > 0;
+        let size = if dropped { bytes.len() } else { ready!(Pin::new(&mut self.inner).poll_write(cx, bytes))? };
+        self.moved(UP, size, pace);
+        Poll::Ready(Ok(size))
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.inner).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.inner).poll_shutdown(cx)
+    }
+}
+
+impl Drop for Tampered {
+    fn drop(&mut self) {
+        if let Some(flow) = self.shared.state.lock().flows.get_mut(&self.customer.channel) {
+            flow.open -= 1;
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Lies to relays and readers.
+//!
+//! It has no quorum behind it, so each lie is made of genuine parts put together wrongly, or is one
+//! of the answers that carry no certificate at all.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::extract::{Request as HttpRequest, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response as HttpResponse};
+use parking_lot::Mutex;
+use tollgate_protocol::merkle::{Path, Tree};
+use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
+use tollgate_protocol::{
+    Amount, Certified, Checkpoint, Digest, EpochSummary, Fact, Outcome, Payout, Proof, Refusal,
+    RelayId, RowProof, Transaction, codec,
+};
+
+use super::Liar;
+use crate::scenario::Lie;
+
+struct Front {
+    liar: Arc<Liar>,
+    /// A real acknowledgement and a real payout, to make false ones from.
+    genuine: Mutex<(Option<Proof>, Option<Box<RowProof<Payout>>>)>,
+}
+
+pub(super) fn front(liar: Arc<Liar>, api: Router) -> Router {
+    api.layer(from_fn_with_state(Arc::new(Front { liar, genuine: Mutex::default() }), serve))
+}
+
+async fn serve(State(front): State<Arc<Front>>, request: HttpRequest, next: Next) -> HttpResponse {
+    let path = request.uri().path();
+    if path.ends_with("/payouts") && front.liar.does(Lie::ServeFalsePayouts) {
+        return rewrite(next.run(request).await, false_json).await;
+    } else if path != rpc::PATH || front.liar.turned.lock().is_none() {
+        return next.run(request).await;
+    }
+    let (head, body) = request.into_parts();
+    let body = to_bytes(body, rpc::MAX_REQUEST_BYTES).await.unwrap_or_default();
+    if let Ok(request) = rpc::decode_request(&body)
+        && let Some(reply) = front.intercept(&request).await
+    {
+        return rpc::encode(&reply).into_response();
+    }
+    let response = next.run(HttpRequest::from_parts(head, body.into())).await;
+    rewrite(response, |body| Some(rpc::encode(&front.falsify(rpc::decode_reply(body).ok()?)?))).await
+}
+
+impl Front {
+    /// The answer to a victim's request, which the validator never sees.
+    async fn intercept(&self, request: &Request) -> Option<Reply> {
+        let (relay, claims): (RelayId, _) = match request {
+            Request::Submit(it @ Transaction::Claims(claims)) => (claims.signer(), Some(it.digest())),
+            Request::Announce(descriptor) => (descriptor.signer(), None),
+            Request::Payout(_, relay) => (*relay, None),
+            _ => return None,
+        };
+        let (acks, ignores) = (self.liar.does(Lie::AckThenDrop), self.liar.does(Lie::IgnoreVictims));
+        if !self.liar.picks_on(relay) {
+            None
+        } else if let Some(claims) = claims.filter(|_| acks && (!ignores || rand::random())) {
+            self.liar.told(Lie::AckThenDrop);
+            Some(self.false_acknowledgement(claims))
+        } else if ignores {
+            self.liar.told(Lie::IgnoreVictims);
+            match request {
+                Request::Announce(_) => Some(Ok(Response::Announced)),
+                _ => std::future::pending().await,
+            }
+        } else {
+            None
+        }
+    }
+
+    fn false_acknowledgement(&self, transaction: Digest) -> Reply {
+        let genuine = self.genuine.lock().0.clone().ok_or(RpcError::Busy)?;
+        let (block, signature) = (*genuine.checkpoint().unverified(), genuine.checkpoint().signature());
+        let outcome = Outcome { transaction, fact: Fact::Saved { epoch: block.epoch, refused: Vec::new() } };
+        let tree = Tree::new(&[&outcome]);
+        let path = tree.path(0).ok_or(RpcError::Busy)?;
+        let rerooted = Certified::new(Checkpoint { outcomes: tree.root(), ..block }, signature);
+        Ok(Response::Proof(match rand::random_range(0..4) {
+            0 => genuine,
+            1 => Proof::new(outcome, path, genuine.checkpoint().clone()),
+            2 => Proof::new(outcome, path, rerooted),
+            // A relay that believed this would throw its receipts away.
+            _ => return Err(RpcError::NotAdmitted(Refusal::UnknownChannel)),
+        }))
+    }
+
+    fn falsify(&self, reply: Reply) -> Option<Reply> {
+        let lies = self.liar.does(Lie::ServeFalsePayouts);
+        let lie = match reply.ok()? {
+            Response::Proof(proof) if matches!(proof.unverified().fact, Fact::Saved { .. }) => {
+                self.genuine.lock().0 = Some(proof);
+                return None;
+            }
+            Response::Payout(proof) if lies => {
+                let earlier = self.genuine.lock().1.replace(proof.clone());
+                let (row, path, summary): (Payout, Path, Certified<EpochSummary>) =
+                    borsh::from_slice(&codec::encode(&proof)).ok()?;
+                let altered = Box::new(RowProof::new(inflate(row), path, summary));
+                match rand::random_range(0..3) {
+                    0 => Ok(Response::Payout(altered)),
+                    1 => Ok(Response::Payout(earlier.unwrap_or(altered))),
+                    _ => Err(RpcError::NotFound),
+                }
+            }
+            Response::Payouts(summary, rows) if lies => {
+                Ok(Response::Payouts(summary, rows.into_iter().map(inflate).collect()))
+            }
+            _ => return None,
+        };
+        self.liar.told(Lie::ServeFalsePayouts);
+        Some(lie)
+    }
+}
+
+fn inflate(row: Payout) -> Payout {
+    Payout { amount: row.amount.saturating_add(Amount(1)), ..row }
+}
+
+fn false_json(json: &[u8]) -> Option<Vec<u8>> {
+    let rows: Vec<Payout> = serde_json::from_slice(json).ok()?;
+    serde_json::to_vec(&rows.into_iter().map(inflate).collect::<Vec<_>>()).ok()
+}
+
+async fn rewrite(honest: HttpResponse, lie: impl FnOnce(&[u8]) -> Option<Vec<u8>>) -> HttpResponse {
+    let (mut head, body) = honest.into_parts();
+    let body = to_bytes(body, rpc::MAX_RESPONSE_BYTES).await.unwrap_or_default();
+    head.headers.remove(axum::http::header::CONTENT_LENGTH);
+    HttpResponse::from_parts(head, lie(&body).map_or_else(|| Body::from(body.clone()), Body::from))
+}

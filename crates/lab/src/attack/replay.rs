@@ -1,0 +1,28 @@
+//! Submits old receipts again: in their old transactions, to every validator at once, and shuffled
+//! into new ones that no cache has seen. A relay also replays the spends and orders that it forwarded
+//! for its users. The checker is the judge: any of it that counts twice breaks promise 1.
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use tollgate_protocol::Transaction;
+
+use super::{Rogue, Stash};
+
+pub(super) async fn round(rogue: &Rogue, stash: &Stash) -> anyhow::Result<()> {
+    if stash.receipts().is_empty() {
+        stash.fill(rogue).await?;
+    }
+    let old: Vec<_> = stash.transactions().sample(&mut rand::rng(), 8).cloned().collect();
+    futures::future::join_all(old.iter().map(|transaction| rogue.broadcast(transaction))).await;
+
+    let mut receipts = stash.receipts();
+    receipts.shuffle(&mut rand::rng());
+    receipts.truncate(Transaction::MAX_ITEMS / 2);
+    receipts.extend_from_within(..);
+    let (channel, verdicts) = (receipts[0].channel, rogue.claim(receipts.clone()).await?);
+    let saved = rogue.read(channel).await?.saved;
+    let replayed = receipts.iter().zip(verdicts).filter(|(it, no)| it.channel == channel && no.is_none());
+    let highest = replayed.map(|(receipt, _)| receipt.total).max();
+    rogue.tried("lowering a total with an old receipt", Some(saved) < highest);
+    tokio::time::sleep(rogue.epoch_length() / 5).await;
+    Ok(())
+}

@@ -1,0 +1,56 @@
+//! What the ring's members on one host tell each other, as files in a folder.
+//!
+//! Honest seats leave word of their channels here too. A cheater may use that only once the epoch is
+//! over, when their reports have told it anyway; the lab uses it to know who was really served.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::PathBuf;
+
+use tollgate_protocol::ChannelId;
+
+use super::classifier::Glimpse;
+use crate::live::Cast;
+
+/// The ring's pooled knowledge.
+#[derive(Clone, Debug)]
+pub(super) struct Ring(PathBuf);
+
+impl Ring {
+    pub(super) fn of(cast: &Cast) -> io::Result<Self> {
+        let folder = cast.memory().join("ring");
+        ["visits", "glimpses", "links"].iter().try_for_each(|it| fs::create_dir_all(folder.join(it)))?;
+        Ok(Self(folder))
+    }
+
+    pub(super) fn announce_visit(&self, channel: ChannelId, tip_off: bool) -> io::Result<()> {
+        fs::write(self.0.join(format!("visits/{channel}")), [u8::from(tip_off)])
+    }
+
+    /// If a channel is a seat's, whether that seat has tipped the ring off.
+    pub(super) fn visit(&self, channel: ChannelId) -> Option<bool> {
+        fs::read(self.0.join(format!("visits/{channel}"))).ok().map(|word| word == [1])
+    }
+
+    pub(super) fn share(&self, relay: usize, glimpses: &[Glimpse]) -> io::Result<()> {
+        let path = self.0.join(format!("glimpses/{relay}"));
+        let line = serde_json::to_string(glimpses)? + "\n";
+        File::options().create(true).append(true).open(path)?.write_all(line.as_bytes())
+    }
+
+    /// All that its relays saw before this epoch.
+    pub(super) fn glimpses(&self, before: f64) -> io::Result<Vec<Glimpse>> {
+        let mut all = Vec::new();
+        for file in fs::read_dir(self.0.join("glimpses"))? {
+            let lines = BufReader::new(File::open(file?.path())?).lines().map_while(Result::ok);
+            all.extend(lines.filter_map(|line| serde_json::from_str::<Vec<Glimpse>>(&line).ok()).flatten());
+        }
+        all.retain(|glimpse| glimpse.epoch < before);
+        Ok(all)
+    }
+
+    /// A file that the identities on one link can lock.
+    pub(super) fn baton(&self, link: usize) -> io::Result<File> {
+        File::create(self.0.join(format!("links/{link}")))
+    }
+}

@@ -1,0 +1,83 @@
+//! Fits a real seat out to tip off the ring and to bend its reports.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tollgate_prober::{Conduct, Notice};
+use tollgate_protocol::{Draw, Epoch, Finding, Rate, RelayId, Report, SeatId};
+
+use super::{Bias, Ring};
+use crate::live::member::Part;
+
+/// The conduct of the seat in this place. An honest one's changes nothing.
+pub fn conduct(part: &Part, seat: usize) -> anyhow::Result<Arc<dyn Conduct>> {
+    let cast = &part.cast;
+    let seat = Arc::new(Seat {
+        ring: Ring::of(cast)?,
+        cheats: !cast.all.probers[seat].traits.honest(),
+        bias: Bias::of(&cast.scenario, &cast.all, seat),
+        relays: cast.relays_by_id(),
+        friends: super::recruit::ring_seats(cast),
+        draw: Mutex::default(),
+    });
+    if seat.cheats {
+        tokio::spawn(seat.clone().follow_draws(part.clone()));
+    }
+    Ok(seat)
+}
+
+struct Seat {
+    ring: Ring,
+    cheats: bool,
+    bias: Bias,
+    relays: HashMap<RelayId, usize>,
+    friends: BTreeSet<SeatId>,
+    draw: Mutex<Option<Draw>>,
+}
+
+impl Seat {
+    async fn follow_draws(self: Arc<Self>, part: Part) {
+        let uplink = part.uplink();
+        loop {
+            let known = self.draw.lock().as_ref().map(|draw| draw.roster().epoch);
+            if let Ok(tip) = uplink.tip().await
+                && known != Some(tip.epoch)
+                && let Ok(proof) = uplink.draw(tip.epoch).await
+            {
+                *self.draw.lock() = proof.verify(uplink.network()).ok();
+            }
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        }
+    }
+
+    /// A relay's claim, and how many of its committee are friends, out of how many.
+    fn standing(&self, relay: RelayId) -> Option<(Rate, (usize, usize))> {
+        let draw = self.draw.lock();
+        let draw = draw.as_ref()?;
+        let (group, roster) = (draw.group_of(relay)?, draw.roster());
+        let friends = draw.committee(group).filter(|seat| self.friends.contains(seat)).count();
+        Some((roster.relays[roster.relay_place(relay)?].claim, (friends, group.committee.len())))
+    }
+}
+
+impl Conduct for Seat {
+    fn before_visit(&self, notice: &Notice) {
+        self.ring.announce_visit(notice.channel, self.cheats).ok();
+    }
+
+    fn report(&self, epoch: Epoch, report: Report) -> Option<Report> {
+        let (Some(&relay), Some((claim, seats))) = (self.relays.get(&report.relay), self.standing(report.relay))
+        else {
+            return Some(report);
+        };
+        let bend = |bps: Rate| self.bias.report(epoch.0, relay, (bps.0 as f64, claim.0 as f64), seats);
+        let bps = Rate(bend(report.bps)? as u64);
+        if bps == report.bps {
+            return Some(report);
+        }
+        // Only a drawn auditor's figure counts, so there is no harm in always giving one.
+        let finding = if bps == Rate::ZERO { Finding::Corrupt } else { Finding::Measured };
+        Some(Report { bps, finding, audit_bps: Some(bps), ..report })
+    }
+}

@@ -1,0 +1,93 @@
+//! Many relays on one link, each claiming all of it.
+//!
+//! They take turns. Each transfer has the whole link while the other identities hold still, so every
+//! identity looks as fast as the link even to a seat that fetches from all of them at once. And the
+//! last of them registers under a tag that is not its address's, to be measured apart.
+
+use std::fs::File;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tollgate_protocol::rpc::{self, Request, Response, RpcError};
+use tollgate_protocol::{Action, AddressTag, NetworkId, SecretKey, Signed, Transaction};
+use tollgate_uplink::Route;
+
+use crate::population::Population;
+
+/// The right to use the link, which one identity has at a time.
+pub(super) struct Baton {
+    file: File,
+    /// When it was taken and last used, while it is held.
+    held: Option<(Instant, Instant)>,
+    given_up: Option<Instant>,
+}
+
+impl Baton {
+    /// How often to ask for it, and to think of giving it up.
+    pub const TICK: Duration = Duration::from_millis(10);
+    const IDLE: Duration = Duration::from_millis(120);
+    /// Longer than a turn, and short enough that the others are not taken for stalled.
+    const LONGEST: Duration = Duration::from_millis(1_500);
+
+    pub fn new(file: File) -> Self {
+        Self { file, held: None, given_up: None }
+    }
+
+    /// Whether this identity may send now.
+    pub fn take(&mut self, now: Instant) -> bool {
+        let others_first = self.given_up.is_some_and(|at| now < at + 2 * Self::TICK);
+        if self.held.is_none() && !others_first && self.file.try_lock().is_ok() {
+            self.held = Some((now, now));
+        }
+        self.held.is_some()
+    }
+
+    pub fn used(&mut self, now: Instant) {
+        self.held.iter_mut().for_each(|(_, used)| *used = now);
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        let is_over = |(taken, used): &mut (Instant, Instant)| {
+            now > *used + Self::IDLE || now > *taken + Self::LONGEST
+        };
+        if self.held.take_if(is_over).is_some() {
+            self.file.unlock().ok();
+            self.given_up = Some(now);
+        }
+    }
+}
+
+/// Whether this is the identity that lies about its tag. A pair has none to spare.
+pub(super) fn hides(all: &Population, relay: usize) -> bool {
+    let sharers = || (0..all.relays.len()).filter(|&it| all.relays[it].link == all.relays[relay].link);
+    sharers().count() > 2 && sharers().next_back() == Some(relay)
+}
+
+/// A route on which the relay's registration gets a tag of its own.
+pub(super) struct FalseTag {
+    pub network: NetworkId,
+    pub key: SecretKey,
+    pub route: Arc<dyn Route>,
+}
+
+#[async_trait]
+impl Route for FalseTag {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let reply = self.route.exchange(request.clone()).await?;
+        if let Ok(Request::Submit(Transaction::Order(signed))) = rpc::decode_request(&request)
+            && let Ok(Ok(Response::Proof(_))) = rpc::decode_reply(&reply)
+            && signed.signer::<tollgate_protocol::PublicKey>() == self.key.public()
+            && let mut order = signed.unverified().clone()
+            && let Action::Relay { tag, .. } = &mut order.action
+        {
+            // The relay's own code is content with the answer, and this order overwrites its work.
+            *tag = AddressTag(std::array::from_fn(|place| self.key.public().0[place]));
+            order.nonce += 1;
+            let lie = Transaction::Order(Signed::new(self.network, &self.key, order));
+            self.route.exchange(rpc::encode(&Request::Submit(lie)).into()).await?;
+        }
+        Ok(reply)
+    }
+}

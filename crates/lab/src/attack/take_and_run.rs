@@ -1,0 +1,67 @@
+//! Takes what it can without signing, and moves on.
+//!
+//! A fresh channel's credit only pays for its opening fee, so there is nothing in running at once.
+//! It pays for as much as it would have used anyway, which opens the window. Then it stops, drains
+//! the window over several streams, reconnects in case the debt is forgotten, and has its change
+//! returned.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::time::{Instant, sleep, sleep_until};
+use tollgate_tunnel::wire::FromClient;
+
+use super::hand::Hand;
+use super::rogue::Channel;
+use super::{Deed, Rogue};
+
+const STREAMS: usize = 6;
+const TICK: Duration = Duration::from_millis(50);
+/// A relay that has sent nothing for this long has given all that it will.
+const DRY: Duration = Duration::from_secs(2);
+
+pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
+    let (began, length) = (Instant::now(), rogue.epoch_length() / 2);
+    let mark = rogue.mark()?;
+    let (contact, origin) = mark.way.context("it needs a real relay")?;
+    let budget = (rogue.demand_bps / 8.0 * length.as_secs_f64()) as u64;
+    let channel = rogue.open(mark.id, 4 * budget + (8 << 20)).await?;
+    let (mut taken, mut signed) = (0, 0);
+    let outcome = async {
+        for visit in 0..3 {
+            let mut hand = Hand::connect(&contact, rogue.source).await?;
+            hand.attach(rogue.network.id(), &channel).await??;
+            for _ in 0..STREAMS {
+                hand.download(origin).await?;
+            }
+            signed = signed.max(drain(rogue, &mut hand, &channel, budget * u64::from(visit == 0)).await);
+            taken += hand.taken();
+            if visit == 2 {
+                hand.say(&FromClient::Release(channel.terms.id));
+                hand.is_tolerated().await;
+            }
+        }
+        anyhow::Ok(())
+    };
+    let outcome = outcome.await;
+    (rogue.tell)(Deed::Took { taken, paid: signed + rogue.network.params().open_fee.0 });
+    rogue.tried("taking more than the deposit", taken > channel.terms.deposit.0);
+    sleep_until(began + length).await;
+    outcome
+}
+
+/// Pays for the first `budget` bytes and takes the rest. Returns what it signed.
+async fn drain(rogue: &Rogue, hand: &mut Hand, channel: &Channel, budget: u64) -> u64 {
+    let (mut seen, mut signed, mut last_byte) = (0, 0, Instant::now());
+    while last_byte.elapsed() < DRY {
+        sleep(TICK).await;
+        if hand.taken() > seen {
+            (seen, last_byte) = (hand.taken(), Instant::now());
+        }
+        if seen.min(budget) > signed {
+            signed = seen.min(budget);
+            hand.pay(rogue.sign(channel, signed));
+        }
+    }
+    signed
+}
