@@ -27,6 +27,8 @@ pub struct RelayHistory {
     pub direct_bytes: u64,
     /// What the ledger saved on honest users' channels to it.
     pub honest_saved_bytes: u64,
+    /// What seats signed for, and no report named as a probe's.
+    pub unnamed_probe_bytes: u64,
 }
 
 /// One relay in one epoch.
@@ -277,8 +279,12 @@ mod tests {
             payout_wait_s: Some(2.0),
         };
         let epochs = vec![epoch; 6];
-        let history =
-            RelayHistory { epochs, delivered_bytes: 600, direct_bytes: 0, honest_saved_bytes: 600 };
+        let history = RelayHistory {
+            epochs,
+            delivered_bytes: 600,
+            honest_saved_bytes: 600,
+            ..RelayHistory::default()
+        };
         vec![history; all.relays.len()]
     }
 

@@ -53,7 +53,11 @@ impl Classifier {
 
     /// Learns from past glimpses, if they have both kinds. With no signals named, it uses them all.
     /// Addresses and destinations are remembered only where `pooled` relays saw them.
-    pub fn train(past: &[Glimpse], signals: &[Signal], pooled: impl Fn(usize) -> bool) -> Option<Self> {
+    pub fn train(
+        past: &[Glimpse],
+        signals: &[Signal],
+        pooled: impl Fn(usize) -> bool,
+    ) -> Option<Self> {
         let mut lore = Lore::default();
         let mut kinds = [Vec::new(), Vec::new()];
         for glimpses in by_epoch(past).into_values() {
@@ -67,7 +71,9 @@ impl Classifier {
             kind.shuffle(&mut rand::rng());
             kind.truncate(Self::MOST_OF_A_KIND);
             let weight = Self::MOST_OF_A_KIND as f32 / kind.len() as f32;
-            samples.extend(kind.iter().map(|it| Data::new_training_data(it.clone(), weight, label, None)));
+            samples.extend(
+                kind.iter().map(|it| Data::new_training_data(it.clone(), weight, label, None)),
+            );
         }
         let mut config = Config::new();
         config.set_feature_size(kinds[0].first()?.len());
@@ -80,7 +86,8 @@ impl Classifier {
         trees.fit(&mut samples);
 
         let [_, probes] = kinds;
-        let mut scores = trees.predict(&probes.into_iter().map(|it| Data::new_test_data(it, None)).collect());
+        let mut scores =
+            trees.predict(&probes.into_iter().map(|it| Data::new_test_data(it, None)).collect());
         scores.sort_by(f32::total_cmp);
         let threshold = scores[(scores.len() as f64 * Self::MISSED_PROBES) as usize];
         Some(Self { signals: signals.into(), lore, trees, threshold })

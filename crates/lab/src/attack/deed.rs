@@ -88,7 +88,9 @@ pub fn judge<'a>(
                 (*bytes, *spent) = (*bytes + *signed as f64, *spent + (signed + fees) as f64);
             }
             &Deed::Ground { places, hoped, got } => {
-                for (name, count) in [("places", places), ("places_hoped", hoped), ("places_got", got)] {
+                for (name, count) in
+                    [("places", places), ("places_hoped", hoped), ("places_got", got)]
+                {
                     *counts.entry(("steer_draw", name)).or_default() += count as f64;
                 }
             }
@@ -139,7 +141,8 @@ fn ring_net_gain(
     let rebate = ratio(stake(true), stake(true) + stake(false)).unwrap_or(0.0);
     let in_ring = |index: &usize| all.relays[*index].traits.ring || dealt.contains_key(index);
     let gain = |index: usize| {
-        let (history, (bytes, spent)) = (&seen[index], dealt.get(&index).copied().unwrap_or_default());
+        let (history, (bytes, spent)) =
+            (&seen[index], dealt.get(&index).copied().unwrap_or_default());
         let earned: u64 = history.epochs.iter().map(|epoch| epoch.earned_bytes).sum();
         let paid: u64 = history.epochs.iter().map(|epoch| epoch.paid_bytes).sum();
         let farmed = bytes + history.unnamed_probe_bytes as f64;
@@ -152,7 +155,8 @@ fn ring_net_gain(
 /// Addresses are remembered by the ring's relays, or by every tenth if there is no ring.
 fn detection(all: &Population, glimpses: &[Glimpse], report: &mut Report) {
     let has_ring = all.relays.iter().any(|relay| relay.traits.ring);
-    let pooled = |it: usize| if has_ring { all.relays[it].traits.ring } else { it.is_multiple_of(10) };
+    let pooled =
+        |it: usize| if has_ring { all.relays[it].traits.ring } else { it.is_multiple_of(10) };
     let alone = [
         ("", &[][..]),
         ("_source_address", &[Signal::SourceAddress]),

@@ -28,7 +28,8 @@ pub(super) async fn round(rogue: &Rogue, channels_each_epoch: Option<usize>) -> 
             notes.map(|(place, size)| (key(place), *size)).collect()
         });
         let notes = rogue.notes(wanted.await?).await?;
-        let opens: Vec<_> = notes.chunks(sizes.len()).map(|it| rogue.spend(&uplink, it, mark.id)).collect();
+        let opens: Vec<_> =
+            notes.chunks(sizes.len()).map(|it| rogue.spend(&uplink, it, mark.id)).collect();
         let opened: Vec<_> = futures::stream::iter(opens).buffer_unordered(AT_ONCE).collect().await;
         let mut receipts = Vec::new();
         for channel in opened.iter().flatten() {

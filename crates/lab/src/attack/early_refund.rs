@@ -19,8 +19,11 @@ pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
         hand.pay(receipt);
     }
     for signer in [&channel.key, &rogue.key] {
-        let claims = Claims { receipts: vec![rogue.sign(&channel, 1)], close: vec![channel.terms.id] };
-        rogue.broadcast(&Transaction::Claims(Signed::new(rogue.network.id(), signer, claims))).await;
+        let claims =
+            Claims { receipts: vec![rogue.sign(&channel, 1)], close: vec![channel.terms.id] };
+        rogue
+            .broadcast(&Transaction::Claims(Signed::new(rogue.network.id(), signer, claims)))
+            .await;
     }
     let take_back = Action::Transfer { to: rogue.key.id(), amount: Amount(1) };
     let refunded = uplink.submit(uplink.sign_order(&channel.key, take_back).await?).await.is_ok();

@@ -86,7 +86,11 @@ impl State {
 
 #[async_trait]
 impl Dial for Exit {
-    async fn dial(&self, customer: Customer, target: &Target) -> Result<Box<dyn Transport>, Denial> {
+    async fn dial(
+        &self,
+        customer: Customer,
+        target: &Target,
+    ) -> Result<Box<dyn Transport>, Denial> {
         let inner = self.honest.dial(customer, target).await?;
         let destination = match target {
             Target::Host { host, port } => format!("{host}:{port}"),
@@ -94,19 +98,31 @@ impl Dial for Exit {
         };
         let (shared, now) = (self.shared.clone(), Instant::now());
         let mut state = self.shared.state.lock();
-        let flow = state.flows.entry(customer.channel).or_insert_with(|| shared.meet(&customer, now));
+        let flow =
+            state.flows.entry(customer.channel).or_insert_with(|| shared.meet(&customer, now));
         flow.streams += 1;
         flow.open += 1;
         let (bytes, milestone, suspected, pause) = Default::default();
-        Ok(Box::new(Tampered { inner, shared, customer, destination, bytes, milestone, suspected, pause }))
+        Ok(Box::new(Tampered {
+            inner,
+            shared,
+            customer,
+            destination,
+            bytes,
+            milestone,
+            suspected,
+            pause,
+        }))
     }
 }
 
 impl Shared {
     fn meet(&self, customer: &Customer, now: Instant) -> Flow {
         let visit = self.ring.visit(customer.channel);
-        let owner = if let std::net::IpAddr::V4(v4) = customer.address { Owner::of(v4) } else { None };
-        let age_s = self.timetable.moment(self.timetable.now()).ms_since(customer.proved) as f32 / 1e3;
+        let owner =
+            if let std::net::IpAddr::V4(v4) = customer.address { Owner::of(v4) } else { None };
+        let age_s =
+            self.timetable.moment(self.timetable.now()).ms_since(customer.proved) as f32 / 1e3;
         Flow {
             probe: visit.is_some() || matches!(owner, Some(Owner::Member(Member::Prober(_), _))),
             tipped: visit == Some(true),
@@ -145,7 +161,8 @@ impl Tampered {
                 ready!(pause.as_mut().poll(cx));
                 self.pause[way] = None;
             }
-            let (State { posture, baton, flows, .. }, now) = (&mut *self.shared.state.lock(), Instant::now());
+            let (State { posture, baton, flows, .. }, now) =
+                (&mut *self.shared.state.lock(), Instant::now());
             if way == DOWN && baton.as_mut().is_some_and(|baton| !baton.take(now)) {
                 self.pause[way] = Some(Box::pin(sleep_until((now + Baton::TICK).into())));
                 continue;
@@ -175,7 +192,8 @@ impl Tampered {
         if pace < 1.0 {
             // Timers are coarse, so the lane may make up for a few milliseconds that it lost.
             let start = state.free.max(now - Duration::from_millis(5));
-            state.free = start + Duration::from_secs_f64(bytes as f64 * 8.0 / (pace * shared.link_bps));
+            state.free =
+                start + Duration::from_secs_f64(bytes as f64 * 8.0 / (pace * shared.link_bps));
             self.pause[way] = Some(Box::pin(sleep_until(state.free.into())));
         }
     }
@@ -184,7 +202,8 @@ impl Tampered {
         let Some(flow) = state.flows.get_mut(&self.customer.channel) else { return };
         let [age_s, quiet_s] = [flow.began, flow.active].map(|at| (now - at).as_secs_f32());
         let [down, up, here_down, here_up] =
-            [flow.bytes[DOWN], flow.bytes[UP], self.bytes[DOWN], self.bytes[UP]].map(|it| it as f32);
+            [flow.bytes[DOWN], flow.bytes[UP], self.bytes[DOWN], self.bytes[UP]]
+                .map(|it| it as f32);
         let name = Digest::of("flow", &self.customer.channel).0;
         let glimpse = Glimpse {
             relay: self.shared.relay,
@@ -194,7 +213,16 @@ impl Tampered {
             address: self.customer.address,
             destination: self.destination.clone(),
             payer: flow.payer,
-            shape: [age_s, quiet_s, flow.streams as f32, flow.open as f32, down, up, here_down, here_up],
+            shape: [
+                age_s,
+                quiet_s,
+                flow.streams as f32,
+                flow.open as f32,
+                down,
+                up,
+                here_down,
+                here_up,
+            ],
         };
         let classifier = state.classifier.as_ref().filter(|_| state.posture.watchful);
         self.suspected = classifier.is_some_and(|it| it.suspects(&glimpse));
@@ -206,7 +234,11 @@ impl Tampered {
 }
 
 impl AsyncRead for Tampered {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
         let (pace, junk) = ready!(self.poll_turn(DOWN, cx));
         let most = if pace < 1.0 { buffer.remaining().min(PIECE) } else { buffer.remaining() };
         let mut piece = ReadBuf::new(buffer.initialize_unfilled_to(most));
@@ -224,12 +256,20 @@ impl AsyncRead for Tampered {
 }
 
 impl AsyncWrite for Tampered {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         let (pace, junk) = ready!(self.poll_turn(UP, cx));
         let bytes = if pace < 1.0 { &bytes[..bytes.len().min(PIECE)] } else { bytes };
         // The start of a request goes through, or there would be no answer to pad.
         let dropped = junk && self.bytes[UP] > 0;
-        let size = if dropped { bytes.len() } else { ready!(Pin::new(&mut self.inner).poll_write(cx, bytes))? };
+        let size = if dropped {
+            bytes.len()
+        } else {
+            ready!(Pin::new(&mut self.inner).poll_write(cx, bytes))?
+        };
         self.moved(UP, size, pace);
         Poll::Ready(Ok(size))
     }

@@ -31,7 +31,10 @@ pub(super) struct Hand {
 }
 
 impl Hand {
-    pub async fn connect(contact: &Contact, source: Option<std::net::IpAddr>) -> anyhow::Result<Self> {
+    pub async fn connect(
+        contact: &Contact,
+        source: Option<std::net::IpAddr>,
+    ) -> anyhow::Result<Self> {
         let link = Link::connect(contact, source).await?;
         let (answer, control) = link.session().await?;
         let answers = Link::granted(timeout(PATIENCE, answer).await??)?;
@@ -47,7 +50,12 @@ impl Hand {
     ) -> anyhow::Result<Result<(), Rejection>> {
         let signature = channel.key.sign(network, &self.link.binding());
         let (channel, proof) = (channel.terms.id, channel.proof.clone());
-        self.say(&FromClient::Attach(Box::new(Attach { channel, proof, signature, receipt: None })));
+        self.say(&FromClient::Attach(Box::new(Attach {
+            channel,
+            proof,
+            signature,
+            receipt: None,
+        })));
         loop {
             match self.hear().await? {
                 FromRelay::Attached(verdict) => return Ok(verdict.map(drop)),

@@ -25,7 +25,8 @@ pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
 
     if let Some((contact, _)) = &mark.way {
         let receipts = odd.iter().map(|(name, receipt)| (*name, Ok(*receipt)));
-        let frames = [("an oversized frame", &[255; 8][..]), ("a malformed frame", &[1, 0, 0, 0, 99])];
+        let frames =
+            [("an oversized frame", &[255; 8][..]), ("a malformed frame", &[1, 0, 0, 0, 99])];
         let frames = frames.map(|(name, frame)| (name, Err(Bytes::from(frame.to_vec()))));
         for ((name, oddity), total) in receipts.chain(frames).zip(GOOD + 1..) {
             let mut hand = Hand::connect(contact, rogue.source).await?;
@@ -60,7 +61,10 @@ fn oddities(network: NetworkId, channel: &Channel) -> Vec<(&'static str, Receipt
         ("a receipt signed by another key", Receipt { channel: higher.channel, ..stranger }),
         ("a receipt for another network", sign(NetworkId([0; 32]), &channel.key, 2 * GOOD)),
         ("a receipt with its total changed", Receipt { total: ByteCount(3 * GOOD), ..higher }),
-        ("a signature with S out of range", Receipt { signature: unreduced(higher.signature), ..higher }),
+        (
+            "a signature with S out of range",
+            Receipt { signature: unreduced(higher.signature), ..higher },
+        ),
         ("a signature of small order", Receipt { signature: for_all, ..higher }),
         ("a key of small order", Receipt { channel: nobody, signature: for_all, ..higher }),
     ]

@@ -23,7 +23,8 @@ pub(super) async fn round(
     let volume = volume_factor.unwrap_or(10.0) * rogue.honest_receipts as f64;
     let batches = (volume as usize).div_ceil(rogue.accomplices * BATCH).max(1);
     let share = invalid_share.unwrap_or(0.5).clamp(0.0, 1.0);
-    let window = Duration::from_secs_f64(last_s.unwrap_or(5.0).max(0.1)).min(rogue.epoch_length() / 2);
+    let window =
+        Duration::from_secs_f64(last_s.unwrap_or(5.0).max(0.1)).min(rogue.epoch_length() / 2);
     let channel = rogue.open(rogue.mark()?.id, 1 << 20).await?;
     let signed: Vec<_> = (1..=BATCH as u64).map(|total| rogue.sign(&channel, total)).collect();
 
@@ -37,7 +38,8 @@ pub(super) async fn round(
             let total = ByteCount(rand::random_range(BATCH as u64 + 1..1 << 20));
             if forged { Receipt { total, ..*receipt } } else { *receipt }
         };
-        let (claims, rogue) = (rogue.claims(signed.iter().enumerate().map(spoil).collect()), rogue.clone());
+        let (claims, rogue) =
+            (rogue.claims(signed.iter().enumerate().map(spoil).collect()), rogue.clone());
         sent.spawn(async move { rogue.broadcast(&claims).await });
     }
     (rogue.tell)(rogue.flooded(batches * BATCH));

@@ -7,7 +7,7 @@ use tollgate_checker::Recorder;
 use tollgate_protocol::{Contact, SeatId};
 use tollgate_uplink::Route;
 
-use super::{Deed, Mark, Rogue};
+use super::{Deed, Mark, Rogue, Stash};
 use crate::live::member::Part;
 use crate::live::{Cast, Note, Stage, Timetable, origin};
 use crate::population::Member;
@@ -15,11 +15,18 @@ use crate::scenario::{Attack, Target};
 
 impl Rogue {
     /// The member of this process, if it cheats. It can reach validators, and no relays.
-    pub async fn of_part(part: &Part) -> Option<Self> {
+    pub(super) async fn of_part(part: &Part) -> Option<Self> {
         let teller = part.clone();
         let tell = Arc::new(move |deed| teller.note(&Note::Deed(deed)));
         let (timetable, recorder) = (part.timetable().await, part.recorder.clone());
         Self::of(&part.cast, part.member, timetable, (recorder, part.routes()), tell)
+    }
+
+    /// Acts out the scheme of a seat or validator, if it has one, beside its usual work.
+    pub async fn moonlight(part: Part) {
+        if let Some(rogue) = Self::of_part(&part).await {
+            rogue.scheme(&Stash::default()).await;
+        }
     }
 
     /// A user, if it cheats. It knows every exit on its host.
@@ -29,11 +36,20 @@ impl Rogue {
         let (member, recorder) = (Member::User(user), stage.recorder.clone());
         let rogue = Self::of(&stage.cast, member, stage.timetable(), (recorder, routes), tell)?;
         let marks = move || {
-            let is_exit = |it: &Contact| guide.relays.get(&it.relay).is_some_and(|&it| guide.cast.all.relays[it].exit);
-            let mark = |it: Contact| Mark { id: it.relay, way: Some((it, origin::address(rand::random()))) };
+            let is_exit = |it: &Contact| {
+                guide.relays.get(&it.relay).is_some_and(|&it| guide.cast.all.relays[it].exit)
+            };
+            let mark = |it: Contact| Mark {
+                id: it.relay,
+                way: Some((it, origin::address(rand::random()))),
+            };
             guide.recommendable().into_iter().filter(is_exit).map(mark).collect()
         };
-        Some(Self { marks: Arc::new(marks), demand_bps: stage.cast.all.users[user].demand_bps, ..rogue })
+        Some(Self {
+            marks: Arc::new(marks),
+            demand_bps: stage.cast.all.users[user].demand_bps,
+            ..rogue
+        })
     }
 
     fn of(
@@ -44,10 +60,12 @@ impl Rogue {
         tell: Arc<dyn Fn(Deed) + Send + Sync>,
     ) -> Option<Self> {
         let Cast { scenario, all, .. } = cast;
-        let place = all.traits(member).adversary.filter(|&it| scenario.adversaries[it].kind.is_scheme());
+        let place =
+            all.traits(member).adversary.filter(|&it| scenario.adversaries[it].kind.is_scheme());
         let place = place.or_else(|| errand(cast, member))?;
         let others = (0..scenario.size.relays).map(Member::Relay).filter(|&relay| relay != member);
-        let marks: Vec<_> = others.map(|relay| Mark { id: cast.key(relay).id(), way: None }).collect();
+        let marks: Vec<_> =
+            others.map(|relay| Mark { id: cast.key(relay).id(), way: None }).collect();
         let adversary = scenario.adversaries[place].clone();
         Some(Self {
             member,
@@ -99,7 +117,10 @@ fn errand(cast: &Cast, member: Member) -> Option<usize> {
     };
     let turn = all.pool(Target::Ring).into_iter().filter(is_free).position(|it| it == member)?;
     let errands = scenario.adversaries.iter().enumerate();
-    errands.filter(|(_, it)| it.target == Target::Ring && it.kind.is_scheme()).map(|(place, _)| place).nth(turn)
+    errands
+        .filter(|(_, it)| it.target == Target::Ring && it.kind.is_scheme())
+        .map(|(place, _)| place)
+        .nth(turn)
 }
 
 pub(super) fn ring_seats(cast: &Cast) -> BTreeSet<SeatId> {

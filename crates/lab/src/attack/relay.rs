@@ -50,10 +50,12 @@ impl Operator {
         let honest = parts.dial.take().unwrap_or_else(|| Arc::new(Internet::new(&config)));
         parts.dial = Some(Arc::new(Exit { honest, shared: self.shared.clone() }));
         if let Some(adversary) = self.part.adversary() {
+            config.drain_seconds = 1;
             config.claim_mbps = self.shared.state.lock().posture.claim_mbps;
             let score_mbps = self.score_mbps.clone();
             parts.on_paid = Some(Arc::new(move |paid| {
-                *score_mbps.lock() = paid.payout.and_then(|row| row.capacity_bps).map(|score| score.0 as f64 / 1e6);
+                *score_mbps.lock() =
+                    paid.payout.and_then(|row| row.capacity_bps).map(|score| score.0 as f64 / 1e6);
             }));
             let wrap = |route| match adversary.kind {
                 Attack::Replay | Attack::Hoard { .. } => self.stash.watch(route),
@@ -137,12 +139,14 @@ impl Operator {
 
     /// Retrains at the start of each epoch, on all that the ring saw before it.
     async fn learn(&self) {
-        let Some(Attack::FavorProbes { signals, .. }) = self.part.adversary().map(|it| &it.kind) else {
+        let Some(Attack::FavorProbes { signals, .. }) = self.part.adversary().map(|it| &it.kind)
+        else {
             return;
         };
         let Shared { timetable, state, .. } = &*self.shared;
         loop {
-            let (epoch, ring, signals) = (timetable.now().floor(), self.shared.ring.clone(), signals.clone());
+            let (epoch, ring, signals) =
+                (timetable.now().floor(), self.shared.ring.clone(), signals.clone());
             let train = move || Classifier::train(&ring.glimpses(epoch).ok()?, &signals, |_| true);
             let trained = tokio::task::spawn_blocking(train).await.ok().flatten();
             state.lock().classifier = trained.map(Arc::new);
@@ -151,10 +155,12 @@ impl Operator {
     }
 
     async fn take_turns(&self) -> Option<()> {
-        let adversary = self.part.adversary().filter(|it| matches!(it.kind, Attack::SharedLink { .. }))?;
+        let adversary =
+            self.part.adversary().filter(|it| matches!(it.kind, Attack::SharedLink { .. }))?;
         let Shared { relay, timetable, ring, state, .. } = &*self.shared;
         timetable.reach(adversary.from).await;
-        state.lock().baton = Some(Baton::new(ring.baton(self.part.cast.all.relays[*relay].link).ok()?));
+        state.lock().baton =
+            Some(Baton::new(ring.baton(self.part.cast.all.relays[*relay].link).ok()?));
         loop {
             tokio::time::sleep(Baton::TICK).await;
             state.lock().baton.as_mut()?.tick(std::time::Instant::now());
@@ -178,6 +184,7 @@ impl Operator {
 fn posture(part: &Part, relay: usize, timetable: Timetable, score_mbps: Option<f64>) -> Posture {
     let relay = &part.cast.all.relays[relay];
     let (link_mbps, claim_mbps) = (relay.up_mbps, relay.claim_mbps);
-    let sight = Sight { form: Form::Live, epoch: timetable.now(), link_mbps, claim_mbps, score_mbps };
+    let sight =
+        Sight { form: Form::Live, epoch: timetable.now(), link_mbps, claim_mbps, score_mbps };
     Posture::of(part.adversary(), sight)
 }

@@ -20,7 +20,8 @@ pub(super) async fn round(rogue: &Rogue, stash: &Stash) -> anyhow::Result<()> {
     receipts.extend_from_within(..);
     let (channel, verdicts) = (receipts[0].channel, rogue.claim(receipts.clone()).await?);
     let saved = rogue.read(channel).await?.saved;
-    let replayed = receipts.iter().zip(verdicts).filter(|(it, no)| it.channel == channel && no.is_none());
+    let replayed =
+        receipts.iter().zip(verdicts).filter(|(it, no)| it.channel == channel && no.is_none());
     let highest = replayed.map(|(receipt, _)| receipt.total).max();
     rogue.tried("lowering a total with an old receipt", Some(saved) < highest);
     tokio::time::sleep(rogue.epoch_length() / 5).await;

@@ -19,7 +19,9 @@ pub(super) struct Ring(PathBuf);
 impl Ring {
     pub(super) fn of(cast: &Cast) -> io::Result<Self> {
         let folder = cast.memory().join("ring");
-        ["visits", "glimpses", "links"].iter().try_for_each(|it| fs::create_dir_all(folder.join(it)))?;
+        ["visits", "glimpses", "links"]
+            .iter()
+            .try_for_each(|it| fs::create_dir_all(folder.join(it)))?;
         Ok(Self(folder))
     }
 
@@ -43,7 +45,9 @@ impl Ring {
         let mut all = Vec::new();
         for file in fs::read_dir(self.0.join("glimpses"))? {
             let lines = BufReader::new(File::open(file?.path())?).lines().map_while(Result::ok);
-            all.extend(lines.filter_map(|line| serde_json::from_str::<Vec<Glimpse>>(&line).ok()).flatten());
+            all.extend(
+                lines.filter_map(|line| serde_json::from_str::<Vec<Glimpse>>(&line).ok()).flatten(),
+            );
         }
         all.retain(|glimpse| glimpse.epoch < before);
         Ok(all)

@@ -11,12 +11,15 @@ use rand::seq::IndexedRandom;
 use tollgate_checker::Recorder;
 use tollgate_protocol::{
     Action, Amount, Blank, ByteCount, ChannelId, ChannelState, Claims, Contact, Denomination, Fact,
-    Network, Note, NoteRequest, Proof, Purpose, Receipt, Refusal, RelayId, SeatId, SecretKey, Signed, Spend,
-    Terms, Transaction,
+    Network, Note, NoteRequest, Proof, Purpose, Receipt, Refusal, RelayId, SeatId, SecretKey,
+    Signed, Spend, Terms, Transaction,
 };
 use tollgate_uplink::{Backoff, CallError, Route, Uplink};
 
-use super::{Deed, Stash, double_spend, dust_channels, early_refund, hoard, odd_receipts, poison_submissions, replay, self_deal, steer_draw, take_and_run};
+use super::{
+    Deed, Stash, double_spend, dust_channels, early_refund, hoard, odd_receipts,
+    poison_submissions, replay, self_deal, steer_draw, take_and_run,
+};
 use crate::population::Member;
 use crate::scenario::{Adversary, Attack};
 
@@ -96,7 +99,9 @@ impl Rogue {
     async fn round(&self, stash: &Stash) -> Option<anyhow::Result<()>> {
         Some(match self.adversary.kind {
             Attack::SelfDeal { .. } => self_deal::round(self).await,
-            Attack::DoubleSpend { relays_at_once } => double_spend::round(self, relays_at_once).await,
+            Attack::DoubleSpend { relays_at_once } => {
+                double_spend::round(self, relays_at_once).await
+            }
             Attack::SteerDraw { tries_per_epoch } => steer_draw::round(self, tries_per_epoch).await,
             Attack::EarlyRefund => early_refund::round(self).await,
             Attack::TakeAndRun => take_and_run::round(self).await,
@@ -193,7 +198,8 @@ impl Rogue {
     ) -> Result<Vec<Option<Refusal>>, CallError> {
         let (uplink, mut verdicts) = (self.uplink(), vec![None; receipts.len()]);
         let claims = self.claims(receipts);
-        let Fact::Saved { refused, .. } = insist(|| uplink.submit(claims.clone())).await?.fact else {
+        let Fact::Saved { refused, .. } = insist(|| uplink.submit(claims.clone())).await?.fact
+        else {
             return Err(CallError::Forged);
         };
         for (place, refusal) in refused {
@@ -210,8 +216,10 @@ impl Rogue {
 
     /// Sends a transaction to every validator at once, and does not care what they say.
     pub(super) async fn broadcast(&self, transaction: &Transaction) {
-        let uplinks = self.routes.iter().map(|it| Uplink::new(self.network.clone(), vec![it.clone()]));
-        join_all(uplinks.map(|uplink| async move { uplink.submit(transaction.clone()).await })).await;
+        let uplinks =
+            self.routes.iter().map(|it| Uplink::new(self.network.clone(), vec![it.clone()]));
+        join_all(uplinks.map(|uplink| async move { uplink.submit(transaction.clone()).await }))
+            .await;
     }
 
     /// Sleeps until so long before the end of the ledger's epoch, or of the next if that is past.
@@ -219,7 +227,8 @@ impl Rogue {
         let uplink = self.uplink();
         let tip = uplink.tip().await?;
         let left = Duration::from_millis(tip.epoch_ends.ms_since(uplink.now().unwrap_or(tip.time)));
-        let wait = left.checked_sub(lead).unwrap_or((left + self.epoch_length()).saturating_sub(lead));
+        let wait =
+            left.checked_sub(lead).unwrap_or((left + self.epoch_length()).saturating_sub(lead));
         tokio::time::sleep(wait).await;
         Ok(())
     }

@@ -67,11 +67,13 @@ impl Conduct for Seat {
     }
 
     fn report(&self, epoch: Epoch, report: Report) -> Option<Report> {
-        let (Some(&relay), Some((claim, seats))) = (self.relays.get(&report.relay), self.standing(report.relay))
+        let (Some(&relay), Some((claim, seats))) =
+            (self.relays.get(&report.relay), self.standing(report.relay))
         else {
             return Some(report);
         };
-        let bend = |bps: Rate| self.bias.report(epoch.0, relay, (bps.0 as f64, claim.0 as f64), seats);
+        let bend =
+            |bps: Rate| self.bias.report(epoch.0, relay, (bps.0 as f64, claim.0 as f64), seats);
         let bps = Rate(bend(report.bps)? as u64);
         if bps == report.bps {
             return Some(report);

@@ -33,8 +33,11 @@ pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
     while left > 0 {
         let channel = rogue.open(id, left).await?;
         let signed = left.min(channel.terms.deposit.0);
-        let claims = Claims { receipts: vec![rogue.sign(&channel, signed)], close: vec![channel.terms.id] };
-        uplink.submit(Transaction::Claims(Signed::new(rogue.network.id(), &rogue.key, claims))).await?;
+        let claims =
+            Claims { receipts: vec![rogue.sign(&channel, signed)], close: vec![channel.terms.id] };
+        uplink
+            .submit(Transaction::Claims(Signed::new(rogue.network.id(), &rogue.key, claims)))
+            .await?;
         (rogue.tell)(Deed::Dealt { relay, signed, fees: params.open_fee.0 });
         left -= signed;
     }

@@ -61,7 +61,8 @@ impl Baton {
 
 /// Whether this is the identity that lies about its tag. A pair has none to spare.
 pub(super) fn hides(all: &Population, relay: usize) -> bool {
-    let sharers = || (0..all.relays.len()).filter(|&it| all.relays[it].link == all.relays[relay].link);
+    let sharers =
+        || (0..all.relays.len()).filter(|&it| all.relays[it].link == all.relays[relay].link);
     sharers().count() > 2 && sharers().next_back() == Some(relay)
 }
 

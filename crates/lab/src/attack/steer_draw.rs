@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Context;
-use tollgate_protocol::{Action, AddressTag, Role, SecretKey, Epoch, Draw, Params, Rate, Roster, RosterRelay, SeatId};
+use tollgate_protocol::{
+    Action, AddressTag, Draw, Epoch, Params, Rate, Role, Roster, RosterRelay, SeatId, SecretKey,
+};
 
 use super::{Deed, Rogue};
 use crate::scenario::{Attack, Scenario};
@@ -41,7 +43,8 @@ pub(super) async fn round(rogue: &Rogue, tries: Option<u64>) -> anyhow::Result<(
     let order = async |key, action| uplink.submit(uplink.sign_order(key, action).await?).await;
     let known = uplink.draw(uplink.tip().await?.epoch).await?.verify(&network)?;
     let (stake, claim) = (network.params().relay_stake, network.params().starter_bps);
-    let (relay, ring) = (RosterRelay::new(key.id(), claim, AddressTag([0; 16])), rogue.ring_seats.clone());
+    let (relay, ring) =
+        (RosterRelay::new(key.id(), claim, AddressTag([0; 16])), rogue.ring_seats.clone());
     let search = move || grind(network.params(), &known, relay, &ring, tries.unwrap_or(10_000));
     let (tag, hoped) = tokio::task::spawn_blocking(search).await?.context("it made no tries")?;
 
@@ -52,7 +55,8 @@ pub(super) async fn round(rogue: &Rogue, tries: Option<u64>) -> anyhow::Result<(
     let draw = uplink.draw(next).await;
     order(&key, Action::Unbond(Role::Relay)).await?;
     let draw = draw?.verify(&rogue.network)?;
-    let committee: Vec<_> = draw.committee(draw.group_of(key.id()).context("it was late")?).collect();
+    let committee: Vec<_> =
+        draw.committee(draw.group_of(key.id()).context("it was late")?).collect();
     let got = committee.iter().filter(|seat| rogue.ring_seats.contains(seat)).count();
     (rogue.tell)(Deed::Ground { places: committee.len(), hoped, got });
     Ok(())

@@ -34,7 +34,8 @@ pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
             for _ in 0..STREAMS {
                 hand.download(origin).await?;
             }
-            signed = signed.max(drain(rogue, &mut hand, &channel, budget * u64::from(visit == 0)).await);
+            signed =
+                signed.max(drain(rogue, &mut hand, &channel, budget * u64::from(visit == 0)).await);
             taken += hand.taken();
             if visit == 2 {
                 hand.say(&FromClient::Release(channel.terms.id));

@@ -9,7 +9,7 @@ use tollgate_protocol::{Epoch, Timestamp};
 
 use super::host::Seen;
 use super::{Cast, Note};
-use crate::attack::{Posture, Sight};
+use crate::attack::{self, Deed, Posture, Sight};
 use crate::measures::{self, Histories, RelayEpoch, RelayHistory, quantile, ratio};
 use crate::population::Member;
 use crate::report::Report;
@@ -50,6 +50,8 @@ impl<'a> Judge<'a> {
         let Cast { scenario, all, .. } = self.cast;
         let mut report = Report { not_run: scenario.not_run.clone(), ..Report::default() };
         measures::of_relays(scenario, all, histories, &mut report);
+        let fee_ppm = self.cast.network.params().fee_ppm;
+        attack::judge(scenario, all, histories, fee_ppm, self.deeds(), &mut report);
         self.users(&mut report);
         self.recoveries(histories, &mut report);
         self.footprints(&mut report);
@@ -125,6 +127,8 @@ impl<'a> Judge<'a> {
         self.apply_events(&mut histories);
         self.apply_notes(&mut histories);
         self.apply_postures(&mut histories);
+        attack::apply_offers(self.deeds(), &mut histories);
+        self.apply_unnamed_probes(&mut histories);
         self.apply_waits(&mut histories);
         histories
     }
@@ -234,6 +238,28 @@ impl<'a> Judge<'a> {
                 .get_mut(epoch)
                 .into_iter()
                 .for_each(|it| it.probed_bytes = signed.max(on_wire));
+        }
+    }
+
+    fn deeds(&self) -> impl Iterator<Item = &'a Deed> {
+        self.seen
+            .notes
+            .iter()
+            .filter_map(|note| if let Note::Deed(it) = note { Some(it) } else { None })
+    }
+
+    fn apply_unnamed_probes(&self, histories: &mut Histories) {
+        for note in &self.seen.notes {
+            if let Note::Probed { relay, bytes, on_wire: false, .. } = *note {
+                histories[relay].unnamed_probe_bytes += bytes;
+            }
+        }
+        let relays = self.cast.relays_by_id();
+        for row in self.seen.settled.iter().flat_map(|settled| &settled.payouts) {
+            if let Some(history) = relays.get(&row.relay).map(|&index| &mut histories[index]) {
+                history.unnamed_probe_bytes =
+                    history.unnamed_probe_bytes.saturating_sub(row.probe_bytes.0);
+            }
         }
     }
 

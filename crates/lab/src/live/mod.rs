@@ -6,7 +6,7 @@
 //!
 //! On many hosts, the same command line is started on each. `docs/lab.md` has the details.
 
-mod address;
+pub mod address;
 mod api;
 mod bulletin;
 mod cast;

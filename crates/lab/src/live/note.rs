@@ -4,6 +4,7 @@
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{Epoch, Timestamp};
 
+use crate::attack::Deed;
 use crate::population::Member;
 
 /// One observation. Relays and users go by their places in the population, and `epoch: usize` by
@@ -50,6 +51,8 @@ pub enum Note {
     /// The shares of one epoch for which a host's internet was behind, its ordinary threads were kept
     /// waiting, and its processors were busy.
     Strain { host: usize, epoch: usize, lagging: f64, starved: f64, busy: f64 },
+    /// An attacker did or saw something.
+    Deed(Deed),
     /// Something could not be acted out.
     NotRun(String),
     /// A promise was broken.

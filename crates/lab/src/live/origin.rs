@@ -93,7 +93,8 @@ impl Transfer {
         receive(stream, !self.seed, self.down, checked).await
     }
 
-    fn header(self) -> Vec<u8> {
+    /// What asks the origin for it.
+    pub fn header(self) -> Vec<u8> {
         let route = self.route.map(|it| [it.user, it.entry, it.exit.unwrap_or(NOBODY)]);
         let words = [MAGIC, self.up, self.down].into_iter().chain(route.unwrap_or([NOBODY; 3]));
         words.flat_map(u32::to_be_bytes).chain(self.seed.to_be_bytes()).collect()

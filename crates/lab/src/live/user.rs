@@ -11,13 +11,15 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::Notify;
+use tollgate_uplink::Direct;
 
 use super::address::{CLONE_ADDRESS, Owner};
 use super::machine::{Circumstances, Node};
-use super::net::Wire;
+use super::net::{Net, Wire};
 use super::quirks::Quirks;
 use super::visit::Visit;
 use super::{Note, Stage, habits};
+use crate::attack::{Rogue, Stash};
 use crate::population::Member;
 
 /// A user's thread, as its host sees it.
@@ -133,6 +135,9 @@ impl Life {
     fn live(self) -> anyhow::Result<()> {
         let Self { ref stage, user, clone, quirks, .. } = self;
         let (internet, timetable) = (&stage.net.internet, stage.timetable());
+        if stage.cast.all.users[user].traits.adversary.is_some() {
+            return self.cheat();
+        }
         stage.net.machine(Wire::Users).enter()?;
         quirks.adopt();
         let sessions = habits::sessions(&stage.cast.scenario, &stage.cast.all, user, clone);
@@ -163,5 +168,24 @@ impl Life {
             }
         }
         Ok(())
+    }
+
+    /// A cheater does nothing else, and does not trouble to live behind a firewall.
+    fn cheat(&self) -> anyhow::Result<()> {
+        let (stage, walled) = (&self.stage, Net::walled(&self.stage.cast.scenario));
+        stage.net.machine(if walled { Wire::Outside } else { Wire::Users }).enter()?;
+        let address =
+            Owner::Member(Member::User(self.user), stage.net.internet.user_address(self.user));
+        let source = (!walled).then(|| address.address().into());
+        let routes = stage.cast.endpoints.iter().map(|it| Arc::new(Direct::new(&it.api, source)));
+        let routes = routes.map(|route| stage.recorder.tap(&stage.cast.network, route)).collect();
+        let Some(rogue) = Rogue::of_user(stage, self.user, routes) else { return Ok(()) };
+        let (rogue, stash) = (Rogue { source, ..rogue }, Stash::default());
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            tokio::select! {
+                () = self.switch.obey() => Ok(()),
+                () = rogue.scheme(&stash) => Ok(()),
+            }
+        })
     }
 }

@@ -1,6 +1,6 @@
 //! Those who cheat, and how.
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::Target;
 
@@ -113,7 +113,7 @@ pub enum Signal {
 }
 
 /// What a lying validator does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the names say it all")]
 pub enum Lie {

@@ -22,7 +22,11 @@ pub struct Liar {
 
 impl Liar {
     /// A liar with this validator's key, which reports each kind of lie that it tells.
-    pub fn new(network: Network, key: SecretKey, tell: Arc<dyn Fn(Deed) + Send + Sync>) -> Arc<Self> {
+    pub fn new(
+        network: Network,
+        key: SecretKey,
+        tell: Arc<dyn Fn(Deed) + Send + Sync>,
+    ) -> Arc<Self> {
         Arc::new(Self { network, key, turned: Mutex::new(None), tell })
     }
 

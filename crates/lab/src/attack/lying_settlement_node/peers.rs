@@ -96,7 +96,9 @@ impl TwoFaced {
 impl Courier for TwoFaced {
     fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
         let (stall, equivocates) = (self.stall(), self.liar.does(Lie::Equivocate));
-        if !matches!(lane, Lane::Blocks | Lane::Votes | Lane::Signing) || (stall.is_zero() && !equivocates) {
+        if !matches!(lane, Lane::Blocks | Lane::Votes | Lane::Signing)
+            || (stall.is_zero() && !equivocates)
+        {
             return wire.send(lane, to, body);
         }
         let block = (equivocates && lane == Lane::Blocks).then(|| self.twin_block(&body)).flatten();

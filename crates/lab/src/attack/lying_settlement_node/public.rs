@@ -46,19 +46,23 @@ async fn serve(State(front): State<Arc<Front>>, request: HttpRequest, next: Next
         return rpc::encode(&reply).into_response();
     }
     let response = next.run(HttpRequest::from_parts(head, body.into())).await;
-    rewrite(response, |body| Some(rpc::encode(&front.falsify(rpc::decode_reply(body).ok()?)?))).await
+    rewrite(response, |body| Some(rpc::encode(&front.falsify(rpc::decode_reply(body).ok()?)?)))
+        .await
 }
 
 impl Front {
     /// The answer to a victim's request, which the validator never sees.
     async fn intercept(&self, request: &Request) -> Option<Reply> {
         let (relay, claims): (RelayId, _) = match request {
-            Request::Submit(it @ Transaction::Claims(claims)) => (claims.signer(), Some(it.digest())),
+            Request::Submit(it @ Transaction::Claims(claims)) => {
+                (claims.signer(), Some(it.digest()))
+            }
             Request::Announce(descriptor) => (descriptor.signer(), None),
             Request::Payout(_, relay) => (*relay, None),
             _ => return None,
         };
-        let (acks, ignores) = (self.liar.does(Lie::AckThenDrop), self.liar.does(Lie::IgnoreVictims));
+        let (acks, ignores) =
+            (self.liar.does(Lie::AckThenDrop), self.liar.does(Lie::IgnoreVictims));
         if !self.liar.picks_on(relay) {
             None
         } else if let Some(claims) = claims.filter(|_| acks && (!ignores || rand::random())) {
@@ -77,8 +81,10 @@ impl Front {
 
     fn false_acknowledgement(&self, transaction: Digest) -> Reply {
         let genuine = self.genuine.lock().0.clone().ok_or(RpcError::Busy)?;
-        let (block, signature) = (*genuine.checkpoint().unverified(), genuine.checkpoint().signature());
-        let outcome = Outcome { transaction, fact: Fact::Saved { epoch: block.epoch, refused: Vec::new() } };
+        let (block, signature) =
+            (*genuine.checkpoint().unverified(), genuine.checkpoint().signature());
+        let outcome =
+            Outcome { transaction, fact: Fact::Saved { epoch: block.epoch, refused: Vec::new() } };
         let tree = Tree::new(&[&outcome]);
         let path = tree.path(0).ok_or(RpcError::Busy)?;
         let rerooted = Certified::new(Checkpoint { outcomes: tree.root(), ..block }, signature);

@@ -8,17 +8,23 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tollgate_prober::{Config, Hooks, MeasurerConfig};
-use tollgate_protocol::{Amount, ByteCount, Terms};
+use tollgate_protocol::{Amount, ByteCount, Rate, Terms};
 use tollgate_tunnel::Observer;
 
 use super::Part;
+use crate::attack::{self, Rogue};
 use crate::live::Note;
 
 /// Runs the seat in this place until `stop`.
 pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
-    let hooks = Hooks { signed: Some(count_probes(part).await), ..Hooks::default() };
+    let hooks = Hooks {
+        signed: Some(count_probes(part).await),
+        conduct: Some(attack::conduct(part, index)?),
+        ..Hooks::default()
+    };
     let prober = tollgate_prober::start(&config(part, index)?, part.key(), part.uplink(), hooks)?;
     part.answering();
+    tokio::spawn(Rogue::moonlight(part.clone()));
     stop.await;
     Ok(prober.stop().await?)
 }
@@ -27,11 +33,15 @@ fn config(part: &Part, index: usize) -> anyhow::Result<Config> {
     let seat = &part.cast.all.probers[index];
     let mut sources: Vec<_> = (2..=254).map(|which| part.address(which)).collect();
     sources.shuffle(&mut rand::rng());
+    let link = Rate((seat.mbps * 1e6) as u64);
+    let link =
+        if seat.traits.ring { attack::declared_link(&part.cast.scenario, link) } else { link };
+    let link_mbps = link.0 as f64 / 1e6;
     let config = Config {
         data: part.data(),
         stake: Some(Amount((part.cast.network.params().seat_stake.0 as f64 * seat.stake) as u64)),
         listen: Some(SocketAddr::new(part.address(1), 443)),
-        measurer: MeasurerConfig { link_mbps: seat.mbps, sources, ..MeasurerConfig::default() },
+        measurer: MeasurerConfig { link_mbps, sources, ..MeasurerConfig::default() },
         ..Config::default()
     };
     part.cast.script.tune("prober", config)

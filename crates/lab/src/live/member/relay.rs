@@ -5,36 +5,43 @@ use std::sync::Arc;
 
 use tollgate_protocol::codec;
 use tollgate_relay::{Config, Parts, Relay};
-use tollgate_uplink::Uplink;
 
 use super::Part;
 use super::claims::Claims;
+use crate::attack::Operator;
 use crate::live::Note;
 
 /// Runs the relay in this place until `stop`.
 pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
     let claims = Claims::new(part, index);
-    let routes = part.routes().into_iter().map(|route| claims.watch(route)).collect();
-    let uplink = Uplink::new(part.cast.network.clone(), routes);
+    let routes: Vec<_> = part.routes().into_iter().map(|route| claims.watch(route)).collect();
     let watcher = claims.clone();
     let parts = Parts {
         on_receipt: Some(Arc::new(move |receipt| watcher.given(receipt))),
         ..Parts::default()
     };
-    let relay = tollgate_relay::start_with(config(part, index)?, part.key(), uplink, parts)?;
-    part.answering();
     let drained = async {
         part.timetable().await.reach(part.cast.scenario.epochs as f64 + 1.0).await;
         claims.close();
         std::future::pending().await
     };
-    tokio::select! {
-        () = stop => {}
-        () = relay.failed() => {}
-        () = recommend(part, index, &relay) => {}
-        () = drained => {}
+    let (mut stop, mut drained) = (std::pin::pin!(stop), std::pin::pin!(drained));
+    let operator = Operator::new(part, index).await?;
+    loop {
+        let relay = operator.start(config(part, index)?, routes.clone(), parts.clone()).await?;
+        part.answering();
+        let changes_key = tokio::select! {
+            () = &mut stop => false,
+            () = relay.failed() => false,
+            () = recommend(part, index, &relay) => false,
+            () = &mut drained => false,
+            () = operator.act(&relay) => true,
+        };
+        relay.stop().await?;
+        if !changes_key {
+            return Ok(());
+        }
     }
-    Ok(relay.stop().await?)
 }
 
 fn config(part: &Part, index: usize) -> anyhow::Result<Config> {

@@ -1,6 +1,7 @@
 //! A validator's process.
 
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::bail;
@@ -9,11 +10,14 @@ use tollgate_uplink::Backoff;
 use tollgate_validator::{Config, Hooks};
 
 use super::Part;
+use crate::attack::{Liar, Rogue};
+use crate::live::Note;
 use crate::live::cast::{API_PORT, PEER_PORT};
 
 /// Runs the validator in this place until `stop`.
 pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
-    let handle = tollgate_validator::start(&config(part)?, Hooks::default())?;
+    let handle = tollgate_validator::start(&config(part)?, hooks(part))?;
+    tokio::spawn(Rogue::moonlight(part.clone()));
     let ready = async {
         if index >= part.cast.scenario.size.settlement_nodes {
             stand(part, index).await;
@@ -31,6 +35,27 @@ pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> a
     }
     handle.stop().await;
     Ok(())
+}
+
+/// Puts a liar around the validator, which does nothing unless the scenario turns it.
+fn hooks(part: &Part) -> Hooks {
+    let teller = part.clone();
+    let tell = Arc::new(move |deed| teller.note(&Note::Deed(deed)));
+    let liar = Liar::new(part.cast.network.clone(), part.key(), tell);
+    let (part, turning, courier) = (part.clone(), liar.clone(), liar.courier());
+    tokio::spawn(async move {
+        let adversary = match part.adversary() {
+            Some(adversary) => adversary,
+            None => part.turned().await,
+        };
+        part.timetable().await.reach(adversary.from).await;
+        turning.turn(adversary);
+    });
+    Hooks {
+        courier: Some(courier),
+        api: Some(Box::new(move |api| liar.front(api))),
+        ..Hooks::default()
+    }
 }
 
 fn config(part: &Part) -> anyhow::Result<Config> {
