@@ -152,11 +152,18 @@ impl World {
         let mut votes = Vec::new();
         for (seat, figure) in self.seats.iter().zip(1..) {
             let bps = Rate(unit.0 * figure);
-            let reports = Reports { epoch, reports: vec![Report { relay, bps, channels: vec![] }] };
+            let report = Report { bps, ..Report::failed(relay, Finding::Measured, 0) };
+            let reports = Reports { epoch, revealed: None, reports: vec![report] };
             let reports = Transaction::Reports(Signed::new(self.network(), seat, reports));
             self.recorder.request(&Request::Submit(reports));
             let bps = if self.bug == Bug::InventsVotes { Rate::mbps(9) } else { bps };
-            votes.push(Vote { seat: seat.id(), bps });
+            votes.push(Vote {
+                seat: seat.id(),
+                bps,
+                finding: Finding::Measured,
+                audit_bps: None,
+                at_ms: 0,
+            });
         }
         let capacity_bps = match self.bug {
             Bug::TakesBestVote => Some(votes[5].bps),
@@ -164,7 +171,8 @@ impl World {
             _ => Some(votes[4].bps),
         };
         let committee = self.seats.iter().map(SecretKey::id).collect();
-        Measurement { relay, committee, reports: votes, capacity_bps }
+        let (reason, claim_bps, before) = (Reason::Majority, Rate::mbps(50), Track::default());
+        Measurement { relay, committee, reports: votes, capacity_bps, reason, claim_bps, before }
     }
 
     fn settle(&mut self, epoch: Epoch) {

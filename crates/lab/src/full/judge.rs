@@ -154,7 +154,7 @@ impl Judge {
                 epochs,
                 delivered_bytes,
                 direct_bytes: delivered_bytes,
-                honest_saved_bytes: 0,
+                ..RelayHistory::default()
             }
         };
         let mut seen: Histories = (0..world.relays.len()).map(history).collect();

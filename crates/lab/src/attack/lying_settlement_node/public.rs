@@ -24,11 +24,13 @@ use crate::scenario::Lie;
 struct Front {
     liar: Arc<Liar>,
     /// A real acknowledgement and a real payout, to make false ones from.
-    genuine: Mutex<(Option<Proof>, Option<Box<RowProof<Payout>>>)>,
+    acknowledgement: Mutex<Option<Proof>>,
+    payout: Mutex<Option<Box<RowProof<Payout>>>>,
 }
 
 pub(super) fn front(liar: Arc<Liar>, api: Router) -> Router {
-    api.layer(from_fn_with_state(Arc::new(Front { liar, genuine: Mutex::default() }), serve))
+    let (acknowledgement, payout) = Default::default();
+    api.layer(from_fn_with_state(Arc::new(Front { liar, acknowledgement, payout }), serve))
 }
 
 async fn serve(State(front): State<Arc<Front>>, request: HttpRequest, next: Next) -> HttpResponse {
@@ -80,7 +82,7 @@ impl Front {
     }
 
     fn false_acknowledgement(&self, transaction: Digest) -> Reply {
-        let genuine = self.genuine.lock().0.clone().ok_or(RpcError::Busy)?;
+        let genuine = self.acknowledgement.lock().clone().ok_or(RpcError::Busy)?;
         let (block, signature) =
             (*genuine.checkpoint().unverified(), genuine.checkpoint().signature());
         let outcome =
@@ -101,11 +103,11 @@ impl Front {
         let lies = self.liar.does(Lie::ServeFalsePayouts);
         let lie = match reply.ok()? {
             Response::Proof(proof) if matches!(proof.unverified().fact, Fact::Saved { .. }) => {
-                self.genuine.lock().0 = Some(proof);
+                *self.acknowledgement.lock() = Some(proof);
                 return None;
             }
             Response::Payout(proof) if lies => {
-                let earlier = self.genuine.lock().1.replace(proof.clone());
+                let earlier = self.payout.lock().replace(proof.clone());
                 let (row, path, summary): (Payout, Path, Certified<EpochSummary>) =
                     borsh::from_slice(&codec::encode(&proof)).ok()?;
                 let altered = Box::new(RowProof::new(inflate(row), path, summary));
