@@ -14,11 +14,10 @@ use commonware_codec::{Copying, DecodeExt, Encode};
 use commonware_consensus::simplex::types::{Finalize, Notarize, Proposal};
 use commonware_cryptography::Digestible;
 use commonware_cryptography::blake3::Digest;
-use commonware_utils::ordered::Set;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tollgate_engine::Timing;
-use tollgate_engine::wire::{self, Courier, Framed, Lane, Scheme, Transport, Vote};
+use tollgate_engine::wire::{Courier, Framed, Lane, Scheme, Transport, Vote};
+use tollgate_engine::{Committee, Timing};
 use tollgate_protocol::ValidatorId;
 
 use super::Liar;
@@ -60,9 +59,8 @@ impl TwoFaced {
     fn twin_vote(&self, body: &Bytes) -> Option<Bytes> {
         let (era, vote) = body.split_first_chunk::<8>()?;
         // A signature does not cover the signer's place, so a committee of one can make it.
-        let alone = Set::from_iter_dedup(wire::peer_key(self.liar.key.id()));
-        let namespace = wire::vote_namespace(self.liar.network.id());
-        let scheme = Scheme::signer(&namespace, alone, wire::signing_key(&self.liar.key))?;
+        let alone = Committee::new(&[self.liar.key.id()])?;
+        let scheme = Scheme::signer(self.liar.network.id(), &alone, &self.liar.key)?;
         let twin = |proposal: Proposal<Digest>| {
             let twins = self.twins.lock();
             let (_, payload) = *twins.iter().find(|(own, _)| *own == proposal.payload)?;
