@@ -209,7 +209,9 @@ fn assemble(
         id,
         token: session::token_digest(format!("Bearer {}", identity.knock).as_bytes()),
         identity,
-        scheduler: parts.scheduler.clone().unwrap_or_else(|| Arc::new(Fair::new(config.limit()))),
+        scheduler: parts.scheduler.clone().unwrap_or_else(|| {
+            Arc::new(Fair::new(config.limit()).with_bursts(!uplink.network().params().together))
+        }),
         dial: parts.dial.clone().unwrap_or_else(|| Arc::new(Internet::new(&config))),
         decoy: Decoy::new(&key, home),
         credit,

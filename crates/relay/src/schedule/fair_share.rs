@@ -47,6 +47,8 @@ pub(super) struct LaneId(u64);
 #[derive(Debug)]
 pub(super) struct FairShare {
     pace: Pace,
+    /// Off where a committee probes at once, and needs equal shares.
+    pub bursts: bool,
     joined: u64,
     lanes: HashMap<LaneId, Lane>,
     /// The head, and those that may burst after it. New channels stand before returning ones.
@@ -87,6 +89,7 @@ impl FairShare {
         let link = Bucket::full(speed, speed * SLACK_SECONDS, now);
         Self {
             pace: Pace { limit, score: None, is_over_cap: false },
+            bursts: true,
             joined: 0,
             lanes: HashMap::new(),
             line: VecDeque::new(),
@@ -194,6 +197,9 @@ impl FairShare {
 
     /// The lane that may burst now, after those whose bursts are over have left the line.
     fn head(&mut self, now: Instant) -> Option<LaneId> {
+        if !self.bursts {
+            self.line.clear();
+        }
         let (link, speed) = (self.link_speed(), self.head_speed.speed(now));
         // A returning user's burst would be carried for nothing.
         let is_over_cap = self.pace.is_over_cap;
