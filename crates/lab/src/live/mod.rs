@@ -30,6 +30,7 @@ mod timetable;
 mod tool;
 mod user;
 mod visit;
+mod votes;
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
@@ -161,6 +162,7 @@ pub fn conclude(out: &Path) -> anyhow::Result<ExitCode> {
     }
     let code = report.conclude(&cast.scenario.targets, out)?;
     let traffic: Vec<_> = judge.seconds().into_values().collect();
+    std::fs::write(out.join("votes.csv"), votes::table(&cast, &seen)?)?;
     html::write(&cast.scenario, &cast.all, &histories, &traffic, &report, out)?;
     Ok(code)
 }

@@ -1,0 +1,51 @@
+//! Every vote of a run beside the truth, as a table for whoever tunes the probes.
+
+use std::collections::HashMap;
+use std::fmt::Write;
+
+use tollgate_protocol::{Rate, SeatId};
+
+use super::Cast;
+use super::host::Seen;
+use crate::population::Member;
+
+const HEADINGS: &str = "epoch,relay,cheat,link_mbps,queue_ms,claim_mbps,paid_bytes,score_mbps,reason,\
+                        seat_mbps,seat_is_ring,at_ms,vote_mbps,finding,audit_mbps\n";
+
+/// The content of `votes.csv`.
+pub fn table(cast: &Cast, seen: &Seen) -> anyhow::Result<String> {
+    let seat = |(index, seat)| (cast.key(Member::Prober(index)).id(), seat);
+    let seats: HashMap<SeatId, _> = cast.all.probers.iter().enumerate().map(seat).collect();
+    let mbps =
+        |rate: Option<Rate>| rate.map(|it| format!("{:.2}", it.0 as f64 / 1e6)).unwrap_or_default();
+    let (relays, mut table) = (cast.relays_by_id(), HEADINGS.to_owned());
+    for settled in &seen.settled {
+        for row in &settled.measurements {
+            let Some(&index) = relays.get(&row.relay) else { continue };
+            let relay = &cast.all.relays[index];
+            let cheat = relay.traits.adversary.map_or("", |it| &cast.scenario.adversaries[it].name);
+            let paid = settled
+                .payouts
+                .iter()
+                .find(|it| it.relay == row.relay)
+                .map_or(0, |it| it.paid_bytes.0);
+            let [claim, score] = [Some(row.claim_bps), row.capacity_bps].map(mbps);
+            let (epoch, link, queue, reason) =
+                (settled.summary.epoch, relay.up_mbps, relay.queue_ms, row.reason);
+            for vote in &row.reports {
+                let Some(seat) = seats.get(&vote.seat) else { continue };
+                let [found, audit] = [Some(vote.bps), vote.audit_bps].map(mbps);
+                write!(
+                    table,
+                    "{epoch},{index},{cheat},{link:.2},{queue},{claim},{paid},{score},{reason:?},"
+                )?;
+                writeln!(
+                    table,
+                    "{},{},{},{found},{:?},{audit}",
+                    seat.mbps, seat.traits.ring, vote.at_ms, vote.finding
+                )?;
+            }
+        }
+    }
+    Ok(table)
+}
