@@ -17,7 +17,7 @@ pub struct Channel {
     pub relay: Arc<Identity>,
     /// The relay's view of it.
     pub account: Account,
-    /// Whether an honest user pays with it.
+    /// Whether it pays for a user's traffic, rather than for a probe or an attack.
     pub honest: bool,
 }
 

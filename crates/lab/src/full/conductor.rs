@@ -1,4 +1,4 @@
-//! Starts everyone, follows the epochs, and does to the validators what the scenario says.
+//! Starts everyone and follows the epochs, until the run is over.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,21 +9,20 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 use tollgate_checker::{Entry, Reader, Recorder, Span};
-use tollgate_protocol::{Draw, Epoch};
+use tollgate_protocol::{Draw, Epoch, Timestamp};
 
 use super::bank::Bank;
+use super::faults::{self, Faults};
 use super::judge::{Judge, Settled};
 use super::mischief;
 use super::relay::{self, Volunteer};
 use super::seat::{Round, Seat};
 use super::user::{self, Heirloom};
-use super::weather::{Weather, hits_validators};
+use super::weather::Weather;
 use super::world::{Cast, Tally, World};
-use crate::measures::Histories;
-use crate::population::Member;
+use crate::measures::{Histories, quantile};
 use crate::report::Report;
-use crate::rig::{Lines, Paths, Rig, persist};
-use crate::scenario::{Happening, Target};
+use crate::rig::{Lines, Rig, persist};
 
 /// Runs the world to its end, and reports all but the measures that follow from the histories.
 pub async fn conduct(
@@ -34,9 +33,8 @@ pub async fn conduct(
 ) -> anyhow::Result<Histories> {
     let recorder = Recorder::in_memory();
     recorder.note_all(founders.iter().flatten().map(Heirloom::entry).collect());
-    (0..rig.endpoints.len()).try_for_each(|place| rig.start(place, &Paths::default()))?;
-    rig.ready().await?;
-    let world = Arc::new(create(cast, recorder, rig, report).await?);
+    let first = faults::begin(&cast, rig).await?;
+    let world = Arc::new(create(cast, first, recorder, rig, report).await?);
     let reader = || Reader::new(rig.network.clone(), rig.endpoints.clone(), world.recorder.clone());
     let (watcher, auditor) = (reader(), reader());
     tokio::spawn(async move { watcher.watch().await });
@@ -45,12 +43,12 @@ pub async fn conduct(
     tokio::spawn(follow_payouts(world.clone(), settle));
     populate(&world, founders, report);
 
-    let (mut judge, mut faults) = (Judge::new(world.clone()), Faults::new(&world, rig, report));
-    let mut ticks = tokio::time::interval(Duration::from_millis(100));
+    let (mut judge, mut faults) = (Judge::new(world.clone()), Faults::new(&world.cast, rig));
+    let mut ticks = tokio::time::interval(faults::TICK);
     while !judge.is_over() {
         tokio::select! {
             Some(settled) = settlements.recv() => judge.note_epoch(settled, &rig.usage().await),
-            _ = ticks.tick() => faults.act(&world, rig, &mut judge).await?,
+            _ = ticks.tick() => faults.act(&world.cast, &world.weather, rig).await?,
         }
         let overdue = world.now() > 2.0 * world.closing_time() + 4.0;
         ensure!(!overdue, "the ledger has stopped settling epochs");
@@ -58,6 +56,7 @@ pub async fn conduct(
     // Relays are still fetching the last payouts.
     sleep(world.epochs(0.25).min(Duration::from_secs(30))).await;
     let seen = judge.conclude(&rig.usage().await, report);
+    report.measures.set("node_rejoin_epochs", quantile(&faults.rejoins, 1.0));
     auditor.sweep().await?;
     report.violations.extend(world.recorder.check(&rig.network)?.iter().map(ToString::to_string));
     rig.check().map(|()| seen)
@@ -65,22 +64,18 @@ pub async fn conduct(
 
 async fn create(
     cast: Cast,
+    first: Timestamp,
     recorder: Recorder,
     rig: &Rig,
     report: &mut Report,
 ) -> anyhow::Result<World> {
     let lines = Lines::to(rig, &recorder);
     let observer = lines.uplink(0);
-    let tip = persist(|| observer.tip()).await?;
-    ensure!(tip.epoch == Epoch(0), "the validators took more than an epoch to start");
-    let left = Duration::from_millis(tip.epoch_ends.ms_since(recorder.now()));
-    let start = Instant::now() + left - Duration::from_millis(cast.params.epoch_ms);
-    let weather = Arc::new(Weather::new(&cast, start, &mut report.not_run));
+    persist(|| observer.tip()).await?;
+    let weather = Arc::new(Weather::new(&cast, first, &mut report.not_run));
     let Cast { scenario, all, params, .. } = &cast;
     for (from, until) in weather.partitions() {
-        let first = tip.epoch_ends.0 - params.epoch_ms;
-        let time =
-            |at: f64| tollgate_protocol::Timestamp(first + (at * params.epoch_ms as f64) as u64);
+        let time = |at: f64| first.plus_ms((at * params.epoch_ms as f64) as u64);
         let until = time(until.min(scenario.epochs as f64));
         recorder.note(Entry::Partition(Span { from: time(from), until }));
     }
@@ -204,91 +199,4 @@ async fn follow_payouts(world: Arc<World>, judge: mpsc::Sender<Settled>) {
             return;
         }
     }
-}
-
-/// The events that hit validators' processes, and the paths between them.
-struct Faults {
-    /// Places in the scenario's events, each with whom it hit once it has begun.
-    pending: Vec<(usize, Option<Vec<usize>>)>,
-    paths: Vec<Paths>,
-    /// Validators that are back and do not answer yet, and since when.
-    rejoining: Vec<(usize, f64)>,
-}
-
-impl Faults {
-    fn new(world: &World, rig: &Rig, report: &mut Report) -> Self {
-        let events = world.cast.scenario.events.iter().enumerate();
-        let hits = events.filter(|(_, it)| {
-            hits_validators(it.target)
-                && matches!(it.kind, Happening::Kill | Happening::Pause | Happening::WipeDisk)
-        });
-        let mut pending: Vec<_> = hits.map(|(place, _)| (place, None)).collect();
-        if !rig.local && (!pending.is_empty() || world.weather.partitions().next().is_some()) {
-            report
-                .not_run
-                .push("events on validators: those on other hosts are their operator's".into());
-            pending.clear();
-        }
-        Self { pending, paths: vec![Paths::default(); rig.endpoints.len()], rejoining: Vec::new() }
-    }
-
-    async fn act(&mut self, world: &World, rig: &mut Rig, judge: &mut Judge) -> anyhow::Result<()> {
-        let (scenario, now) = (&world.cast.scenario, world.now());
-        for (place, hit) in std::mem::take(&mut self.pending) {
-            let (event, epoch_s) = (&scenario.events[place], scenario.size.epoch_s);
-            let (starts, ends) = (event.starts(epoch_s), event.ends(epoch_s).unwrap_or(0.0));
-            match hit {
-                None if now >= starts => {
-                    let victims = victims(world, rig, place).await;
-                    for &victim in &victims {
-                        eprintln!("{now:6.2}  {:?}: validator {victim}", event.kind);
-                        match event.kind {
-                            Happening::Pause => rig.freeze(victim, true),
-                            Happening::WipeDisk => rig.wipe(victim)?,
-                            _ => rig.kill(victim),
-                        }
-                    }
-                    self.pending.push((place, Some(victims)));
-                }
-                Some(victims) if now >= ends => {
-                    for victim in victims {
-                        rig.freeze(victim, false);
-                        rig.start(victim, &self.paths[victim])?;
-                        self.rejoining.push((victim, now));
-                    }
-                }
-                _ => self.pending.push((place, hit)),
-            }
-        }
-        for (victim, since) in std::mem::take(&mut self.rejoining) {
-            match rig.status(victim).await {
-                Some(status) if status.caught_up => judge.note_rejoin(world.now() - since),
-                _ => self.rejoining.push((victim, since)),
-            }
-        }
-        for from in 0..self.paths.len() {
-            let path = |(to, endpoint): (usize, &tollgate_protocol::Endpoint)| {
-                let open =
-                    world.weather.carries(Member::Validator(from), Member::Validator(to), now);
-                (endpoint.id, open.then(|| world.weather.distance(Member::Validator(from), to) / 2))
-            };
-            let paths = Paths(rig.endpoints.iter().enumerate().map(path).collect());
-            if paths != self.paths[from] {
-                rig.shape(from, &paths);
-                self.paths[from] = paths;
-            }
-        }
-        rig.check()
-    }
-}
-
-async fn victims(world: &World, rig: &Rig, event: usize) -> Vec<usize> {
-    let scenario = &world.cast.scenario;
-    if scenario.events[event].target == Some(Target::Leader)
-        && let Some(leader) = rig.status(0).await.and_then(|status| status.leader)
-        && let Some(place) = rig.endpoints.iter().position(|it| it.id == leader)
-    {
-        return vec![place];
-    }
-    world.cast.all.victims(scenario, event).into_iter().map(super::weather::index).collect()
 }

@@ -27,7 +27,6 @@ pub struct Judge {
     /// The largest validator's memory as each epoch settled.
     footprints: Vec<f64>,
     peak_bytes: u64,
-    rejoins: Vec<f64>,
     /// Receipts, claims, openings and reports as the last epoch settled.
     counts: [u64; 4],
 }
@@ -39,8 +38,8 @@ impl Judge {
     const MOST_LATE: f64 = 0.01;
 
     pub fn new(world: Arc<World>) -> Self {
-        let (epochs, footprints, peak_bytes, rejoins, counts) = Default::default();
-        Self { world, epochs, footprints, peak_bytes, rejoins, counts }
+        let (epochs, footprints, peak_bytes, counts) = Default::default();
+        Self { world, epochs, footprints, peak_bytes, counts }
     }
 
     pub fn note_epoch(&mut self, settled: Settled, usage: &[Option<Usage>]) {
@@ -63,10 +62,6 @@ impl Judge {
             tally.late_wakings.get(),
         );
         self.epochs.push(settled);
-    }
-
-    pub fn note_rejoin(&mut self, epochs: f64) {
-        self.rejoins.push(epochs);
     }
 
     /// Whether the busy epochs have settled, and the quiet ones that were needed.
@@ -111,7 +106,6 @@ impl Judge {
         let catch_up =
             |healed: f64| Some(self.epochs.iter().find(|it| it.at > healed)?.at - healed);
         measures.set("catch_up_epochs", healed.filter_map(catch_up).reduce(f64::max));
-        measures.set("node_rejoin_epochs", quantile(&self.rejoins, 1.0));
 
         let late = ratio(tally.late_wakings.get() as f64, tally.wakings.get() as f64);
         measures.set("generator_late_share", late);

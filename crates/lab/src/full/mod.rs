@@ -16,6 +16,7 @@
 mod bank;
 mod channel;
 mod conductor;
+mod faults;
 mod identity;
 mod judge;
 mod link;
@@ -90,11 +91,11 @@ fn act(
         cast.fill(preload);
         founders.iter().flatten().for_each(|channel| preload.channel(channel.terms()));
     })?;
-    if let Some(place) = placement.serve {
-        drop((cast, founders));
-        return rig.serve(place).map(|()| None);
-    }
     let runtime = tokio::runtime::Runtime::new()?;
+    if placement.serve.is_some() {
+        drop(founders);
+        return runtime.block_on(faults::serve(&cast, &mut rig)).map(|()| None);
+    }
     let seen = runtime.block_on(conductor::conduct(cast, founders, &mut rig, report));
     runtime.shutdown_background();
     seen.map(Some)

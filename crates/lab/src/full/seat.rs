@@ -142,6 +142,9 @@ impl Seat {
             }
         }
         let report = self.bend(round, index, listed, report);
+        if report.is_none() && world.cast.all.probers[self.index].traits.ring {
+            world.tally.ring_spent.add(channel.as_ref().map_or(0, |it| it.account.paid.0));
+        }
         gathered.lock().extend(report);
         world.sleep_until(Instant::now() + Duration::from_millis(visit.linger_ms)).await;
         channel?.release(world);

@@ -86,7 +86,7 @@ pub async fn live(world: Arc<World>, index: usize, heirlooms: Vec<Heirloom>) {
     let (traits, habits) = (&all.users[index].traits, &scenario.sessions);
     let inherit = |Heirloom { key, relay, terms }| {
         let identity = world.relays[relay].state.lock().identity.clone()?;
-        Some(Channel::new(key, identity, terms, traits.adversary.is_none()))
+        Some(Channel::new(key, identity, terms, true))
     };
     let channels: Vec<_> = heirlooms.into_iter().map(inherit).collect();
     let (stream, online) = (scenario.dice.stream("sessions", index), scenario.traffic.online_share);
@@ -165,9 +165,8 @@ impl User<'_> {
         };
         let Some(relay) = (0..8).find_map(admits) else { return };
         let (index, member) = (relay.index, Member::User(self.index));
-        let (uplink, honest) = (world.uplink(member), world.cast.adversary(member).is_none());
-        self.channels[place] =
-            Channel::open(world, &uplink, relay, ChannelSize::FIRST, honest).await;
+        let uplink = world.uplink(member);
+        self.channels[place] = Channel::open(world, &uplink, relay, ChannelSize::FIRST, true).await;
         if self.channels[place].is_none() {
             link(world, index).book(-demand_bps);
         } else if std::mem::take(&mut self.is_new) {
@@ -198,7 +197,7 @@ impl User<'_> {
         let carried = link(world, channel.relay.index).carry(affordable, speed_bps, now_s) as u64;
         channel.pay(world, ByteCount(carried));
         world.tally.carried_bytes.add(carried);
-        relay.delivered.add(if channel.honest { carried } else { 0 });
+        relay.delivered.add(carried);
         let size = ChannelSize::covering(channel.account.terms.deposit);
         (channel.account.left() == ByteCount::ZERO).then_some((size, wanted - affordable))
     }
@@ -208,7 +207,7 @@ impl User<'_> {
         let (world, Some(spent)) = (self.world, self.leave(place)) else { return };
         if self.stream.random::<f64>() < world.cast.scenario.sessions.top_up_share {
             let (index, uplink) = (spent.relay.index, world.uplink(Member::User(self.index)));
-            let opening = Channel::open(world, &uplink, spent.relay, size.grown(), spent.honest);
+            let opening = Channel::open(world, &uplink, spent.relay, size.grown(), true);
             self.channels[place] = opening.await;
             if self.channels[place].is_some() {
                 link(world, index).book(self.demand_bps());
@@ -226,7 +225,7 @@ impl User<'_> {
         self.book_all(-1.0);
         for channel in self.channels.iter().flatten() {
             let fee = world.cast.params.open_fee.buys();
-            let unsigned = match (runs, silent && channel.honest) {
+            let unsigned = match (runs, silent) {
                 (true, _) => channel.tab().room_to_forward(),
                 (_, true) => ByteCount((self.demand_bps() * UNSIGNED_S / 8.0) as u64),
                 _ => continue,

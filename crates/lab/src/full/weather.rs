@@ -4,6 +4,8 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
+use tollgate_checker::system_time;
+use tollgate_protocol::Timestamp;
 
 use super::world::Cast;
 use crate::population::Member;
@@ -42,9 +44,9 @@ enum Effect {
 }
 
 impl Weather {
-    /// Also lists the events that it cannot act out. Those that hit validators' processes are the
-    /// conductor's.
-    pub fn new(cast: &Cast, start: Instant, not_run: &mut Vec<String>) -> Self {
+    /// Also lists the events that it cannot act out. Those that hit validators' processes are left
+    /// to [`Faults`](super::faults::Faults).
+    pub fn new(cast: &Cast, first: Timestamp, not_run: &mut Vec<String>) -> Self {
         let Cast { scenario, all, .. } = cast;
         let (epoch_s, mut spells) = (scenario.size.epoch_s, Vec::new());
         for (place, event) in scenario.events.iter().enumerate() {
@@ -90,6 +92,7 @@ impl Weather {
             |from, to| Duration::from_secs_f64(scenario.network.rtt_ms(from, to) / 1e3);
         let from = |region| all.validators.iter().map(|it| round_trip(region, it.region)).collect();
         let round_trips = (0..scenario.network.regions.len().max(1)).map(from).collect();
+        let start = Instant::now() - Duration::from_millis(system_time().ms_since(first));
         Self { start, epoch_s, spells, round_trips }
     }
 

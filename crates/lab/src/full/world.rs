@@ -68,7 +68,7 @@ pub struct Tally {
     pub carried_bytes: Counter,
     /// Taken by users who ran, beyond the opening fees that they paid.
     pub stolen_bytes: Counter,
-    /// What the ring's own clients paid for traffic that never was, fees included.
+    /// What the ring paid for traffic that never was, fees included, and for probes that it hid.
     pub ring_spent: Counter,
     /// How often a member woke, and how often too late.
     pub wakings: Counter,
@@ -223,11 +223,7 @@ impl World {
     pub fn uplink(&self, member: Member) -> Uplink {
         let weather = self.weather.clone();
         let reach: Reach = Arc::new(move |place| weather.round_trip(member, place));
-        let (Member::Relay(index)
-        | Member::Prober(index)
-        | Member::User(index)
-        | Member::Validator(index)) = member;
-        self.lines.uplink_over(index, &reach)
+        self.lines.uplink_over(super::weather::index(member), &reach)
     }
 
     /// A relay, as a client would pick one.

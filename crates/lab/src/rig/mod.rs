@@ -23,7 +23,8 @@ use serde::{Deserialize, Serialize};
 use tollgate_engine::Founding;
 use tollgate_ledger::Preload;
 use tollgate_protocol::{
-    Allocation, Digest, Endpoint, Genesis, Network, NetworkFile, Params, SecretKey, ValidatorId,
+    Allocation, Digest, Endpoint, Epoch, Genesis, Network, NetworkFile, Params, SecretKey,
+    Timestamp, ValidatorId,
 };
 
 pub use self::lines::{Lines, Reach, persist};
@@ -66,8 +67,10 @@ pub struct Rig {
     pub network: Network,
     /// Its validators.
     pub endpoints: Vec<Endpoint>,
-    /// Whether they run on this host, and so can be started and stopped from here.
+    /// Whether they all run on this host.
     pub local: bool,
+    /// Otherwise, the one that does.
+    served: Option<usize>,
     folder: PathBuf,
     processes: Vec<Option<Child>>,
 }
@@ -77,6 +80,10 @@ pub struct Rig {
 pub struct Status {
     /// Whether it answers.
     pub caught_up: bool,
+    /// The epoch in which traffic now falls.
+    pub epoch: Epoch,
+    /// When that is due to end.
+    pub epoch_ends_ms: Timestamp,
     /// Who is making the next block.
     pub leader: Option<ValidatorId>,
 }
@@ -149,7 +156,14 @@ impl Rig {
         }
         let (local, processes) =
             (placement.validators_at.is_empty(), founders.iter().map(|_| None).collect());
-        Ok(Self { network: Network::new(file.genesis)?, endpoints, local, folder, processes })
+        Ok(Self {
+            network: Network::new(file.genesis)?,
+            endpoints,
+            local,
+            served: placement.serve,
+            folder,
+            processes,
+        })
     }
 
     /// Runs one validator in this process, until it is stopped.
@@ -160,7 +174,7 @@ impl Rig {
 
     /// Starts a validator, unless it is running or on another host.
     pub fn start(&mut self, place: usize, paths: &Paths) -> anyhow::Result<()> {
-        if self.local && self.processes[place].is_none() {
+        if (self.local || self.served == Some(place)) && self.processes[place].is_none() {
             let log = File::options().create(true).append(true).open(self.log(place))?;
             // By this name it is still the same program if someone has rebuilt the file meanwhile.
             let mut command = Command::new("/proc/self/exe");
@@ -198,7 +212,11 @@ impl Rig {
     /// Kills a validator, and deletes its data.
     pub fn wipe(&mut self, place: usize) -> anyhow::Result<()> {
         self.kill(place);
-        Ok(fs::remove_dir_all(node::data(&self.folder, place))?)
+        let data = node::data(&self.folder, place);
+        if data.exists() {
+            fs::remove_dir_all(data)?;
+        }
+        Ok(())
     }
 
     /// Fails if a validator has stopped by itself.
@@ -214,17 +232,18 @@ impl Rig {
         Ok(())
     }
 
-    /// Waits until every validator answers.
-    pub async fn ready(&mut self) -> anyhow::Result<()> {
-        let deadline = Instant::now() + Duration::from_secs(300);
-        for place in 0..self.endpoints.len() {
-            while !self.status(place).await.is_some_and(|status| status.caught_up) {
-                self.check()?;
-                ensure!(Instant::now() < deadline, "validator {place} never came up");
-                tokio::time::sleep(Duration::from_millis(100)).await;
+    /// Waits until every validator answers, and returns what the last one said.
+    pub async fn ready(&mut self) -> anyhow::Result<Status> {
+        let (deadline, mut place) = (Instant::now() + Duration::from_secs(300), 0);
+        loop {
+            match self.status(place).await.filter(|status| status.caught_up) {
+                Some(status) if place + 1 == self.endpoints.len() => return Ok(status),
+                Some(_) => place += 1,
+                None => tokio::time::sleep(Duration::from_millis(100)).await,
             }
+            self.check()?;
+            ensure!(Instant::now() < deadline, "validator {place} never came up");
         }
-        Ok(())
     }
 
     /// What a validator says of itself, if it answers.

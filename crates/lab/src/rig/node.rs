@@ -23,8 +23,9 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
     let network = folder.join(Rig::NETWORK);
     let endpoint = tollgate_node::config::load_network(&network)?.1.swap_remove(place);
     let listen = |address: &str| -> anyhow::Result<SocketAddr> {
-        let port = address.rsplit_once(':').context("an address has no port")?.1.parse()?;
-        Ok((if attended { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED }, port).into())
+        let (host, port) = address.rsplit_once(':').context("an address has no port")?;
+        let loopback = host.parse().ok().filter(Ipv4Addr::is_loopback);
+        Ok((loopback.unwrap_or(Ipv4Addr::UNSPECIFIED), port.parse()?).into())
     };
     let config = Config {
         network,
