@@ -96,10 +96,10 @@ async fn measure<'a>(round: &'a Round, visit: &Visit, parties: &mut Vec<Party<'a
         sleep(Duration::from_millis(LEAST_PAUSE_MS)).await;
         let Some((_, figures)) = fetch(round, &crew, parties, next).await else { break };
         for (audit, figure) in audits.iter_mut().zip(figures) {
-            // The last fetch is the one that counts, unless the relay has already broken off.
-            let counts = place + 1 == visit.fetches.len() || figure.bps == Rate::ZERO;
+            // The better of the last two, since on a busy relay any one fetch can be unlucky.
+            let counts = place + 2 >= visit.fetches.len() || figure.bps == Rate::ZERO;
             if counts && figure.finding != Finding::SeatLimited {
-                audit.get_or_insert(figure.bps);
+                *audit = Some(figure.bps).max(*audit);
             }
         }
     }

@@ -1,13 +1,16 @@
 //! Taking turns, with a head start for whoever has just begun. It has no clock and no tasks.
 //!
 //! A probe that only got what users leave would score the busiest honest relays lowest, and a relay
-//! cannot be told which channel is a probe. So any lane that becomes busy after a pause joins a
-//! line, and the *head* of the line may burst for a few seconds. Meanwhile the *others* keep a tenth
-//! of the link, in turns, and the first few kilobytes after any pause wait for nobody.
+//! cannot be told which channel is a probe. So any young lane that becomes busy after a pause joins a
+//! line, and the *head* of the line may burst for a few seconds. Meanwhile the *others* keep a
+//! twentieth of the link, in turns, and the first few kilobytes after any pause wait for nobody.
+//!
+//! Heavy users move most of the bytes. If they queued too, the line on a full link would never end,
+//! so a lane that has carried more than any probe or audit does just takes its turn with the others.
 //!
 //! Priority alone would do nothing when the true link is slower than the limit, for then the queue
 //! is in the modem and not here. So the others are also held back, by four times what the head is
-//! moving. A head that can use the room grows into it, until the others are down to their tenth;
+//! moving. A head that can use the room grows into it, until the others are down to their share;
 //! one that is slow for its own reasons costs them little.
 
 use std::collections::{HashMap, VecDeque};
@@ -23,12 +26,16 @@ use crate::bucket::Bucket;
 const PAUSE: Duration = Duration::from_millis(500);
 /// Until it has had this much since its pause, a lane is light, and not yet busy.
 const LIGHT_BYTES: f64 = 32_768.0;
-/// Longer than a probe's turn, and shorter than an audit.
+/// A lane is young until it has carried this much, which is more than any audit takes.
+const YOUNG_LINK_SECONDS: f64 = 12.0;
+/// A head that has asked for nothing for this long changes places with the next.
+const HANDOVER: Duration = Duration::from_millis(200);
+/// Longer than any one of a probe's fetches.
 const BURST: Duration = Duration::from_secs(4);
 const BURST_LINK_SECONDS: f64 = 3.0;
 /// A head that has not reached this share of the link by this time gives way to the next.
 const SLOW_HEAD: (f64, Duration) = (0.25, Duration::from_millis(1200));
-const OTHERS_SHARE: f64 = 0.1;
+const OTHERS_SHARE: f64 = 0.05;
 /// The room made for a new channel before it has shown any speed. Behind a full queue it never could.
 const STARTING_ROOM: f64 = 0.6;
 const SQUEEZE_GAIN: f64 = 4.0;
@@ -38,8 +45,10 @@ const ROUND_SECONDS: f64 = 0.3;
 const TURN_BYTES: (f64, f64) = (512.0, 1_048_576.0);
 /// How late a timer may be without the link going unused.
 const SLACK_SECONDS: f64 = 0.02;
-/// The share of its score at which a relay sends newcomers elsewhere.
-const CROWDED_SHARE: f64 = 0.9;
+/// The share of its link at which a relay sends newcomers elsewhere.
+const CROWDED_SHARE: f64 = 0.85;
+/// The share of its score that a relay keeps to while pay is waiting for cap.
+const CATCH_UP_SHARE: f64 = 0.9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct LaneId(u64);
@@ -51,7 +60,7 @@ pub(super) struct FairShare {
     pub bursts: bool,
     joined: u64,
     lanes: HashMap<LaneId, Lane>,
-    /// The head, and those that may burst after it. New channels stand before returning ones.
+    /// The head, and those that may burst after it. Those that have carried least stand first.
     line: VecDeque<LaneId>,
     /// Who is asking for a turn.
     light: VecDeque<LaneId>,
@@ -60,15 +69,14 @@ pub(super) struct FairShare {
     others: Bucket,
     head_speed: Gauge,
     others_speed: Gauge,
-    /// All but the first bursts of new channels, which is where the probes are.
-    users_load: Gauge,
+    load: Gauge,
     peak: Peak,
 }
 
 #[derive(Debug)]
 struct Lane {
-    /// It has yet to finish its first burst.
-    is_new: bool,
+    /// All that it has been granted. A channel that has been here before is not young.
+    carried: f64,
     /// When it got its last turn, unless it has asked again.
     served: Option<Instant>,
     /// Granted since its pause, until it joins the line.
@@ -99,7 +107,7 @@ impl FairShare {
             others: link,
             head_speed: Gauge::new(Duration::from_millis(150), now),
             others_speed: Gauge::new(Duration::from_millis(150), now),
-            users_load: Gauge::new(Duration::from_secs(10), now),
+            load: Gauge::new(Duration::from_secs(10), now),
             peak: Peak::new(now),
         }
     }
@@ -110,7 +118,8 @@ impl FairShare {
 
     pub fn join(&mut self, is_new: bool) -> LaneId {
         self.joined += 1;
-        let lane = Lane { is_new, served: None, light_bytes: Some(0.0), burst: None };
+        let carried = if is_new { 0.0 } else { f64::INFINITY };
+        let lane = Lane { carried, served: None, light_bytes: Some(0.0), burst: None };
         self.lanes.insert(LaneId(self.joined), lane);
         LaneId(self.joined)
     }
@@ -134,10 +143,13 @@ impl FairShare {
             let queue = if lane.light_bytes.is_some() { &mut self.light } else { &mut self.busy };
             return queue.push_back(id);
         }
-        let is_new = lane.is_new;
-        let ahead =
-            self.line.iter().take_while(|other| !is_new || self.lanes[other].is_new).count();
-        self.line.insert(ahead, id);
+        let carried = lane.carried;
+        if carried < YOUNG_LINK_SECONDS * self.link_speed() {
+            let is_ahead = |other: &&LaneId| {
+                self.lanes[other].burst.is_some() || self.lanes[other].carried <= carried
+            };
+            self.line.insert(self.line.iter().take_while(is_ahead).count(), id);
+        }
         self.busy.push_back(id);
     }
 
@@ -171,9 +183,8 @@ impl FairShare {
         lane.served = Some(now);
         let burst = lane.burst.as_mut().filter(|_| Some(id) == head).map(|(_, had)| had);
         burst.or(lane.light_bytes.as_mut()).into_iter().for_each(|had| *had += bytes);
-        if !lane.is_new {
-            self.users_load.add(bytes, now);
-        }
+        lane.carried += bytes;
+        self.load.add(bytes, now);
         self.link.charge(bytes);
         self.peak.add(bytes, now);
         Some((id, bytes as usize))
@@ -191,8 +202,13 @@ impl FairShare {
     }
 
     pub fn is_crowded(&self, now: Instant) -> bool {
-        let paid_for = self.pace.score.unwrap_or(self.pace.limit).min(self.pace.limit);
-        self.users_load.speed(now) > CROWDED_SHARE * bytes_a_second(paid_for)
+        // Not by the score: a low one would send users from relay to relay, and lower it further.
+        let link = if self.pace.score.is_some() {
+            self.link_speed()
+        } else {
+            bytes_a_second(self.pace.limit)
+        };
+        self.load.speed(now) > CROWDED_SHARE * link
     }
 
     /// The lane that may burst now, after those whose bursts are over have left the line.
@@ -201,26 +217,30 @@ impl FairShare {
             self.line.clear();
         }
         let (link, speed) = (self.link_speed(), self.head_speed.speed(now));
-        // A returning user's burst would be carried for nothing.
-        let is_over_cap = self.pace.is_over_cap;
         loop {
             let id = *self.line.front()?;
             let lane = self.lanes.get_mut(&id)?;
             let (began, had) = *lane.burst.get_or_insert((now, 0.0));
             let is_slow = now >= began + SLOW_HEAD.1 && speed < SLOW_HEAD.0 * link;
             let is_done = now >= began + BURST || had >= BURST_LINK_SECONDS * link;
-            let gives_way = (is_slow && self.line.len() > 1) || (is_over_cap && !lane.is_new);
+            let gives_way = is_slow && self.line.len() > 1;
             if !(is_done || gives_way || lane.has_paused(now)) {
+                let is_idle = lane.served.is_some_and(|served| now >= served + HANDOVER);
+                if is_idle && self.line.get(1).is_some_and(|next| self.busy.contains(next)) {
+                    self.line.swap(0, 1);
+                    continue;
+                }
                 return Some(id);
             }
-            (lane.is_new, lane.burst) = (false, None);
+            lane.burst = None;
             self.line.pop_front();
         }
     }
 
     fn others_allowance(&self, now: Instant) -> f64 {
         let (limit, link) = (bytes_a_second(self.pace.limit), self.link_speed());
-        let head = self.line.front().and_then(|id| self.lanes.get(id)).filter(|head| head.is_new);
+        let head =
+            self.line.front().and_then(|id| self.lanes.get(id)).filter(|it| it.carried < link);
         let is_starting =
             head.and_then(|head| head.burst).is_some_and(|(at, _)| now < at + SLOW_HEAD.1);
         let room = if is_starting { STARTING_ROOM * link } else { 0.0 };
@@ -231,7 +251,7 @@ impl FairShare {
             false => limit,
         };
         let cap = self.pace.score.filter(|_| self.pace.is_over_cap).map(bytes_a_second);
-        cap.map_or(allowed, |cap| allowed.min((CROWDED_SHARE * cap).max(OTHERS_SHARE * link)))
+        cap.map_or(allowed, |cap| allowed.min((CATCH_UP_SHARE * cap).max(OTHERS_SHARE * link)))
     }
 
     /// The best guess at the true link.

@@ -110,7 +110,7 @@ fn a_newcomer_gets_most_of_a_full_link_whatever_was_claimed_and_nobody_stalls() 
         world.run(1_200);
         let speeds = world.run(1_500);
         let (probe, others) = (speeds[regulars], speeds[..regulars].iter().sum::<f64>());
-        assert!(probe > 0.85 * link && others > 0.08 * link, "{limit} {link}: {probe} {others}");
+        assert!(probe > 0.85 * link && others > 0.04 * link, "{limit} {link}: {probe} {others}");
         assert!(world.flows.iter().all(|flow| flow.longest_stall < Duration::from_secs(1)));
 
         world.run(3_000);
@@ -133,6 +133,19 @@ fn two_newcomers_at_once_each_get_the_link_in_turn() {
     world.add(true, f64::MAX);
     let (first, _, second) = (world.run(3_000), world.run(700), world.run(2_500));
     assert!(first[2] > 16.0 && second[3] > 16.0, "{first:?} {second:?}");
+}
+
+#[test]
+fn a_young_channel_bursts_again_after_a_pause_and_a_heavy_one_does_not() {
+    for (first_ms, bursts) in [(1_000, true), (60_000, false)] {
+        let mut world = World::new(20, 20.0, 40.0, 3);
+        world.add(true, f64::MAX);
+        world.run(first_ms);
+        world.flows[3].own_bytes_a_ms = 0.0;
+        world.run(1_000);
+        world.flows[3].own_bytes_a_ms = f64::MAX;
+        assert_eq!(world.run(2_000)[3] > 16.0, bursts);
+    }
 }
 
 #[test]
