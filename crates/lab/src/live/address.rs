@@ -78,13 +78,14 @@ impl Owner {
 }
 
 impl Layout {
-    /// The host that acts a member out. Given enough hosts, each validator has one to itself.
+    /// The host that acts a member out. Given enough hosts, the first only watches and each validator
+    /// has one to itself.
     pub fn host_of(self, all: &Population, member: Member) -> usize {
-        let reserved = all.validators.len();
-        let reserved = if self.hosts >= 2 * reserved { reserved } else { 0 };
+        let validators = all.validators.len();
+        let reserved = if self.hosts >= 2 * validators.max(2) { validators + 1 } else { 0 };
         let dealt = |index: usize| reserved + index % (self.hosts - reserved);
         match member {
-            Member::Validator(index) => index % self.hosts,
+            Member::Validator(index) => (index + 1) % self.hosts,
             Member::Relay(index) => dealt(all.relays[index].link),
             Member::Prober(index) => dealt(all.relays.len() + index),
             Member::User(index) => dealt(index),
