@@ -122,8 +122,8 @@ impl Plan {
     /// What every member starts with, beyond its stake: more than any can spend in a run.
     const POCKET: Amount = Amount(10_000_000_000_000);
 
-    /// Founds a network, by the real key ceremony, in which every member has money.
-    pub fn found(script: Script) -> anyhow::Result<Self> {
+    /// Founds a network, by the real key ceremony, in which every member and host has money.
+    pub fn found(script: Script, hosts: usize) -> anyhow::Result<Self> {
         let scenario = script.scenario()?;
         let all = Population::of(&scenario);
         ensure!(Owner::has_room_for(&all), "the live form has too few addresses for this world");
@@ -131,8 +131,9 @@ impl Plan {
         let founders = (0..scenario.size.settlement_nodes).map(Member::Validator);
         let founders: Vec<_> = founders.map(|member| key_of(&secret, member, 0)).collect();
         let founding = Founding::among(&founders)?;
-        let fund =
-            |member| Allocation { account: key_of(&secret, member, 0).id(), amount: Self::POCKET };
+        let keys = all.members().map(|member| key_of(&secret, member, 0));
+        let keys = keys.chain((0..hosts).map(|host| idle_key(&secret, host)));
+        let fund = |key: SecretKey| Allocation { account: key.id(), amount: Self::POCKET };
         let genesis = Genesis {
             name: scenario.name.clone(),
             key: founding.key(),
@@ -140,7 +141,7 @@ impl Plan {
             params: script
                 .tune("params", Params::for_epoch_ms((scenario.size.epoch_s * 1e3) as u64))?,
             validators: founding.validators(),
-            accounts: all.members().map(fund).collect(),
+            accounts: keys.map(fund).collect(),
             snapshot: None,
         };
         let endpoint = |index| {
@@ -211,6 +212,11 @@ impl Cast {
         key_of(&self.secret, member, changes)
     }
 
+    /// The key that pays for a host's idle channels.
+    pub fn idle_key(&self, host: usize) -> SecretKey {
+        idle_key(&self.secret, host)
+    }
+
     /// Which relay is behind each name.
     pub fn relays_by_id(&self) -> HashMap<RelayId, usize> {
         let names = |(index, relay): (usize, &crate::population::Relay)| {
@@ -244,4 +250,8 @@ impl Cast {
 
 fn key_of(secret: &SecretKey, member: Member, changes: u64) -> SecretKey {
     SecretKey::from_seed(secret.derive("tollgate/lab/member/1", &(member.to_string(), changes)))
+}
+
+fn idle_key(secret: &SecretKey, host: usize) -> SecretKey {
+    SecretKey::from_seed(secret.derive("tollgate/lab/idle/1", &(host as u64)))
 }

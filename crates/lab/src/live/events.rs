@@ -54,6 +54,7 @@ pub fn schedule(stage: &Arc<Stage>, since: f64) {
             spawn(adversary.name.clone(), Box::new(move |stage| turn_leader(stage, place)));
         }
     }
+    spawn("idle_channels".to_owned(), Box::new(super::idle::open));
     spawn("arrivals".to_owned(), Box::new(arrive));
 }
 
@@ -270,7 +271,7 @@ impl Act<'_> {
         }
         self.each(victims, |machine| {
             self.stage.note(Note::Restarted { member: machine.member, at: true_time() });
-            machine.disk.free()
+            machine.disk.free().map(|()| machine.change(|_| ()))
         })
     }
 

@@ -52,7 +52,7 @@ pub fn act(
     let progress =
         if script.control.is_some() { ProgressBar::hidden() } else { ProgressBar::no_length() };
     let bulletin = Bulletin::open(&hosts, here)?;
-    let plan = bulletin.agree("plan", || Plan::found(script.clone()))?;
+    let plan = bulletin.agree("plan", || Plan::found(script.clone(), layout.hosts))?;
     anyhow::ensure!(
         plan.is_of(&script),
         "the first host was given another scenario, or other options"

@@ -14,6 +14,7 @@ mod disk;
 mod events;
 mod habits;
 mod host;
+mod idle;
 mod judge;
 mod machine;
 pub mod member;

@@ -68,6 +68,11 @@ impl Observer {
         Ok(self.runtime.block_on(self.runtime.spawn(work))?)
     }
 
+    /// Its way to the ledger, for use on its threads.
+    pub fn uplink(&self) -> Uplink {
+        self.uplink.clone()
+    }
+
     /// Waits for the first block, and returns when epoch 0 began.
     pub fn dawn(&self) -> anyhow::Result<Timestamp> {
         let uplink = self.uplink.clone();

@@ -121,8 +121,17 @@ impl Part {
         &self.cast.scenario.adversaries[self.when(|now| now.turned).await]
     }
 
+    /// Says so now, and again whenever the host calls, since a node may outlast a fault unharmed.
     fn answering(&self) {
-        self.note(&Note::Answering { member: self.member, at: true_time() });
+        let mut part = self.clone();
+        tokio::spawn(async move {
+            loop {
+                part.note(&Note::Answering { member: part.member, at: true_time() });
+                if part.circumstances.changed().await.is_err() {
+                    break;
+                }
+            }
+        });
     }
 
     async fn when<T>(&self, known: impl Fn(&Circumstances) -> Option<T>) -> T {

@@ -1,0 +1,47 @@
+//! Channels that are open and never used: dead weight for the ledger, paid for like any others.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use tollgate_client::Wallet;
+use tollgate_protocol::RelayId;
+use tollgate_uplink::Backoff;
+
+use super::Stage;
+use crate::population::Member;
+
+const OPENED_AT_ONCE: usize = 64;
+
+/// Opens this host's share of them, to the relays that are here. They have until the warm-up ends, or
+/// the first epoch if there is none.
+pub fn open(stage: &Arc<Stage>) -> anyhow::Result<()> {
+    let (scenario, timetable) = (&stage.cast.scenario, stage.timetable());
+    let founders = scenario.size.relays;
+    let here = |place: &usize| stage.layout.has(&stage.cast.all, Member::Relay(place % founders));
+    let places: Vec<_> =
+        (0..scenario.size.idle_channels).filter(|it| founders > 0 && here(it)).collect();
+    if places.is_empty() {
+        return Ok(());
+    }
+    let relay = |index| stage.cast.key(Member::Relay(index)).id();
+    let relays: Vec<RelayId> = (0..founders).map(relay).collect();
+    let key = stage.cast.idle_key(stage.layout.here);
+    let (folder, uplink) = (stage.cast.memory().join("idle"), stage.observer.uplink());
+    let deadline = timetable.until(scenario.warmup_epochs.max(1) as f64);
+    let opened = stage.observer.run(async move {
+        let wallet = &Wallet::open(key, &folder, uplink)?;
+        let size = wallet.least_size();
+        wallet.expect(size, OPENED_AT_ONCE);
+        let relays = &relays;
+        let open = |place: usize| async move {
+            let mut backoff = Backoff::default();
+            while wallet.open_channel(relays[place % founders], size).await.is_err() {
+                backoff.pause().await;
+            }
+        };
+        let all = stream::iter(places).for_each_concurrent(OPENED_AT_ONCE, open);
+        anyhow::Ok(tokio::time::timeout(deadline, all).await.is_ok())
+    })??;
+    anyhow::ensure!(opened, "they could not all be opened during the warm-up");
+    Ok(())
+}
