@@ -3,6 +3,9 @@
 //! The key is P-256 because browsers offer no other curve for signatures, and a relay has to
 //! complete a handshake with a censor's browser like any web server.
 
+#[cfg(feature = "browser-hello")]
+mod browser;
+
 use std::sync::{Arc, LazyLock};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -10,9 +13,11 @@ use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{ClientConfig, ConnectionCommon, DigitallySignedStruct, ServerConfig};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::TlsAcceptor;
 use tollgate_protocol::{Digest, Knock, SecretKey};
 
+#[cfg(feature = "browser-hello")]
+use self::browser::shake;
 use crate::wire::Binding;
 use crate::{Transport, TunnelError};
 
@@ -88,6 +93,7 @@ pub async fn connect_to_relay<T: Transport>(
     shake(transport, Pinned { pin, knock: Some(knock) }).await
 }
 
+#[cfg(not(feature = "browser-hello"))]
 async fn shake<T: Transport>(
     transport: T,
     pinned: Pinned,
@@ -96,7 +102,7 @@ async fn shake<T: Transport>(
     let mut config = pinned.client_config();
     config.alpn_protocols = alpn();
     let nameless = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
-    let stream = TlsConnector::from(Arc::new(config))
+    let stream = tokio_rustls::TlsConnector::from(Arc::new(config))
         .connect(nameless, transport)
         .await
         .map_err(|error| failed(&error))?;

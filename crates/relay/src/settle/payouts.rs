@@ -1,4 +1,4 @@
-//! Fetches this relay's row of each settled epoch, and checks it against what was acknowledged.
+//! Fetches and verifies this relay's row of each settled epoch.
 
 use std::time::Duration;
 
@@ -32,11 +32,6 @@ pub(crate) async fn run(relay: &Shared) {
     loop {
         let epoch = next_ended(relay).await;
         let (payout, summary) = fetch(relay, &uplink, epoch).await;
-        let saved = relay.accounts.lock().saved_for(epoch);
-        if payout.is_some_and(|row| row.signed_bytes < saved) {
-            // Possible after a crash, when the relay counts again what it had sent before.
-            tracing::warn!(%epoch, %saved, "the payout has less than the relay's own count");
-        }
         if let Some(observer) = &relay.parts.on_paid {
             observer(&Paid {
                 payout,

@@ -17,6 +17,7 @@
 
 mod ice;
 mod quic;
+mod socket;
 pub mod stun;
 
 use std::io;

@@ -11,6 +11,7 @@ use quinn::{Endpoint, EndpointConfig, TokioRuntime, TransportConfig, VarInt};
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
 
+use super::socket::Unbatched;
 use crate::Transport;
 use crate::tls::{Identity, Pinned};
 
@@ -59,7 +60,8 @@ pub(super) async fn accept(
 fn endpoint(socket: UdpSocket, server: Option<quinn::ServerConfig>) -> io::Result<Endpoint> {
     // The usual 200 kB overflows whenever this process is a few milliseconds late.
     let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(2 << 20);
-    Endpoint::new(EndpointConfig::default(), server, socket.into_std()?, Arc::new(TokioRuntime))
+    let socket = Arc::new(Unbatched::new(socket.into_std()?)?);
+    Endpoint::new_with_abstract_socket(EndpointConfig::default(), server, socket, Arc::new(TokioRuntime))
 }
 
 fn transport(incoming_streams: u32, send_window: u64) -> Arc<TransportConfig> {

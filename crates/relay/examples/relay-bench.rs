@@ -1,0 +1,183 @@
+//! The loads behind the relay's figures. `scripts/relay-bench` runs them.
+//!
+//! The relay under test is the real program. It needs no validators for this: it checks channels
+//! offline, and here their proofs come from the test network's key.
+
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use clap::Parser;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tollgate_node::{config, files};
+use tollgate_protocol::testing::Authority;
+use tollgate_protocol::*;
+use tollgate_relay::{Config, ExitPolicy};
+use tollgate_tunnel::tls::Identity;
+use tollgate_tunnel::{Funding, Link, Options, Tunnel, poll_drained, tcp};
+
+const ORIGIN_PORT: u16 = 7001;
+const BLOCK: usize = 251 * 256;
+static PATTERN: [u8; 2 * BLOCK] = {
+    let (mut pattern, mut at) = ([0; _], 0);
+    while at < pattern.len() {
+        (pattern[at], at) = ((at % 251) as u8, at + 1);
+    }
+    pattern
+};
+
+#[derive(Parser)]
+enum Command {
+    /// Writes a relay's files, and serves its origin and the same transport with no meter.
+    Serve { folder: PathBuf, relay: SocketAddr, unmetered: SocketAddr, mbps: f64 },
+    /// Times one download on a new channel, handshakes included.
+    Metered { relay: SocketAddr, bytes: u64 },
+    /// Times the same with no meter.
+    Unmetered { server: SocketAddr, bytes: u64 },
+    /// Keeps many clients connected, each with a stream on which it fetches every few seconds.
+    Crowd { relay: SocketAddr, clients: usize, seconds: u64 },
+}
+
+#[tokio::main(worker_threads = 4)]
+async fn main() -> anyhow::Result<()> {
+    let (authority, started) = (Authority::default(), Instant::now());
+    let bytes = match Command::parse() {
+        Command::Serve { folder, relay, unmetered, mbps } => {
+            let (genesis, endpoints) = (authority.network().genesis().clone(), Vec::new());
+            let exit = ExitPolicy { enabled: true, allow_private: true, ..ExitPolicy::default() };
+            let relay = Config { listen: relay, claim_mbps: mbps, exit, ..Config::default() };
+            config::save(&folder.join("network.toml"), &NetworkFile { genesis, endpoints })?;
+            files::write_key(&folder.join("relay.key"), &key())?;
+            config::save(&folder.join("relay.toml"), &relay)?;
+            let origin = accept((std::net::Ipv4Addr::LOCALHOST, ORIGIN_PORT).into(), origin);
+            return tokio::try_join!(origin, accept(unmetered, serve_unmetered)).map(drop);
+        }
+        Command::Metered { relay, bytes } => {
+            fetch(&mut client(&authority, relay).await?, bytes).await?
+        }
+        Command::Unmetered { server, bytes } => fetch_unmetered(server, bytes).await?,
+        Command::Crowd { relay, clients, seconds } => {
+            let joining = stream::iter(0..clients).map(|_| client(&authority, relay));
+            let streams: Vec<_> = joining.buffer_unordered(100).try_collect().await?;
+            let until = Instant::now() + Duration::from_secs(seconds);
+            let browsing = streams.into_iter().map(|stream| tokio::spawn(browse(stream, until)));
+            futures::future::try_join_all(browsing)
+                .await?
+                .into_iter()
+                .sum::<anyhow::Result<u64>>()?
+        }
+    };
+    println!("{:.1} Mbit/s", bytes as f64 * 8e-6 / started.elapsed().as_secs_f64());
+    Ok(())
+}
+
+fn key() -> SecretKey {
+    SecretKey::from_seed([1; 32])
+}
+
+fn contact(address: SocketAddr) -> Contact {
+    let Identity { pin, knock, .. } = Identity::of(&key());
+    Contact { relay: key().id(), address, pin, knock, via: None }
+}
+
+async fn client(
+    authority: &Authority,
+    relay: SocketAddr,
+) -> anyhow::Result<tollgate_tunnel::Stream> {
+    let (owner, deposit, zero) = (SecretKey::generate(), ByteCount(1 << 40), ByteCount::ZERO);
+    let terms = Terms { id: owner.id(), relay: key().id(), deposit, expires: Epoch(100) };
+    let fact = Fact::Channels(vec![Some(ChannelState { terms, saved: zero, closed: false })]);
+    let (time, epoch_ends, outcomes) = (Timestamp(0), Timestamp(60_000), Digest::ZERO);
+    let checkpoint =
+        Checkpoint { height: 1, time, epoch: Epoch(0), epoch_ends, settled: None, outcomes };
+    let proof = authority.prove(Outcome { transaction: Digest::ZERO, fact }, checkpoint);
+    let tunnel = Tunnel::connect(&contact(relay), &Options::default()).await?;
+    let (network, funding) =
+        (authority.network().clone(), Funding { key: owner, proof, signed: zero });
+    let stream = tunnel.open_early(&SocketAddr::from(([127, 0, 0, 1], ORIGIN_PORT)).into()).await?;
+    tokio::spawn(async move { tunnel.attach(&network, funding).await });
+    Ok(stream)
+}
+
+async fn fetch(stream: &mut tollgate_tunnel::Stream, bytes: u64) -> anyhow::Result<u64> {
+    stream.write_u64(bytes).await?;
+    let mut got = 0;
+    while got < bytes {
+        let size = check(stream.fill_buf().await?, &mut got)?;
+        stream.consume(size);
+    }
+    Ok(got)
+}
+
+/// Mostly messages, and one picture in twenty.
+async fn browse(mut stream: tollgate_tunnel::Stream, until: Instant) -> anyhow::Result<u64> {
+    let mut total = 0;
+    while Instant::now() < until {
+        tokio::time::sleep(Duration::from_millis(rand::random_range(0..6_000))).await;
+        let most = if rand::random_ratio(1, 20) { 3_000_000 } else { 16_000 };
+        total += fetch(&mut stream, rand::random_range(1..most)).await?;
+    }
+    Ok(total)
+}
+
+async fn fetch_unmetered(server: SocketAddr, bytes: u64) -> anyhow::Result<u64> {
+    let link = Link::connect(&contact(server), None).await?;
+    let (answer, mut send) = link.stream(&server.into()).await?;
+    send.send_data(bytes.to_be_bytes().to_vec().into(), true)?;
+    let (mut body, mut got) = (Link::granted(answer.await?)?, 0);
+    while got < bytes {
+        let chunk = body.data().await.context("the download ended early")??;
+        body.flow_control().release_capacity(check(&chunk, &mut got)?)?;
+    }
+    Ok(got)
+}
+
+fn check(chunk: &[u8], got: &mut u64) -> anyhow::Result<usize> {
+    let expected = &PATTERN[(*got % 251) as usize..];
+    ensure!(!chunk.is_empty(), "the download ended early");
+    ensure!(chunk.chunks(BLOCK).all(|part| expected.starts_with(part)), "the bytes are wrong");
+    *got += chunk.len() as u64;
+    Ok(chunk.len())
+}
+
+fn blocks(bytes: u64) -> impl Iterator<Item = &'static [u8]> {
+    (0..bytes).step_by(BLOCK).map(move |sent| &PATTERN[..BLOCK.min((bytes - sent) as usize)])
+}
+
+async fn accept<Serve>(address: SocketAddr, serve: fn(TcpStream) -> Serve) -> anyhow::Result<()>
+where
+    Serve: Future<Output = anyhow::Result<()>> + Send + 'static,
+{
+    let listener: TcpListener = tollgate_node::web::listen(address)?;
+    loop {
+        tokio::spawn(serve(listener.accept().await?.0));
+    }
+}
+
+async fn origin(mut stream: TcpStream) -> anyhow::Result<()> {
+    loop {
+        for block in blocks(stream.read_u64().await?) {
+            stream.write_all(block).await?;
+        }
+    }
+}
+
+async fn serve_unmetered(stream: TcpStream) -> anyhow::Result<()> {
+    tcp::tune(&stream, 128 << 10);
+    let stream = Identity::of(&key()).acceptor().accept(stream).await?;
+    let mut connection = h2::server::handshake(stream).await?;
+    let (request, mut respond) = connection.accept().await.context("no request came")??;
+    tokio::spawn(async move { while connection.accept().await.is_some() {} });
+    let size = request.into_body().data().await.context("no size came")??;
+    let mut send = respond.send_response(http::Response::new(()), false)?;
+    for block in blocks(u64::from_be_bytes(size[..].try_into()?)) {
+        poll_fn(|cx| poll_drained(&mut send, cx)).await?;
+        send.send_data(Bytes::from_static(block), false)?;
+    }
+    Ok(send.send_data(Bytes::new(), true)?)
+}
