@@ -217,6 +217,7 @@ fn assemble(
         credit,
         lobby: Arc::new(Lobby::new(config.max_clients)),
         switchboard: Switchboard::default(),
+        workers: Arc::new(Semaphore::new(2)),
         streams: Semaphore::new(Shared::MAX_STREAMS),
         ledger_rations: [ration(), ration()],
         desk: Mutex::new(desk),

@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     pub lobby: Arc<Lobby>,
     pub switchboard: Switchboard,
     pub streams: Semaphore,
+    /// Turns at [`Self::compute`].
+    pub workers: Arc<Semaphore>,
     /// Ledger requests forwarded for guests, and for clients.
     pub ledger_rations: [Mutex<Bucket>; 2],
     pub desk: Mutex<Desk>,
@@ -80,6 +82,15 @@ impl Shared {
         tokio::spawn(self.killed.clone().run_until_cancelled_owned(task(self.clone())))
     }
 
+    /// Does a millisecond's work, such as a pairing, off the thread that carries traffic.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let turn = self.workers.clone().acquire_owned().await.ok()?;
+        tokio::task::spawn_blocking(move || (work(), turn).0).await.ok()
+    }
+
     pub fn change_status(&self, change: impl FnOnce(&mut Status)) {
         self.status.send_if_modified(|status| {
             let before = *status;
@@ -117,7 +128,7 @@ impl Shared {
 
     /// What each of a connection's queues may hold: a fiftieth of a second of the link.
     pub fn queue_bytes(&self) -> u32 {
-        self.limit.lock().over_ms(20).0.clamp(16 << 10, 1 << 20) as u32
+        self.limit.lock().over_ms(20).0.clamp(16 << 10, 512 << 10) as u32
     }
 
     pub fn update_pace(&self) {

@@ -70,10 +70,9 @@ struct Overrides {
 }
 
 pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> anyhow::Result<()> {
-    // One core carries several gigabits a second. More threads would only cost memory.
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let runtime = runtime.worker_threads(threads).max_blocking_threads(64).enable_all().build()?;
+    // One thread carries ten gigabits a second. With four it carried less, for a third more CPU.
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.max_blocking_threads(64).enable_all().build()?;
     let config = || match Config::load(&path) {
         Err(error) if error.is_missing() => {
             Err(error).context("no relay is set up here; see `tollgate relay init --help`")
@@ -103,6 +102,9 @@ async fn serve(config: Config, overrides: Overrides) -> anyhow::Result<()> {
     if let Err(error) = rlimit::increase_nofile_limit(1 << 16) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+    // Until glibc has seen a large block freed, it hands the heap's top back to the kernel whenever
+    // 128 kB are free there, and a busy stream then faults its buffers in afresh for every read.
+    drop(std::hint::black_box(Vec::<u8>::with_capacity(2 << 20)));
     let stop = process::stop_signal()?;
     let relay = tollgate_relay::start(config)?;
     let page = relay.api_address().map(|address| format!("http://{address}"));

@@ -138,7 +138,7 @@ impl Control<'_> {
         match message {
             FromClient::Attach(offer) => {
                 self.checks.charge(CHECKS.2);
-                let verdict = self.attach(&offer).await;
+                let verdict = self.attach(offer).await;
                 self.say(&FromRelay::Attached(verdict)).await
             }
             // A receipt that crosses the end of its session is no offence.
@@ -157,9 +157,12 @@ impl Control<'_> {
         }
     }
 
-    async fn attach(&mut self, offer: &Attach) -> Result<Highest, Rejection> {
+    async fn attach(&mut self, offer: Box<Attach>) -> Result<Highest, Rejection> {
         let Session { relay, meter, place, binding, address, .. } = self.session;
-        let credentials = Credentials::check(offer, relay.network(), relay.id, *binding)?;
+        let (network, id, binding) = (relay.network().clone(), relay.id, *binding);
+        let checked =
+            relay.compute(move || Credentials::check(&offer, &network, id, binding)).await;
+        let credentials = checked.ok_or(Rejection::Resting)??;
         let terms = credentials.state.terms;
         relay.uplink.observe(credentials.checkpoint);
         if terms.expires <= relay.expiry_epoch() {

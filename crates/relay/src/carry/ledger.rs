@@ -51,9 +51,10 @@ async fn ask(relay: &Shared, request: &[u8], charge: impl Fn(f64)) -> Reply {
             if let Transaction::Spend(spend) = transaction {
                 charge(REQUESTS_A_PAIRING + spend.notes.len().min(Spend::MAX_NOTES) as f64);
             }
-            let checked = Transaction::check_all(relay.network(), vec![transaction.clone()]);
+            let (network, unchecked) = (relay.network().clone(), vec![transaction.clone()]);
+            let checked = relay.compute(move || Transaction::check_all(&network, unchecked).pop());
             let Checked { digest, body } =
-                checked.into_iter().next().ok_or(RpcError::Busy)?.into_inner();
+                checked.await.flatten().ok_or(RpcError::Busy)?.into_inner();
             body.map_err(RpcError::NotAdmitted)?;
             Some(digest)
         }

@@ -63,7 +63,10 @@ pub(super) async fn call(session: &Session, body: RecvStream) -> Result<Vec<u8>,
     let line = session.relay.switchboard.0.lock().get(&call.relay).cloned();
     let (pick_up, port) = oneshot::channel();
     let ringing = (call, session.address.to_canonical(), pick_up);
-    line.filter(|line| !line.is_closed()).ok_or(Denial::Refused)?.try_send(ringing).map_err(|_| Denial::Busy)?;
+    line.filter(|line| !line.is_closed())
+        .ok_or(Denial::Refused)?
+        .try_send(ringing)
+        .map_err(|_| Denial::Busy)?;
     let port = timeout(PATIENCE, port).await.map_err(|_| Denial::TimedOut)?;
     Ok(codec::encode(&port.map_err(|_| Denial::Refused)?))
 }

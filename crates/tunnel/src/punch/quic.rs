@@ -61,7 +61,12 @@ fn endpoint(socket: UdpSocket, server: Option<quinn::ServerConfig>) -> io::Resul
     // The usual 200 kB overflows whenever this process is a few milliseconds late.
     let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(2 << 20);
     let socket = Arc::new(Unbatched::new(socket.into_std()?)?);
-    Endpoint::new_with_abstract_socket(EndpointConfig::default(), server, socket, Arc::new(TokioRuntime))
+    Endpoint::new_with_abstract_socket(
+        EndpointConfig::default(),
+        server,
+        socket,
+        Arc::new(TokioRuntime),
+    )
 }
 
 fn transport(incoming_streams: u32, send_window: u64) -> Arc<TransportConfig> {
