@@ -45,7 +45,11 @@ enum Command {
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> anyhow::Result<()> {
-    let (authority, started) = (Authority::default(), Instant::now());
+    let mut params = Params::for_epoch_ms(60_000);
+    if let Ok(fee) = std::env::var("OPEN_FEE") {
+        params.open_fee = Amount(fee.parse()?);
+    }
+    let (authority, started) = (Authority::new(params, Vec::new()), Instant::now());
     let bytes = match Command::parse() {
         Command::Serve { folder, relay, unmetered, mbps } => {
             let (genesis, endpoints) = (authority.network().genesis().clone(), Vec::new());
