@@ -1,6 +1,6 @@
-//! Relays' addresses, which each validator keeps in memory and off the log.
+//! Relays' addresses, which each validator keeps for itself and off the log.
 //!
-//! Relays announce themselves every so often, so nothing here needs saving. There are two ways to
+//! Relays announce themselves every so often, so nothing here is irreplaceable. There are two ways to
 //! learn an address: a user pays for a pass, which reveals a few relays picked by score, and a seat
 //! may locate the relays that it is drawn for. `journal/directory.md` has the reasons and the limits.
 
@@ -37,7 +37,11 @@ pub struct Directory {
     ring: Option<Ring>,
 }
 
-#[derive(Debug)]
+/// All that a directory has heard, for the same validator to read back after a restart.
+#[derive(Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct Heard(BTreeMap<RelayId, Entry>);
+
+#[derive(Clone, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
 struct Entry {
     descriptor: Signed<Descriptor>,
     heard: Timestamp,
@@ -52,6 +56,16 @@ impl Directory {
     /// An empty directory. It answers no pass until it is [unlocked](Self::unlock).
     pub fn new(network: Network) -> Self {
         Self { network, entries: BTreeMap::new(), scores: BTreeMap::new(), ring: None }
+    }
+
+    /// A directory that goes on from what was [heard](Self::heard), which is not checked again.
+    pub fn resume(network: Network, Heard(entries): Heard) -> Self {
+        Self { entries, ..Self::new(network) }
+    }
+
+    /// A copy of the addresses, to be saved.
+    pub fn heard(&self) -> Heard {
+        Heard(self.entries.clone())
     }
 
     /// Supplies the validators' shared secret.

@@ -6,13 +6,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::RwLock;
+use tokio::sync::{Notify, RwLock};
 use tollgate_directory::{Directory, DirectorySecret};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     Certified, Descriptor, Discover, Epoch, Line, Listing, Locate, Meet, RelayId, Role, Signed,
+    codec,
 };
 
 use crate::archive::Archive;
@@ -20,11 +22,15 @@ use crate::context::Context;
 use crate::limit::Limit;
 use crate::settled::Settled;
 
+const FILE: &str = "directory/heard";
+const VERSION: u8 = 1;
+const SAVES_PER_EPOCH: u64 = 20;
 const REMEMBERED_LINES: usize = 1 << 17;
 
 pub struct Addresses {
     context: Arc<Context>,
     directory: Arc<RwLock<Directory>>,
+    unsaved: Notify,
     /// The newest settled epoch, from which listings take their scores.
     standings: Mutex<Option<Arc<Settled>>>,
     lines: Mutex<BTreeMap<Line, Certified<Line>>>,
@@ -34,7 +40,8 @@ pub struct Addresses {
 impl Addresses {
     pub fn start(context: Arc<Context>, archive: Arc<Archive>) -> Arc<Self> {
         let this = Arc::new(Self {
-            directory: Arc::new(RwLock::new(Directory::new(context.network.clone()))),
+            directory: Arc::new(RwLock::new(recall(&context))),
+            unsaved: Notify::new(),
             standings: Mutex::default(),
             lines: Mutex::default(),
             signings: Limit::new(10, 500),
@@ -46,6 +53,7 @@ impl Addresses {
             unlocked.directory.write().await.unlock(&secret);
         });
         this.context.spawn(this.clone().follow(archive));
+        this.context.spawn(this.clone().save());
         this
     }
 
@@ -73,7 +81,9 @@ impl Addresses {
     pub async fn announce(&self, descriptor: Signed<Descriptor>) -> Result<(), RpcError> {
         let (bonded, now) = (self.is_bonded(descriptor.signer()).await, self.context.tip().time);
         let mut directory = self.directory.clone().write_owned().await;
-        self.context.host.compute(move || directory.announce(descriptor, |_| bonded, now)).await
+        self.context.host.compute(move || directory.announce(descriptor, |_| bonded, now)).await?;
+        self.unsaved.notify_one();
+        Ok(())
     }
 
     pub async fn discover(&self, request: Signed<Discover>) -> Result<Vec<Listing>, RpcError> {
@@ -111,6 +121,24 @@ impl Addresses {
         Ok(picked.into_iter().map(listing).collect())
     }
 
+    /// Relays announce only once an epoch. Without this file, restarting every validator in turn
+    /// would leave seats with nobody to visit and new users with no way in.
+    async fn save(self: Arc<Self>) {
+        let gap = Duration::from_millis(self.context.network.params().epoch_ms / SAVES_PER_EPOCH);
+        loop {
+            self.unsaved.notified().await;
+            let (directory, disk) =
+                (self.directory.clone().read_owned().await, self.context.disk.clone());
+            let write = move || {
+                let content = codec::encode(&(VERSION, directory.heard()));
+                drop(directory);
+                disk.write(FILE, &[blake3::hash(&content).as_bytes(), &*content].concat());
+            };
+            self.context.host.compute(write).await;
+            self.context.host.sleep(gap).await;
+        }
+    }
+
     async fn follow(self: Arc<Self>, archive: Arc<Archive>) {
         let mut next = Epoch(0);
         loop {
@@ -128,5 +156,19 @@ impl Addresses {
             let known = self.context.host.compute(settle).await;
             self.context.metrics.known_relays.set(known as i64);
         }
+    }
+}
+
+/// The directory as it was last saved. A damaged one is only a loss until relays announce again.
+fn recall(context: &Context) -> Directory {
+    let read = || {
+        let file = context.disk.read(FILE, 0, usize::MAX)?;
+        let whole =
+            file.split_first_chunk::<32>().filter(|(sum, rest)| blake3::hash(rest) == **sum);
+        borsh::from_slice(whole?.1.strip_prefix(&[VERSION])?).ok()
+    };
+    match read() {
+        Some(heard) => Directory::resume(context.network.clone(), heard),
+        None => Directory::new(context.network.clone()),
     }
 }

@@ -235,9 +235,12 @@ impl Archive {
                 let disk = self.context.disk.clone();
                 let read = move || disk.read(&name(epoch), 0, Settled::MAX_BYTES);
                 let whole = move || read().is_some_and(|file| Settled::is_whole(&file));
+                let began = self.context.now();
                 if self.state.read(stored) && !self.context.host.compute(whole).await {
                     self.damaged(epoch);
                 }
+                // Years of epochs take hours to read, and the log needs the disk meanwhile.
+                self.context.host.sleep(4 * (self.context.now() - began)).await;
             }
             self.context.host.sleep(SCRUB_EVERY).await;
         }

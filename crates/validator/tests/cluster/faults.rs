@@ -6,7 +6,10 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tollgate_engine::{Application, Block, Subject};
-use tollgate_protocol::{Action, Epoch, Role};
+use tollgate_protocol::rpc::Request;
+use tollgate_protocol::{
+    Action, Contact, Descriptor, Digest, Discover, Epoch, Knock, Purpose, Role, Signed,
+};
 use tollgate_validator::Hooks;
 
 use crate::rig::{Rig, eventually};
@@ -89,6 +92,30 @@ async fn garbled_epochs_snapshots_and_batches_are_fetched_again() {
     assert_eq!(rig.saved(1, &channel).await, Some(200));
     let payouts = format!("/v1/epochs/{epoch}/payouts");
     assert_eq!(rig.get(1, &payouts).await.unwrap()[0]["signed_bytes"], 100);
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn users_still_find_a_relay_after_every_validator_restarts() {
+    let mut rig = Rig::started(60_000).await;
+    let (id, address) = (rig.network.id(), ([127, 0, 0, 1], 443).into());
+    let line = eventually("a line", async || rig.uplink.line(None).await.ok()).await;
+    let (relay, pin, knock) = (rig.relay.id(), Digest::ZERO, Knock([0; 16]));
+    let contact = Contact { relay, address, pin, knock, via: None };
+    let descriptor =
+        Signed::new(id, &rig.relay, Descriptor { contact, exit: true, line, serial: 1 });
+    eventually("an announcement", async || rig.through(0).announce(descriptor.clone()).await.ok())
+        .await;
+    let (owner, pass) = rig.buy(Purpose::Pass).await;
+    eventually("the file", async || fs::metadata(rig.data(0).join("directory/heard")).ok()).await;
+    for validator in 0..4 {
+        rig.stop(validator).await;
+    }
+    (0..4).for_each(|validator| rig.start(validator));
+    let request = Request::Discover(Signed::new(id, &owner, Discover { pass: pass.proof }));
+    let listings =
+        eventually("a listing", async || rig.through(0).listings(&request).await.ok()).await;
+    assert_eq!(listings[0].descriptor, descriptor);
     rig.finish().await;
 }
 

@@ -140,17 +140,20 @@ impl Rig {
         self.order(&self.relay, Action::Relay { stake, claim: Rate::mbps(50), tag }).await;
     }
 
-    /// Buys a note and opens a channel to the relay with it.
     pub async fn open_channel(&self) -> SecretKey {
+        self.buy(Purpose::Channel(self.relay.id())).await.0
+    }
+
+    /// Withdraws a note and spends it. Returns its key, and what the ledger said.
+    pub async fn buy(&self, purpose: Purpose) -> (SecretKey, Answer) {
         let (key, id) = (SecretKey::generate(), self.network.id());
         let (blank, denomination) = ([Blank::new(&key, Generation(0))], Denomination::all().last());
         let request =
             NoteRequest { denomination: denomination.unwrap(), blinded: blank[0].blind(id) };
         self.order(&self.user, Action::Withdraw(vec![request])).await;
         let notes = eventually("a note", async || self.uplink.notes(&blank).await.ok()).await;
-        let spend = Spend::new(id, &[(notes[0], key.clone())], Purpose::Channel(self.relay.id()));
-        self.submit(Transaction::Spend(spend)).await;
-        key
+        let spend = Spend::new(id, &[(notes[0], key.clone())], purpose);
+        (key, self.submit(Transaction::Spend(spend)).await)
     }
 
     pub fn receipt(&self, channel: &SecretKey, total: u64) -> Receipt {
