@@ -124,6 +124,11 @@ impl Channels {
         Ok(Claimed::Anew)
     }
 
+    /// Makes claims on these channels faster, and changes nothing.
+    pub fn prefetch<'a>(&self, ids: impl Iterator<Item = &'a ChannelId>) {
+        self.table.prefetch(ids);
+    }
+
     /// Closes a channel, if it is open and `relay` is the one that it pays.
     pub fn close(
         &mut self,

@@ -91,6 +91,7 @@ impl Run<'_> {
         close: &[ChannelId],
     ) -> Fact {
         let epoch = self.state.clock.claiming();
+        self.state.channels.prefetch(receipts.iter().flatten().map(|receipt| &receipt.channel));
         let refused = refusals(receipts, |receipt| match receipt {
             Some(receipt) => self.save(receipt),
             None => Err(Refusal::BadSignature),

@@ -79,6 +79,20 @@ impl<R: Record> Table<R> {
         index.shards[shard(hash)].find(hash, |&place| self.at(place).key() == key).copied()
     }
 
+    /// Brings these keys' records into the cache. A lookup is three misses, each waiting for the
+    /// last; in short loops like these the processor overlaps the misses of many lookups.
+    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a R::Key>)
+    where
+        R::Key: Copy + 'a,
+    {
+        let index = self.index();
+        let hashes: Vec<_> = keys.map(|key| index.hash(key)).collect();
+        let likely = |&hash: &u64| index.shards[shard(hash)].iter_hash(hash).next();
+        for place in hashes.iter().filter_map(likely).copied().collect::<Vec<_>>() {
+            std::hint::black_box(*self.at(place).key());
+        }
+    }
+
     /// The record with this key.
     pub fn get(&self, key: &R::Key) -> Option<&R> {
         self.find(key).map(|place| self.at(place))

@@ -4,7 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Encodes a value.
 pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
-    borsh::to_vec(value).expect("no message has 2^32 items, and memory does not refuse writes")
+    // Left to itself, Borsh reserves a kilobyte for each of the millions of receipts that are checked.
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or(0));
+    value.serialize(&mut bytes).expect("no message has 2^32 items, and memory takes any write");
+    bytes
 }
 
 /// Decodes exactly one value from at most `limit` bytes.
