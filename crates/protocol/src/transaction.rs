@@ -182,6 +182,8 @@ impl Transaction {
     /// The longest encoding.
     pub const MAX_BYTES: usize = 512 << 10;
 
+    const DOMAIN: &str = "tollgate/transaction/1";
+
     /// A read with a fresh nonce.
     pub fn query(query: Query) -> Self {
         Self::Query { nonce: rand::random(), query }
@@ -189,7 +191,13 @@ impl Transaction {
 
     /// The name that its [`Outcome`](crate::Outcome) answers to.
     pub fn digest(&self) -> Digest {
-        Digest::of("tollgate/transaction/1", self)
+        Digest::of(Self::DOMAIN, self)
+    }
+
+    /// The same, from its encoding.
+    pub fn digest_of_encoded(encoded: &[u8]) -> Digest {
+        let mut hasher = blake3::Hasher::new();
+        Digest(hasher.update(&crate::codec::encode(Self::DOMAIN)).update(encoded).finalize().into())
     }
 
     /// Checks the sizes of its lists, which costs next to nothing.

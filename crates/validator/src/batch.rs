@@ -5,7 +5,7 @@
 //! long to keep it without remembering the vote.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
 use tollgate_engine::MAX_PAYLOAD_BYTES;
 use tollgate_protocol::{Digest, Epoch, Transaction, ValidatorId, codec};
 
@@ -50,6 +50,8 @@ impl Batch {
     pub const TARGET_BYTES: usize = 256 << 10;
     /// The longest batch.
     pub const MAX_BYTES: usize = Self::TARGET_BYTES + Transaction::MAX_BYTES + 128;
+    /// The most that one holds.
+    pub const MAX_TRANSACTIONS: usize = 1024;
     /// How many blocks a batch has to get into the log: most of a minute at the fastest pace.
     pub const LIFE_BLOCKS: u64 = 2048;
 
@@ -58,9 +60,12 @@ impl Batch {
     /// Seals transactions that were admitted when the log was `height` blocks long.
     pub fn new(origin: ValidatorId, height: u64, transactions: &[impl AsRef<[u8]>]) -> Self {
         let expires = height + Self::LIFE_BLOCKS;
-        let mut bytes = codec::encode(&(VERSION, origin, expires, transactions.len() as u32));
-        bytes.reserve_exact(transactions.iter().map(|encoded| encoded.as_ref().len()).sum());
-        transactions.iter().for_each(|encoded| bytes.extend_from_slice(encoded.as_ref()));
+        let mut bytes = codec::encode(&(VERSION, origin, expires));
+        bytes.reserve_exact(transactions.iter().map(|it| Self::room_for(it.as_ref().len())).sum());
+        for encoded in transactions {
+            bytes.put_u32_le(encoded.as_ref().len() as u32);
+            bytes.put_slice(encoded.as_ref());
+        }
         Self { digest: digest(&bytes), origin, expires, bytes: bytes.into() }
     }
 
@@ -71,9 +76,28 @@ impl Batch {
         (version == VERSION).then(|| Self { digest: digest(&bytes), origin, expires, bytes })
     }
 
-    /// What it holds. A liar's garbage holds nothing, on every validator alike.
+    /// How much of a batch a transaction of this length takes.
+    pub const fn room_for(length: usize) -> usize {
+        size_of::<u32>() + length
+    }
+
+    /// What it holds. A liar's garbage is left out, on every validator alike.
     pub fn transactions(&self) -> Vec<Transaction> {
-        codec::decode(&self.bytes[Self::HEADER_BYTES..], Self::MAX_BYTES).unwrap_or_default()
+        self.encoded().flat_map(|encoded| codec::decode(encoded, Transaction::MAX_BYTES)).collect()
+    }
+
+    /// The digests of what it holds, at a hundredth of the cost of checking it.
+    pub fn contents(&self) -> Vec<Digest> {
+        self.encoded().map(Transaction::digest_of_encoded).collect()
+    }
+
+    fn encoded(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.bytes[Self::HEADER_BYTES..];
+        let next = move || {
+            let length = rest.try_get_u32_le().ok()?;
+            rest.split_off(..length as usize)
+        };
+        std::iter::from_fn(next).take(Self::MAX_TRANSACTIONS)
     }
 
     /// How a block names it.
@@ -126,15 +150,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_batch_gives_back_its_transactions_and_garbage_gives_none() {
+    fn a_batch_gives_back_its_transactions_and_skips_garbage() {
         let sent = [(); 3].map(|()| Transaction::query(Query::Accounts(Vec::new())));
         let batch = Batch::new(ValidatorId([1; 32]), 7, &sent.each_ref().map(codec::encode));
         let parsed = Batch::parse(batch.bytes.clone()).unwrap();
         assert_eq!((parsed.digest, parsed.expires), (batch.digest, 7 + Batch::LIFE_BLOCKS));
         assert_eq!(parsed.transactions(), sent);
+        assert_eq!(parsed.contents(), sent.each_ref().map(Transaction::digest));
 
         let cut = Batch::parse(batch.bytes.slice(..batch.bytes.len() - 1)).unwrap();
-        assert_eq!(cut.transactions(), []);
+        assert_eq!(cut.transactions(), sent[..2]);
         assert!(Batch::parse(batch.bytes.slice(..10)).is_none());
     }
 

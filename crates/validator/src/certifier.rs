@@ -3,46 +3,58 @@
 //! A validator signs one only after the block and its batches are on its own disk, so a certificate
 //! means that a quorum could replay the block after a power cut.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tollgate_engine::Watch;
 use tollgate_protocol::merkle::Tree;
-use tollgate_protocol::{Certified, Checkpoint, Outcome, Proof, rpc};
+use tollgate_protocol::{Certified, Checkpoint, Digest, Fact, Outcome, Proof, rpc};
 
 use crate::context::Context;
 use crate::intake::Reply;
 
 /// Well over [`rpc::WAIT_MS`] at the fastest pace, after which nobody waits for a checkpoint.
 const REMEMBERED: usize = 4096;
+const ACKNOWLEDGEMENTS_KEPT: Duration = Duration::from_secs(5);
 const HEARTBEAT_MS: u64 = 1000;
 
 pub struct Certifier {
     context: Arc<Context>,
     recent: Mutex<VecDeque<Checkpoint>>,
     newest: Watch<Option<Certified<Checkpoint>>>,
+    saved: Mutex<Acknowledgements>,
+}
+
+/// Bounded by what the log can execute in twice [`ACKNOWLEDGEMENTS_KEPT`].
+#[derive(Default)]
+struct Acknowledgements {
+    newer: BTreeMap<Digest, Answer>,
+    older: BTreeMap<Digest, Answer>,
+    since: Duration,
 }
 
 /// One transaction's place in a certified block. Its proof is put together by whoever waits for it.
 #[derive(Clone)]
 pub struct Answer {
-    block: Arc<(Vec<Outcome>, Tree, Certified<Checkpoint>)>,
+    block: Arc<(Tree, Certified<Checkpoint>)>,
     place: usize,
+    outcome: Outcome,
 }
 
 impl Answer {
     pub fn proof(&self) -> Proof {
-        let (outcomes, tree, checkpoint) = &*self.block;
+        let (tree, checkpoint) = &*self.block;
         let path = tree.path(self.place).expect("the tree has a leaf for each outcome");
-        Proof::new(outcomes[self.place].clone(), path, checkpoint.clone())
+        Proof::new(self.outcome.clone(), path, checkpoint.clone())
     }
 }
 
 impl Certifier {
     pub fn new(context: Arc<Context>) -> Arc<Self> {
-        Arc::new(Self { context, recent: Mutex::default(), newest: Watch::default() })
+        let (recent, newest, saved) = Default::default();
+        Arc::new(Self { context, recent, newest, saved })
     }
 
     /// Has the block after `before` certified, if it did anything or a heartbeat is due, and then
@@ -69,7 +81,6 @@ impl Certifier {
             return;
         }
         let this = self.clone();
-        let block = (!replies.is_empty()).then_some((outcomes, tree));
         self.context.spawn(async move {
             let (context, limit) = (&this.context, Duration::from_millis(rpc::WAIT_MS));
             let Some(certified) = context.host.within(limit, context.engine.sign(checkpoint)).await
@@ -81,13 +92,29 @@ impl Certifier {
                     *newest = Some(certified.clone());
                 }
             });
-            if let Some((outcomes, tree)) = block {
-                let block = Arc::new((outcomes, tree, certified));
-                for (place, reply) in replies {
-                    reply.send(Ok(Answer { block: block.clone(), place })).ok();
+            let block = Arc::new((tree, certified));
+            let answer = |place, outcome| Answer { block: block.clone(), place, outcome };
+            for (place, reply) in replies {
+                reply.send(Ok(answer(place, outcomes[place].clone()))).ok();
+            }
+            let mut saved = this.saved.lock();
+            if context.now() >= saved.since + ACKNOWLEDGEMENTS_KEPT {
+                let older = std::mem::take(&mut saved.newer);
+                *saved = Acknowledgements { older, newer: BTreeMap::new(), since: context.now() };
+            }
+            for (place, outcome) in outcomes.into_iter().enumerate() {
+                if matches!(&outcome.fact, Fact::Saved { refused, .. } if refused.is_empty()) {
+                    saved.newer.insert(outcome.transaction, answer(place, outcome));
                 }
             }
         });
+    }
+
+    /// The proof that these claims or reports were all saved a moment ago. That stays true, so a
+    /// copy that was sent to a second validator need not go through the log again.
+    pub fn acknowledgement(&self, transaction: Digest) -> Option<Answer> {
+        let saved = self.saved.lock();
+        saved.newer.get(&transaction).or_else(|| saved.older.get(&transaction)).cloned()
     }
 
     /// The newest certified checkpoint, once there is one.

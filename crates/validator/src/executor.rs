@@ -68,13 +68,12 @@ impl Executor {
 
     async fn execute(&mut self, block: Block, payload: Payload, batches: Vec<Transactions>) {
         let Validator { context, spread, intake, certifier, snapshots, .. } = &*self.validator;
-        let expired = spread.executed(block.height, &payload.batches).await;
         let (before, committee) = (context.tip(), context.committee().members().len());
         let backlog = payload.drained.is_none() || payload.drained != context::closing(&before);
         let (mut ledger, began) = (context.ledger.clone().write_owned().await, context.now());
         let Block { height, time, proposer, .. } = block;
         let execute = move || {
-            let transactions: Vec<_> = batches.into_iter().flat_map(Arc::unwrap_or_clone).collect();
+            let transactions: Vec<_> = batches.iter().flat_map(|it| it.iter()).cloned().collect();
             let transactions = &*transactions;
             let block =
                 tollgate_ledger::Block { height, time, proposer, committee, backlog, transactions };
@@ -86,6 +85,7 @@ impl Executor {
 
         let replies = intake.claim(outcomes.iter().map(|outcome| outcome.transaction));
         certifier.certify(&before, checkpoint, (outcomes, tree), replies);
+        let expired = spread.executed(height, &payload.batches).await;
         let lost = expired.iter().flat_map(|batch| batch.iter().map(|checked| checked.digest));
         drop(intake.claim(lost));
         for event in events {

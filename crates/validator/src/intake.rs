@@ -19,7 +19,7 @@ use tollgate_protocol::{
 
 use crate::backlog::{Backlog, Ticket};
 use crate::batch::Batch;
-use crate::certifier::Answer;
+use crate::certifier::{Answer, Certifier};
 use crate::context::Context;
 use crate::lane::{Class, Kind, Lane, Sender, Waiting};
 use crate::limit::Limit;
@@ -32,10 +32,12 @@ const MAX_SUSPECTS: usize = 1 << 16;
 
 /// Where a transaction's answer goes. Dropping it tells its senders to try again.
 pub type Reply = oneshot::Sender<Result<Answer, Refusal>>;
+type Awaited = Shared<oneshot::Receiver<Result<Answer, Refusal>>>;
 
 pub struct Intake {
     context: Arc<Context>,
     spread: Arc<Spread>,
+    certifier: Arc<Certifier>,
     state: Mutex<State>,
     /// One for each of [`Class::ALL`].
     arrivals: [Notify; 4],
@@ -45,6 +47,9 @@ struct State {
     lanes: [Lane; 4],
     /// Everything that is queued, being checked, or in a batch of this validator's.
     open: BTreeMap<Digest, Open>,
+    /// Those that a peer's batch holds too. A slow answer makes senders ask a second validator, so
+    /// without this the log would carry everything twice just when it is busiest.
+    parked: Vec<(Class, Waiting)>,
     /// Until when.
     suspects: BTreeMap<Sender, Duration>,
     /// A stranger may be a relay or a NAT that speaks for many, who should not all pay for a few
@@ -55,16 +60,22 @@ struct State {
 
 struct Open {
     reply: Reply,
-    answer: Shared<oneshot::Receiver<Result<Answer, Refusal>>>,
+    answer: Awaited,
     ticket: Option<Ticket>,
 }
 
 impl Intake {
-    pub fn start(context: Arc<Context>, spread: Arc<Spread>, workers: usize) -> Arc<Self> {
-        let (open, suspects, backlog) = Default::default();
+    pub fn start(
+        context: Arc<Context>,
+        spread: Arc<Spread>,
+        certifier: Arc<Certifier>,
+        workers: usize,
+    ) -> Arc<Self> {
+        let (open, parked, suspects, backlog) = Default::default();
         let (lanes, forgiven) = (Class::ALL.map(Lane::new), Limit::new(1, 10));
-        let state = Mutex::new(State { lanes, open, suspects, forgiven, backlog });
-        let intake = Arc::new(Self { context, spread, state, arrivals: Default::default() });
+        let state = Mutex::new(State { lanes, open, parked, suspects, forgiven, backlog });
+        let intake =
+            Arc::new(Self { context, spread, certifier, state, arrivals: Default::default() });
         for class in Class::ALL {
             for _ in 0..class.threads(workers) {
                 intake.context.spawn(intake.clone().work(class));
@@ -76,6 +87,14 @@ impl Intake {
     /// Logs a transaction that came from outside.
     pub async fn submit(&self, transaction: Transaction, from: Line) -> Result<Proof, RpcError> {
         transaction.check_shape().map_err(RpcError::NotAdmitted)?;
+        let encoded = codec::encode(&transaction);
+        if encoded.len() > Transaction::MAX_BYTES {
+            return Err(RpcError::NotAdmitted(Refusal::Oversized));
+        }
+        let digest = Transaction::digest_of_encoded(&encoded);
+        if let Some(answer) = self.certifier.acknowledgement(digest) {
+            return Ok(answer.proof());
+        }
         let signer: Option<(PublicKey, Role)> = match &transaction {
             Transaction::Claims(claims) => Some((claims.signer(), Role::Relay)),
             Transaction::Reports(reports) => Some((reports.signer(), Role::Seat)),
@@ -98,12 +117,34 @@ impl Intake {
             Some((key, _)) => Sender::Staked(key),
             None => Sender::Stranger(from, Kind::of(&transaction)),
         };
-        self.log(transaction, sender).await
+        let answer = self.enqueue(Waiting::new(&transaction, encoded, digest, sender))?;
+        drop(transaction);
+        self.wait(answer).await
     }
 
     /// Logs a transaction of this validator's own.
     pub async fn submit_own(&self, transaction: Transaction) -> Result<Proof, RpcError> {
-        self.log(transaction, Sender::Validator).await
+        let (encoded, digest) = (codec::encode(&transaction), transaction.digest());
+        self.wait(self.enqueue(Waiting::new(&transaction, encoded, digest, Sender::Validator))?)
+            .await
+    }
+
+    /// Queues again whatever a peer's batch turned out not to bring into the log.
+    pub fn unpark(&self) {
+        let state = &mut *self.state.lock();
+        for (class, waiting) in std::mem::take(&mut state.parked) {
+            let digest = waiting.digest;
+            if !state.open.contains_key(&digest) {
+                continue;
+            }
+            if self.spread.carries(digest) {
+                state.parked.push((class, waiting));
+            } else if state.lanes[class as usize].push(waiting) {
+                self.arrivals[class as usize].notify_one();
+            } else {
+                state.close(digest);
+            }
+        }
     }
 
     /// Hands over the replies that wait for any of these transactions, each with its place. It does
@@ -128,30 +169,14 @@ impl Intake {
         }
     }
 
-    async fn log(&self, transaction: Transaction, sender: Sender) -> Result<Proof, RpcError> {
-        let size = borsh::object_length(&transaction).unwrap_or(usize::MAX);
-        if size > Transaction::MAX_BYTES {
-            return Err(RpcError::NotAdmitted(Refusal::Oversized));
-        }
-        let digest = transaction.digest();
-        let answer = self.enqueue(Waiting {
-            transaction,
-            digest,
-            size,
-            sender,
-            ticket: None,
-            first: false,
-        })?;
+    async fn wait(&self, answer: Awaited) -> Result<Proof, RpcError> {
         match self.context.host.within(Duration::from_millis(rpc::WAIT_MS), answer).await {
             Some(Ok(answer)) => answer.map(|answer| answer.proof()).map_err(RpcError::NotAdmitted),
             Some(Err(_)) | None => Err(RpcError::NotYet),
         }
     }
 
-    fn enqueue(
-        &self,
-        mut waiting: Waiting,
-    ) -> Result<Shared<oneshot::Receiver<Result<Answer, Refusal>>>, RpcError> {
+    fn enqueue(&self, mut waiting: Waiting) -> Result<Awaited, RpcError> {
         let (now, digest) = (self.context.now(), waiting.digest);
         let state = &mut *self.state.lock();
         if let Some(open) = state.open.get(&digest) {
@@ -190,7 +215,7 @@ impl Intake {
                     self.spread.room().await;
                     let worker = context.workers.acquire().await;
                     let started = context.now();
-                    let taken = self.state.lock().take(class, started);
+                    let taken = self.state.lock().take(class, started, &self.spread);
                     if !taken.is_empty() {
                         // Another thread may find a full batch behind this one.
                         arrivals.notify_one();
@@ -213,12 +238,11 @@ impl Intake {
         let height = self.context.tip().height;
         let (batch, admitted, offences) = (self.context.host)
             .compute(move || {
-                let (senders, transactions): (Vec<_>, Vec<_>) =
-                    taken.into_iter().map(|it| (it.sender, it.transaction)).unzip();
-                let encoded: Vec<_> = transactions.iter().map(codec::encode).collect();
-                let checked = Transaction::check_all(&network, transactions);
+                let decode =
+                    |it: &Waiting| borsh::from_slice(&it.encoded).expect("it was encoded here");
+                let checked = Transaction::check_all(&network, taken.iter().map(decode).collect());
                 let (mut kept, mut admitted, mut offences) = (Vec::new(), Vec::new(), Vec::new());
-                for ((checked, encoded), sender) in checked.into_iter().zip(encoded).zip(senders) {
+                for (checked, Waiting { encoded, sender, .. }) in checked.into_iter().zip(taken) {
                     let verdict = judge(&checked);
                     if verdict != Verdict::Clean {
                         offences.push((sender, checked.digest, verdict));
@@ -250,22 +274,28 @@ impl Intake {
 }
 
 impl State {
-    fn take(&mut self, class: Class, now: Duration) -> Vec<Waiting> {
-        let Self { lanes, open, suspects, backlog, .. } = self;
+    fn take(&mut self, class: Class, now: Duration, spread: &Spread) -> Vec<Waiting> {
+        let Self { lanes, open, suspects, backlog, parked, .. } = self;
         if lanes[class as usize].due_in(now) != Some(Duration::ZERO) {
             return Vec::new();
         }
         lanes[class as usize].take(now, |waiting| {
+            if let Some(ticket) = waiting.ticket.filter(|_| waiting.first) {
+                backlog.served_first(ticket, now);
+            }
+            // It is gone if it went through another validator meanwhile.
+            open.get(&waiting.digest)?;
             // What a forger queued before it was found out would poison one batch after another.
             let suspected = suspects.get(&waiting.sender).is_some_and(|until| now < *until);
             if suspected && class != Class::Suspect {
-                let dropped = open.remove(&waiting.digest).and_then(|open| open.ticket);
-                dropped.into_iter().for_each(|ticket| backlog.leave(ticket));
-            } else if let Some(ticket) = waiting.ticket.filter(|_| waiting.first) {
-                backlog.served_first(ticket, now);
+                backlog.leave(open.remove(&waiting.digest)?.ticket?);
+                return None;
             }
-            // It is also gone if it went through another validator meanwhile.
-            open.contains_key(&waiting.digest)
+            if !waiting.was_parked && spread.carries(waiting.digest) {
+                parked.push((class, Waiting { was_parked: true, ..waiting }));
+                return None;
+            }
+            Some(waiting)
         })
     }
 

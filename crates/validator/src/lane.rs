@@ -50,13 +50,15 @@ pub enum Kind {
 }
 
 pub struct Waiting {
-    pub transaction: Transaction,
+    pub encoded: Vec<u8>,
     pub digest: Digest,
-    pub size: usize,
+    pub cost_us: u64,
     pub sender: Sender,
     pub ticket: Option<Ticket>,
     /// Its sender had nothing else in the lane.
     pub first: bool,
+    /// It has waited once for a peer's batch, which is all that a liar gets.
+    pub was_parked: bool,
 }
 
 pub struct Lane {
@@ -107,6 +109,18 @@ impl Kind {
     }
 }
 
+impl Waiting {
+    pub fn new(
+        transaction: &Transaction,
+        encoded: Vec<u8>,
+        digest: Digest,
+        sender: Sender,
+    ) -> Self {
+        let cost_us = cost_us(transaction);
+        Self { encoded, digest, cost_us, sender, ticket: None, first: false, was_parked: false }
+    }
+}
+
 impl Lane {
     pub fn new(class: Class) -> Self {
         let queue = FairQueue::new(class.capacity_bytes());
@@ -116,7 +130,7 @@ impl Lane {
     /// Queues a transaction, unless its sender has had its share of the room.
     pub fn push(&mut self, mut waiting: Waiting) -> bool {
         waiting.first = !self.queue.holds(waiting.sender);
-        let (cost, size) = (cost_us(&waiting.transaction), waiting.size + OVERHEAD_BYTES);
+        let (cost, size) = (waiting.cost_us, waiting.encoded.capacity() + OVERHEAD_BYTES);
         let queued = self.queue.push(waiting.sender, size, cost, waiting).is_ok();
         self.cost_us += if queued { cost } else { 0 };
         queued
@@ -132,22 +146,23 @@ impl Lane {
         (self.len() > 0).then(|| due.saturating_sub(now))
     }
 
-    /// The next batch's worth of those that are still `wanted`.
+    /// The next batch's worth of those that `sift` gives back.
     pub fn take(
         &mut self,
         now: Duration,
-        mut wanted: impl FnMut(&Waiting) -> bool,
+        mut sift: impl FnMut(Waiting) -> Option<Waiting>,
     ) -> Vec<Waiting> {
         self.next_partial = now + LINGER;
         let (mut taken, mut bytes, mut cost) = (Vec::new(), 0, 0);
         while bytes < Batch::TARGET_BYTES
             && cost < BATCH_COST_US
+            && taken.len() < Batch::MAX_TRANSACTIONS
             && let Some(waiting) = self.queue.pop()
         {
-            let own_cost = cost_us(&waiting.transaction);
+            let own_cost = waiting.cost_us;
             self.cost_us -= own_cost;
-            if wanted(&waiting) {
-                (bytes, cost) = (bytes + waiting.size, cost + own_cost);
+            if let Some(waiting) = sift(waiting) {
+                (bytes, cost) = (bytes + Batch::room_for(waiting.encoded.len()), cost + own_cost);
                 taken.push(waiting);
             }
         }

@@ -23,6 +23,7 @@ const EAGER_BYTES: usize = 32 << 10;
 /// A peer may be a few blocks ahead, and so have moved its window.
 const SLACK: usize = 3;
 const REMEMBERED_HOLDINGS: usize = 8192;
+const SPREADS_WITHIN: Duration = Duration::from_secs(1);
 const OFFER_EVERY: Duration = Duration::from_secs(1);
 
 /// Each batch comes with a `T`, which is given back when a block names it.
@@ -32,6 +33,8 @@ pub struct Pool<T> {
     loads: BTreeMap<ValidatorId, Load>,
     /// A peer's word can come before the batch does, so it is kept apart.
     holdings: BTreeMap<ValidatorId, Holdings>,
+    /// For a transaction, the first waiting batch that holds it.
+    carriers: BTreeMap<Digest, Digest>,
     arrivals: u64,
 }
 
@@ -42,7 +45,9 @@ struct Pending<T> {
     eager: bool,
     durable: bool,
     arrival: u64,
+    arrived: Duration,
     offered: Duration,
+    contents: Vec<Digest>,
     companion: T,
 }
 
@@ -60,8 +65,8 @@ struct Holdings {
 
 impl<T> Pool<T> {
     pub fn new(me: ValidatorId) -> Self {
-        let (pending, loads, holdings) = Default::default();
-        Self { me, pending, loads, holdings, arrivals: 0 }
+        let (pending, loads, holdings, carriers) = Default::default();
+        Self { me, pending, loads, holdings, carriers, arrivals: 0 }
     }
 
     /// Whether this validator may seal another batch.
@@ -90,10 +95,35 @@ impl<T> Pool<T> {
         (load.bytes, load.batches) = (load.bytes + size as usize, load.batches + 1);
         self.arrivals += 1;
         let (eager, arrival) = (eager && size as usize <= EAGER_BYTES, self.arrivals);
-        let (durable, offered) = (false, now);
-        let pending =
-            Pending { origin, size, expires, eager, durable, arrival, offered, companion };
+        let contents = if origin == self.me { Vec::new() } else { batch.contents() };
+        for transaction in &contents {
+            self.carriers.entry(*transaction).or_insert(batch.digest);
+        }
+        let (durable, arrived, offered) = (false, now, now);
+        let pending = Pending {
+            origin,
+            size,
+            expires,
+            eager,
+            durable,
+            arrival,
+            arrived,
+            offered,
+            contents,
+            companion,
+        };
         self.pending.insert(batch.digest, pending);
+    }
+
+    /// Whether a peer's batch will bring this transaction into the log. One that any leader
+    /// may name surely will. Another that has only just come may be a liar's bait, and is relied on only while
+    /// the log is so busy that the transaction would be waiting anyway.
+    pub fn carries(&self, transaction: Digest, committee: &Committee, now: Duration) -> bool {
+        self.carriers.get(&transaction).is_some_and(|batch| {
+            let Pending { eager, arrived, .. } = self.pending[batch];
+            let may_spread = now < arrived + SPREADS_WITHIN && self.bytes() >= UNSPREAD_BYTES;
+            eager || may_spread || self.is_spread(*batch, committee)
+        })
     }
 
     pub fn companion(&self, digest: Digest) -> Option<&T> {
@@ -177,7 +207,12 @@ impl<T> Pool<T> {
     }
 
     pub fn remove(&mut self, digest: Digest) -> Option<T> {
-        let Pending { origin, size, companion, .. } = self.pending.remove(&digest)?;
+        let Pending { origin, size, contents, companion, .. } = self.pending.remove(&digest)?;
+        for transaction in contents {
+            if self.carriers.get(&transaction) == Some(&digest) {
+                self.carriers.remove(&transaction);
+            }
+        }
         let load = self.loads.get_mut(&origin).expect("an origin with a batch has a load");
         (load.bytes, load.batches) = (load.bytes - size as usize, load.batches - 1);
         if load.batches == 0 {
@@ -276,6 +311,19 @@ mod tests {
         assert!(table.pool.accepts(table.ids[1]));
         let honest = table.add(1, 500_000, false, &[1, 2]);
         assert_eq!(table.select(1, &[])[1], honest);
+    }
+
+    #[test]
+    fn a_batch_that_only_this_validator_was_sent_is_not_relied_on_to_carry_anything() {
+        let mut table = Table::new();
+        let bait = table.add(3, 100_000, false, &[3]);
+        let transaction = table.pool.pending[&bait].contents[0];
+        let carried = |it: &Table| it.pool.carries(transaction, &it.committee, Duration::ZERO);
+        assert!(!carried(&table));
+        table.pool.mark_held(table.ids[1], bait);
+        assert!(carried(&table));
+        table.pool.remove(bait);
+        assert!(table.pool.carriers.is_empty());
     }
 
     #[test]

@@ -61,6 +61,7 @@ pub async fn tick(validator: Arc<Validator>) {
     loop {
         context.host.sleep(TICK).await;
         spread.offer();
+        intake.unpark();
         if let Some((epoch, behind)) = intake.backlog(|backlog| backlog.word()) {
             context.send(&context.peers(), &Letter::Behind(epoch, behind));
         }

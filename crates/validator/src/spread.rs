@@ -92,6 +92,12 @@ impl Spread {
         }
     }
 
+    /// Whether a peer's batch will bring this transaction into the log.
+    pub fn carries(&self, transaction: Digest) -> bool {
+        let (committee, now) = (self.context.committee(), self.context.now());
+        self.pool.lock().carries(transaction, &committee, now)
+    }
+
     /// Spreads this validator's own batch.
     pub fn publish(&self, batch: Batch, checked: Vec<Verified<Checked>>) {
         let (committee, now) = (self.context.committee(), self.context.now());

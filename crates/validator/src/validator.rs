@@ -129,12 +129,12 @@ impl Validator {
         });
         let peers = Arc::new(Peers::new(context.clone()));
         let spread = Spread::start(context.clone(), peers.clone(), store);
-        let intake = Intake::start(context.clone(), spread.clone(), workers);
+        let certifier = Certifier::new(context.clone());
+        let intake = Intake::start(context.clone(), spread.clone(), certifier.clone(), workers);
         let archive = Archive::start(context.clone(), peers.clone());
         let pruned = (peers.clone(), archive.clone(), spread.clone());
         let validator = Arc::new(Self {
             snapshots: Snapshots::start(context.clone(), pruned, kept),
-            certifier: Certifier::new(context.clone()),
             draws: Draws::start(&context, intake.clone()),
             addresses: Addresses::start(context.clone(), archive.clone()),
             mint: Mint::new(context.clone()),
@@ -145,6 +145,7 @@ impl Validator {
             peers,
             spread,
             intake,
+            certifier,
             archive,
         });
         validator.draws.set(draw, awaited);
