@@ -1,103 +1,116 @@
-//! Holds the client's TLS hello against the one that the installed Chromium sends.
+//! Our first packet against that of the Chromium installed here.
+//!
+//! When this fails after an upgrade of Chromium, the disguise is out of date: bring
+//! `src/tls/browser.rs` into line with the difference shown.
 
-#![allow(clippy::unwrap_used, reason = "a failed step should fail its test")]
+#![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::Stdio;
+use std::time::Duration;
 
-use bytes::{Buf, Bytes};
-use tokio::io::AsyncReadExt;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::process::Command;
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::net::TcpListener;
 use tollgate_protocol::Digest;
-use tollgate_tunnel::tls;
 
-const GROUPS: u16 = 10;
-const SIGNATURES: u16 = 13;
-const VERSIONS: u16 = 43;
-const KEY_SHARE: u16 = 51;
-const ENCRYPTED_HELLO: u16 = 0xfe0d;
-/// What Chromium sends and the library cannot yet: trust anchors, and ML-DSA signatures.
-const MISSING_EXTENSIONS: [u16; 1] = [0xca34];
-const MISSING_SIGNATURES: [u16; 3] = [0x0904, 0x0905, 0x0906];
-
-/// A hello without its GREASE, which is random.
-struct Hello {
-    size: usize,
-    ciphers: Vec<u16>,
-    extensions: BTreeMap<u16, Bytes>,
+#[tokio::test]
+async fn our_hello_differs_from_chromiums_only_where_chromiums_differ_from_each_other() {
+    let theirs = tokio::time::timeout(Duration::from_secs(120), chromium()).await.unwrap();
+    let (mut orders, mut lengths) = (BTreeSet::new(), BTreeSet::new());
+    for _ in 0..100 {
+        let ours = ours().await;
+        assert_eq!((&ours.fixed, &ours.extensions), (&theirs.fixed, &theirs.extensions));
+        orders.insert(ours.order);
+        lengths.insert(ours.length);
+    }
+    assert!(orders.len() > 90, "Chromium shuffles its extensions");
+    assert!(lengths.contains(&theirs.length), "{lengths:?} and {}", theirs.length);
 }
 
-impl Hello {
-    async fn capture(listener: TcpListener) -> Self {
-        let (mut stream, mut header) = (listener.accept().await.unwrap().0, [0; 5]);
-        stream.read_exact(&mut header).await.unwrap();
-        let mut record = vec![0; u16::from_be_bytes([header[3], header[4]]).into()];
-        stream.read_exact(&mut record).await.unwrap();
-        // The message's header, its version and its random bytes come first.
-        let (size, mut hello) = (record.len(), Bytes::from(record).slice(4 + 2 + 32..));
-        let [_session, ciphers, _compression, mut rest] =
-            [1, 2, 1, 2].map(|it| field(&mut hello, it));
-        let mut extensions = BTreeMap::new();
-        while rest.has_remaining() {
-            extensions.insert(rest.get_u16(), field(&mut rest, 2));
-        }
-        extensions.retain(|kind, _| !is_grease(*kind));
-        Self { size, ciphers: numbers(&ciphers), extensions }
+/// A hello with its random parts blanked, and each GREASE value made the same.
+struct Hello {
+    length: usize,
+    fixed: Vec<Vec<u8>>,
+    extensions: BTreeMap<u16, Vec<Vec<u8>>>,
+    order: Vec<u16>,
+}
+
+async fn ours() -> Hello {
+    let (near, far) = tokio::io::duplex(1 << 16);
+    tokio::select! {
+        _ = tollgate_tunnel::tls::connect(near, Digest::ZERO) => panic!("nobody answered"),
+        hello = read(far) => hello,
     }
 }
 
-fn field(bytes: &mut Bytes, length_bytes: usize) -> Bytes {
-    let length = bytes.get_uint(length_bytes) as usize;
-    bytes.split_to(length)
-}
-
-fn numbers(bytes: &[u8]) -> Vec<u16> {
-    let numbers = bytes.as_chunks().0.iter().map(|pair| u16::from_be_bytes(*pair));
-    numbers.filter(|number| !is_grease(*number)).collect()
-}
-
-fn is_grease(number: u16) -> bool {
-    number & 0x0f0f == 0x0a0a
-}
-
-#[tokio::test]
-async fn the_hello_is_chromiums_but_for_what_is_listed_as_missing() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-    let (ours, _) = tokio::join!(Hello::capture(listener), tls::connect(stream, Digest::ZERO));
-
+async fn chromium() -> Hello {
     let (listener, profile) =
         (TcpListener::bind("127.0.0.1:0").await.unwrap(), tempfile::tempdir().unwrap());
-    let mut chromium = Command::new("chromium")
-        .args(["--headless", "--no-sandbox", "--disable-gpu", "--dump-dom", "--no-proxy-server"])
-        .args(["--disable-background-networking", "--disable-component-update", "--no-first-run"])
+    let _browser = tokio::process::Command::new("chromium")
+        .args(["--headless", "--no-sandbox", "--disable-gpu", "--no-proxy-server", "--dump-dom"])
         .arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
         .arg(format!("--user-data-dir={}", profile.path().display()))
         .arg(format!("https://{}/", listener.local_addr().unwrap()))
         .stdout(Stdio::null())
         .stderr(Stdio::null())
+        .kill_on_drop(true)
         .spawn()
-        .expect("this test needs Chromium");
-    let mut theirs = Hello::capture(listener).await;
-    chromium.wait().await.unwrap();
-    println!("our hello has {} bytes, and Chromium's {}", ours.size, theirs.size);
+        .expect("this test needs chromium; scripts/install-test-tools installs it");
+    read(listener.accept().await.unwrap().0).await
+}
 
-    theirs.extensions.retain(|kind, _| !MISSING_EXTENSIONS.contains(kind));
-    assert_eq!(ours.ciphers, theirs.ciphers);
-    assert!(ours.extensions.keys().eq(theirs.extensions.keys()), "{:x?}", theirs.extensions.keys());
-    for (kind, body) in &ours.extensions {
-        let other = &theirs.extensions[kind];
-        match *kind {
-            SIGNATURES => {
-                let mut known = numbers(&other[2..]);
-                known.retain(|scheme| !MISSING_SIGNATURES.contains(scheme));
-                assert_eq!(numbers(&body[2..]), known);
+async fn read(mut stream: impl AsyncRead + Unpin) -> Hello {
+    const KEY_SHARE: u16 = 0x33;
+    const ENCRYPTED_HELLO: u16 = 0xfe0d;
+    let mut header = [0; 3];
+    stream.read_exact(&mut header).await.unwrap();
+    let mut record = vec![0; stream.read_u16().await.unwrap().into()];
+    stream.read_exact(&mut record).await.unwrap();
+
+    let (version, rest) = (record[4..6].to_vec(), &mut &record[38..]);
+    let session = vec![0; counted(rest, 1).len()];
+    let fixed = vec![
+        header.to_vec(),
+        version,
+        session,
+        degrease(counted(rest, 2)),
+        counted(rest, 1).to_vec(),
+    ];
+    let (rest, mut extensions, mut order) =
+        (&mut counted(rest, 2), BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    while !rest.is_empty() {
+        let kind = u16::from_be_bytes(degrease(rest.split_off(..2).unwrap()).try_into().unwrap());
+        let mut body = counted(rest, 2);
+        let body = match kind {
+            KEY_SHARE => {
+                let (shares, mut shape) = (&mut counted(&mut body, 2), Vec::new());
+                while !shares.is_empty() {
+                    shape.extend(degrease(shares.split_off(..2).unwrap()));
+                    shape.extend(counted(shares, 2).len().to_be_bytes());
+                }
+                shape
             }
-            GROUPS => assert_eq!(numbers(body), numbers(other)),
-            KEY_SHARE | VERSIONS => assert_eq!(body.len(), other.len(), "extension {kind}"),
-            ENCRYPTED_HELLO => assert_eq!(body[..5], other[..5]),
-            _ => assert_eq!(body, other, "extension {kind}"),
-        }
+            // Its kind and cipher. The rest is noise, in one of four lengths.
+            ENCRYPTED_HELLO => body[..5].to_vec(),
+            _ => degrease(body),
+        };
+        extensions.entry(kind).or_default().push(body);
+        order.push(kind);
     }
+    Hello { length: record.len(), fixed, extensions, order }
+}
+
+fn counted<'a>(bytes: &mut &'a [u8], width: usize) -> &'a [u8] {
+    let length =
+        bytes.split_off(..width).unwrap().iter().fold(0, |sum, it| sum << 8 | usize::from(*it));
+    bytes.split_off(..length).unwrap()
+}
+
+/// Pairs are counted from the end, since a list's length in front may be one byte or two.
+fn degrease(bytes: &[u8]) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    for pair in bytes.rchunks_exact_mut(2).filter(|it| it[0] == it[1] && it[0] & 0xf == 0xa) {
+        pair.fill(0xa);
+    }
+    bytes
 }
