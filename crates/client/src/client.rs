@@ -69,7 +69,8 @@ impl Client {
         let addresses = Addresses { socks: local(&socks), http: local(&http), api: local(&api) };
 
         let access = Access::find(&config, network, hooks.route.clone()).await?;
-        let wallet = Wallet::open(key, &config.data, access.uplink().clone())?;
+        let wallet =
+            Wallet::open_apart(key, &config.data, access.uplink().clone(), access.bank().clone())?;
         let gift = config.invite.as_ref().and_then(|invitation| invitation.gift);
         let shared = Arc::new(Shared::new(config, hooks, access, wallet));
         let client = Self {
@@ -147,13 +148,6 @@ impl Client {
     pub async fn leave(&self) -> Result<(), WalletError> {
         self.shared.releasing.store(true, Relaxed);
         self.stop().await
-    }
-}
-
-impl Drop for Client {
-    fn drop(&mut self) {
-        // Paths point back at the client, so they have to be let go by hand.
-        self.shared.paths.send_replace(Vec::new());
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::{Amount, ByteCount, Epoch, RelayId};
+use tollgate_protocol::{Amount, ByteCount, RelayId};
 use tollgate_tunnel::{ChannelUse, Ending, Funding, Status, TunnelError, wire};
 use tollgate_uplink::Backoff;
 
@@ -142,9 +142,8 @@ impl<'a> Treasurer<'a> {
 
     fn is_expiring(&self, channel: &ChannelUse) -> bool {
         let margin = Self::LAST_EPOCHS.min(self.wallet.network().params().channel_epochs / 2);
-        // By the last certified epoch: a halted ledger expires nothing, however long it takes.
-        let epoch = self.wallet.uplink().latest().map_or(Epoch(0), |checkpoint| checkpoint.epoch);
-        channel.terms.expires <= epoch.plus(margin)
+        // The guess runs ahead of a halted ledger, but then no successor can relieve the channel.
+        self.wallet.epoch().is_some_and(|epoch| channel.terms.expires <= epoch.plus(margin))
     }
 
     /// Gives back channels that are spent, and those near expiry once another can take over.

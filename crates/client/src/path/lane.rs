@@ -7,11 +7,11 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::{Amount, ChannelId, RelayId};
+use tollgate_protocol::{Amount, RelayId};
 use tollgate_tunnel::{Funding, Rejection, TunnelError, wire};
 use tollgate_uplink::Backoff;
 
-use super::{Hold, Hop, Path, Traffic, fund};
+use super::{Condition, Hold, Hop, Path, Traffic, fund};
 use crate::client::Shared;
 use crate::relays::roster::{Entry, Place};
 use crate::{ConnectError, Departure, Hops, Session, WalletError};
@@ -26,6 +26,7 @@ const TOO_POOR_FOR_A_SPARE: Amount = Amount(32 << 20);
 /// Keeps one path up. Streams prefer the lanes with the lowest numbers.
 pub(crate) async fn run(shared: Arc<Shared>, lane: usize) {
     let (mut backoff, mut old) = (Backoff::default(), None::<Arc<Path>>);
+    let mut loyalty = Duration::ZERO;
     loop {
         if lane >= shared.config.relays_at_once && old.is_none() {
             wait_until_a_spare_is_affordable(&shared).await;
@@ -34,10 +35,9 @@ pub(crate) async fn run(shared: Arc<Shared>, lane: usize) {
             Ok(path) => {
                 let path = Arc::new(path);
                 *shared.trouble.lock() = None;
-                shared.paths.send_modify(|paths| paths.push(path.clone()));
-                shared.spawn(path.clone().tend());
+                path.clone().launch();
                 old.take().map(|old| old.change(|it| it.leaving = true));
-                path.until(|it| it.shunned || it.leaving || it.condemned.is_some()).await;
+                loyalty = outlast(&path, loyalty).await;
                 (backoff, old) = (Backoff::default(), Some(path));
             }
             Err(error) => {
@@ -49,6 +49,25 @@ pub(crate) async fn run(shared: Arc<Shared>, lane: usize) {
             }
         }
     }
+}
+
+/// Waits until a path should be replaced, and returns how long the next should be kept at least.
+///
+/// When the whole network is crowded, every relay is slow and asks its users to leave. Moving costs
+/// a fee and loads the ledger, so each move that does not help doubles the wait before the next.
+async fn outlast(path: &Path, loyalty: Duration) -> Duration {
+    let (built, longest) = (Instant::now(), 2 * path.shared().epoch_length());
+    let broken = |it: &Condition| {
+        it.leaving
+            || it.condemned.is_some()
+            || it.shunned.as_ref().is_some_and(|why| !why.is_bearable())
+    };
+    timeout(loyalty, path.until(broken)).await.ok();
+    path.until(|it| broken(it) || it.shunned.is_some()).await;
+    if built.elapsed() > longest + loyalty {
+        return Duration::ZERO;
+    }
+    (2 * loyalty).max(Duration::from_secs(5)).min(longest)
 }
 
 async fn wait_until_a_spare_is_affordable(shared: &Shared) {
@@ -81,7 +100,7 @@ async fn build(shared: &Arc<Shared>, lane: usize) -> Result<Path, ConnectError> 
 
 /// Connects to a first hop. A blocked relay is silent, so the next is tried without waiting for it.
 async fn reach(shared: &Arc<Shared>) -> Result<Hop, ConnectError> {
-    let (mut attempts, mut failure) = (FuturesUnordered::new(), ConnectError::NoRelay);
+    let mut attempts = FuturesUnordered::new();
     let mut overtaken = Vec::<Arc<Hold>>::new();
     loop {
         let next = choose(shared, Place::First).map(Arc::new);
@@ -99,7 +118,7 @@ async fn reach(shared: &Arc<Shared>) -> Result<Hop, ConnectError> {
         }
         let (relay, connected) = match timeout(head_start, attempts.next()).await {
             Ok(Some(attempt)) => attempt,
-            Ok(None) => return Err(failure),
+            Ok(None) => return Err(ConnectError::NoRelay),
             Err(_) => continue,
         };
         let Some(place) = overtaken.iter().position(|hold| hold.relay() == relay) else { continue };
@@ -109,10 +128,7 @@ async fn reach(shared: &Arc<Shared>) -> Result<Hop, ConnectError> {
                 overtaken[..place].iter().for_each(|it| it.blame(&TunnelError::Silent.into()));
                 return Ok(Hop { session, hold });
             }
-            Err(error) => {
-                hold.blame(&error.into());
-                failure = ConnectError::NoRelay;
-            }
+            Err(error) => hold.blame(&error.into()),
         }
     }
 }
@@ -199,7 +215,7 @@ fn choose(shared: &Arc<Shared>, place: Place) -> Option<Hold> {
         .channels()
         .into_iter()
         .filter(|it| it.open && it.signed_bytes < it.deposit_bytes);
-    let funded: Vec<(RelayId, ChannelId)> = open.map(|it| (it.relay, it.id)).collect();
+    let funded: Vec<_> = open.map(|it| it.relay).collect();
     let mut roster = shared.access.roster.lock();
     let exits: Vec<_> =
         roster.idle(Place::Second, desperate, now).map(|it| it.contact.relay).collect();
@@ -217,7 +233,7 @@ fn choose(shared: &Arc<Shared>, place: Place) -> Option<Hold> {
         };
         f64::from(fits) * shared.hooks.pull.as_ref().map_or(1.0, |pull| pull(relay))
     };
-    let is_funded = |entry: &Entry| funded.iter().any(|(relay, _)| *relay == entry.contact.relay);
+    let is_funded = |entry: &Entry| funded.contains(&entry.contact.relay);
     // A relay that holds a channel is the only kind that works while the ledger is away.
     let ledger_away = matches!(*shared.trouble.lock(), Some(ConnectError::Wallet(_)));
     let kept = (shared.config.keep_relays || ledger_away)

@@ -75,7 +75,7 @@ pub(crate) struct Traffic {
 
 #[derive(Clone, Default, PartialEq)]
 struct Condition {
-    shunned: bool,
+    shunned: Option<Departure>,
     quiet: bool,
     leaving: bool,
     condemned: Option<Departure>,
@@ -111,7 +111,7 @@ impl Path {
             Health::Quiet
         } else if statuses().any(|it| it.remaining.0 == 0) {
             Health::Unfunded
-        } else if *shunned {
+        } else if shunned.is_some() {
             Health::Poor
         } else {
             Health::Good
@@ -120,7 +120,7 @@ impl Path {
 
     /// Has the path replaced, for the fault of the relay in this place.
     pub fn shun(&self, place: Place, why: Departure) {
-        if self.change(|it| it.shunned = true) {
+        if self.change(|it| it.shunned = it.shunned.take().or(Some(why.clone()))) {
             self.blame(place, &why);
         }
     }
@@ -155,19 +155,25 @@ impl Path {
         &self.first.hold.shared
     }
 
-    /// The path's task.
-    async fn tend(self: Arc<Self>) {
+    /// Offers the path to streams, and starts its task.
+    fn launch(self: Arc<Self>) {
+        let shared = self.shared().clone();
+        shared.paths.send_modify(|paths| paths.push(self.clone()));
+        let listing = Listing(self.clone());
+        shared.spawn(async move { self.tend(listing).await });
+    }
+    async fn tend(&self, listing: Listing) {
         let shared = self.shared();
-        let funding = futures::future::join_all(self.hops().map(|hop| fund::keep_up(&self, hop)));
+        let funding = futures::future::join_all(self.hops().map(|hop| fund::keep_up(self, hop)));
         tokio::select! {
             _ = funding => {}
-            () = watch::run(&self) => {}
+            () = watch::run(self) => {}
             () = self.until(|it| it.condemned.is_some()) => {}
             () = self.drained() => {}
             () = shared.stopping.cancelled() => {}
         }
         let Condition { leaving, condemned, .. } = self.condition.borrow().clone();
-        shared.paths.send_modify(|paths| paths.retain(|path| !Arc::ptr_eq(path, &self)));
+        drop(listing);
         self.change(|it| it.leaving = true);
         // The second hop's last words go through the first, so it is closed first.
         for Hop { session, hold } in self.hops().rev() {
@@ -209,6 +215,16 @@ impl Path {
 
     fn blame(&self, place: Place, why: &Departure) {
         self.hops().filter(|hop| hop.hold.place == place).for_each(|hop| hop.hold.blame(why));
+    }
+}
+
+/// Takes a path off the client's list however its task ends. Each points at the other, so without
+/// this neither would ever be freed.
+struct Listing(Arc<Path>);
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        self.0.shared().paths.send_modify(|paths| paths.retain(|it| !Arc::ptr_eq(it, &self.0)));
     }
 }
 

@@ -2,7 +2,11 @@
 //!
 //! Requests go first through the relays already connected, then straight to any validators that are
 //! known, and last through some other relay, in case all of those lie. The [`Uplink`] checks every
-//! answer, so the order is only about time.
+//! answer, so the order cannot change what is believed.
+//!
+//! It does change who learns what, since a relay can read what it forwards. What names the wallet's
+//! account goes by a second uplink, which turns to the relays that hold its channels only when a
+//! validator and another relay have both failed it.
 
 use std::net::IpAddr;
 use std::path::Path;
@@ -28,9 +32,11 @@ use crate::{Config, Invitation, RouteHook, StartError};
 /// A client's network, its known relays, and an uplink over them.
 pub struct Access {
     uplink: Uplink,
+    bank: Uplink,
     pub(crate) roster: Arc<Mutex<Roster>>,
     carriers: Mutex<Vec<(RelayId, Arc<dyn Route>)>>,
-    fallbacks: Vec<Arc<dyn Route>>,
+    validators: Vec<Arc<dyn Route>>,
+    scout: Arc<dyn Route>,
     hook: Option<RouteHook>,
 }
 
@@ -77,9 +83,11 @@ impl Access {
         endpoints.shuffle(&mut rand::rng());
         let direct =
             |it: &Endpoint| Arc::new(Direct::new(&it.api, config.source)) as Arc<dyn Route>;
-        let fallbacks = endpoints.iter().map(direct).chain([Arc::new(scout) as _]);
-        let fallbacks = fallbacks.map(|route| hooked(hook.as_ref(), route)).collect();
-        let access = Self { uplink, roster, carriers: Mutex::default(), fallbacks, hook };
+        let validators = endpoints.iter().map(|it| hooked(hook.as_ref(), direct(it))).collect();
+        let scout = hooked(hook.as_ref(), Arc::new(scout));
+        let bank = Uplink::new(uplink.network().clone(), Vec::new());
+        let access =
+            Self { uplink, bank, roster, carriers: Mutex::default(), validators, scout, hook };
         access.change_carriers(|_| ());
         Ok(access)
     }
@@ -103,6 +111,10 @@ impl Access {
             |it: super::roster::Entry| crate::Introduction { contact: it.contact, exit: it.exit };
         let relays = relays.into_iter().take(3).map(introduce).collect();
         Some(Invitation { network: self.uplink.network().id(), relays, gift: None })
+    }
+
+    pub(crate) fn bank(&self) -> &Uplink {
+        &self.bank
     }
 
     pub(crate) fn add_carrier(&self, tunnel: &Tunnel) {
@@ -138,8 +150,13 @@ impl Access {
     fn change_carriers(&self, change: impl FnOnce(&mut Vec<(RelayId, Arc<dyn Route>)>)) {
         let mut carriers = self.carriers.lock();
         change(&mut carriers);
-        let routes = carriers.iter().map(|(_, route)| route).chain(&self.fallbacks);
+        let (carriers, validators) =
+            (carriers.iter().map(|(_, route)| route), self.validators.iter());
+        let routes = carriers.clone().chain(validators.clone()).chain([&self.scout]);
         self.uplink.set_ranked_routes(routes.cloned().collect());
+        // Only one validator comes first, since where one is blocked they all are.
+        let routes = validators.clone().take(1).chain([&self.scout]).chain(carriers);
+        self.bank.set_ranked_routes(routes.chain(validators.skip(1)).cloned().collect());
     }
 }
 

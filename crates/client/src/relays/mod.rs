@@ -30,6 +30,11 @@ pub enum Departure {
 }
 
 impl Departure {
+    /// Whether the relay still carries traffic.
+    pub(crate) fn is_bearable(&self) -> bool {
+        matches!(self, Self::Draining | Self::Slow | Self::Outscored)
+    }
+
     /// Whether an honest relay would never have done this.
     pub(crate) fn is_cheating(&self) -> bool {
         use TunnelError::{BadMessage, FalseAcknowledgement, FalseTotal};

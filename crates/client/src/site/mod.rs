@@ -27,8 +27,12 @@ pub(crate) fn routes(shared: Arc<Shared>) -> Router {
         status if status.ready => Ok(()),
         status => Err(status.trouble.unwrap_or_else(|| ConnectError::NoRelay.to_string())),
     };
+    let page = async |State(client): Client| {
+        client.wallet.refresh_later();
+        page::render(&client.status(), &client.wallet)
+    };
     Router::new()
-        .route("/", get(async |State(it): Client| page::render(&it.status(), &it.wallet)))
+        .route("/", get(page))
         .route("/v1/status", get(async |State(it): Client| Json(it.status())))
         .route("/v1/channels", get(async |State(it): Client| Json(it.wallet.channels())))
         .with_state(shared)

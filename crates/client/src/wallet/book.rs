@@ -122,7 +122,7 @@ pub(super) enum Stage {
 
 impl Book {
     const EPOCHS_OF_SPENDING: usize = 48;
-    const CLOSED_CHANNELS: usize = 1024;
+    const CLOSED_CHANNELS: usize = 256;
     const GIFTS: usize = 64;
 
     pub fn new(network: NetworkId, account: AccountId) -> Self {

@@ -18,6 +18,8 @@ const SAVE_EVERY: Duration = Duration::from_secs(20);
 /// The pause after a failure, and between rounds when there is always more to do.
 const RETRY: Duration = Duration::from_secs(4);
 const REST: Duration = Duration::from_millis(200);
+/// The least time between reads of the account that nothing is waiting for.
+const REVIEW_PAUSE: Duration = Duration::from_secs(10);
 /// For how many epochs the wallet goes by its own clock before it asks the ledger.
 const EPOCHS_UNASKED: u32 = 6;
 
@@ -29,6 +31,7 @@ pub(super) async fn run(core: Arc<Core>) {
         checks: BTreeMap::new(),
         restock: None,
         renew: None,
+        reviewed: Instant::now(),
         review: Instant::now() + EPOCHS_UNASKED * epoch,
     };
     // While the wallet was shut, totals may have risen on another device, and channels closed.
@@ -72,6 +75,7 @@ struct Keeper<'a> {
     restock: Option<Instant>,
     renew: Option<Instant>,
     review: Instant,
+    reviewed: Instant,
 }
 
 /// When to next ask about a channel, and how long to wait after that.
@@ -90,8 +94,13 @@ impl Keeper<'_> {
             core.empty_gifts().await?;
         }
         core.catch_up().await?;
+        if core.curious.load(SeqCst) {
+            self.review = self.review.min(self.reviewed + REVIEW_PAUSE);
+        }
         if self.review <= Instant::now() {
+            core.curious.store(false, SeqCst);
             core.read_account(core.key.id()).await?;
+            self.reviewed = Instant::now();
             self.review = Instant::now() + EPOCHS_UNASKED * self.epoch;
         }
         let Some(epoch) = core.uplink.latest().map(|checkpoint| checkpoint.epoch) else {

@@ -29,7 +29,7 @@ mod withdraw;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -99,10 +99,22 @@ impl Wallet {
     /// Opens the wallet of `key`'s account, with its record in `folder`, which it locks. It waits
     /// for nothing but the disk. A record that is missing, old or damaged is rebuilt.
     pub fn open(key: SecretKey, folder: &Path, uplink: Uplink) -> Result<Self, WalletError> {
+        Self::open_apart(key, folder, uplink.clone(), uplink)
+    }
+
+    /// The same, sending all that names the account by `bank`, so that whoever carries the rest
+    /// cannot put the two together.
+    pub fn open_apart(
+        key: SecretKey,
+        folder: &Path,
+        uplink: Uplink,
+        bank: Uplink,
+    ) -> Result<Self, WalletError> {
         let (store, book) = Store::open(folder, uplink.network().id(), key.id())?;
         let core = Arc::new(Core {
             key,
             uplink,
+            bank,
             store,
             state: Mutex::new(State {
                 book,
@@ -116,6 +128,7 @@ impl Wallet {
             withdrawals: Semaphore::new(withdraw::AT_ONCE),
             looked_ahead: OnceCell::new(),
             unsaved: AtomicBool::new(false),
+            curious: AtomicBool::new(false),
             chores: Notify::new(),
             stop: CancellationToken::new(),
         });
@@ -227,6 +240,11 @@ impl Wallet {
         Ok(self.balance())
     }
 
+    /// Has the account read again before long. However often this is called, it costs little.
+    pub fn refresh_later(&self) {
+        self.core.refresh_later();
+    }
+
     /// Tells the wallet of each total that a tunnel signs, and then tells `next`.
     pub fn observer(&self, next: Option<Observer>) -> Observer {
         let core = Arc::downgrade(&self.core);
@@ -304,6 +322,7 @@ impl Wallet {
 struct Core {
     key: SecretKey,
     uplink: Uplink,
+    bank: Uplink,
     store: Store,
     state: Mutex<State>,
     /// Held while notes are fetched for a need, so that many needs make one withdrawal.
@@ -312,6 +331,8 @@ struct Core {
     withdrawals: Semaphore,
     looked_ahead: OnceCell<()>,
     unsaved: AtomicBool,
+    /// The account may have been paid since it was last read.
+    curious: AtomicBool,
     chores: Notify,
     stop: CancellationToken,
 }
@@ -356,6 +377,17 @@ impl Core {
     fn key_of(&self, slot: Slot) -> SecretKey {
         let path = (self.uplink.network().id(), slot);
         SecretKey::from_seed(self.key.derive("tollgate/wallet/1", &path))
+    }
+
+    fn refresh_later(&self) {
+        if !self.curious.swap(true, Relaxed) {
+            self.chores.notify_one();
+        }
+    }
+
+    /// The way to the ledger for this account's business.
+    fn uplink_of(&self, account: AccountId) -> &Uplink {
+        if account == self.key.id() { &self.bank } else { &self.uplink }
     }
 
     fn claim(&self, state: &mut State, slots: Vec<Slot>) -> Claim<'_> {

@@ -46,7 +46,7 @@ impl Core {
             slots(generation, cursor..cursor + GLANCE)
         };
         let asked: Vec<_> = live(current).flat_map(next).collect();
-        let found = self.uplink.find_notes(&self.blanks(&asked)).await?;
+        let found = self.bank.find_notes(&self.blanks(&asked)).await?;
         let book = &mut self.state.lock().book;
         // A slot that this run has come to use meanwhile is no news.
         let news = |slot: &Slot| slot.index >= book.cursor(slot.generation);

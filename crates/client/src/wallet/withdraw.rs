@@ -75,7 +75,7 @@ impl Core {
 
     /// Takes in whichever of these notes have been paid for, and says whether any had.
     pub(super) async fn find_notes(&self, slots: &[Slot]) -> Result<bool, WalletError> {
-        let found = self.uplink.find_notes(&self.blanks(slots)).await?;
+        let found = self.bank.find_notes(&self.blanks(slots)).await?;
         let found: Vec<_> =
             slots.iter().zip(found).filter_map(|(at, it)| Some((*at, it?))).collect();
         let book = &mut self.state.lock().book;
@@ -87,7 +87,8 @@ impl Core {
     }
 
     pub(super) async fn read_account(&self, id: AccountId) -> Result<Reading, WalletError> {
-        let answer = self.uplink.submit(Transaction::query(Query::Accounts(vec![id]))).await?;
+        let answer =
+            self.uplink_of(id).submit(Transaction::query(Query::Accounts(vec![id]))).await?;
         Ok(self.note_account(id, answer)?)
     }
 
@@ -160,7 +161,7 @@ impl Core {
         let has_a_note = |left| Denomination::split(left).next().is_some();
         match change {
             Change::Notes => while has_a_note(self.withdraw(&key, None, plan).await?) {},
-            Change::Account => self.bring_home(&key).await?,
+            Change::Account => self.bring_home(&key).await.inspect(|()| self.refresh_later())?,
         }
         self.state.lock().book.purses.remove(&slot);
         self.save_later();
@@ -210,7 +211,7 @@ impl Core {
         for (slot, size) in claim.slots.iter().zip(sizes) {
             self.state.lock().book.blanks.entry(*slot).and_modify(|paid| *paid = Some(*size));
         }
-        let notes = self.uplink.notes(&blanks).await?;
+        let notes = self.uplink_of(payer.id()).notes(&blanks).await?;
         let book = &mut self.state.lock().book;
         claim.slots.iter().zip(notes).for_each(|(slot, note)| book.receive(*slot, note));
         self.save_later();
@@ -224,14 +225,16 @@ impl Core {
         valid_through: Epoch,
         action: Action,
     ) -> Result<AccountState, CallError> {
+        let payee = if let Action::Transfer { to, .. } = action { to } else { key.id() };
         let order = Order { nonce, valid_through, action };
         let order = Transaction::Order(Signed::new(self.uplink.network().id(), key, order));
-        Ok(self.note_account(key.id(), self.uplink.submit(order).await?)?.0)
+        Ok(self.note_account(key.id(), self.uplink_of(payee).submit(order).await?)?.0)
     }
 
     fn note_account(&self, id: AccountId, answer: Answer) -> Result<Reading, CallError> {
         let Fact::Accounts(accounts) = answer.fact else { return Err(CallError::Forged) };
         let account = accounts.into_iter().next().ok_or(CallError::Forged)?;
+        self.uplink.observe(answer.checkpoint);
         let reading = (account, answer.checkpoint.epoch);
         if id == self.key.id() {
             let mut state = self.state.lock();

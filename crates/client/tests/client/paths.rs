@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_client::{Config, Departure, Hops};
-use tollgate_protocol::ByteCount;
+use tollgate_protocol::{ByteCount, Params};
 use tollgate_tunnel::{Denial, Target, TunnelError};
 
 use crate::world::{Act, World, signed, until};
@@ -202,4 +202,23 @@ async fn a_cloned_wallet_works_on_both_devices_and_pays_once() {
         *total = channel.signed_bytes.0.max(*total);
     }
     assert_eq!(totals.values().sum::<u64>(), moved);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_connection_outlives_its_channel_and_the_change_comes_home() {
+    let world =
+        World::under(Params { channel_epochs: 5, ..Params::for_epoch_ms(3000) }, &[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let first = client.wallet().channels()[0];
+    let mut connection = client.connect("localhost", world.origin.port()).await.unwrap();
+    until("the first channel's expiry", || client.status().epoch > Some(first.expires)).await;
+    connection.write_u64(100_000).await.unwrap();
+    assert_eq!(connection.read_to_end(&mut Vec::new()).await.unwrap(), 100_000);
+    until("its change", || {
+        let closed =
+            world.chain.ledger(|ledger| ledger.channel(first.id)).is_none_or(|it| it.closed);
+        closed && world.chain.ledger(|ledger| ledger.account(first.id.account())).balance.0 == 0
+    })
+    .await;
+    assert_eq!(*world.departures.lock(), []);
 }

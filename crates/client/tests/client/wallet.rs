@@ -360,3 +360,25 @@ async fn crashes_and_a_lying_route_lose_nothing() {
         assert_eq!(spent, world.fee(channels.len() as u64) + signed, "seed {seed}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_route_carries_both_the_account_and_a_channel() {
+    let world = World::new(FUNDS).await;
+    let tapped = || {
+        let seen = Arc::new(Mutex::new(Vec::new()));
+        let tap = seen.clone();
+        let uplink = world.chain.uplink_with(move |request| {
+            tap.lock().extend(codec::encode(request));
+            Fate::Answer
+        });
+        (uplink, move |key: &SecretKey| seen.lock().windows(32).any(|it| it == key.public().0))
+    };
+    let ((uplink, relay_saw), (bank, bank_saw)) = (tapped(), tapped());
+    let wallet = Wallet::open_apart(world.key.clone(), world.folder.path(), uplink, bank).unwrap();
+    wallet.expect(SIZE, 4);
+    wallet.redeem(world.gift).await.unwrap();
+    let channel = world.open(&wallet).await.unwrap();
+    assert_eq!(world.audit(&wallet).await, world.fee(1));
+    assert!(relay_saw(&channel.key) && !relay_saw(&world.key));
+    assert!(bank_saw(&world.key) && !bank_saw(&channel.key));
+}

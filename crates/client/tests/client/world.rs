@@ -56,7 +56,10 @@ impl Member {
 impl World {
     /// One relay for each flag, which says whether it is an exit.
     pub async fn new(exits: &[bool]) -> Self {
-        let params = Params::for_epoch_ms(20_000);
+        Self::under(Params::for_epoch_ms(20_000), exits).await
+    }
+
+    pub async fn under(params: Params, exits: &[bool]) -> Self {
         let (keys, gift) =
             (exits.iter().map(|_| SecretKey::generate()).collect::<Vec<_>>(), Gift::new(GIFT));
         let stakes = keys.iter().map(|key| (key.id(), params.relay_stake));
@@ -225,6 +228,11 @@ impl Dial for Conduct {
         let act = self.act.lock().clone();
         let (near, far) = tokio::io::duplex(64 << 10);
         match act {
+            // Browsers call home, and a test must not.
+            _ if matches!(target, Target::Host { host, .. } if host != "localhost" && host != "127.0.0.1") =>
+            {
+                return Err(Denial::Forbidden);
+            }
             Act::Honest => return self.honest.dial(customer, target).await,
             Act::Deny(denial) => return Err(denial),
             act => tokio::spawn(pretend(act, far)),
