@@ -22,7 +22,7 @@ use crate::path::watch::Floor;
 use crate::path::{Path, lane};
 use crate::relays::survey::Passes;
 use crate::{
-    Access, Budget, ChannelSize, Config, ConnectError, Connection, Gift, Hooks, Invitation,
+    Access, Budget, ChannelSize, Config, ConnectError, Connection, Gift, Health, Hooks, Invitation,
     StartError, Status, Wallet, WalletError, proxy, site,
 };
 
@@ -234,6 +234,12 @@ impl Shared {
     /// Whether no path can take a stream.
     pub fn is_desperate(&self) -> bool {
         self.pick_path(&[]).is_none()
+    }
+
+    /// Whether that is because relays have failed it, and not because it has only just started.
+    pub fn is_cut_off(&self) -> bool {
+        let quiet = self.paths.borrow().iter().any(|path| path.health() == Health::Quiet);
+        (quiet || self.counts.departures.load(Relaxed) > 0) && self.is_desperate()
     }
 
     pub fn epoch_length(&self) -> Duration {

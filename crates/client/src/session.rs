@@ -2,7 +2,7 @@
 //! a relay sees no difference between them.
 
 use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
-use tollgate_tunnel::{Funding, Options, Rejection, Target, Tunnel, TunnelError};
+use tollgate_tunnel::{Funding, Link, Options, Rejection, Target, Tunnel, TunnelError};
 
 use crate::{Change, Wallet};
 
@@ -20,15 +20,13 @@ impl Session {
         contact: &Contact,
         options: &Options,
     ) -> Result<Self, TunnelError> {
-        let tunnel = Tunnel::connect(contact, &observed(wallet, options)).await?;
-        Ok(Self::adopt(wallet, tunnel))
+        Self::on(wallet, Link::connect(contact, options.source).await?, contact, options).await
     }
 
     /// Connects to a relay by way of this one, which carries only ciphertext and is paid for it.
     pub async fn extend(&self, next: &Contact, options: &Options) -> Result<Self, TunnelError> {
         let stream = self.tunnel.open_early(&Target::Relay(next.clone())).await?;
-        let tunnel = Tunnel::over(stream, next, &observed(&self.wallet, options)).await?;
-        Ok(Self::adopt(&self.wallet, tunnel))
+        Self::on(&self.wallet, Link::over(stream, next).await?, next, options).await
     }
 
     /// Adds a channel, to be used when those before it are spent, and returns the total from which
@@ -74,12 +72,14 @@ impl Session {
         self.tunnel.relay()
     }
 
-    /// For a tunnel whose observer already tells this wallet.
-    pub(crate) fn adopt(wallet: &Wallet, tunnel: Tunnel) -> Self {
-        Self { tunnel, wallet: wallet.clone() }
+    pub(crate) async fn on(
+        wallet: &Wallet,
+        link: Link,
+        contact: &Contact,
+        options: &Options,
+    ) -> Result<Self, TunnelError> {
+        let observer = Some(wallet.observer(options.observer.clone()));
+        let tunnel = Tunnel::on(link, contact, &Options { observer, ..options.clone() }).await?;
+        Ok(Self { tunnel, wallet: wallet.clone() })
     }
-}
-
-fn observed(wallet: &Wallet, options: &Options) -> Options {
-    Options { observer: Some(wallet.observer(options.observer.clone())), ..options.clone() }
 }

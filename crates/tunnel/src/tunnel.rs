@@ -78,7 +78,7 @@ impl Tunnel {
 
     /// Connects to a relay.
     pub async fn connect(contact: &Contact, options: &Options) -> Result<Self, TunnelError> {
-        Self::start(Link::connect(contact, options.source).await?, contact, options).await
+        Self::on(Link::connect(contact, options.source).await?, contact, options).await
     }
 
     /// Connects to a relay at the far end of a byte stream, such as another tunnel's.
@@ -87,7 +87,33 @@ impl Tunnel {
         contact: &Contact,
         options: &Options,
     ) -> Result<Self, TunnelError> {
-        Self::start(Link::over(transport, contact).await?, contact, options).await
+        Self::on(Link::over(transport, contact).await?, contact, options).await
+    }
+
+    /// Starts a session on a connection that has had none.
+    pub async fn on(link: Link, contact: &Contact, options: &Options) -> Result<Self, TunnelError> {
+        let (answer, mut control) = link.session().await?;
+        control.reserve_capacity(Self::CONTROL_RESERVE);
+        let shared = Arc::new(Shared {
+            relay: contact.relay,
+            link,
+            observer: options.observer.clone(),
+            inner: Mutex::new(Inner {
+                payer: Payer::default(),
+                control,
+                offers: VecDeque::new(),
+                pings: VecDeque::new(),
+                timer_set: false,
+                starved: false,
+                draining: false,
+                ended: None,
+            }),
+            owing: Notify::new(),
+            changes: watch::Sender::new(()),
+        });
+        let unused = CancellationToken::new();
+        tokio::spawn(shared.clone().run(answer, unused.clone()));
+        Ok(Self { shared, _users: Arc::new(unused.drop_guard()) })
     }
 
     /// Has the relay put one encoded request to the validators. Nothing vouches for the answer.
@@ -210,31 +236,6 @@ impl Tunnel {
     /// Prefers the reason for the tunnel's end to the way in which one stream noticed it.
     pub(crate) fn explain(&self, error: impl Into<TunnelError>) -> TunnelError {
         self.shared.inner.lock().ended.clone().unwrap_or_else(|| error.into())
-    }
-
-    async fn start(link: Link, contact: &Contact, options: &Options) -> Result<Self, TunnelError> {
-        let (answer, mut control) = link.session().await?;
-        control.reserve_capacity(Self::CONTROL_RESERVE);
-        let shared = Arc::new(Shared {
-            relay: contact.relay,
-            link,
-            observer: options.observer.clone(),
-            inner: Mutex::new(Inner {
-                payer: Payer::default(),
-                control,
-                offers: VecDeque::new(),
-                pings: VecDeque::new(),
-                timer_set: false,
-                starved: false,
-                draining: false,
-                ended: None,
-            }),
-            owing: Notify::new(),
-            changes: watch::Sender::new(()),
-        });
-        let unused = CancellationToken::new();
-        tokio::spawn(shared.clone().run(answer, unused.clone()));
-        Ok(Self { shared, _users: Arc::new(unused.drop_guard()) })
     }
 }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{Amount, RelayId};
 use tollgate_tunnel::{Funding, Rejection, TunnelError, wire};
@@ -59,6 +59,7 @@ async fn outlast(path: &Path, loyalty: Duration) -> Duration {
     let (built, longest) = (Instant::now(), 2 * path.shared().epoch_length());
     let broken = |it: &Condition| {
         it.leaving
+            || it.quiet
             || it.condemned.is_some()
             || it.shunned.as_ref().is_some_and(|why| !why.is_bearable())
     };
@@ -105,15 +106,18 @@ async fn reach(shared: &Arc<Shared>) -> Result<Hop, ConnectError> {
     loop {
         let next = choose(shared, Place::First).map(Arc::new);
         let head_start = match &next {
-            Some(hold) if hold.entry.contact.via.is_some() => 3 * HEAD_START,
+            // Punching a hole takes longer, and only a user who has been cut off cannot wait for it.
+            Some(hold) if hold.entry.contact.via.is_some() && !shared.is_cut_off() => {
+                3 * HEAD_START
+            }
             _ => HEAD_START,
         };
         if let Some(hold) = next {
             overtaken.push(hold.clone());
             attempts.push(async move {
-                let connected =
-                    Session::connect(&shared.wallet, &hold.entry.contact, &shared.options).await;
-                (hold.relay(), connected)
+                let contact = &hold.entry.contact;
+                let session = |link| Session::on(&shared.wallet, link, contact, &shared.options);
+                (contact.relay, shared.access.links.take(contact).and_then(session).await)
             });
         }
         let (relay, connected) = match timeout(head_start, attempts.next()).await {

@@ -6,7 +6,8 @@
 //! | After | What happens |
 //! | --- | --- |
 //! | 0.6 to 1.2 s | The relay is pinged. |
-//! | 2 s more | New streams go to another path, and every other path is checked too. |
+//! | 1 s more | Every other path is checked too. |
+//! | 1 s more | New streams go to another path, and a replacement is built. |
 //! | 4 s more | The path is condemned, so that applications reconnect. |
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,7 +21,8 @@ use super::Path;
 use crate::Departure;
 
 const TICK: Duration = Duration::from_millis(600);
-const DOUBT: Duration = Duration::from_secs(2);
+const WONDER: Duration = Duration::from_secs(1);
+const DOUBT: Duration = Duration::from_secs(1);
 const DESPAIR: Duration = Duration::from_secs(4);
 /// How long streams may all go unanswered on a path whose relay is there.
 const BARREN: Duration = Duration::from_secs(6);
@@ -131,27 +133,44 @@ pub(super) async fn run(path: &Path) {
 }
 
 async fn ping(path: &Path) -> Result<(), TunnelError> {
-    let (mut progress, mut pong) = (path.progress(), std::pin::pin!(path.tunnel().ping()));
-    let mut doubted = false;
-    let round_trip = loop {
-        if let Ok(pong) = timeout(if doubted { DESPAIR } else { DOUBT }, &mut pong).await {
-            break pong?;
-        }
+    let (progress, mut pong) = (path.progress(), std::pin::pin!(path.tunnel().ping()));
+    let access = &path.shared().access;
+    for (stage, patience) in
+        [(Stage::Wonder, WONDER), (Stage::Doubt, DOUBT), (Stage::Despair, DESPAIR)]
+    {
+        let answer = timeout(patience, &mut pong).await.ok().transpose()?;
         // On a full link a pong waits behind data, and the data is as good an answer.
-        if std::mem::replace(&mut progress, path.progress()) != progress {
-            path.change(|it| it.quiet = false);
+        if answer.is_some() || path.progress() != progress {
+            answer.inspect(|round_trip| *path.traffic.round_trip.lock() = Some(*round_trip));
+            if path.change(|it| it.quiet = false) {
+                access.add_carrier(path.first.session.tunnel());
+            }
             return Ok(());
         }
-        if std::mem::replace(&mut doubted, true) {
-            return Err(TunnelError::Silent);
+        match stage {
+            // Relays are often blocked together.
+            Stage::Wonder if path.traffic.streams.load(Relaxed) == 0 => {}
+            Stage::Wonder => path
+                .shared()
+                .paths
+                .borrow()
+                .iter()
+                .filter(|it| it.lane != path.lane)
+                .for_each(|it| it.stir()),
+            Stage::Doubt => {
+                access.remove_carrier(path.first.hold.relay());
+                path.change(|it| it.quiet = true);
+            }
+            Stage::Despair => {}
         }
-        path.change(|it| it.quiet = true);
-        let others = path.shared().paths.borrow().clone();
-        others.iter().for_each(|other| other.stir());
-    };
-    *path.traffic.round_trip.lock() = Some(round_trip);
-    path.change(|it| it.quiet = false);
-    Ok(())
+    }
+    Err(TunnelError::Silent)
+}
+
+enum Stage {
+    Wonder,
+    Doubt,
+    Despair,
 }
 
 /// Finds out which hop it was, if that can be done quickly.

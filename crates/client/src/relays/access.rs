@@ -8,7 +8,6 @@
 //! account goes by a second uplink, which turns to the relays that hold its channels only when a
 //! validator and another relay have both failed it.
 
-use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,21 +18,24 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::{IteratorRandom, SliceRandom};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use tollgate_node::files::{self, FileError, Problem};
-use tollgate_protocol::rpc::{self, Request, Response, RpcError};
-use tollgate_protocol::{Checkpoint, Contact, Endpoint, Genesis, Network, RelayId};
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{Contact, Endpoint, Genesis, Network, RelayId};
 use tollgate_tunnel::{Denial, Link, Tunnel, TunnelError};
-use tollgate_uplink::{Backoff, Direct, Route, Uplink};
+use tollgate_uplink::{Direct, Route, Uplink};
 
-use super::roster::{Known, Place, Roster};
-use crate::{Config, Invitation, RouteHook, StartError};
+use super::greeting::greet;
+use super::links::Links;
+use super::roster::{Entry, Known, Place, Roster};
+use crate::{Config, Introduction, Invitation, RouteHook, StartError};
 
 /// A client's network, its known relays, and an uplink over them.
 pub struct Access {
     uplink: Uplink,
     bank: Uplink,
     pub(crate) roster: Arc<Mutex<Roster>>,
+    pub(crate) links: Links,
     carriers: Mutex<Vec<(RelayId, Arc<dyn Route>)>>,
     validators: Vec<Arc<dyn Route>>,
     scout: Arc<dyn Route>,
@@ -54,7 +56,7 @@ impl Access {
         let from_file = || config.network.as_deref().map(tollgate_node::config::load_network);
         let given = given.map(Ok).or_else(from_file).transpose()?;
         let saved = Self::load(&config.data)?;
-        let (mut greeting, mut endpoints) = (None, Vec::new());
+        let (links, mut greeting, mut endpoints) = (Links::new(config.source), None, Vec::new());
         let network = match (given, &saved, &config.invite) {
             (Some((network, given)), ..) => {
                 endpoints = given;
@@ -62,7 +64,7 @@ impl Access {
             }
             (None, Some((network, _)), _) => network.clone(),
             (None, None, Some(invitation)) => {
-                greeting.insert(greet(invitation, config.source).await?).network.clone()
+                greeting.insert(greet(invitation, &links).await?).network.clone()
             }
             (None, None, None) => return Err(StartError::NoNetwork),
         };
@@ -78,16 +80,24 @@ impl Access {
 
         let (roster, uplink) = (Arc::new(Mutex::new(roster)), Uplink::new(network, Vec::new()));
         greeting.iter().flat_map(|it| it.tip).for_each(|tip| uplink.observe(tip));
-        let link = Mutex::new(greeting.map(|greeting| (greeting.link, Instant::now())));
-        let scout = Scout { roster: roster.clone(), source: config.source, link: Arc::new(link) };
+
+        let scout = Scout { roster: roster.clone(), links: links.clone() };
         endpoints.shuffle(&mut rand::rng());
         let direct =
             |it: &Endpoint| Arc::new(Direct::new(&it.api, config.source)) as Arc<dyn Route>;
         let validators = endpoints.iter().map(|it| hooked(hook.as_ref(), direct(it))).collect();
         let scout = hooked(hook.as_ref(), Arc::new(scout));
         let bank = Uplink::new(uplink.network().clone(), Vec::new());
-        let access =
-            Self { uplink, bank, roster, carriers: Mutex::default(), validators, scout, hook };
+        let access = Self {
+            uplink,
+            bank,
+            roster,
+            links,
+            carriers: Mutex::default(),
+            validators,
+            scout,
+            hook,
+        };
         access.change_carriers(|_| ());
         Ok(access)
     }
@@ -107,8 +117,7 @@ impl Access {
         });
         let exit = relays.iter().position(|relay| relay.exit).unwrap_or(0);
         relays.get_mut(..=exit)?.rotate_right(1);
-        let introduce =
-            |it: super::roster::Entry| crate::Introduction { contact: it.contact, exit: it.exit };
+        let introduce = |it: Entry| Introduction { contact: it.contact, exit: it.exit };
         let relays = relays.into_iter().take(3).map(introduce).collect();
         Some(Invitation { network: self.uplink.network().id(), relays, gift: None })
     }
@@ -117,9 +126,10 @@ impl Access {
         &self.bank
     }
 
+    /// The newest comes first, as the one most lately known to be there.
     pub(crate) fn add_carrier(&self, tunnel: &Tunnel) {
         let route = hooked(self.hook.as_ref(), Arc::new(Carrier(tunnel.clone())));
-        self.change_carriers(|carriers| carriers.push((tunnel.relay(), route)));
+        self.change_carriers(|carriers| carriers.insert(0, (tunnel.relay(), route)));
     }
 
     pub(crate) fn remove_carrier(&self, relay: RelayId) {
@@ -180,105 +190,39 @@ impl Route for Carrier {
 /// Through any known relay, and a different one every few seconds.
 struct Scout {
     roster: Arc<Mutex<Roster>>,
-    source: Option<IpAddr>,
-    link: Arc<Mutex<Option<(Link, Instant)>>>,
+    links: Links,
 }
 
 impl Scout {
-    const KEPT_FOR: Duration = Duration::from_secs(5);
-
-    async fn link(&self) -> Option<Link> {
-        let kept = self.link.lock().clone().filter(|(_, since)| since.elapsed() < Self::KEPT_FOR);
-        if let Some((link, _)) = kept {
-            return Some(link);
-        }
-        let contacts = {
+    /// Some relays may be blocked, so others follow without waiting for a failure.
+    async fn call(&self) -> Option<(RelayId, Link)> {
+        const HEAD_START: Duration = Duration::from_millis(700);
+        let mut contacts = {
             let roster = self.roster.lock();
             let idle = roster.idle(Place::First, true, Instant::now());
             idle.map(|entry| entry.contact.clone()).sample(&mut rand::rng(), 3)
         };
-        // Some may be blocked, so the others follow without waiting for a failure.
+        contacts.sort_by_key(|contact| (contact.via.is_some(), rand::random::<u8>()));
         let connect = |(turn, contact): (u32, Contact)| async move {
-            tokio::time::sleep(turn * Duration::from_millis(700)).await;
-            Link::connect(&contact, self.source).await.ok()
+            tokio::time::sleep(turn * HEAD_START).await;
+            Some((contact.relay, self.links.share(&contact).await.ok()?))
         };
         let attempts: FuturesUnordered<_> = (0..).zip(contacts).map(connect).collect();
-        let link = attempts.filter_map(std::future::ready).next().await?;
-        *self.link.lock() = Some((link.clone(), Instant::now()));
-        Some(link)
+        attempts.filter_map(std::future::ready).next().await
     }
 }
 
 #[async_trait]
 impl Route for Scout {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
-        let reply = self.link().await.ok_or(RpcError::Unreachable)?.rpc(request).await;
-        let (link, patience) = (self.link.clone(), Self::KEPT_FOR);
-        tokio::spawn(async move {
-            tokio::time::sleep(patience).await;
-            link.lock().take_if(|(_, since)| since.elapsed() >= patience);
-        });
-        reply.inspect_err(|_| *self.link.lock() = None).map_err(unanswered)
+        let (relay, link) = match self.links.ready() {
+            Some(ready) => ready,
+            None => self.call().await.ok_or(RpcError::Unreachable)?,
+        };
+        link.rpc(request).await.inspect_err(|_| self.links.forget(relay)).map_err(unanswered)
     }
 }
 
 fn unanswered(error: TunnelError) -> RpcError {
     if error == Denial::Busy.into() { RpcError::Busy } else { RpcError::Unreachable }
-}
-
-/// What an invited relay said at first meeting, checked against the invitation.
-struct Greeting {
-    network: Network,
-    tip: Option<Checkpoint>,
-    link: Link,
-}
-
-/// Asks all of an invitation's relays at once, and takes the first true answer.
-async fn greet(invitation: &Invitation, source: Option<IpAddr>) -> Result<Greeting, StartError> {
-    const PATIENCE: Duration = Duration::from_secs(15);
-    let mut failure = StartError::Unanswered("no answer in time".into());
-    let greet = |contact| async move {
-        let link = Link::connect(contact, source).await.map_err(|error| error.to_string())?;
-        let ask = async |request| {
-            let reply =
-                link.rpc(rpc::encode(&request).into()).await.map_err(|it| it.to_string())?;
-            rpc::decode_reply(&reply).map_err(|it| it.to_string())?.map_err(|it| it.to_string())
-        };
-        let (file, tip) = tokio::join!(ask(Request::Network), ask(Request::Tip));
-        let Response::Network(file) = file? else { return Ok(None) };
-        let network = Network::new(file.genesis).ok().filter(|it| it.id() == invitation.network);
-        Ok::<_, String>(network.map(|network| {
-            let tip = if let Ok(Response::Tip(tip)) = tip {
-                tip.verify(&network).ok().copied()
-            } else {
-                None
-            };
-            Greeting { network, tip, link }
-        }))
-    };
-    let persist = |contact| async move {
-        let mut backoff = Backoff::default();
-        for _ in 0..4 {
-            match greet(contact).await {
-                Err(_) => backoff.pause().await,
-                answer => return answer,
-            }
-        }
-        greet(contact).await
-    };
-    let mut asked: FuturesUnordered<_> =
-        invitation.relays.iter().map(|it| persist(&it.contact)).collect();
-    let first = async {
-        while let Some(answer) = asked.next().await {
-            match answer {
-                Ok(Some(greeting)) => return Some(greeting),
-                Ok(None) => failure = StartError::ForeignRelays,
-                Err(_) if matches!(failure, StartError::ForeignRelays) => {}
-                Err(error) => failure = StartError::Unanswered(error),
-            }
-        }
-        None
-    };
-    let first = timeout(PATIENCE, first).await;
-    first.ok().flatten().ok_or(failure)
 }

@@ -2,6 +2,8 @@
 //! ledger.
 
 pub(crate) mod access;
+mod greeting;
+mod links;
 pub(crate) mod roster;
 pub(crate) mod survey;
 

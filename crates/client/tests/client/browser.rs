@@ -1,4 +1,4 @@
-//! A real browser, through two hops.
+//! A real browser, through two hops, the first of which has to be reached by punching a hole.
 
 use std::convert::Infallible;
 use std::process::Stdio;
@@ -19,7 +19,8 @@ const SCRIPT_BYTES: usize = 2_000_000;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn chromium_loads_an_https_page_through_two_hops_by_either_proxy() {
-    let (world, port) = (World::new(&[false, true]).await, site().await);
+    let (mut world, port) = (World::new(&[true]).await, site().await);
+    world.add_hidden().await;
     let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
     let addresses = client.addresses();
     for proxy in [
@@ -54,9 +55,9 @@ async fn chromium_loads_an_https_page_through_two_hops_by_either_proxy() {
         );
     }
     client.stop().await.unwrap();
-    let [first, exit] = [0, 1].map(|place| signed(&client, Some(world.relays[place].id())));
+    let [first, exit] = [1, 0].map(|place| signed(&client, Some(world.relays[place].id())));
     assert!(first > exit && exit > 2 * SCRIPT_BYTES as u64, "{first} and {exit}");
-    assert!(world.relays[0].conduct.targets.lock().iter().all(|it| matches!(it, Target::Relay(_))));
+    assert!(world.relays[1].conduct.targets.lock().iter().all(|it| matches!(it, Target::Relay(_))));
     assert_eq!(*world.departures.lock(), [], "real TLS must not be taken for junk");
 }
 

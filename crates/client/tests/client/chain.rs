@@ -155,10 +155,11 @@ impl Chain {
                 self.state.lock().directory.announce(descriptor, |_| true, self.now())?;
                 Response::Announced
             }
+            Request::Meet(request) => {
+                listings(self.state.lock().directory.meet(&request, |_| true, self.now())?)
+            }
             Request::Discover(pass) => {
-                let found = self.state.lock().directory.discover(&pass, self.now())?;
-                let listing = |descriptor| Listing { descriptor, standing: None };
-                Response::Listings(found.into_iter().map(listing).collect())
+                listings(self.state.lock().directory.discover(&pass, self.now())?)
             }
             _ => return Err(RpcError::NotFound),
         })
@@ -171,6 +172,12 @@ impl Chain {
         }
         settled.ok_or(RpcError::NotYet)
     }
+}
+
+fn listings(found: Vec<Signed<Descriptor>>) -> Response {
+    Response::Listings(
+        found.into_iter().map(|descriptor| Listing { descriptor, standing: None }).collect(),
+    )
 }
 
 struct Way<F>(Arc<Chain>, F);

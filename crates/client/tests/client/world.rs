@@ -24,6 +24,7 @@ use tollgate_tunnel::{Denial, Target, Transport};
 use crate::chain::{Chain, Fate};
 
 pub const GIFT: Amount = Amount(10 << 30);
+const MOST_RELAYS: usize = 4;
 /// Only a limit on a failing test: a passing one waits for events, however slow the machine.
 const PATIENCE: Duration = Duration::from_secs(90);
 
@@ -60,45 +61,60 @@ impl World {
     }
 
     pub async fn under(params: Params, exits: &[bool]) -> Self {
-        let (keys, gift) =
-            (exits.iter().map(|_| SecretKey::generate()).collect::<Vec<_>>(), Gift::new(GIFT));
-        let stakes = keys.iter().map(|key| (key.id(), params.relay_stake));
-        let chain = Chain::start(
-            params.clone(),
-            &stakes.chain([(gift.account(), GIFT)]).collect::<Vec<_>>(),
-        );
-        let (folder, ledger_up) = (tempfile::tempdir().unwrap(), watch::Sender::new(true));
-        let mut relays = Vec::new();
-        for (key, &exit) in keys.into_iter().zip(exits) {
-            let (wire, up) = (listen().await, ledger_up.subscribe());
-            let inner = listen().await.local_addr().unwrap();
-            let config = tollgate_relay::Config {
-                data: folder.path().join(key.public().to_string()),
-                listen: inner,
-                public_address: Some(wire.local_addr().unwrap()),
-                claim_mbps: 10_000.0,
-                exit: ExitPolicy { enabled: exit, allow_private: true, ..ExitPolicy::default() },
-                ..tollgate_relay::Config::default()
-            };
-
-            let conduct = Arc::new(Conduct {
-                honest: Internet::new(&config),
-                act: Mutex::default(),
-                targets: Mutex::default(),
-            });
-            let uplink = chain
-                .uplink_with(move |_| if *up.borrow() { Fate::Answer } else { Fate::LoseRequest });
-            let parts = Parts { dial: Some(conduct.clone()), ..Parts::default() };
-            let (relay, reachable) = (
-                tollgate_relay::start_with(config, key, uplink, parts).unwrap(),
-                watch::Sender::new(true),
-            );
-            tokio::spawn(carry(wire, inner, reachable.subscribe()));
-            let introduction = Introduction { contact: relay.listed().await, exit };
-            relays.push(Member { relay, introduction, reachable, conduct });
+        let (gift, stake) = (Gift::new(GIFT), params.relay_stake);
+        let stakes = (0..MOST_RELAYS).map(|number| (relay_key(gift, number).id(), stake));
+        let accounts: Vec<_> = stakes.chain([(gift.account(), GIFT)]).collect();
+        let mut world = Self {
+            chain: Chain::start(params, &accounts),
+            relays: Vec::new(),
+            origin: origin().await,
+            gift,
+            key: SecretKey::generate(),
+            folder: tempfile::tempdir().unwrap(),
+            ledger_up: watch::Sender::new(true),
+            departures: Arc::default(),
+        };
+        for &exit in exits {
+            let (wire, inner) = (listen().await, listen().await.local_addr().unwrap());
+            let member = world.add(exit, inner, wire.local_addr().ok());
+            tokio::spawn(carry(wire, inner, member.reachable.subscribe()));
+            member.introduction.contact = member.relay.listed().await;
         }
-        let (key, departures) = (SecretKey::generate(), Arc::default());
-        Self { chain, relays, origin: origin().await, gift, key, folder, ledger_up, departures }
+        world
+    }
+
+    /// Adds a relay that is not an exit, and that takes no connections: it listens on 127.0.0.2 and
+    /// is seen at 127.0.0.1, so it has to be reached by punching a hole.
+    pub async fn add_hidden(&mut self) {
+        let member = self.add(false, ([127, 0, 0, 2], 0).into(), None);
+        member.introduction.contact = member.relay.listed().await;
+        assert!(member.introduction.contact.via.is_some());
+    }
+
+    fn add(&mut self, exit: bool, listen: SocketAddr, public: Option<SocketAddr>) -> &mut Member {
+        let (key, up) = (relay_key(self.gift, self.relays.len()), self.ledger_up.subscribe());
+        let config = tollgate_relay::Config {
+            data: self.folder.path().join(key.public().to_string()),
+            listen,
+            public_address: public,
+map_port: false,
+            claim_mbps: 10_000.0,
+            exit: ExitPolicy { enabled: exit, allow_private: true, ..ExitPolicy::default() },
+            ..tollgate_relay::Config::default()
+        };
+        let (honest, act, targets) = (Internet::new(&config), Mutex::default(), Mutex::default());
+        let conduct = Arc::new(Conduct { honest, act, targets });
+        let fate = move |_: &_| if *up.borrow() { Fate::Answer } else { Fate::LoseRequest };
+        let parts = Parts { dial: Some(conduct.clone()), ..Parts::default() };
+        let relay =
+            tollgate_relay::start_with(config, key, self.chain.uplink_with(fate), parts).unwrap();
+        let introduction = Introduction { contact: relay.contact(), exit };
+        self.relays.push_mut(Member {
+            relay,
+            introduction,
+            reachable: watch::Sender::new(true),
+            conduct,
+        })
     }
 
     /// A user who can reach nothing but these relays, and has only the gift.
@@ -167,6 +183,10 @@ impl World {
             }
         }
     }
+}
+
+fn relay_key(world: Gift, number: usize) -> SecretKey {
+    SecretKey::from_seed(world.key().derive("relay", &number))
 }
 
 /// What a client has signed to one relay, or to all.

@@ -1,0 +1,76 @@
+//! Learning a network from the relays of an invitation.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::timeout;
+use tollgate_protocol::rpc::{self, Request, Response};
+use tollgate_protocol::{Checkpoint, Contact, Network, NetworkId};
+use tollgate_uplink::Backoff;
+
+use super::links::Links;
+use crate::{Invitation, StartError};
+
+/// What an invited relay said, checked against the invitation.
+pub(super) struct Greeting {
+    pub network: Network,
+    pub tip: Option<Checkpoint>,
+}
+
+/// Asks all of an invitation's relays at once, and takes the first true answer.
+pub(super) async fn greet(invitation: &Invitation, links: &Links) -> Result<Greeting, StartError> {
+    const PATIENCE: Duration = Duration::from_secs(15);
+    const RETRIES: usize = 4;
+    let persist = async |contact: &Contact| {
+        let (mut backoff, mut retries) = (Backoff::default(), 0..RETRIES);
+        loop {
+            let answer = ask(contact, invitation.network, links).await;
+            if answer.is_err() {
+                links.forget(contact.relay);
+            }
+            match answer {
+                Err(StartError::Unanswered(_)) if retries.next().is_some() => backoff.pause().await,
+                answer => return answer,
+            }
+        }
+    };
+    let mut asked = FuturesUnordered::new();
+    for relay in &invitation.relays {
+        asked.push(persist(&relay.contact));
+    }
+    let mut failure = StartError::Unanswered("no answer in time".into());
+    let first = async {
+        while let Some(answer) = asked.next().await {
+            match answer {
+                Ok(greeting) => return Some(greeting),
+                Err(_) if matches!(failure, StartError::ForeignRelays) => {}
+                Err(error) => failure = error,
+            }
+        }
+        None
+    };
+    let first = timeout(PATIENCE, first).await;
+    first.ok().flatten().ok_or(failure)
+}
+
+async fn ask(contact: &Contact, id: NetworkId, links: &Links) -> Result<Greeting, StartError> {
+    let link = links.share(contact).await.map_err(unanswered)?;
+    let ask = async |request| {
+        let reply = link.rpc(rpc::encode(&request).into()).await.map_err(unanswered)?;
+        rpc::decode_reply(&reply).map_err(unanswered)?.map_err(unanswered)
+    };
+    let (file, tip) = tokio::join!(ask(Request::Network), ask(Request::Tip));
+    let Response::Network(file) = file? else { return Err(StartError::ForeignRelays) };
+    let network = Network::new(file.genesis).ok().filter(|network| network.id() == id);
+    let network = network.ok_or(StartError::ForeignRelays)?;
+    let tip = match tip {
+        Ok(Response::Tip(tip)) => tip.verify(&network).ok().copied(),
+        _ => None,
+    };
+    Ok(Greeting { network, tip })
+}
+
+fn unanswered(why: impl ToString) -> StartError {
+    StartError::Unanswered(why.to_string())
+}

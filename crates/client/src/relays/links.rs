@@ -1,0 +1,86 @@
+//! Connections made only to reach the ledger, kept for a few seconds.
+//!
+//! A newcomer greets its invitation's relays and then builds paths through the same ones. Reaching a
+//! relay behind NAT takes some seven round trips, so a path takes over a connection that is already
+//! there, or on its way.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use tollgate_protocol::{Contact, RelayId};
+use tollgate_tunnel::{Link, TunnelError};
+
+/// Clones share their connections.
+#[derive(Clone)]
+pub(crate) struct Links {
+    source: Option<IpAddr>,
+    calls: Arc<Mutex<BTreeMap<RelayId, Call>>>,
+}
+
+struct Call {
+    contact: Contact,
+    link: Shared<BoxFuture<'static, Result<Link, TunnelError>>>,
+    /// A connection has room for one session.
+    taken: bool,
+}
+
+impl Links {
+    /// Long enough for a run of requests, and short enough that a liar is soon replaced.
+    const KEPT_FOR: Duration = Duration::from_secs(8);
+
+    pub fn new(source: Option<IpAddr>) -> Self {
+        Self { source, calls: Arc::default() }
+    }
+
+    /// A connection for ledger requests, which others may be using too.
+    pub async fn share(&self, contact: &Contact) -> Result<Link, TunnelError> {
+        let relay = contact.relay;
+        let link =
+            self.calls.lock().entry(relay).or_insert_with(|| self.call(contact)).link.clone();
+        link.await.inspect_err(|_| self.forget(relay))
+    }
+
+    /// A connection for a session.
+    pub async fn take(&self, contact: &Contact) -> Result<Link, TunnelError> {
+        let waiting = self.calls.lock().get_mut(&contact.relay).and_then(|call| {
+            let free = call.contact == *contact && !std::mem::replace(&mut call.taken, true);
+            free.then(|| call.link.clone())
+        });
+        match waiting {
+            Some(link) => link.await,
+            None => Link::connect(contact, self.source).await,
+        }
+    }
+
+    /// A connection that is up, and if possible not one that a path has taken.
+    pub fn ready(&self) -> Option<(RelayId, Link)> {
+        let calls = self.calls.lock();
+        let up = calls
+            .iter()
+            .filter_map(|(id, it)| Some((it.taken, *id, it.link.peek()?.clone().ok()?)));
+        up.min_by_key(|(taken, ..)| *taken).map(|(_, relay, link)| (relay, link))
+    }
+
+    pub fn forget(&self, relay: RelayId) {
+        self.calls.lock().remove(&relay);
+    }
+
+    fn call(&self, contact: &Contact) -> Call {
+        let (to, source, calls) = (contact.clone(), self.source, Arc::downgrade(&self.calls));
+        let link = async move { Link::connect(&to, source).await }.boxed().shared();
+        let (own, relay) = (link.clone(), contact.relay);
+        tokio::spawn(async move {
+            let kept = if own.clone().await.is_ok() { Self::KEPT_FOR } else { Duration::ZERO };
+            tokio::time::sleep(kept).await;
+            if let Some(calls) = calls.upgrade() {
+                calls.lock().retain(|id, call| *id != relay || !call.link.ptr_eq(&own));
+            }
+        });
+        Call { contact: contact.clone(), link, taken: false }
+    }
+}
