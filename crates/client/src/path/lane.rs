@@ -26,9 +26,10 @@ const TOO_POOR_FOR_A_SPARE: Amount = Amount(32 << 20);
 /// Keeps one path up. Streams prefer the lanes with the lowest numbers.
 pub(crate) async fn run(shared: Arc<Shared>, lane: usize) {
     let (mut backoff, mut old) = (Backoff::default(), None::<Arc<Path>>);
-    let mut loyalty = Duration::ZERO;
+    let is_spare = lane >= shared.config.relays_at_once;
+    let mut loyalty = if is_spare { shared.epoch_length() } else { Duration::ZERO };
     loop {
-        if lane >= shared.config.relays_at_once && old.is_none() {
+        if is_spare && old.is_none() {
             wait_until_a_spare_is_affordable(&shared).await;
         }
         match build(&shared, lane).await {
@@ -56,7 +57,7 @@ pub(crate) async fn run(shared: Arc<Shared>, lane: usize) {
 /// When the whole network is crowded, every relay is slow and asks its users to leave. Moving costs
 /// a fee and loads the ledger, so each move that does not help doubles the wait before the next.
 async fn outlast(path: &Path, loyalty: Duration) -> Duration {
-    let (built, longest) = (Instant::now(), 2 * path.shared().epoch_length());
+    let (built, epoch) = (Instant::now(), path.shared().epoch_length());
     let broken = |it: &Condition| {
         it.leaving
             || it.quiet
@@ -65,10 +66,13 @@ async fn outlast(path: &Path, loyalty: Duration) -> Duration {
     };
     timeout(loyalty, path.until(broken)).await.ok();
     path.until(|it| broken(it) || it.shunned.is_some()).await;
-    if built.elapsed() > longest + loyalty {
+    if broken(&path.condition.borrow()) {
+        return loyalty;
+    }
+    if built.elapsed() > 2 * (epoch + loyalty) {
         return Duration::ZERO;
     }
-    (2 * loyalty).max(Duration::from_secs(5)).min(longest)
+    (2 * loyalty).clamp(epoch, 4 * epoch)
 }
 
 async fn wait_until_a_spare_is_affordable(shared: &Shared) {

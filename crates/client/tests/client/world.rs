@@ -97,7 +97,7 @@ impl World {
             data: self.folder.path().join(key.public().to_string()),
             listen,
             public_address: public,
-map_port: false,
+            map_port: false,
             claim_mbps: 10_000.0,
             exit: ExitPolicy { enabled: exit, allow_private: true, ..ExitPolicy::default() },
             ..tollgate_relay::Config::default()
