@@ -9,13 +9,13 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 use tollgate_checker::{Entry, Reader, Recorder, Span};
-use tollgate_protocol::{Draw, Epoch, Timestamp};
+use tollgate_protocol::{Draw, Epoch, SeatId, Timestamp};
 
 use super::bank::Bank;
 use super::faults::{self, Faults};
 use super::judge::{Judge, Settled};
-use super::mischief;
 use super::relay::{self, Volunteer};
+use super::rogues;
 use super::seat::{Round, Seat};
 use super::user::{self, Heirloom};
 use super::weather::Weather;
@@ -41,7 +41,7 @@ pub async fn conduct(
     let (settle, mut settlements) = mpsc::channel(4);
     tokio::spawn(keep_time(world.clone()));
     tokio::spawn(follow_payouts(world.clone(), settle));
-    populate(&world, founders, report);
+    populate(&world, founders);
 
     let (mut judge, mut faults) = (Judge::new(world.clone()), Faults::new(&world.cast, rig));
     let mut ticks = tokio::time::interval(faults::TICK);
@@ -100,7 +100,7 @@ async fn create(
     })
 }
 
-fn populate(world: &Arc<World>, founders: Vec<Vec<Heirloom>>, report: &mut Report) {
+fn populate(world: &Arc<World>, founders: Vec<Vec<Heirloom>>) {
     let Cast { scenario, all, .. } = &world.cast;
     Bank::open(world);
     for index in 0..scenario.size.relays {
@@ -118,12 +118,14 @@ fn populate(world: &Arc<World>, founders: Vec<Vec<Heirloom>>, report: &mut Repor
             world.recorder.note(Entry::Dishonest(seat.id.key()));
         }
     }
-    tokio::spawn(follow_draws(world.clone(), seats));
+    let in_ring = seats.iter().zip(&all.probers).filter(|(_, it)| it.traits.ring);
+    let ring = Arc::new(in_ring.map(|(seat, _)| seat.id).collect());
+    rogues::start(world, &ring);
+    tokio::spawn(follow_draws(world.clone(), seats, ring));
     let heirlooms = founders.into_iter().chain(std::iter::repeat_with(Vec::new));
     for (index, heirlooms) in (0..all.users.len()).zip(heirlooms) {
         tokio::spawn(user::live(world.clone(), index, heirlooms));
     }
-    mischief::start(world, &mut report.not_run);
 }
 
 async fn keep_time(world: Arc<World>) {
@@ -144,9 +146,7 @@ async fn keep_time(world: Arc<World>) {
 }
 
 /// Sets the seats to work on each draw. They share one copy of it, where real ones each fetch theirs.
-async fn follow_draws(world: Arc<World>, seats: Vec<Arc<Seat>>) {
-    let in_ring = seats.iter().zip(&world.cast.all.probers).filter(|(_, it)| it.traits.ring);
-    let ring: Arc<BTreeSet<_>> = Arc::new(in_ring.map(|(seat, _)| seat.id).collect());
+async fn follow_draws(world: Arc<World>, seats: Vec<Arc<Seat>>, ring: Arc<BTreeSet<SeatId>>) {
     let (mut ended, params) = (world.ended.subscribe(), &world.cast.params);
     for epoch in (0..).map(Epoch) {
         ended.wait_for(|&ended| ended >= epoch.0).await.map(drop).ok();
@@ -168,8 +168,6 @@ async fn follow_draws(world: Arc<World>, seats: Vec<Arc<Seat>>) {
         for seat in &seats {
             tokio::spawn(seat.clone().work(world.clone(), round.clone()));
         }
-        let world = world.clone();
-        tokio::task::spawn_blocking(move || mischief::steer(&world, &round));
     }
 }
 

@@ -15,10 +15,10 @@ use tollgate_relay::{CLAIM_PATIENCE, CLAIM_TIMEOUT, ClaimBook};
 use tollgate_tunnel::{Account, CreditRule};
 use tollgate_uplink::{Answer, Backoff, CallError, Uplink};
 
-use super::mischief;
 use super::world::{World, rate};
 use crate::population::Member;
 use crate::rig::persist;
+use crate::scenario::Attack;
 
 pub struct Identity {
     /// Its place in the population.
@@ -52,7 +52,13 @@ impl Identity {
         let (honest_bytes, foreign, closing, saved_in, paid_at) = Default::default();
         let book = ClaimBook::new(id, params, Vec::new());
         let desk = Mutex::new(Desk { book, honest_bytes, foreign, closing, saved_in, paid_at });
-        let (uplink, credit) = (world.uplink(Member::Relay(index)), CreditRule::new(params, speed));
+        let (member, credit) = (Member::Relay(index), CreditRule::new(params, speed));
+        let mut routes = world.routes(member);
+        let kind = world.cast.adversary(member).map(|adversary| &adversary.kind);
+        if matches!(kind, Some(Attack::Hoard { .. } | Attack::Replay)) {
+            routes = routes.into_iter().map(|it| world.relays[index].stash.watch(it)).collect();
+        }
+        let uplink = Uplink::new(world.network.clone(), routes);
         let identity = Arc::new(Self { index, id, key, uplink, credit, desk });
         world.identities.write().insert(id, identity.clone());
         tokio::spawn(identity.clone().claim(world.clone()));
@@ -115,8 +121,7 @@ impl Identity {
     async fn claim(self: Arc<Self>, world: Arc<World>) {
         loop {
             let time = world.ledger_time();
-            let running = world.relays[self.index].is_running(&world);
-            if running && !mischief::hoards(&world, self.index) {
+            if world.relays[self.index].is_running(&world) {
                 let due = || self.desk.lock().book.poll_claims(time);
                 while let Some(claims) = due() {
                     let (this, world) = (self.clone(), world.clone());
@@ -140,7 +145,6 @@ impl Identity {
     async fn submit(self: &Arc<Self>, world: &Arc<World>, claims: &Claims) -> bool {
         let signed =
             Transaction::Claims(Signed::new(world.network.id(), &self.key, claims.clone()));
-        mischief::overhear(world, self, &signed);
         let uplink = self.uplink.with_patience(CLAIM_PATIENCE);
         let answer = timeout(CLAIM_TIMEOUT, uplink.submit(signed)).await;
         let Ok(Ok(Answer { fact: Fact::Saved { epoch, refused }, .. })) = answer else {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tollgate_protocol::{Epoch, EpochSummary, Payout};
 
 use super::world::World;
+use crate::attack;
 use crate::measures::{Histories, RelayEpoch, RelayHistory, quantile, ratio};
 use crate::population::Member;
 use crate::report::{Measures, Report};
@@ -81,7 +82,7 @@ impl Judge {
     }
 
     pub fn conclude(self, usage: &[Option<Usage>], report: &mut Report) -> Histories {
-        let (seen, World { cast, tally, .. }) = (self.histories(), &*self.world);
+        let (mut seen, World { cast, tally, .. }) = (self.histories(), &*self.world);
         let (measures, busy_s) =
             (&mut report.measures, self.world.epochs(self.world.closing_time()));
         self.costs(usage, measures);
@@ -90,17 +91,6 @@ impl Judge {
             .set("carried_gbps", tally.carried_bytes.get() as f64 * 8e-9 / busy_s.as_secs_f64());
         measures.set("channels_opened", tally.opened.get() as f64);
         measures.set("new_user_first_byte_p95_s", self.first_byte_p95_s());
-        let stolen = ratio(tally.stolen_bytes.get() as f64, tally.carried_bytes.get() as f64);
-        measures.set("unpaid_to_cheating_users_share", stolen);
-
-        let ring = cast.all.relays.iter().zip(&seen).filter(|(relay, _)| !relay.traits.honest());
-        let beyond_users = |history: &RelayHistory| {
-            history.epochs.iter().map(|it| it.paid_bytes as f64).sum::<f64>()
-                - history.honest_pay_bytes()
-        };
-        let income = ring.map(|(_, history)| beyond_users(history)).sum::<f64>();
-        let kept = 1.0 - cast.params.fee_ppm as f64 / 1e6;
-        measures.set("ring_net_gain", (income * kept).floor() - tally.ring_spent.get() as f64);
 
         let healed = self.world.weather.partitions().map(|(_, until)| until);
         let catch_up =
@@ -112,10 +102,9 @@ impl Judge {
         if let Some(late) = late.filter(|&late| late > Self::MOST_LATE) {
             report.void(format!("the generator fell behind, for {:.1}% of its work", 100.0 * late));
         }
-        let breaches = tally.breaches.lock();
-        report
-            .violations
-            .extend(breaches.iter().map(|(what, times)| format!("{what}, {times} times")));
+        let deeds = tally.deeds.lock();
+        attack::apply_offers(&*deeds, &mut seen);
+        attack::judge(&cast.scenario, &cast.all, &seen, cast.params.fee_ppm, &*deeds, report);
         seen
     }
 
@@ -143,8 +132,10 @@ impl Judge {
         let world = &*self.world;
         let history = |index: usize| {
             let delivered_bytes = world.relays[index].delivered.get();
-            let epochs = (0..self.epochs.len()).map(|epoch| self.truth(index, epoch)).collect();
+            let epochs: Vec<_> =
+                (0..self.epochs.len()).map(|epoch| self.truth(index, epoch)).collect();
             RelayHistory {
+                unnamed_probe_bytes: epochs.iter().map(|epoch| epoch.probed_bytes).sum(),
                 epochs,
                 delivered_bytes,
                 direct_bytes: delivered_bytes,
@@ -154,7 +145,10 @@ impl Judge {
         let mut seen: Histories = (0..world.relays.len()).map(history).collect();
         for (epoch, settled) in self.epochs.iter().enumerate() {
             for (index, row) in &settled.rows {
-                let it = &mut seen[*index].epochs[epoch];
+                let history = &mut seen[*index];
+                history.unnamed_probe_bytes =
+                    history.unnamed_probe_bytes.saturating_sub(row.probe_bytes.0);
+                let it = &mut history.epochs[epoch];
                 it.earned_bytes += (row.signed_bytes - row.probe_bytes).0;
                 it.paid_bytes += row.paid_bytes.0;
                 let score =
@@ -182,17 +176,8 @@ impl Judge {
         let relay = &self.world.relays[index];
         let link_bps = relay.link_bps(&self.world, epoch as f64 + 0.5);
         let up = self.is_up(index, epoch as f64);
-        let state = relay.state.lock();
-        let shares = || state.offered.iter().filter(|it| it.0 == epoch).map(|it| it.1);
-        let offered = ratio(shares().sum(), shares().count() as f64).unwrap_or(1.0);
-        let probed_bytes = state.probed_bytes.get(epoch).copied().unwrap_or(0);
-        RelayEpoch {
-            up,
-            link_bps,
-            offered_bps: link_bps * offered,
-            probed_bytes,
-            ..RelayEpoch::default()
-        }
+        let probed_bytes = relay.state.lock().probed_bytes.get(epoch).copied().unwrap_or(0);
+        RelayEpoch { up, link_bps, offered_bps: link_bps, probed_bytes, ..RelayEpoch::default() }
     }
 
     /// Whether a relay runs, and can reach some validator, for an epoch's length from this time.

@@ -4,13 +4,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tollgate_checker::Entry;
-use tollgate_client::ChannelSize;
-use tollgate_protocol::{Action, AddressTag, ByteCount, Role};
+use tollgate_protocol::{Action, Role};
 
-use super::channel::Channel;
 use super::identity::Identity;
 use super::world::{Counter, World, rate};
-use crate::attack::{self, Posture};
+use crate::attack::{self, Deed, Posture, Stash};
 use crate::population::Member;
 
 pub struct Volunteer {
@@ -18,6 +16,8 @@ pub struct Volunteer {
     pub state: Mutex<State>,
     /// Good bytes that honest users got through it.
     pub delivered: Counter,
+    /// What it has submitted, if it hoards or replays.
+    pub stash: Arc<Stash>,
 }
 
 #[derive(Default)]
@@ -25,18 +25,14 @@ pub struct State {
     /// Its key, while that is bonded.
     pub identity: Option<Arc<Identity>>,
     pub score_bps: Option<f64>,
-    /// A tag that it has registered in place of its own.
-    pub false_tag: Option<AddressTag>,
     /// What probes and audits moved through it, by epoch.
     pub probed_bytes: Vec<u64>,
-    /// The share of its link that it offered users, as sampled in each epoch.
-    pub offered: Vec<(usize, f64)>,
 }
 
 impl Volunteer {
     pub fn new(index: usize, score_bps: Option<f64>) -> Self {
         let state = Mutex::new(State { score_bps, ..State::default() });
-        Self { index, state, delivered: Counter::default() }
+        Self { index, state, delivered: Counter::default(), stash: Arc::default() }
     }
 
     pub fn is_running(&self, world: &World) -> bool {
@@ -73,8 +69,8 @@ pub async fn live(world: Arc<World>, index: usize) {
     world.until(relay.traits.arrives).await;
     let founder = me.state.lock().identity.clone();
     let mut identity = founder.clone().unwrap_or_else(|| begin(&world, index, 0));
-    let first_entry = (world.cast.posture(index, 0.0, None).claim_mbps, world.cast.tag(index));
-    let (mut registered, mut life, mut dealt) = (founder.map(|_| first_entry), 0, None);
+    let (mut registered, mut life) =
+        (founder.map(|_| world.cast.posture(index, 0.0, None).claim_mbps), 0);
     let (mut departure, phase) = (relay.departure, rand::random_range(0.05..0.15));
     loop {
         let now = world.now();
@@ -96,22 +92,20 @@ pub async fn live(world: Arc<World>, index: usize) {
             (identity, registered, life) = (begin(&world, index, next), None, next);
         }
         let posture = me.posture(&world);
-        let entry = (posture.claim_mbps, me.state.lock().false_tag.unwrap_or(first_entry.1));
-        let (stake, claim) = (world.cast.params.relay_stake, rate(entry.0 * 1e6));
-        if registered != Some(entry)
-            && identity.order(Action::Relay { stake, claim, tag: entry.1 }).await
-        {
-            registered = Some(entry);
+        let (stake, claim) = (world.cast.params.relay_stake, rate(posture.claim_mbps * 1e6));
+        let entry = Action::Relay { stake, claim, tag: world.cast.tag(index) };
+        if registered != Some(posture.claim_mbps) && identity.order(entry).await {
+            registered = Some(posture.claim_mbps);
             me.state.lock().identity = Some(identity.clone());
         }
-        if let Some(adversary) = adversary {
-            me.state.lock().offered.push((now as usize, posture.offered()));
-            if dealt.replace(now as u64) != Some(now as u64) && now < world.closing_time() {
-                let score = rate(me.state.lock().score_bps.unwrap_or(0.0));
-                let cap = score.over_ms(world.cast.params.epoch_ms);
-                let fake = ByteCount(attack::fake_bytes(adversary, now, cap.0));
-                tokio::spawn(deal_with_itself(world.clone(), identity.clone(), fake));
-            }
+        if adversary.is_some() {
+            let (epoch, share) = (now as usize, posture.offered());
+            world.tally.deeds.lock().push(Deed::Offered {
+                relay: index,
+                epoch,
+                span: phase,
+                share,
+            });
         }
         let next = if relay.traits.honest() { now + 1.0 } else { now + phase };
         world.until(departure.map_or(next, |it| it.at.min(next))).await;
@@ -125,19 +119,4 @@ pub fn begin(world: &Arc<World>, index: usize, life: u64) -> Arc<Identity> {
         world.recorder.note(Entry::Dishonest(identity.id.key()));
     }
     identity
-}
-
-/// The ring's clients sign for bytes that nobody sends.
-async fn deal_with_itself(world: Arc<World>, relay: Arc<Identity>, mut left: ByteCount) {
-    world.until(world.now() + rand::random_range(0.0..0.6)).await;
-    while left > ByteCount::ZERO {
-        let size = ChannelSize::covering(left);
-        let opening = Channel::open(&world, &relay.uplink, relay.clone(), size, false);
-        let Some(mut channel) = opening.await else { return };
-        let bytes = left.min(channel.account.left());
-        channel.pay(&world, bytes);
-        channel.release(&world);
-        world.tally.ring_spent.add(bytes.0 + world.cast.params.open_fee.0);
-        left -= bytes;
-    }
 }

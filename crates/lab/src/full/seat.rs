@@ -42,7 +42,7 @@ impl Seat {
     const REPORTS_AT_ONCE: usize = 512;
 
     pub fn new(world: &World, index: usize) -> Self {
-        let key = world.cast.keys.of("seat", index);
+        let key = world.cast.key(Member::Prober(index));
         let bias = Bias::of(&world.cast.scenario, &world.cast.all, index);
         Self { index, id: key.id(), key, uplink: world.uplink(Member::Prober(index)), bias }
     }
@@ -142,9 +142,6 @@ impl Seat {
             }
         }
         let report = self.bend(round, index, listed, report);
-        if report.is_none() && world.cast.all.probers[self.index].traits.ring {
-            world.tally.ring_spent.add(channel.as_ref().map_or(0, |it| it.account.paid.0));
-        }
         gathered.lock().extend(report);
         world.sleep_until(Instant::now() + Duration::from_millis(visit.linger_ms)).await;
         channel?.release(world);

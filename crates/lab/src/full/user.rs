@@ -15,6 +15,7 @@ use tollgate_protocol::{ByteCount, ChannelState, Epoch, RelayId, SecretKey, Term
 use super::channel::Channel;
 use super::link::Link;
 use super::world::{Cast, World};
+use crate::attack::Deed;
 use crate::dice::Stream;
 use crate::population::Member;
 use crate::scenario::Attack;
@@ -224,16 +225,14 @@ impl User<'_> {
         let silent = self.stream.random::<f64>() < habits.silent_end_share;
         self.book_all(-1.0);
         for channel in self.channels.iter().flatten() {
-            let fee = world.cast.params.open_fee.buys();
-            let unsigned = match (runs, silent) {
-                (true, _) => channel.tab().room_to_forward(),
-                (_, true) => ByteCount((self.demand_bps() * UNSIGNED_S / 8.0) as u64),
-                _ => continue,
-            };
-            world.tally.carried_bytes.add(unsigned.0);
-            match runs {
-                true => world.tally.stolen_bytes.add(unsigned.saturating_sub(fee).0),
-                false => world.relays[channel.relay.index].delivered.add(unsigned.0),
+            if runs {
+                let signed = channel.account.paid;
+                let taken = (signed + channel.tab().room_to_forward()).0;
+                let paid = signed.0 + world.cast.params.open_fee.0;
+                world.tally.deeds.lock().push(Deed::Took { taken, paid });
+            } else if silent {
+                let unsigned = self.demand_bps() * UNSIGNED_S / 8.0;
+                world.relays[channel.relay.index].delivered.add(unsigned as u64);
             }
         }
         if runs || self.stream.random::<f64>() >= habits.same_relay_next_time {

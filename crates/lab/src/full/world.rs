@@ -1,6 +1,6 @@
 //! What all the members of a run share.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -17,14 +17,14 @@ use tollgate_protocol::{
     RelayId, SecretKey, Terms,
 };
 use tollgate_relay::LedgerTime;
-use tollgate_uplink::Uplink;
+use tollgate_uplink::{Route, Uplink};
 
 use super::bank::Bank;
 use super::identity::Identity;
 use super::link::Link;
 use super::relay::Volunteer;
 use super::weather::Weather;
-use crate::attack::{self, Posture, Sight};
+use crate::attack::{self, Deed, Posture, Sight};
 use crate::population::{Member, Population};
 use crate::rig::{Charter, Keys, Lines, Reach};
 use crate::scenario::{Adversary, Scenario};
@@ -66,16 +66,11 @@ pub struct Tally {
     pub opened: Counter,
     pub reports: Counter,
     pub carried_bytes: Counter,
-    /// Taken by users who ran, beyond the opening fees that they paid.
-    pub stolen_bytes: Counter,
-    /// What the ring paid for traffic that never was, fees included, and for probes that it hid.
-    pub ring_spent: Counter,
     /// How often a member woke, and how often too late.
     pub wakings: Counter,
     pub late_wakings: Counter,
     pub first_byte_s: Mutex<Vec<f64>>,
-    /// Attacks that must fail and did not, each with how often.
-    pub breaches: Mutex<BTreeMap<&'static str, u64>>,
+    pub deeds: Mutex<Vec<Deed>>,
 }
 
 #[derive(Default)]
@@ -88,6 +83,16 @@ impl Cast {
 
     pub fn adversary(&self, member: Member) -> Option<&Adversary> {
         self.all.traits(member).adversary.map(|place| &self.scenario.adversaries[place])
+    }
+
+    /// A member's first key.
+    pub fn key(&self, member: Member) -> SecretKey {
+        match member {
+            Member::Relay(index) => self.relay_key(index, 0),
+            Member::Prober(index) => self.keys.of("seat", index),
+            Member::User(index) => self.keys.of("user", index),
+            Member::Validator(index) => self.keys.of("validator", index),
+        }
     }
 
     /// A relay's key, after it has changed it so many times.
@@ -122,7 +127,7 @@ impl Cast {
         WeightedIndex::new(relays.map(|(at, it)| score_bps(at).unwrap_or(unscored) * it.pull)).ok()
     }
 
-    /// Stake for every key that will have to bond during the run, and money for the bank.
+    /// Stake for every key that will have to bond during the run, and money for the bank and for rogues.
     pub fn charter(&self) -> Charter {
         let mut accounts: Vec<_> = Bank::allocations(&self.keys).collect();
         let mut fund =
@@ -135,7 +140,10 @@ impl Cast {
             }
         }
         for index in (0..self.all.probers.len()).filter(|&it| self.is_late(Member::Prober(it))) {
-            fund(self.keys.of("seat", index), self.seat_entry(index).0);
+            fund(self.key(Member::Prober(index)), self.seat_entry(index).0);
+        }
+        for (member, _) in super::rogues::schemers(self) {
+            fund(self.key(member), Amount(10_000_000_000_000));
         }
         Charter {
             params: self.params.clone(),
@@ -159,7 +167,7 @@ impl Cast {
         }
         for index in 0..self.scenario.size.probers {
             let (stake, link) = self.seat_entry(index);
-            preload.seat(self.keys.of("seat", index).id(), stake, link);
+            preload.seat(self.key(Member::Prober(index)).id(), stake, link);
         }
         for (index, &relay) in (0..self.scenario.size.idle_channels as u64).zip(ids.iter().cycle())
         {
@@ -221,23 +229,18 @@ impl World {
 
     /// A member's own way to the validators, through whatever weather it has.
     pub fn uplink(&self, member: Member) -> Uplink {
+        Uplink::new(self.network.clone(), self.routes(member))
+    }
+
+    pub fn routes(&self, member: Member) -> Vec<Arc<dyn Route>> {
         let weather = self.weather.clone();
         let reach: Reach = Arc::new(move |place| weather.round_trip(member, place));
-        self.lines.uplink_over(super::weather::index(member), &reach)
+        self.lines.routes(super::weather::index(member), &reach)
     }
 
     /// A relay, as a client would pick one.
     pub fn pick_relay(&self) -> Option<usize> {
         Some(self.odds.read().as_ref()?.sample(&mut rand::rng()))
-    }
-}
-
-impl Tally {
-    /// Notes that an attack got through, if it did.
-    pub fn must_fail(&self, succeeded: bool, attack: &'static str) {
-        if succeeded {
-            *self.breaches.lock().entry(attack).or_default() += 1;
-        }
     }
 }
 

@@ -48,13 +48,12 @@ impl Lines {
         Uplink::new(self.network.clone(), self.routes[node % self.routes.len()].clone())
     }
 
-    /// The uplink of a node that is some way off.
-    pub fn uplink_over(&self, node: usize, reach: &Reach) -> Uplink {
+    /// The routes of a node that is some way off.
+    pub fn routes(&self, node: usize, reach: &Reach) -> Vec<Arc<dyn Route>> {
         let far = |(place, route): (usize, &Arc<dyn Route>)| {
             Arc::new(Far { route: route.clone(), place, reach: reach.clone() }) as _
         };
-        let routes = self.routes[node % self.routes.len()].iter().enumerate().map(far);
-        Uplink::new(self.network.clone(), routes.collect())
+        self.routes[node % self.routes.len()].iter().enumerate().map(far).collect()
     }
 }
 

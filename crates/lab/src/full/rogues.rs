@@ -1,0 +1,71 @@
+//! Sets the [`Rogue`]s to work: the attackers that talk to validators are the live form's own.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tollgate_protocol::SeatId;
+
+use super::world::{Cast, World};
+use crate::attack::{Mark, Rogue, Stash};
+use crate::population::Member;
+use crate::scenario::{Attack, Target};
+
+/// Everyone who schemes, each with its adversary's place in the scenario. What the ring as a whole
+/// is to do falls to one of its members.
+pub fn schemers(Cast { scenario, all, .. }: &Cast) -> Vec<(Member, usize)> {
+    let mut schemers = Vec::new();
+    for (place, (adversary, group)) in scenario.adversaries.iter().zip(&all.groups).enumerate() {
+        // Taking and running needs a relay's meter, which modelled users have to hand.
+        if adversary.kind.is_scheme() && !matches!(adversary.kind, Attack::TakeAndRun) {
+            let idle = group.iter().filter(|&&it| all.traits(it).adversary.is_none());
+            match adversary.target {
+                Target::Ring => {
+                    schemers.extend(idle.chain(group).nth(place).map(|&it| (it, place)))
+                }
+                _ => schemers.extend(group.iter().map(|&member| (member, place))),
+            }
+        }
+    }
+    schemers
+}
+
+/// Starts them all, once the founding relays have their keys.
+pub fn start(world: &Arc<World>, ring_seats: &BTreeSet<SeatId>) {
+    let Cast { scenario, all, .. } = &world.cast;
+    for (member, place) in schemers(&world.cast) {
+        let (guide, weather, teller) = (world.clone(), world.weather.clone(), world.clone());
+        let mark = move |_| {
+            let relay = guide.relays[guide.pick_relay()?].open_to_users(&guide)?;
+            Some(Mark { id: relay.id, way: None })
+        };
+        let adversary = scenario.adversaries[place].clone();
+        let rogue = Rogue {
+            member,
+            accomplices: if adversary.target == Target::Ring { 1 } else { all.groups[place].len() },
+            adversary,
+            key: world.cast.key(member),
+            until: world.closing_time(),
+            ring_seats: ring_seats.clone(),
+            source: None,
+            network: world.network.clone(),
+            routes: world.routes(member),
+            marks: Arc::new(move || (0..32).filter_map(&mark).collect()),
+            clock: Arc::new(move || weather.now()),
+            demand_bps: 0.0,
+            honest_receipts: scenario.size.users + 9 * scenario.size.relays,
+            recorder: world.recorder.clone(),
+            tell: Arc::new(move |deed| teller.tally.deeds.lock().push(deed)),
+        };
+        let stash = match member {
+            Member::Relay(index) => world.relays[index].stash.clone(),
+            _ => Arc::<Stash>::default(),
+        };
+        let world = world.clone();
+        tokio::spawn(async move {
+            // Thousands of rogues are not one program, and do not all strike in the same instant.
+            let from = rogue.adversary.from.max(world.cast.all.traits(member).arrives);
+            world.until(from + rand::random_range(0.0..0.5)).await;
+            rogue.scheme(&stash).await;
+        });
+    }
+}
