@@ -12,9 +12,10 @@ mod table;
 mod traffic;
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
+use tollgate_lab::usage::Usage;
 
 use crate::traffic::Traffic;
 
@@ -38,9 +39,21 @@ enum Store {
 }
 
 struct Figures {
-    /// How long each block held up execution.
-    blocks: Vec<Duration>,
+    blocks: Vec<Lap>,
     restart: Duration,
+}
+
+/// How long a block held up execution, and the processor time of all threads meanwhile.
+struct Lap {
+    wall: Duration,
+    cpu_s: f64,
+}
+
+/// Starts timing a block.
+fn stopwatch() -> impl FnOnce() -> Lap {
+    let cpu_s = || Usage::of(std::process::id()).map_or(0.0, |usage| usage.cpu_s);
+    let (before, start) = (cpu_s(), Instant::now());
+    move || Lap { wall: start.elapsed(), cpu_s: cpu_s() - before }
 }
 
 fn main() -> anyhow::Result<()> {
@@ -51,17 +64,18 @@ fn main() -> anyhow::Result<()> {
         Store::Table => table::run(&traffic, &dir)?,
         Store::Qmdb => qmdb::run(&traffic, &dir)?,
     };
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default();
-    let spent: Duration = figures.blocks.iter().sum();
+    let each_us = |seconds: fn(&Lap) -> f64| {
+        figures.blocks.iter().map(seconds).sum::<f64>() * 1e6 / (blocks * traffic::BLOCK) as f64
+    };
     println!(
-        "{store:?}, {channels} channels: {:.3} us a receipt, slowest block {:.1?}, restart {:.2?}, \
-         disk {} MB, peak memory {}",
-        spent.as_secs_f64() * 1e6 / (blocks * traffic::BLOCK) as f64,
-        figures.blocks.iter().max().unwrap_or(&Duration::ZERO),
+        "{store:?}, {channels} channels: {:.2} us a receipt ({:.2} of CPU), slowest block {:.0?}, \
+         restart {:.2?}, disk {} MB, peak memory {} MB",
+        each_us(|lap| lap.wall.as_secs_f64()),
+        each_us(|lap| lap.cpu_s),
+        figures.blocks.iter().map(|lap| lap.wall).max().unwrap_or_default(),
         figures.restart,
         size_of(&dir)? / 1_000_000,
-        peak.trim(),
+        Usage::of(std::process::id()).map_or(0, |usage| usage.peak_bytes) / 1_000_000,
     );
     Ok(std::fs::remove_dir_all(&dir)?)
 }

@@ -45,7 +45,7 @@ pub fn run(traffic: &Traffic, dir: &Path) -> anyhow::Result<Figures> {
     })
 }
 
-async fn execute(context: Context, traffic: &Traffic) -> anyhow::Result<Vec<std::time::Duration>> {
+async fn execute(context: Context, traffic: &Traffic) -> anyhow::Result<Vec<crate::Lap>> {
     let mut db = open(context).await?;
     for channels in (0..traffic.totals.len()).collect::<Vec<_>>().chunks(10 * BLOCK) {
         let keys = keys(traffic, channels).into_iter();
@@ -57,7 +57,7 @@ async fn execute(context: Context, traffic: &Traffic) -> anyhow::Result<Vec<std:
     for (height, receipts) in traffic.receipts.chunks(BLOCK).enumerate() {
         let newest: BTreeMap<_, _> = receipts.iter().map(|&(it, sum)| (it as usize, sum)).collect();
         let keys = keys(traffic, &newest.keys().copied().collect::<Vec<_>>());
-        let start = Instant::now();
+        let lap = crate::stopwatch();
         let (states, staged) = db.new_batch().stage(&keys.iter().collect::<Vec<_>>(), &db).await?;
         let raise = |(old, &total): (Option<Bytes>, _)| {
             Ok(Slot::Put(old.context("a channel is missing")?.max(state(total))))
@@ -70,7 +70,7 @@ async fn execute(context: Context, traffic: &Traffic) -> anyhow::Result<Vec<std:
             let boundary = db.sync_boundary();
             db = db.prune(boundary).await?;
         }
-        blocks.push(start.elapsed());
+        blocks.push(lap());
     }
     db.sync().await?;
     Ok(blocks)

@@ -24,7 +24,7 @@ pub fn run(traffic: &Traffic, dir: &Path) -> anyhow::Result<Figures> {
     for (height, receipts) in (1..).zip(traffic.receipts.chunks(BLOCK)) {
         let transactions = &sign(&network, traffic, receipts);
         let (time, proposer) = (Timestamp(height), network.genesis().validators[0]);
-        let start = Instant::now();
+        let lap = crate::stopwatch();
         if height == 10 {
             let (snapshot, file) = (ledger.snapshot(), file.clone());
             writer = Some(std::thread::spawn(move || save(snapshot, &file)));
@@ -37,7 +37,7 @@ pub fn run(traffic: &Traffic, dir: &Path) -> anyhow::Result<Figures> {
             backlog: true,
             transactions,
         });
-        blocks.push(start.elapsed());
+        blocks.push(lap());
     }
     writer.map_or(Ok(()), |writer| writer.join().expect("writing does not panic"))?;
 
