@@ -1,6 +1,6 @@
 //! Measures engines on loopback, all in this process, with real files under the temporary folder.
 //!
-//!     cargo run --release -p tollgate-engine --example bench -- [VALIDATORS]
+//!     cargo run --release -p tollgate-engine --example bench -- [VALIDATORS] [ROUND_TRIP_MS]
 //!
 //! Every block is certified by every validator, as checkpoints are. Every note is checked afterwards.
 
@@ -14,11 +14,12 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use tollgate_engine::wire::{Courier, Lane, Transport};
 use tollgate_engine::{Application, Block, Config, Engine, Founding, Log, Subject, TokioHost};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     Blank, Denomination, Endpoint, Generation, Genesis, Network, Note, NoteRequest, SecretKey,
-    Statement,
+    Statement, ValidatorId,
 };
 
 const WINDOW: Duration = Duration::from_secs(10);
@@ -29,6 +30,9 @@ struct Load {
     /// When the first validator had each block certified, and how many milliseconds after its proposal.
     certified: Mutex<Vec<(Instant, u64)>>,
 }
+
+/// Holds every message for so many milliseconds.
+struct Delay(u64);
 
 #[derive(borsh::BorshSerialize)]
 struct Height(u64);
@@ -54,9 +58,20 @@ impl Application for Load {
     }
 }
 
+impl Courier for Delay {
+    fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        let (delay, to, wire) = (Duration::from_millis(self.0), to.to_vec(), wire.clone());
+        tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            wire.send(lane, &to, body);
+        });
+    }
+}
+
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let count = std::env::args().nth(1).map_or(Ok(4), |count| count.parse())?;
+    let round_trip_ms = std::env::args().nth(2).map_or(Ok(0), |ms| ms.parse())?;
     let identities: Vec<_> = (0..count).map(|_| SecretKey::generate()).collect();
     let started = Instant::now();
     let founding = Founding::among(&identities)?;
@@ -84,7 +99,7 @@ async fn main() -> anyhow::Result<()> {
             resume: None,
             timing: Default::default(),
             host: TokioHost::current(),
-            courier: None,
+            courier: (round_trip_ms > 0).then(|| Arc::new(Delay(round_trip_ms / 2)) as _),
         };
         let disk = folder.path().join(index.to_string());
         let (engine, log, _) =
@@ -146,7 +161,7 @@ async fn watch(name: &str, load: &Load, validators: usize) -> anyhow::Result<()>
     Ok(())
 }
 
-/// Withdrawals of mixed sizes, 64 at a time, spread over the validators.
+/// Withdrawals of mixed sizes, 512 at a time, spread over the validators.
 async fn mint(network: &Network, engines: &[Engine], notes_each: usize) -> anyhow::Result<()> {
     let sizes: Vec<_> = Denomination::all().collect();
     let blank = |_| {
@@ -159,7 +174,7 @@ async fn mint(network: &Network, engines: &[Engine], notes_each: usize) -> anyho
     let withdrawals = requests.chunks(notes_each).zip(engines.iter().cycle());
     let minted =
         stream::iter(withdrawals).map(|(notes, engine)| engine.mint(notes.into(), Vec::new()));
-    let signed = minted.buffered(64).collect::<Vec<_>>().await.into_iter().flatten().flatten();
+    let signed = minted.buffered(512).collect::<Vec<_>>().await.into_iter().flatten().flatten();
     let (seconds, cpu) = (started.elapsed().as_secs_f64(), cpu_seconds()? - cpu);
 
     let signed: Vec<_> = signed.collect();
