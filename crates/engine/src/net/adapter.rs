@@ -64,7 +64,7 @@ impl LimitedSender for Link {
         if matches!(self.lane, Lane::Repair | Lane::Backfill) {
             // Told that a request went nowhere, a resolver tries the next peer without waiting.
             let reachable = self.switchboard.reachable();
-            to.retain(|peer| reachable.contains(peer));
+            to.retain(|&peer| reachable.contains(&peer) && !self.switchboard.shuns(peer));
         }
         Ok(Addressed { link: self, to })
     }
@@ -78,6 +78,9 @@ impl CheckedSender for Addressed<'_> {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
+        if self.to.is_empty() {
+            return Unreliable::Rejected;
+        }
         let mut message = message.into();
         let body = match self.link.era {
             None => message.copy_to_bytes(message.remaining()),
@@ -131,7 +134,7 @@ impl Blocker for Link {
         Feedback::Ok
     }
 
-    /// Nothing is published: a shunned peer's answers go unheard, which soon ranks it last anyway.
+    /// Nothing is published: requests to a shunned peer are refused instead.
     fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
         ring::channel(NonZeroUsize::MIN).1
     }

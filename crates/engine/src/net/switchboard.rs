@@ -166,6 +166,11 @@ impl Switchboard {
         }
     }
 
+    pub(super) fn shuns(&self, peer: ValidatorId) -> bool {
+        let now = self.host.uptime();
+        self.state.lock().peers.get(&peer).is_some_and(|peer| now < peer.shunned_until)
+    }
+
     pub(super) fn peer_set(&self) -> PeerSetUpdate<PublicKey> {
         self.state.lock().peer_set(self.me)
     }
