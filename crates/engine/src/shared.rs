@@ -51,8 +51,8 @@ pub(crate) struct Progress {
     /// The first block seen with this run's greeting in it.
     pub greeted: Option<u64>,
     pub voting: bool,
-    /// Simplex's view in this era, and its leader.
-    pub view: u64,
+    /// The furthest era and view that this validator has been in, in this life or by its journal.
+    pub round: (u64, u64),
     pub leader: Option<ValidatorId>,
     pub needs_snapshot: bool,
 }

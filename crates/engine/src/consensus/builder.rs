@@ -31,7 +31,11 @@ const CLOCK_TOLERANCE_MS: u64 = 500;
 const MAX_BACKLOG: u64 = 32;
 
 #[derive(Clone)]
-pub(super) struct Builder(pub Arc<Run>);
+pub(super) struct Builder {
+    pub run: Arc<Run>,
+    /// The last view in which this validator may vote for no block, not even its own.
+    pub fence: u64,
+}
 
 impl<E: Runtime> commonware_consensus::Application<E> for Builder {
     type SigningScheme = Scheme;
@@ -41,11 +45,14 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
 
     async fn propose(
         &mut self,
-        _: (E, Self::Context),
+        (_, context): (E, Self::Context),
         mut ancestry: impl Ancestry<Framed>,
         (): (),
     ) -> Option<Digested<Framed>> {
-        let shared = &self.0.shared;
+        let shared = &self.run.shared;
+        if context.round.view().get() <= self.fence {
+            return None;
+        }
         let parent = ancestry.next().await?;
         let Block { height: parent_height, time: parent_time, .. } = parent.inner().block;
         // Passing at once costs the others less than waiting for us to catch up.
@@ -65,7 +72,7 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
         let framed = Framed {
             block: Block { height: parent_height + 1, time, proposer: shared.me, payload },
             parent: parent.digest(),
-            greetings: self.0.greetings().into_iter().take(MAX_PEERS).collect(),
+            greetings: self.run.greetings().into_iter().take(MAX_PEERS).collect(),
             dealing: self.dealing().unwrap_or_default(),
         };
         let digest = framed.digest();
@@ -77,7 +84,7 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
         (_, context): (E, Self::Context),
         mut ancestry: impl Ancestry<Framed>,
     ) -> bool {
-        let shared = &self.0.shared;
+        let shared = &self.run.shared;
         let (Some(framed), Some(parent)) = (ancestry.next().await, ancestry.next().await) else {
             return std::future::pending().await;
         };
@@ -99,13 +106,13 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
 
 impl Builder {
     async fn backlog_cleared(&self) {
-        let shared = &self.0.shared;
+        let shared = &self.run.shared;
         let finalized = shared.progress.read(|progress| progress.finalized);
         shared.position.until(|at| at.height() + MAX_BACKLOG >= finalized).await;
     }
 
     async fn await_work(&self, ancestors: &[Block], parent_time: Timestamp) -> Bytes {
-        let (shared, host) = (&self.0.shared, &self.0.shared.host);
+        let (shared, host) = (&self.run.shared, &self.run.shared.host);
         let parent_age = Duration::from_millis(host.now().0.saturating_sub(parent_time.0));
         let idle_at = host.uptime() + shared.timing.idle_block.saturating_sub(parent_age);
         if parent_age < shared.timing.busy_block {
@@ -125,7 +132,7 @@ impl Builder {
     }
 
     fn dealing(&self) -> Option<Bytes> {
-        let shared = &self.0.shared;
+        let shared = &self.run.shared;
         let (round, dealing) = shared.dealing.lock().clone()?;
         shared.position.read(|at| at.awaits_dealing(round, shared.me)).then_some(dealing)
     }

@@ -38,6 +38,8 @@ pub(crate) struct Report {
     pub finalized: u64,
     pub oldest: u64,
     pub voting: bool,
+    /// The furthest era and view that the sender has been in.
+    pub round: (u64, u64),
     /// The sender's, until it has seen it in a final block.
     pub greeting: Option<Greeting>,
     /// The recipient's, if it has one out, and with it the recipient's own last votes.
@@ -150,6 +152,7 @@ fn report(
             finalized: progress.finalized,
             oldest: progress.oldest,
             voting: progress.voting,
+            round: progress.round,
             greeting: run.own_greeting(),
             echo: echo.map(|greeting| (greeting, switchboard.witness.lock().votes_of(peer))),
             wants_floor: floor.filter(|(asked, _)| *asked == peer).map(|(_, height)| height),

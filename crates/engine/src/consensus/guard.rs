@@ -14,10 +14,13 @@
 //!    But if the log stays still although *every* member answers, its vote is needed after all.
 //!    It then goes on from the peers' copies, and signs nothing against them.
 //!
-//! The last two have a gap that nothing can close. If a lost vote reached only validators who have
-//! forgotten it too, or hide it, or are away, then the disk looks exactly like a good one. The
-//! validator may then contradict that vote, which makes it one of the faults that simplex tolerates.
+//! In the last two, a lost vote may have reached only validators who have forgotten it too, or hide
+//! it, or are away. The disk then looks exactly like a good one. So in every view that an earlier
+//! life may have reached, the validator only votes to skip. One gap remains, which nothing can close
+//! without halting the log: it may skip a view that it had voted to finalize. That makes it one of
+//! the faults that simplex tolerates.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_codec::{Copying, DecodeExt};
@@ -39,18 +42,30 @@ const REMIND_AFTER: Duration = Duration::from_secs(10);
 const MAX_FORGOTTEN: usize = 256;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
+/// How far one peer is believed to be ahead of the others. A liar can have this many views skipped.
+const MAX_LEAD: u64 = 8;
+
+/// On what terms a validator may vote.
+#[derive(Default)]
+pub(super) struct Clearance {
+    forgotten: Arc<[Vote]>,
+    /// How far it and each peer that answered had been. Nothing, if it was greeted.
+    rounds: Vec<(u64, u64)>,
+}
+
 /// Waits until it is safe to vote, in the era of the validator's position and above its last
-/// finalization. Returns the lost votes that it has been shown, and must not contradict.
-pub(super) async fn clear<E: Runtime>(run: &Run, memory: &Memory<E>) -> Result<Vec<Vote>, Failure> {
+/// finalization.
+pub(super) async fn clear<E: Runtime>(run: &Run, memory: &Memory<E>) -> Result<Clearance, Failure> {
     let shared = &run.shared;
     let past = memory.past(run).await?;
+    shared.progress.update(|progress| progress.round = past.reached);
     let mut forgotten = Vec::new();
     learn(run, &past, &mut forgotten, &memory.forgotten().await);
     let mut still = Standstill { height: 0, since: shared.host.uptime() };
     loop {
         let at = shared.position.get();
         if shared.progress.read(|now| now.greeted.is_some_and(|height| height <= at.height())) {
-            return Ok(forgotten);
+            return Ok(Clearance::default());
         }
         let answers = answers(run, at.committee());
         let known = forgotten.len();
@@ -62,23 +77,43 @@ pub(super) async fn clear<E: Runtime>(run: &Run, memory: &Memory<E>) -> Result<V
             memory.keep_forgotten(&forgotten).await?;
             continue;
         }
-        let rounds = forgotten.iter().map(Roundable::round).chain([past.settled]);
-        let last_era = rounds.map(|round| round.epoch().get()).max().unwrap_or_default();
+        let voted = forgotten.iter().map(Roundable::round).chain([past.settled]);
+        let last_era = voted.map(|round| round.epoch().get()).max().unwrap_or_default();
         if at.committee().contains(shared.me)
             && let Some(lasted) = still.lasted(run, &at, last_era, answers.len())
         {
             let everyone = answers.len() + 1 == at.committee().members().len();
             let needed = answers.iter().filter(|it| it.voting).count() < at.committee().quorum();
+            let rounds = answers.iter().map(|it| it.round).chain([past.reached]).collect();
             if forgotten.is_empty() && ((everyone && needed) || lasted >= VOUCH_AFTER) {
                 tracing::info!("the log stands still, and the peers know of no vote not on disk");
-                return Ok(forgotten);
+                return Ok(Clearance { forgotten: forgotten.into(), rounds });
             }
             if everyone && lasted >= REMIND_AFTER {
                 tracing::warn!("the log stands still, so the peers' copies replace the lost votes");
-                return Ok(forgotten);
+                return Ok(Clearance { forgotten: forgotten.into(), rounds });
             }
         }
         shared.host.sleep(LOOK_EVERY).await;
+    }
+}
+
+impl Clearance {
+    /// A view can be entered only after a quorum was in the one before, and one of those answered.
+    /// So no earlier life voted beyond the view after the furthest that was reported.
+    pub fn restrict(&self, run: &Run, at: &Bookmark, scheme: Scheme) -> Scheme {
+        let greeted = run.shared.progress.read(|now| now.greeted);
+        if greeted.is_some_and(|height| height / at.era_blocks() < at.era()) {
+            return scheme;
+        }
+        let view = |&(era, view): &(u64, u64)| if era == at.era() { view } else { 0 };
+        let mut views: Vec<_> = self.rounds.iter().map(view).collect();
+        views.sort_unstable_by(|a, b| b.cmp(a));
+        let honest = views.get(at.committee().max_faults()).or(views.last());
+        let fence = views.first().zip(honest).map(|(&furthest, honest)| {
+            furthest.min(honest.saturating_add(MAX_LEAD)).saturating_add(1)
+        });
+        scheme.guarded(self.forgotten.clone(), fence.unwrap_or_default())
     }
 }
 

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use commonware_codec::{Encode, RangeCfg};
+use commonware_consensus::Viewable;
 use commonware_consensus::simplex::types::Artifact;
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::blake3::Digest;
@@ -40,6 +41,8 @@ pub(super) struct Memory<E: Runtime> {
 pub(super) struct Past {
     /// The last round known to be final. Votes up to it no longer matter, and may have been pruned.
     pub settled: Round,
+    /// The furthest era and view that it shows to have been entered.
+    pub reached: (u64, u64),
     pub votes: Vec<Vote>,
 }
 
@@ -77,13 +80,20 @@ impl<E: Runtime> Memory<E> {
     pub async fn past(&self, run: &Run) -> Result<Past, Failure> {
         let Some((era, _)) = self.eras().await else { return Ok(Past::default()) };
         let mut past =
-            Past { settled: Round::new(Epoch::new(era), View::zero()), votes: Vec::new() };
-        self.replay(run, era, |entry| match entry {
-            Artifact::Notarize(vote) => past.votes.push(Vote::Notarize(vote)),
-            Artifact::Nullify(vote) => past.votes.push(Vote::Nullify(vote)),
-            Artifact::Finalize(vote) => past.votes.push(Vote::Finalize(vote)),
-            Artifact::Finalization(done) => past.settled = past.settled.max(done.round()),
-            _ => {}
+            Past { settled: Round::new(Epoch::new(era), View::zero()), ..Past::default() };
+        self.replay(run, era, |entry| {
+            let is_vote = matches!(
+                entry,
+                Artifact::Notarize(_) | Artifact::Nullify(_) | Artifact::Finalize(_)
+            );
+            past.reached = past.reached.max((era, entry.view().get() + u64::from(!is_vote)));
+            match entry {
+                Artifact::Notarize(vote) => past.votes.push(Vote::Notarize(vote)),
+                Artifact::Nullify(vote) => past.votes.push(Vote::Nullify(vote)),
+                Artifact::Finalize(vote) => past.votes.push(Vote::Finalize(vote)),
+                Artifact::Finalization(done) => past.settled = past.settled.max(done.round()),
+                _ => {}
+            }
         })
         .await?;
         Ok(past)

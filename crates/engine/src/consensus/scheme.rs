@@ -1,5 +1,5 @@
 //! How votes are signed: Commonware's Ed25519 scheme, which proves who cast a vote, with one
-//! addition. It will not sign against a vote that the journal has lost and a peer has shown.
+//! addition. It keeps to what the [guard](super::guard) allows a validator that has lost votes, or may have.
 
 use std::sync::Arc;
 
@@ -31,24 +31,30 @@ pub type Vote = types::Vote<Scheme, blake3::Digest>;
 pub struct Scheme {
     inner: Generic<Namespace>,
     forgotten: Arc<[Vote]>,
+    /// Up to this view it only votes to skip.
+    fence: u64,
 }
 
 impl Scheme {
     /// Checks votes, and signs none.
     pub fn verifier(network: NetworkId, committee: &Committee) -> Self {
         let inner = Generic::verifier(&vote_namespace(network), committee.keys());
-        Self { inner, forgotten: Arc::default() }
+        Self { inner, forgotten: Arc::default(), fence: 0 }
     }
 
     /// Signs votes too, if this identity is a member.
     pub fn signer(network: NetworkId, committee: &Committee, identity: &SecretKey) -> Option<Self> {
         let (namespace, key) = (vote_namespace(network), signing_key(identity));
         let inner = Generic::signer(&namespace, committee.keys(), key)?;
-        Some(Self { inner, forgotten: Arc::default() })
+        Some(Self { inner, forgotten: Arc::default(), fence: 0 })
     }
 
-    pub(super) fn standing_by(self, forgotten: Arc<[Vote]>) -> Self {
-        Self { forgotten, ..self }
+    pub(super) fn guarded(self, forgotten: Arc<[Vote]>, fence: u64) -> Self {
+        Self { forgotten, fence, ..self }
+    }
+
+    pub(super) fn fence(&self) -> u64 {
+        self.fence
     }
 }
 
@@ -81,7 +87,13 @@ impl certificate::Scheme for Scheme {
     type Signature = Signature;
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
-        let refused = self.forgotten.iter().any(|cast| contradicts(&subject, cast));
+        let fenced = match &subject {
+            Subject::Notarize { proposal } | Subject::Finalize { proposal } => {
+                proposal.round.view().get() <= self.fence
+            }
+            Subject::Nullify { .. } => false,
+        };
+        let refused = fenced || self.forgotten.iter().any(|cast| contradicts(&subject, cast));
         if refused { None } else { self.inner.sign(subject) }
     }
 
@@ -191,15 +203,19 @@ mod tests {
         let round = |view| Round::new(Epoch::new(3), View::new(view));
         let block = |view, byte| Proposal::new(round(view), View::new(1), [byte; 32].into());
         let nullify = |scheme, view| Nullify::sign::<blake3::Digest>(scheme, round(view));
-        let after = before.clone().standing_by(Arc::new([
-            Vote::Notarize(Notarize::sign(&before, block(5, 1)).unwrap()),
-            Vote::Finalize(Finalize::sign(&before, block(5, 1)).unwrap()),
-            Vote::Nullify(nullify(&before, 6).unwrap()),
-        ]));
+        let after = before.clone().guarded(
+            Arc::new([
+                Vote::Notarize(Notarize::sign(&before, block(5, 1)).unwrap()),
+                Vote::Finalize(Finalize::sign(&before, block(5, 1)).unwrap()),
+                Vote::Nullify(nullify(&before, 6).unwrap()),
+            ]),
+            4,
+        );
         let notarizes = |view, byte| Notarize::sign(&after, block(view, byte)).is_some();
         let finalizes = |view, byte| Finalize::sign(&after, block(view, byte)).is_some();
         assert!(notarizes(5, 1) && finalizes(5, 1) && nullify(&after, 6).is_some());
         assert!(!notarizes(5, 2) && !finalizes(5, 2) && nullify(&after, 5).is_none());
+        assert!(!notarizes(4, 1) && !finalizes(4, 1) && nullify(&after, 4).is_some());
         assert!(notarizes(6, 2) && !finalizes(6, 2) && finalizes(7, 2));
     }
 }

@@ -49,13 +49,13 @@ pub(super) async fn vote<E: Runtime>(
     memory: &Memory<E>,
 ) -> Result<Infallible, Failure> {
     let shared = &run.shared;
-    let forgotten: Arc<[_]> = guard::clear(run, memory).await?.into();
+    let clearance = guard::clear(run, memory).await?;
     let mut doublings = 0;
     loop {
         let at = shared.position.get();
         let era_over = shared.position.until(|now| now.era() != at.era());
         let scheme = Scheme::signer(shared.network.id(), at.committee(), &shared.identity);
-        let scheme = scheme.map(|scheme| scheme.standing_by(forgotten.clone()));
+        let scheme = scheme.map(|scheme| clearance.restrict(run, &at, scheme));
         let (Some(scheme), Some(floor)) = (scheme, floor(run, marshal, &at).await) else {
             shared.progress.update(|progress| (progress.voting, progress.leader) = (false, None));
             era_over.await;
@@ -87,11 +87,11 @@ pub(super) async fn vote<E: Runtime>(
 async fn too_hasty(run: &Run, committee: &Committee, timeout: Duration) {
     let (shared, views) = (&run.shared, committee.max_faults() as u64 + 3);
     loop {
-        let (finalized, view) = shared.progress.read(|now| (now.finalized, now.view));
+        let (finalized, view) = shared.progress.read(|now| (now.finalized, now.round.1));
         let fruitless = async {
             // Simplex skips some views at once, and a validator that was away jumps over many.
             shared.host.sleep(timeout * 3 / 2 * views as u32).await;
-            shared.progress.until(|now| now.view.abs_diff(view) >= views).await;
+            shared.progress.until(|now| now.round.1.abs_diff(view) >= views).await;
             shared.host.sleep(2 * timeout).await;
         };
         tokio::select! {
@@ -125,7 +125,8 @@ fn start<E: Runtime>(
 ) -> Handle<()> {
     let (shared, era) = (&run.shared, at.era());
     let link = |lane| Link::in_era(&shared.switchboard, lane, era);
-    let (builder, eras) = (Builder(run.clone()), FixedEpocher::new(at.era_blocks()));
+    let (builder, eras) =
+        (Builder { run: run.clone(), fence: scheme.fence() }, FixedEpocher::new(at.era_blocks()));
     let automaton = Inline::new(context.child("inline"), builder, marshal.clone(), eras);
     let rotation = RoundRobin::<Sha256>::default();
     let reporter = Follower {
@@ -177,14 +178,18 @@ impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for Follower<R> 
         let ended = match &activity {
             Activity::Notarization(certificate) => Some(certificate.round()),
             Activity::Nullification(certificate) => Some(certificate.round()),
+            Activity::Finalization(certificate) => Some(certificate.round()),
             _ => None,
         };
         let mut round = self.round.lock();
         if let Some(ended) = ended.filter(|ended| *ended >= *round) {
             *round = Round::new(ended.epoch(), ended.view().next());
             let leader = self.committee.members()[usize::from(self.elector.elect(*round, ()))];
-            let view = round.view().get();
-            self.run.shared.progress.update(|now| (now.view, now.leader) = (view, Some(leader)));
+            let entered = (round.epoch().get(), round.view().get());
+            self.run
+                .shared
+                .progress
+                .update(|now| (now.round, now.leader) = (now.round.max(entered), Some(leader)));
         }
         self.marshal.report(activity)
     }
