@@ -58,7 +58,8 @@ signed bytes. With no draw before settlement, there is no such probe.
 
 - An opening that shared its first note with an earlier one, and had different notes of the same worth behind
   it, was answered as a repeat. No money moved, but a cloned wallet would have written off notes that it still
-  had. A repeat now needs all its notes to be spent.
+  had. The first fix asked that all its notes be spent. The promise checker then caught that too, with rolled-back
+  wallets: the other notes had been spent, on something else. A spend of several notes now leaves its own fingerprint.
 - The random walk against the model (64 walks of up to 200 steps a run, with a restored twin alongside) has found
   nothing so far.
 - Review, not a test, found that two minimum stakes bought a third of a four-validator network at the next

@@ -179,13 +179,12 @@ impl Run<'_> {
         if let Some(channel) = self.state.channel(id) {
             let worth: Amount = notes.iter().map(|note| note.denomination.value()).sum();
             let generation = self.params.generation(self.now.epoch);
-            let gone = |note: &Note| {
-                !note.generation.is_live_in(generation)
-                    || self.state.notes.is_spent(note.generation, note.key)
-            };
+            // Once the notes' generation is forgotten, the terms are all that is left to go by.
+            let bought = !notes[0].generation.is_live_in(generation)
+                || self.state.notes.have_bought(notes, Purpose::Channel(relay));
             let same = channel.terms.relay == relay
                 && channel.terms.deposit.price() + fee == worth
-                && notes.iter().all(gone);
+                && bought;
             return if same {
                 Ok(Fact::Channels(vec![Some(channel)]))
             } else {

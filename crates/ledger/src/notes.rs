@@ -23,7 +23,7 @@ state! {
     pub struct Notes {
         /// By the generation in which they were paid for.
         issued: BTreeMap<Generation, Table<Issued>>,
-        /// Notes' keys, by their own generation, and with them whole deposits and passes.
+        /// Notes' keys, by their own generation, and with them what they bought together.
         spent: BTreeMap<Generation, Table<Fingerprint>>,
         outstanding: Amount,
     }
@@ -98,14 +98,17 @@ impl Notes {
             self.add(note.generation, Fingerprint::of("spent", &note.key));
             self.outstanding -= note.denomination.value();
         }
-        // A channel is its own record, and channels are nearly all that notes buy.
-        if !matches!(purpose, Purpose::Channel(_)) {
+        if !is_its_own_record(notes, purpose) {
             self.add(notes[0].generation, Fingerprint::of("bought", &(notes, purpose)));
         }
     }
 
-    /// Whether exactly these notes have bought this deposit or pass.
+    /// Whether exactly these notes were spent on this. For a channel of one note, that holds only if
+    /// the channel is there.
     pub fn have_bought(&self, notes: &[Note], purpose: Purpose) -> bool {
+        if is_its_own_record(notes, purpose) {
+            return self.is_spent(notes[0].generation, notes[0].key);
+        }
         self.has(notes[0].generation, &Fingerprint::of("bought", &(notes, purpose)))
     }
 
@@ -133,6 +136,12 @@ impl Notes {
     fn add(&mut self, generation: Generation, fingerprint: Fingerprint) {
         self.spent.entry(generation).or_default().insert(Deadline::NEVER, fingerprint);
     }
+}
+
+/// A channel of one note has that note's key for its name, and such channels are most of what notes
+/// buy. Leaving them out saves a third of the fingerprints.
+fn is_its_own_record(notes: &[Note], purpose: Purpose) -> bool {
+    notes.len() == 1 && matches!(purpose, Purpose::Channel(_))
 }
 
 fn repeats<T: Ord>(items: impl Iterator<Item = T>) -> bool {

@@ -37,8 +37,13 @@ fn an_opening_with_other_notes_behind_the_first_is_not_taken_for_a_repeat() {
     let mut world = World::new();
     let [first, second, third] = [(); 3].map(|()| world.note(size(2)));
     let channel = Purpose::Channel(relay(0).id());
-    world.submit(world.spend(&[first.clone(), second], channel));
-    let rival = world.spend(&[first, third], channel);
+    let opening = world.spend(&[first.clone(), second], channel);
+    let opened = world.submit(opening.clone());
+    assert!(opened.channel(first.1.id()).is_some());
+    assert_eq!(world.submit(opening), opened);
+    let rival = world.spend(&[first, third.clone()], channel);
+    assert_eq!(world.submit(rival.clone()), Fact::Refused(Refusal::SpentNote));
+    world.submit(world.spend(&[third], Purpose::Deposit(user(9).id())));
     assert_eq!(world.submit(rival), Fact::Refused(Refusal::SpentNote));
 }
 
