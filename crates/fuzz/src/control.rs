@@ -63,7 +63,7 @@ pub fn from_relay(bytes: &[u8]) {
     }
 }
 
-fn messages<T: BorshDeserialize>(bytes: &[u8]) -> Vec<T> {
+pub fn messages<T: BorshDeserialize>(bytes: &[u8]) -> Vec<T> {
     let (mut deframer, mut messages) = (Deframer::default(), Vec::new());
     for piece in bytes.chunks(1 + bytes.len() % 61) {
         deframer.push(piece);

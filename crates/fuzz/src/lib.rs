@@ -9,6 +9,7 @@ mod engine;
 mod ledger;
 mod links;
 mod proxy;
+mod punch;
 mod relay;
 mod rpc;
 mod validator;
@@ -36,6 +37,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "letter", run: validator::letter, seeds: validator::letters },
     Target { name: "epoch", run: validator::epoch, seeds: validator::epochs },
     Target { name: "relay", run: relay::visit, seeds: world::noise },
+    Target { name: "punch", run: punch::datagram, seeds: punch::datagrams },
     Target { name: "proxy", run: proxy::connection, seeds: proxy::connections },
     Target { name: "links", run: links::text, seeds: links::texts },
 ];

@@ -74,13 +74,11 @@ async fn misbehave(relay: &Relay, mut input: Unstructured<'_>) -> Result<()> {
             4 => wire::frame(&FromClient::Release(channel)),
             5 => input.arbitrary::<Vec<u8>>()?.into(),
             6 => {
-                drop(
-                    timeout(
-                        Duration::from_millis(1),
-                        link.rpc(input.arbitrary::<Vec<u8>>()?.into()),
-                    )
-                    .await,
-                );
+                let paths =
+                    [wire::LEDGER_PATH, wire::STANDBY_PATH, wire::CALL_PATH, wire::CALLBACK_PATH];
+                let exchange =
+                    link.exchange(input.choose(&paths)?, input.arbitrary::<Vec<u8>>()?.into());
+                drop(timeout(Duration::from_millis(1), exchange).await);
                 continue;
             }
             _ => {

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::Parser;
+use tollgate_lab::attack::Censor;
 use tollgate_lab::flood::Flood;
 use tollgate_lab::rig::{self, Placement};
 use tollgate_lab::scenario::{Changes, Form, Scenario};
@@ -20,6 +21,8 @@ enum Command {
     Run(Run),
     /// Releases a receipt for every channel at the instant an epoch ends, and times the validators.
     Flood(Flood),
+    /// Measures what a censor learns of the relays in a day, with funded clients or with one seat.
+    Censor(Censor),
     /// Writes a live run's reports again, from what it left in its folder.
     Report { folder: PathBuf },
     /// Plays one node of a live run.
@@ -55,6 +58,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Run(run) => run.act(),
         Command::Flood(flood) => flood.run(),
+        Command::Censor(censor) => censor.run(),
         Command::RigValidator { folder, place } => {
             rig::serve(&folder, place, true).map(|()| ExitCode::SUCCESS)
         }

@@ -15,6 +15,7 @@
 
 mod bait_and_switch;
 mod biased_reports;
+mod censor;
 mod double_spend;
 mod drop_and_pad;
 mod dust_channels;
@@ -46,6 +47,7 @@ mod seat;
 mod stash;
 
 pub use self::biased_reports::Bias;
+pub use self::censor::Censor;
 pub use self::classifier::Glimpse;
 pub use self::deed::{Deed, apply_offers, judge};
 pub use self::identity_cycling::life;

@@ -1,0 +1,36 @@
+//! Datagrams to a relay's open UDP port, and what is said at a meeting point.
+
+use is::stun::{StunMessage, TransId};
+use is::{DefaultSha1HmacProvider, Sha1HmacProvider};
+use tollgate_protocol::Digest;
+use tollgate_tunnel::punch::{Call, FromMeeting, ToMeeting, stun};
+use tollgate_tunnel::wire;
+
+use crate::control::messages;
+use crate::world::contact;
+
+pub fn datagram(bytes: &[u8]) {
+    let (contact, datagram) = (contact(), &bytes[..bytes.len().min(stun::LONGEST_MESSAGE)]);
+    if let Some(answer) = stun::answer(datagram, contact.address, contact.knock) {
+        assert!(answer.len() <= datagram.len(), "it could be used to amplify a flood");
+    }
+    drop(messages::<ToMeeting>(bytes));
+    drop(messages::<FromMeeting>(bytes));
+}
+
+pub fn datagrams() -> Vec<Vec<u8>> {
+    let contact = contact();
+    let encode = |message: StunMessage| {
+        let hmac = |key: &[u8], parts: &[&[u8]]| DefaultSha1HmacProvider.sha1_hmac(key, parts);
+        let mut bytes = vec![0; stun::LONGEST_MESSAGE];
+        let size = message.to_bytes(Some(&contact.knock.0), &mut bytes, hmac).expect("it fits");
+        bytes[..size].to_vec()
+    };
+    let call = Call { relay: contact.relay, port: 1, nonce: 2, ticket: Digest::ZERO };
+    vec![
+        encode(StunMessage::binding_request("a:b", TransId::new(), true, 1, 1, true)),
+        encode(StunMessage::binding_reply(TransId::new(), contact.address)),
+        wire::frame(&FromMeeting::Ring(1, call, contact.address.ip())).into(),
+        wire::frame(&ToMeeting::PickUp(1, 2)).into(),
+    ]
+}
