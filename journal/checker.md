@@ -1,0 +1,54 @@
+# The promise checker
+
+## The problem
+
+Every part of Tollgate has its own tests, written by whoever wrote the part and sharing their blind
+spots. We wanted one judge that knows only the promises and the wire, that can be pointed at a run of
+any size, and whose silence means something.
+
+## Choices
+
+**A crate of its own.** It was going to be a module of the lab. But the lab imports the ledger, and the
+easy way to check a payout is to ask the ledger's code. `crates/checker` depends on the protocol and on
+the uplink's `Route` trait and on nothing else of ours, so the compiler keeps it independent. The price
+is that it cannot replay the scoring rule: it checks the promise (no score above what a majority signed),
+and `tollgate verify` checks the rule.
+
+**Tap the routes, not the nodes.** The first sketch had an observer in each role. But everything that a
+node learns from the ledger passes through a `Route`, so one wrapper records openings, acknowledgements,
+reports and payouts for every role, with no code in the product. It verifies each answer itself. Only
+receipts need a hook, since they go to a relay and not to the ledger.
+
+**Entries in any order.** A history checker usually wants one timeline, and hosts' clocks do not give
+one. Certified answers carry a height, which orders them for nothing. Wall time is needed only for the
+question that heights cannot answer, whether a *later* read went back, and there it gets 250 ms of
+slack. So records from many hosts merge by being copied into one folder.
+
+**No buffer.** A receipt is written before it leaves its signer, with one `write`. With a buffer, a killed
+client would leave receipts in the ledger that the record never saw, and every kill would look like an
+overpayment. The full form has 50,000 receipts a second and one process, so it folds entries in memory
+and keeps only each channel's highest.
+
+**Bounds, not a model.** It does not work out what each payout should be. It brackets it: by each epoch a
+relay's rows must have counted at least what was acknowledged, and at most what a later read shows saved.
+Comparing with what was *signed* alone would have been simpler, and we started there. It misses a double
+count that is smaller than the receipts lost with vanished relays; the test
+`a_replay_that_counts_again_is_a_double_count` hides 100 bytes in such a gap.
+
+**A thin record is a violation.** A run in which no epoch was read, or in which channels took receipts
+that nobody saw opened, fails as `Unproven`. Otherwise a forgotten tap would pass for ever.
+
+## That it catches what it should
+
+`crates/checker/tests/planted_bugs.rs` plants one bug at a time in a small ledger, shows the checker only
+signed requests and certified replies, and requires exactly the right breach. Three of its cases require
+none: a correct ledger, a known liar's JSON, and a relay that was down. The same was done to the real
+system, by taking its defences out: see [attackers.md](attackers.md).
+
+## What it cannot see
+
+- That bytes were really delivered. The lab measures that, at the users and the origins.
+- A cut-off channel whose user says nothing, unless the whole network went quiet. Users report each relay
+  that refuses or stalls them, and the checker decides whether there was an excuse.
+- One validator's JSON trailing an acknowledgement by under five seconds, which a slow but honest member
+  of the minority may do. The same validator going back on its own word is caught with no slack.
