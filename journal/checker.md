@@ -14,7 +14,7 @@ the uplink's `Route` trait and on nothing else of ours, so the compiler keeps it
 is that it cannot replay the scoring rule: it checks the promise (no score above what a majority signed),
 and `tollgate verify` checks the rule.
 
-**Tap the routes, not the nodes.** The first sketch had an observer in each role. But everything that a
+**Tap the routes, not the nodes.** The first idea was an observer in each role. But everything that a
 node learns from the ledger passes through a `Route`, so one wrapper records openings, acknowledgements,
 reports and payouts for every role, with no code in the product. It verifies each answer itself. Only
 receipts need a hook, since they go to a relay and not to the ledger.
@@ -31,7 +31,7 @@ and keeps only each channel's highest.
 
 **Bounds, not a model.** It does not work out what each payout should be. It brackets it: by each epoch a
 relay's rows must have counted at least what was acknowledged, and at most what a later read shows saved.
-Comparing with what was *signed* alone would have been simpler, and we started there. It misses a double
+Comparing with what was *signed* alone would be simpler, but it misses a double
 count that is smaller than the receipts lost with vanished relays; the test
 `a_replay_that_counts_again_is_a_double_count` hides 100 bytes in such a gap.
 
