@@ -61,7 +61,7 @@ pub fn judge<'a>(
     report: &mut Report,
 ) {
     let mut counts = BTreeMap::<(&str, &str), f64>::new();
-    let (mut wins, mut lies) = (BTreeSet::new(), Vec::new());
+    let mut wins = BTreeSet::new();
     let (mut unpaid, mut taken_in_all) = (0.0, 0.0);
     let (mut dealt, mut glimpses) = (BTreeMap::<usize, (f64, f64)>::new(), Vec::new());
     for deed in deeds {
@@ -75,8 +75,14 @@ pub fn judge<'a>(
                 *counts.entry((kind, "receipts_sent")).or_default() += *receipts as f64;
             }
             Deed::Lied { kind, lie } => {
-                *counts.entry((kind, "lies_told")).or_default() += 1.0;
-                lies.push(*lie);
+                let name = match lie {
+                    Lie::AckThenDrop => "false_acknowledgements",
+                    Lie::IgnoreVictims => "requests_ignored",
+                    Lie::StallBelowTimeout => "blocks_stalled",
+                    Lie::Equivocate => "double_votes",
+                    Lie::ServeFalsePayouts => "false_payouts",
+                };
+                *counts.entry((kind, name)).or_default() += 1.0;
             }
             // A round that lost money is one that a thief would not have played.
             Deed::Took { taken, paid } => {
@@ -104,16 +110,15 @@ pub fn judge<'a>(
     }
     for adversary in &scenario.adversaries {
         let name = &adversary.name;
+        let counted = counts.keys().any(|(kind, _)| kind == name);
         let acted = match &adversary.kind {
             Attack::SelfDeal { .. } => !dealt.is_empty(),
             Attack::TakeAndRun => taken_in_all > 0.0,
-            Attack::LyingSettlementNode { acts, .. } => {
-                !lies.is_empty() && acts.iter().all(|act| lies.contains(act))
-            }
-            kind => !kind.is_scheme() || counts.keys().any(|(kind, _)| kind == name),
+            Attack::LyingSettlementNode { .. } => counted,
+            kind => !kind.is_scheme() || counted,
         };
         if !acted {
-            report.not_run.push(format!("{name}: it never got to try all that it does"));
+            report.not_run.push(format!("{name}: it never got to try"));
         }
     }
     if taken_in_all > 0.0 {

@@ -3,11 +3,12 @@
 mod peers;
 mod public;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tollgate_engine::wire::Courier;
-use tollgate_protocol::{Digest, Network, RelayId, SecretKey};
+use tollgate_protocol::{Network, RelayId, SecretKey};
 
 use super::Deed;
 use crate::scenario::{Adversary, Attack, Lie};
@@ -16,18 +17,28 @@ use crate::scenario::{Adversary, Attack, Lie};
 pub struct Liar {
     network: Network,
     key: SecretKey,
+    relays: usize,
     turned: Mutex<Option<Adversary>>,
+    victims: Mutex<BTreeSet<RelayId>>,
     tell: Arc<dyn Fn(Deed) + Send + Sync>,
 }
 
 impl Liar {
-    /// A liar with this validator's key, which reports each kind of lie that it tells.
+    /// A liar with this validator's key, among so many relays. It reports each lie that it tells.
     pub fn new(
         network: Network,
         key: SecretKey,
+        relays: usize,
         tell: Arc<dyn Fn(Deed) + Send + Sync>,
     ) -> Arc<Self> {
-        Arc::new(Self { network, key, turned: Mutex::new(None), tell })
+        Arc::new(Self {
+            network,
+            key,
+            relays,
+            turned: Mutex::default(),
+            victims: Mutex::default(),
+            tell,
+        })
     }
 
     /// Begins to lie as this adversary does.
@@ -51,14 +62,19 @@ impl Liar {
             if acts.is_empty() || acts.contains(&lie))
     }
 
-    fn picks_on(&self, relay: RelayId) -> bool {
+    /// It spends its share of victims on the first relays that bring it claims, which it can hurt.
+    fn picks_on(&self, relay: RelayId, claims: bool) -> bool {
         let share = match &*self.turned.lock() {
             Some(Adversary { kind: Attack::LyingSettlementNode { victim_share, .. }, .. }) => {
                 victim_share.unwrap_or(1.0)
             }
             _ => return false,
         };
-        f64::from(Digest::of("victim", &relay).0[0]) < share * 256.0
+        let mut victims = self.victims.lock();
+        if claims && (victims.len() as f64) < share * self.relays as f64 {
+            victims.insert(relay);
+        }
+        victims.contains(&relay)
     }
 
     fn told(&self, lie: Lie) {

@@ -36,6 +36,7 @@ pub(super) fn front(liar: Arc<Liar>, api: Router) -> Router {
 async fn serve(State(front): State<Arc<Front>>, request: HttpRequest, next: Next) -> HttpResponse {
     let path = request.uri().path();
     if path.ends_with("/payouts") && front.liar.does(Lie::ServeFalsePayouts) {
+        front.liar.told(Lie::ServeFalsePayouts);
         return rewrite(next.run(request).await, false_json).await;
     } else if path != rpc::PATH || front.liar.turned.lock().is_none() {
         return next.run(request).await;
@@ -65,7 +66,7 @@ impl Front {
         };
         let (acks, ignores) =
             (self.liar.does(Lie::AckThenDrop), self.liar.does(Lie::IgnoreVictims));
-        if !self.liar.picks_on(relay) {
+        if !self.liar.picks_on(relay, claims.is_some()) {
             None
         } else if let Some(claims) = claims.filter(|_| acks && (!ignores || rand::random())) {
             self.liar.told(Lie::AckThenDrop);

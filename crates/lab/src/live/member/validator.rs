@@ -41,7 +41,8 @@ pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> a
 fn hooks(part: &Part) -> Hooks {
     let teller = part.clone();
     let tell = Arc::new(move |deed| teller.note(&Note::Deed(deed)));
-    let liar = Liar::new(part.cast.network.clone(), part.key(), tell);
+    let liar =
+        Liar::new(part.cast.network.clone(), part.key(), part.cast.scenario.size.relays, tell);
     let (part, turning, courier) = (part.clone(), liar.clone(), liar.courier());
     tokio::spawn(async move {
         let adversary = match part.adversary() {
