@@ -1,4 +1,5 @@
-//! A seat's process. It has one line, with a /24 of addresses, and is its own origin.
+//! A seat's process. It has one line with a /24 of addresses. Through exits it fetches from where users
+//! do, as a real seat does when it is given `files`; for other relays it is its own second hop.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -7,26 +8,48 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tollgate_prober::{Config, Hooks, MeasurerConfig};
-use tollgate_protocol::{Amount, ByteCount, Rate, Terms};
-use tollgate_tunnel::Observer;
+use tollgate_prober::{Config, Hooks, MeasurerConfig, Origin};
+use tollgate_protocol::{Amount, ByteCount, Finding, Rate, Terms};
+use tollgate_tunnel::{Observer, Tunnel};
 
 use super::Part;
 use crate::attack::{self, Rogue};
 use crate::live::Note;
+use crate::live::origin::{self, Transfer};
 
 /// Runs the seat in this place until `stop`.
 pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
     let hooks = Hooks {
         signed: Some(count_probes(part).await),
         conduct: Some(attack::conduct(part, index)?),
-        ..Hooks::default()
+        origin: Some(Arc::new(UsersOrigins)),
     };
     let prober = tollgate_prober::start(&config(part, index)?, part.key(), part.uplink(), hooks)?;
     part.answering();
     tokio::spawn(Rogue::moonlight(part.clone()));
     stop.await;
     Ok(prober.stop().await?)
+}
+
+struct UsersOrigins;
+
+#[async_trait::async_trait]
+impl Origin for UsersOrigins {
+    async fn fetch(
+        &self,
+        tunnel: &Tunnel,
+        size: ByteCount,
+        arrived: &mut (dyn FnMut(usize) + Send),
+    ) -> Result<(), Finding> {
+        let target = origin::address(rand::random_range(1..=254)).into();
+        let mut stream = tunnel.open(&target).await.or(Err(Finding::Refused))?;
+        let down = size.0.try_into().unwrap_or(u32::MAX);
+        let transfer = Transfer { seed: rand::random(), up: 0, down, route: None };
+        transfer.ask(&mut stream, arrived).await.map_err(|error| match error {
+            error if origin::is_wrong_bytes(&error) => Finding::Corrupt,
+            _ => Finding::Stalled,
+        })
+    }
 }
 
 fn config(part: &Part, index: usize) -> anyhow::Result<Config> {
