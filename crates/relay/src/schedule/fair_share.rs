@@ -164,7 +164,7 @@ impl FairShare {
         }
         let other = self.busy.iter().position(|id| Some(*id) != head);
         let other = other.filter(|_| self.others.is_open(now));
-        let is_owed = other.is_some() && self.others_speed.speed(now) < OTHERS_SHARE * link;
+        let is_owed = other.is_some() && self.others_speed.speed(now) < self.others_due(link);
         let head_place = self.busy.iter().position(|id| Some(*id) == head).filter(|_| !is_owed);
         let (id, bytes) = if !is_owed && let Some(id) = self.light.pop_front() {
             (id, self.turn(link, self.light.len()))
@@ -247,11 +247,17 @@ impl FairShare {
         let pressure = (SQUEEZE_GAIN * self.head_speed.speed(now)).max(room);
         // With no burst to speak of, the estimate must not stop the link from proving faster.
         let allowed = match pressure > 0.15 * link && !self.line.is_empty() {
-            true => (link - pressure).max(OTHERS_SHARE * link),
+            true => (link - pressure).max(self.others_due(link)),
             false => limit,
         };
         let cap = self.pace.score.filter(|_| self.pace.is_over_cap).map(bytes_a_second);
-        cap.map_or(allowed, |cap| allowed.min((CATCH_UP_SHARE * cap).max(OTHERS_SHARE * link)))
+        cap.map_or(allowed, |cap| allowed.min((CATCH_UP_SHARE * cap).max(self.others_due(link))))
+    }
+
+    /// What the others keep during a burst. A crowd gets more, so that each still has its turns.
+    fn others_due(&self, link: f64) -> f64 {
+        let rounds = self.busy.len() as f64 * TURN_BYTES.0 / ROUND_SECONDS;
+        rounds.clamp(OTHERS_SHARE * link, 2.0 * OTHERS_SHARE * link)
     }
 
     /// The best guess at the true link.
