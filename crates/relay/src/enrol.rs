@@ -137,12 +137,11 @@ impl Enroller<'_> {
             self.register(entry.0, entry.1).await?;
             self.registered = Some(entry);
         }
-        let door = match self.door.take().filter(|door| door.is_open_on(line)) {
-            Some(door) => door,
-            None => Door::open(self.relay, self.listening, line).await?,
+        let door = match &mut self.door {
+            Some(door) if door.still_serves(line) => door,
+            old => old.insert(Door::open(self.relay, self.listening, line).await?),
         };
         let (contact, reach) = (door.contact.clone(), door.reach);
-        self.door = Some(door);
         self.relay.enrolment.send_modify(|enrolment| {
             if enrolment.reach.replace(reach) != Some(reach) {
                 tracing::info!("users reach the relay {reach}");

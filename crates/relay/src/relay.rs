@@ -112,8 +112,8 @@ pub struct Relay {
 }
 
 impl Relay {
-    /// Time for the receipts that are on their way when the last stream ends.
-    const LAST_RECEIPTS: Duration = Duration::from_millis(700);
+    /// Longer than the gap between two receipts of a user who is still reading.
+    const LAST_RECEIPTS: Duration = Duration::from_secs(1);
     const LAST_CLAIMS: Duration = Duration::from_secs(5);
 
     /// Its name, which is also its account.
@@ -177,8 +177,7 @@ impl Relay {
         // Claimed at once as well, in case whoever is stopping the relay loses patience.
         relay.desk.lock().book.flush();
         let drain = Duration::from_secs(relay.config.drain_seconds);
-        wait_until(drain, || relay.open_streams() == 0).await;
-        wait_until(Self::LAST_RECEIPTS, || relay.lobby.clients() == 0).await;
+        let _ = timeout(drain, self.drained()).await;
         relay.change_status(|status| status.is_shut = true);
         wait_until(Self::LAST_RECEIPTS, || relay.lobby.clients() == 0).await;
         relay.desk.lock().book.flush();
@@ -188,6 +187,21 @@ impl Relay {
         upkeep::count_carried(relay);
         self.disk_done.cancel();
         self.disk.await.ok().flatten().unwrap_or(Ok(()))
+    }
+
+    /// A stream ends here when its last byte is queued, well before a slow user has it. Receipts
+    /// that keep coming show that bytes are still arriving.
+    async fn drained(&self) {
+        let (relay, mut seen) = (&self.shared, None);
+        loop {
+            wait_until(Duration::MAX, || relay.open_streams() == 0).await;
+            let revision = relay.desk.lock().revision;
+            if seen.replace(revision) == Some(revision)
+                || wait_until(Self::LAST_RECEIPTS, || relay.lobby.clients() == 0).await
+            {
+                return;
+            }
+        }
     }
 }
 

@@ -71,8 +71,7 @@ struct Overrides {
 
 pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> anyhow::Result<()> {
     // One thread carries ten gigabits a second. With four it carried less, for a third more CPU.
-    let mut runtime = tokio::runtime::Builder::new_current_thread();
-    let runtime = runtime.max_blocking_threads(64).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let config = || match Config::load(&path) {
         Err(error) if error.is_missing() => {
             Err(error).context("no relay is set up here; see `tollgate relay init --help`")

@@ -1,7 +1,8 @@
 //! Connecting onward.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
@@ -9,6 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
 use tollgate_protocol::{Contact, Digest};
 use tollgate_tunnel::{Denial, Link, Target, Transport, tcp, tls};
 
@@ -27,6 +29,7 @@ pub trait Dial: Send + Sync + 'static {
 pub struct Internet {
     policy: ExitPolicy,
     source: Option<IpAddr>,
+    lookups: Arc<Semaphore>,
     /// When each address and key was last seen to be a relay's.
     relays: Mutex<HashMap<(SocketAddr, Digest), Instant>>,
 }
@@ -34,13 +37,21 @@ pub struct Internet {
 impl Internet {
     /// RFC 8305's head start for each of a host's addresses.
     const HEAD_START: Duration = Duration::from_millis(250);
+    /// Three quarters of a runtime's usual 512 blocking threads.
+    const MOST_LOOKUPS: usize = 384;
     const MOST_ADDRESSES: usize = 6;
     const RELAY_TRUSTED_FOR: Duration = Duration::from_secs(600);
     const MOST_RELAYS: usize = 4096;
 
     /// Dials as this configuration says.
     pub fn new(config: &Config) -> Self {
-        Self { policy: config.exit.clone(), source: config.source, relays: Mutex::default() }
+        let lookups = Arc::new(Semaphore::new(Self::MOST_LOOKUPS));
+        Self {
+            policy: config.exit.clone(),
+            source: config.source,
+            lookups,
+            relays: Mutex::default(),
+        }
     }
 
     async fn exit(&self, host: &str, port: u16) -> Result<TcpStream, Denial> {
@@ -49,7 +60,7 @@ impl Internet {
         } else if !self.policy.may_resolve(host, port) {
             return Err(Denial::Forbidden);
         }
-        let found = tokio::net::lookup_host((host, port)).await.map_err(|_| Denial::NoSuchHost)?;
+        let found = self.resolve(host, port).await?.into_iter();
         let allowed = found.filter(|address| self.policy.may_exit(host, *address));
         let mut untried = allowed.take(Self::MOST_ADDRESSES).collect::<Vec<_>>().into_iter();
         let mut tries = FuturesUnordered::new();
@@ -63,6 +74,18 @@ impl Internet {
             }
             tries.extend(untried.next().map(|address| tcp::connect(address, self.source)));
         }
+    }
+
+    /// The system's resolver takes a thread and cannot be cancelled. Names that never answer must
+    /// not take the threads that write receipts to disk.
+    async fn resolve(&self, host: &str, port: u16) -> Result<Vec<SocketAddr>, Denial> {
+        if let Ok(address) = host.parse() {
+            return Ok(vec![SocketAddr::new(address, port)]);
+        }
+        let turn = self.lookups.clone().try_acquire_owned().map_err(|_| Denial::Busy)?;
+        let name = (host.to_owned(), port);
+        let found = tokio::task::spawn_blocking(move || (name.to_socket_addrs(), turn).0).await;
+        found.ok().and_then(Result::ok).map(Vec::from_iter).ok_or(Denial::NoSuchHost)
     }
 
     /// The relay shakes hands with the next hop itself, before it passes on a byte of the client's.

@@ -66,6 +66,7 @@ async fn dial(
     if relay.status.borrow().rest.is_some() {
         return Err(Denial::Resting);
     }
+    let _turn = session.open_dials.acquire().await;
     // Connections that fail carry nothing and so cost nothing, which a port scanner would love.
     if !session.dials.lock().is_open(std::time::Instant::now()) {
         return Err(Denial::Busy);

@@ -43,6 +43,7 @@ pub(super) struct Session {
     /// Rations of failed dials, and of ledger requests.
     pub dials: Mutex<Bucket>,
     pub requests: Mutex<Bucket>,
+    pub open_dials: Semaphore,
     pub open_requests: Semaphore,
     has_control: AtomicBool,
 }
@@ -134,6 +135,7 @@ async fn serve(
         place,
         dials: Mutex::new(Bucket::full(10.0, 300.0, now)),
         requests: Mutex::new(Bucket::full(20.0, 200.0, now)),
+        open_dials: Semaphore::new(64),
         open_requests: Semaphore::new(32),
         has_control: AtomicBool::new(false),
     };

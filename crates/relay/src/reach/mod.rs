@@ -9,7 +9,7 @@ mod standby;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -87,6 +87,7 @@ pub(crate) struct Door {
     pub contact: Contact,
     pub reach: Reach,
     line: Line,
+    opened: Instant,
     closed: CancellationToken,
     _open: DropGuard,
 }
@@ -105,6 +106,7 @@ impl Door {
                 contact,
                 reach,
                 line,
+                opened: Instant::now(),
                 closed: closed.clone(),
                 _open: closed.clone().drop_guard(),
             }
@@ -145,8 +147,11 @@ impl Door {
         Err(Obstacle::NoWayIn(address.port()))
     }
 
-    pub fn is_open_on(&self, line: Line) -> bool {
-        self.line == line && !self.closed.is_cancelled()
+    /// Whether to keep it. Punching is a last resort, so the other ways are tried again every hour.
+    pub fn still_serves(&self, line: Line) -> bool {
+        let is_stale =
+            self.contact.via.is_some() && self.opened.elapsed() > Duration::from_secs(3600);
+        self.line == line && !self.closed.is_cancelled() && !is_stale
     }
 
     pub async fn closed(&self) {

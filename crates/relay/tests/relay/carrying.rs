@@ -1,6 +1,6 @@
 //! Honest users.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
@@ -147,6 +147,24 @@ async fn a_stopping_relay_lets_streams_finish_and_claims_their_receipts() {
     stopped.unwrap();
     assert_eq!(ended, Some(Ending::Stopped.into()));
     assert_eq!(world.on_ledger(&funding).saved.0, 3 * MB + 8);
+}
+
+#[tokio::test]
+async fn a_stopping_relay_waits_for_a_slow_reader_whose_stream_it_has_finished_sending() {
+    let world = World::new().await;
+    let relay = world.relay_with(0, |config| config.drain_seconds = 60).await;
+    let (tunnel, funding) = world.user(&relay, 15 * MB).await;
+    let mut stream = tunnel.open(&world.target()).await.unwrap();
+    stream.write_u64(300_000).await.unwrap();
+    stream.shutdown().await.unwrap();
+    let reader = async {
+        for _ in 0..30 {
+            stream.read_exact(&mut [0; 10_000]).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::join!(relay.stop(), reader).0.unwrap();
+    assert_eq!(world.on_ledger(&funding).saved.0, 300_008);
 }
 
 #[tokio::test]
