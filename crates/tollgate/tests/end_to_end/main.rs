@@ -9,3 +9,4 @@ mod promises;
 mod bad_input;
 mod faults;
 mod main_job;
+mod user;

@@ -1,0 +1,150 @@
+//! `docs/guides/user.md`, followed by a newcomer who has only a link.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use serde_json::Value;
+
+use crate::devnet::{Devnet, Node, tollgate, wait};
+use crate::origin::{Origin, Proxy};
+
+const GB: u64 = 1_000_000_000;
+/// More than the traffic and fees of these tests come to.
+const COSTS: u64 = 30_000_000;
+const ANY_PORTS: [&str; 6] =
+    ["--socks", "127.0.0.1:0", "--http", "127.0.0.1:0", "--api", "127.0.0.1:0"];
+
+#[test]
+fn a_newcomer_joins_browses_gives_loses_the_device_and_restores_from_the_phrase() {
+    let (net, origin) = (Devnet::start(&["--probers", "0"]), Origin::start());
+    let (friend, [phone, thief, laptop]) =
+        (friend(&net), ["phone", "thief", "laptop"].map(|it| home(&net, it)));
+    let link = &text(&wallet(&friend, &["gift", "2GB", "--invite"])["link"]);
+
+    let user = User::start(&net, &phone, &["--invite", link]);
+    origin.download(&user.node, Proxy::Socks, 3_000_000);
+    assert!(origin.try_download(&user.node, Proxy::HttpPlain, 1000).is_ok());
+    wait("the gift to reach the account", || {
+        (wallet(&phone, &["balance"])["where"]["account"].as_u64() > Some(GB)).then_some(())
+    });
+    let joining =
+        |link| [&["client", &thief[0], &thief[1], "--invite", link][..], &ANY_PORTS].concat();
+    assert!(failure(&joining(link)).contains("spent gift"));
+    assert!(failure(&joining(&link[..link.len() - 3])).contains("damaged link"));
+
+    let gift = &text(&wallet(&phone, &["gift", "500MB"])["link"]);
+    assert_eq!(wallet(&friend, &["redeem", gift])["amount"], GB / 2);
+    assert!(failure(&["wallet", "redeem", gift, &friend[0], &friend[1]]).contains("spent gift"));
+    let account = &text(&wallet(&phone, &["balance"])["account"]);
+    wallet(&friend, &["send", account, "1GB"]);
+    let too_much = failure(&["wallet", "send", account, "900GB", &friend[0], &friend[1]]);
+    assert!(too_much.contains("nothing was changed"), "{too_much}");
+
+    drop(user);
+    let user = User::start(&net, &phone, &["--hops", "two"]);
+    origin.download(&user.node, Proxy::HttpConnect, 1_000_000);
+    let log = fs::read_to_string(&user.node.log).unwrap();
+    assert!(!log.contains("localhost") && !log.contains(&format!(":{}", origin.port)), "{log}");
+    let phrase = text(&wallet(&phone, &["backup"])["phrase"]);
+    drop(user);
+
+    let mut restore =
+        program(&["wallet", "restore"], &laptop).stdin(Stdio::piped()).spawn().unwrap();
+    restore.stdin.take().unwrap().write_all(phrase.as_bytes()).unwrap();
+    assert!(restore.wait().unwrap().success());
+    let user = User::start(&net, &laptop, &["--invite", link]);
+    origin.download(&user.node, Proxy::Socks, 1_000_000);
+    wait("all of the credit to be found", || {
+        let balance = user.node.get("/v1/status")?["balance"].take();
+        let total: u64 = balance.as_object()?.values().filter_map(Value::as_u64).sum();
+        (5 * GB / 2 - COSTS..5 * GB / 2).contains(&total).then_some(())
+    });
+}
+
+#[test]
+fn stake_is_bonded_and_set_to_return() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let owner = friend(&net);
+    let staked = wallet(&owner, &["stake", "relay", "2GB", "--claim-mbps", "10"]);
+    assert_eq!(
+        (&staked["bonds"][0]["stake"], &staked["bonds"][0]["returns"]),
+        (&(2 * GB).into(), &Value::Null)
+    );
+    assert!(wallet(&owner, &["unstake", "relay"])["bonds"][0]["returns"].is_u64());
+    assert!(
+        failure(&["wallet", "unstake", "seat", &owner[0], &owner[1]])
+            .contains("does not have that role")
+    );
+}
+
+/// The flags that name one person's files.
+type Home = [String; 2];
+
+/// A running client, which is killed when this is dropped.
+struct User {
+    node: Node,
+    process: Child,
+}
+
+impl User {
+    fn start(net: &Devnet, home: &Home, flags: &[&str]) -> Self {
+        let log = Path::new(&home[1]).with_extension("log");
+        let mut client = program(&[&["client"], flags, &ANY_PORTS].concat(), home);
+        client.env("TOLLGATE_LOG", "tollgate=trace").stderr(File::create(&log).unwrap());
+        let mut user =
+            Self { process: client.spawn().unwrap(), node: Node { log, ..net.client() } };
+        let line = BufReader::new(user.process.stdout.take().unwrap()).lines().next();
+        let line = line.unwrap_or_else(|| panic!("{:?}", fs::read_to_string(&user.node.log)));
+        let addresses: Value = serde_json::from_str(&line.unwrap()).unwrap();
+        user.node.api = format!("http://{}", text(&addresses["api"]));
+        (user.node.socks, user.node.http) =
+            (Some(text(&addresses["socks"])), Some(text(&addresses["http"])));
+        user
+    }
+}
+
+impl Drop for User {
+    fn drop(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).unwrap();
+    }
+}
+
+/// The devnet's own client, once it has saved some relays.
+fn friend(net: &Devnet) -> Home {
+    let command = net.client().command;
+    let home = command[command.iter().position(|it| it == "--config").unwrap()..]
+        .first_chunk::<2>()
+        .unwrap();
+    wait("relays to be known", || {
+        program(&["wallet", "invite"], home).output().ok().filter(|it| it.status.success())
+    });
+    home.clone()
+}
+
+fn home(net: &Devnet, name: &str) -> Home {
+    ["--dir".into(), net.path(name).to_str().unwrap().into()]
+}
+
+fn program(arguments: &[&str], home: &Home) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tollgate"));
+    command.args(arguments).args(home).arg("--json").stdout(Stdio::piped());
+    command
+}
+
+fn wallet(home: &Home, arguments: &[&str]) -> Value {
+    let done = program(&[&["wallet"], arguments].concat(), home).output().unwrap();
+    assert!(done.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&done.stderr));
+    serde_json::from_slice(&done.stdout).unwrap()
+}
+
+fn failure(arguments: &[&str]) -> String {
+    let done = tollgate(arguments);
+    assert_eq!(done.status.code(), Some(1), "{arguments:?}");
+    String::from_utf8(done.stderr).unwrap()
+}
+
+fn text(value: &Value) -> String {
+    value.as_str().unwrap().to_owned()
+}
