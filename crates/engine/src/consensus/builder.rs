@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use commonware_consensus::Handoff;
 use commonware_consensus::marshal::ancestry::Ancestry;
 use commonware_consensus::simplex::types::Context;
 use commonware_cryptography::blake3::Digest;
@@ -43,16 +42,6 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
     type Context = Context<Digest, PublicKey>;
     type Block = Framed;
     type Input = ();
-
-    /// Proposes on a parent that is not notarized yet, so that a block takes one trip, not two.
-    async fn prepare(
-        &mut self,
-        context: (E, Self::Context),
-        ancestry: impl Ancestry<Framed>,
-        (): (),
-    ) -> Handoff<Digested<Framed>> {
-        self.propose(context, ancestry, ()).await.map_or(Handoff::Wait, Handoff::Vote)
-    }
 
     async fn propose(
         &mut self,
