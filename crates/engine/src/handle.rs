@@ -34,7 +34,7 @@ pub struct Status {
     pub caught_up: bool,
     /// This validator is in the committee, and sure that it will not contradict itself.
     pub voting: bool,
-    /// Nobody has the next block any more. Fetch a certified snapshot, and [`Log::jump`] to it.
+    /// The next block is said to be gone. Look for a certified snapshot, and [`Log::jump`] to it.
     pub needs_snapshot: bool,
     /// The height of the last block that the application acknowledged.
     pub acknowledged: u64,

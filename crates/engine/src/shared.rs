@@ -117,7 +117,8 @@ impl Shared {
         Status {
             caught_up: progress.greeted.is_some_and(|height| height <= at.height())
                 && finalized - at.height() <= CAUGHT_UP_WITHIN
-                && !progress.needs_snapshot,
+                // One liar can have a snapshot looked for, but must not take this validator out of service.
+ && !(progress.needs_snapshot && finalized > at.height()),
             voting: progress.voting,
             needs_snapshot: progress.needs_snapshot,
             acknowledged: at.height(),

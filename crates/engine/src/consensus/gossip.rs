@@ -30,7 +30,7 @@ const TICK: Duration = Duration::from_millis(250);
 const FRESH_FOR: Duration = Duration::from_secs(2);
 /// A voter leaves fetching to simplex until the log has stood still for this long.
 const STALLED: Duration = Duration::from_millis(500);
-/// After this long, peers who say that they have the next block are no longer believed.
+/// After this long with no block, one peer's word that the next is pruned is worth following up.
 const STRANDED: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -189,9 +189,10 @@ fn assess(run: &Run, at: &Bookmark, reports: &[(ValidatorId, Report)], stalled: 
     let pruned = ahead().filter(|(_, report)| report.oldest > at.height() + 1).count();
     run.shared.progress.update(|progress| {
         progress.heard = heights.get(at.committee().max_faults()).copied().unwrap_or_default();
+        let certain = progress.heard > at.height() && pruned == ahead().count();
         progress.needs_snapshot = progress.stored <= at.height()
             && pruned > 0
-            && stalled >= if pruned == ahead().count() { TICK } else { STRANDED };
+            && stalled >= if certain { TICK } else { STRANDED };
     });
 }
 

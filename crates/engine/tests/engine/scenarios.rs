@@ -4,8 +4,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tollgate_engine::simulation::{Image, Liar, Machine, Simulation, Weather};
-use tollgate_protocol::{Blank, Denomination, Generation, Note, NoteRequest, SecretKey};
+use tollgate_engine::wire::{self, Courier, Lane, Transport};
+use tollgate_protocol::{
+    Blank, Denomination, Generation, Note, NoteRequest, SecretKey, ValidatorId,
+};
 
 use crate::chain::{Order, PAID};
 use crate::stage::{ERA_BLOCKS, Stage, seconds};
@@ -251,5 +255,33 @@ fn the_log_slows_down_instead_of_stopping_when_every_disk_and_link_is_slow() {
         simulation.wait(seconds(60)).await;
         let blocks: usize = stage.blocks_in(seconds(120)).await.values().sum();
         assert!(blocks >= 15, "{blocks} blocks in two minutes");
+    });
+}
+
+#[test]
+fn one_validator_that_claims_a_long_pruned_log_takes_no_other_out_of_service() {
+    /// A report begins with a zero, its last final block and its oldest.
+    struct Boaster;
+    impl Courier for Boaster {
+        fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+            let mut body = body.to_vec();
+            if lane == Lane::Reports && body[0] == 0 {
+                body[1..17].fill(0x7f);
+                assert!(wire::is_well_formed(lane, &body));
+            }
+            wire.send(lane, to, body.into());
+        }
+    }
+    Simulation::run(1, async |simulation| {
+        let mut stage = Stage::new(&simulation, 4);
+        (0..3).for_each(|identity| stage.enter(identity, None));
+        stage.enter(3, Some(Arc::new(Boaster)));
+        simulation.set_weather(far_apart(600));
+        stage.all_well(seconds(30)).await;
+        for _ in 0..1000 {
+            simulation.wait(Duration::from_millis(20)).await;
+            let status = stage.actors[0].engine().status();
+            assert!(status.caught_up && !status.needs_snapshot);
+        }
     });
 }
