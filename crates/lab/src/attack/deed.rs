@@ -81,6 +81,7 @@ pub fn judge<'a>(
                     Lie::StallBelowTimeout => "blocks_stalled",
                     Lie::Equivocate => "double_votes",
                     Lie::ServeFalsePayouts => "false_payouts",
+                    Lie::ForgeBatches => "forged_batches",
                 };
                 *counts.entry((kind, name)).or_default() += 1.0;
             }

@@ -122,6 +122,7 @@ pub enum Lie {
     StallBelowTimeout,
     Equivocate,
     ServeFalsePayouts,
+    ForgeBatches,
 }
 
 impl Adversary {

@@ -1,5 +1,6 @@
 //! A real validator, with a liar between it and its peers, and another between it and the public.
 
+mod batches;
 mod peers;
 mod public;
 

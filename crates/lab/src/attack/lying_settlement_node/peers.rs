@@ -20,7 +20,7 @@ use tollgate_engine::wire::{Courier, Framed, Lane, Scheme, Transport, Vote};
 use tollgate_engine::{Committee, Timing};
 use tollgate_protocol::ValidatorId;
 
-use super::Liar;
+use super::{Liar, batches};
 use crate::scenario::Lie;
 
 /// A leader's vote can leave just before its block, and has to wait to learn the twin.
@@ -93,6 +93,14 @@ impl TwoFaced {
 
 impl Courier for TwoFaced {
     fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        if lane == Lane::Blocks
+            && self.liar.does(Lie::ForgeBatches)
+            && let Ok(Framed { block, .. }) = Framed::decode(Copying(&body))
+        {
+            for letter in batches::forge(&self.liar, block.height) {
+                wire.send(Lane::Letters, to, letter);
+            }
+        }
         let (stall, equivocates) = (self.stall(), self.liar.does(Lie::Equivocate));
         if !matches!(lane, Lane::Blocks | Lane::Votes | Lane::Signing)
             || (stall.is_zero() && !equivocates)

@@ -1,0 +1,41 @@
+//! Batches that are cheap to make and dear to check.
+//!
+//! A forged note is a hundred and fifty bytes, and finding it out takes pairings. Honest validators
+//! check whatever a peer spreads, and cannot execute a block until they have.
+
+use bytes::Bytes;
+use tollgate_protocol::{
+    Blank, Denomination, Generation, Note, PublicKey, Purpose, Signature, Spend,
+    ThresholdSignature, Transaction, codec,
+};
+use tollgate_validator::wire::{Batch, Letter};
+
+use super::Liar;
+use crate::scenario::Lie;
+
+/// Each time that it leads, it spreads this many batches of about a quarter of a megabyte.
+const BATCHES: usize = 8;
+const SPENDS: usize = 48;
+
+pub(super) fn forge(liar: &Liar, height: u64) -> Vec<Bytes> {
+    // A real point of the curve, so that it is not thrown out as soon as it is parsed.
+    let signature =
+        ThresholdSignature(Blank::new(&liar.key, Generation(0)).blind(liar.network.id()).0);
+    let note = |denomination| Note {
+        key: PublicKey(rand::random()),
+        generation: Generation(0),
+        denomination,
+        signature,
+    };
+    let spend = |_| {
+        let notes = Denomination::all().cycle().take(Spend::MAX_NOTES).map(note).collect();
+        let signatures = vec![Signature([0; 64]); Spend::MAX_NOTES];
+        codec::encode(&Transaction::Spend(Spend { notes, purpose: Purpose::Pass, signatures }))
+    };
+    let batch = |_| {
+        liar.told(Lie::ForgeBatches);
+        let batch = Batch::new(liar.key.id(), height, &(0..SPENDS).map(spend).collect::<Vec<_>>());
+        Letter::Batch { eager: false, bytes: batch.bytes.into() }.encode()
+    };
+    (0..BATCHES).map(batch).collect()
+}
