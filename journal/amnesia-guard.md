@@ -33,7 +33,7 @@ On a loaded machine, from starting the process to voting and answering, three ti
 
 ## What the simulation corrected
 
-With the guard removed, 169 of the first 300 storms fail. With its first version, about one in 400 did,
+With the guard removed, 169 of the first 300 storms fail. With its first version, a few in a thousand did,
 in three ways.
 
 1. **It forgot that it had forgotten** (seed 352). A validator was shown its lost votes, lost power, and
@@ -44,7 +44,7 @@ in three ways.
    and leans on none of simplex's insides.
 3. **Nobody remembered** (302, 1556, 1646, 1996, and 262 with real validators). The lost vote had reached
    only peers who were away, or who lost power before saving it. Saving four times a second instead of
-   once made this rarer and no more. Every case was a leader proposing a second block. So a validator that
+   once was not enough. Every case was a leader proposing a second block. So a validator that
    was not greeted now only votes to skip, up to one view past the furthest that any peer reports. A
    liar's report is believed for eight views at most. It costs a power cut two skipped views.
 

@@ -83,16 +83,16 @@ The aim was one timeout. Simplex skips a leader only after a silence longer than
 which must itself be longer than the leader's. With 1 s and 1.5 s, a dead leader is waited for once at
 140 ms (1.2 s) and among 16, but twice among four or seven on loopback, where its turn comes round at
 once. A new era's simplex also starts with no idea who is alive, so one era in `n` begins with a wait;
-one of three runs met that too. Tighter timeouts would trade this for the next problem.
+two of four runs had a third pause, probably that. Tighter timeouts would trade this for the next problem.
 
 ## Wrong guesses
 
 - **That fixed timeouts would do.** With 600 ms round trips and 400 ms syncs, the simulation finalized
   no block in two minutes: every view timed out, for ever. Timeouts now double when views pass with
   nothing final. Simplex cannot change them as it runs, so it is restarted.
-- **That a slow tail was the machine's load.** One certificate in about fifty took 515-650 ms, which is
+- **That a slow tail was the machine's load.** Over one certificate in a hundred took 515-650 ms, which is
   the retry interval. Parts that arrived while their statement was being hashed were thrown away. The
-  p99 is now 11-24 ms.
+  p99 is now 11-24 ms (236 ms once, in a fourth run's first window, when it is the slowest of 68 blocks).
 - **That a panic says what went wrong.** Commonware answers every storage error with a panic, and we
   sort them by their text into "damaged: set the log aside" and "failing: stop". One of them, `failed to
   initialize verified archive`, has lost its cause, and is what a restart on a full disk produces. It

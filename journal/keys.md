@@ -14,7 +14,7 @@ validators, two lost disks would have lost the keys for ever: resharing takes th
 | --- | --- | --- | --- |
 | In the data folder, replaced by resharing | waits for a round of dealing, and needs every other member for it | **keys lost** | harmless, if the shares were really deleted |
 | Beside the identity key | fine | fine | harmless likewise; but that file changes at each handover, so backups of it go stale |
-| Sealed to the identity key, in public (chosen) | opens them again in under 0.1 s | fine | opens that committee's shares |
+| Sealed to the identity key, in public (chosen) | opens them again as it starts | fine | opens that committee's shares |
 
 We began with the first in mind, and changed on working out its second column. The price of the third is
 real: a quorum of a past committee's identity keys yields the network's keys. But resharing never made old
