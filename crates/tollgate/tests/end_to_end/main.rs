@@ -10,3 +10,4 @@ mod bad_input;
 mod faults;
 mod main_job;
 mod user;
+mod pages;

@@ -1,0 +1,103 @@
+//! What each node's page shows in a real browser is what the ledger says.
+
+use std::collections::BTreeMap;
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::devnet::{Devnet, Node, list, total, wait};
+use crate::origin::{Origin, Proxy};
+use crate::promises;
+
+/// A page's figures by name, in the order in which it shows them.
+struct Figures(BTreeMap<String, Vec<u64>>);
+
+impl Figures {
+    fn of(node: &Node, path: &str) -> Self {
+        let page = render(&format!("{}{path}", node.api));
+        assert!(path != "/" || page.contains("<svg"), "{} shows no chart: {page}", node.name);
+        assert!(!page.contains("=\"http"), "{} loads or links to something elsewhere", node.name);
+        let mut figures = BTreeMap::<_, Vec<_>>::new();
+        for figure in page.split("<data data-name=\"").skip(1) {
+            let parts: Vec<_> = figure.splitn(4, '"').collect();
+            figures.entry(parts[0].to_owned()).or_default().push(parts[2].parse().unwrap());
+        }
+        Self(figures)
+    }
+
+    fn all(&self, name: &str) -> &[u64] {
+        self.0.get(name).unwrap_or_else(|| panic!("no {name} among {:?}", self.0.keys()))
+    }
+
+    fn one(&self, name: &str) -> u64 {
+        self.all(name)[0]
+    }
+}
+
+fn render(url: &str) -> String {
+    const QUIET: &str = "--headless --disable-gpu --disable-quic --no-first-run --disable-sync \
+        --disable-background-networking --disable-component-update --dump-dom";
+    let profile = tempfile::tempdir().unwrap();
+    let done = Command::new("chromium")
+        .args(QUIET.split_whitespace())
+        .args(rustix::process::geteuid().is_root().then_some("--no-sandbox"))
+        .arg(format!("--user-data-dir={}", profile.path().display()))
+        .arg(url)
+        .output();
+    String::from_utf8(done.expect("this test needs chromium").stdout).unwrap()
+}
+
+fn column(rows: &[Value], field: &str) -> Vec<u64> {
+    rows.iter().map(|row| total([row], field)).collect()
+}
+
+#[test]
+fn every_page_agrees_with_the_ledger() {
+    const COLUMNS: [&str; 5] = ["signed_bytes", "probe_bytes", "paid_bytes", "held_bytes", "amount"];
+    let net = Devnet::start(&["--relays", "2"]);
+    let (client, validator) = (net.client(), net.all("validator").remove(0));
+    Origin::start().download(&client, Proxy::Socks, 5_000_000);
+    let last = net.settle(3);
+    let rows = promises::hold_through(&net, last);
+    let payouts = |epoch| list(validator.read(&format!("/v1/epochs/{epoch}/payouts")));
+
+    let epoch = Figures::of(&validator, &format!("/epochs/{last}"));
+    for name in COLUMNS {
+        assert_eq!(epoch.all(name), column(&payouts(last), name), "{name}");
+    }
+    let (home, supply) = (Figures::of(&validator, "/"), validator.read("/v1/supply"));
+    let places = supply["where"].as_object().unwrap().keys();
+    assert_eq!(supply["issued"], places.map(|place| home.one(place)).sum::<u64>());
+
+    for relay in net.all("relay") {
+        let page = wait("the relay to show its payout", || {
+            Some(Figures::of(&relay, "/")).filter(|it| it.0.contains_key(&format!("amount:{last}")))
+        });
+        let own = |row: &&Value| row["relay"] == relay.id;
+        assert_eq!(page.one("earned"), total(rows.iter().filter(own), "amount"));
+        for name in COLUMNS {
+            let due = total(payouts(last).iter().filter(own), name);
+            assert_eq!(page.one(&format!("{name}:{last}")), due, "{name}");
+        }
+        // It shows its newest epoch, which may be later than `last` by now.
+        let is_shown = |epoch| {
+            let probes = list(validator.read(&format!("/v1/epochs/{epoch}/probes")));
+            let probe = probes.iter().find(own).unwrap();
+            column(&list(probe["reports"].clone()), "bps") == page.all("vote_bps")
+                && probe["capacity_bps"] == page.one("score_bps")
+        };
+        assert!((last..=validator.settled().unwrap()).any(is_shown), "{:?}", page.0);
+    }
+
+    let page = Figures::of(&client, "/");
+    for channel in net.channels() {
+        let id = channel["id"].as_str().unwrap();
+        let state = validator.read(&format!("/v1/channels/{id}"));
+        assert_eq!(state["saved_bytes"], page.one(&format!("signed-{id}")));
+        assert_eq!(state["deposit_bytes"], page.one(&format!("deposit-{id}")));
+    }
+    assert_eq!(page.one("spent"), total(&rows, "paid_bytes"));
+
+    let (network, _) = tollgate_node::config::load_network(&net.path("network.toml")).unwrap();
+    assert_eq!(Figures::of(&net.all("prober")[0], "/").one("stake"), network.params().seat_stake.0);
+}
