@@ -9,5 +9,5 @@ mod promises;
 mod bad_input;
 mod faults;
 mod main_job;
-mod user;
 mod pages;
+mod user;

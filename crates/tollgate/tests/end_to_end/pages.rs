@@ -53,7 +53,8 @@ fn column(rows: &[Value], field: &str) -> Vec<u64> {
 
 #[test]
 fn every_page_agrees_with_the_ledger() {
-    const COLUMNS: [&str; 5] = ["signed_bytes", "probe_bytes", "paid_bytes", "held_bytes", "amount"];
+    const COLUMNS: [&str; 5] =
+        ["signed_bytes", "probe_bytes", "paid_bytes", "held_bytes", "amount"];
     let net = Devnet::start(&["--relays", "2"]);
     let (client, validator) = (net.client(), net.all("validator").remove(0));
     Origin::start().download(&client, Proxy::Socks, 5_000_000);
