@@ -229,6 +229,12 @@ impl<'a> Party<'a> {
         // A twentieth is kept back for what the origin's own protocol adds.
         let size = ByteCount(self.budget.0 / 20 * 19 / self.legs.len().max(1) as u64);
         let limits = Limits { size, patience_ms, deadline_ms };
+        // Together, only the clock ends a fetch.
+        let together = round.seat.uplink.network().params().together;
+        let (link_ms, limits) = match together {
+            true => (16 * link_ms, Limits { size: ByteCount(48 << 20), ..limits }),
+            false => (link_ms, limits),
+        };
         let mut fetched =
             join_all(self.legs.iter_mut().map(|leg| leg.fetch(link_ms, limits))).await;
         let planned: Rate = self.legs.iter().map(|paid| paid.speed).sum();

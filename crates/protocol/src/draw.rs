@@ -160,7 +160,7 @@ impl Draw {
         for (place, relay) in (0..).zip(&roster.relays) {
             lines.entry(relay.tag).or_default().push(place);
         }
-        let urn = Urn::new(&roster.seats, params.committee_seats as usize);
+        let urn = Urn::new(&roster.seats, params.committee_seats as usize, randomness);
         let group = |(tag, members): (AddressTag, Vec<u32>)| {
             let relays = || members.iter().map(|&place| &roster.relays[place as usize]);
             let speed = relays().map(|relay| relay.expected).fold(Rate::ZERO, Rate::saturating_add);
@@ -234,9 +234,11 @@ struct Ticket {
 }
 
 impl Urn {
-    fn new(seats: &[RosterSeat], committee: usize) -> Self {
+    fn new(seats: &[RosterSeat], committee: usize, randomness: Digest) -> Self {
         let mut staked: Vec<_> = (0..).zip(seats).filter(|(_, seat)| seat.stake.0 > 0).collect();
-        staked.sort_by_key(|(_, seat)| std::cmp::Reverse(seat.link));
+        // The beacon breaks ties, so that a key's place in the order buys nothing.
+        let lot = |seat: &RosterSeat| Digest::of("tollgate/seat-order/1", &(randomness, seat.id));
+        staked.sort_by_cached_key(|(_, seat)| (std::cmp::Reverse(seat.link), lot(seat)));
         let mut total = 0;
         let ticket = |(place, seat): (u32, &RosterSeat)| {
             let start = total;
@@ -254,12 +256,8 @@ impl Urn {
     }
 
     fn draw(&self, seed: Digest, speed: Rate) -> Vec<u32> {
-        let Some(slowest) = self.always.checked_sub(1).map(|last| self.tickets[last].link) else {
-            return Vec::new();
-        };
-        // Seats with equal links stand or fall together, so a key's place in the order buys nothing.
-        let enough = speed.min(slowest);
-        let eligible = &self.tickets[..self.tickets.partition_point(|it| it.link >= enough)];
+        let fast_enough = self.tickets.partition_point(|ticket| ticket.link >= speed);
+        let eligible = &self.tickets[..fast_enough.max(self.always)];
         let mut left = eligible.last().map_or(0, |ticket| ticket.end);
         let mut dice = blake3::Hasher::new_keyed(&seed.0).finalize_xof();
         let mut taken = Vec::<&Ticket>::with_capacity(self.committee);
@@ -333,6 +331,12 @@ mod tests {
     fn slow_seats_are_passed_over_for_fast_relays() {
         let draw = draw(roster(500, [(10, 25); 30].into_iter().chain([(10, 120); 70])));
         assert_eq!(share_of_first(30, &draw), 0);
+    }
+
+    #[test]
+    fn of_too_many_equally_slow_seats_a_third_of_the_stake_is_still_passed_over() {
+        let draw = draw(roster(2000, [(10, 25); 40].into_iter().chain([(10, 120); 60])));
+        assert!((95..=115).contains(&share_of_first(40, &draw)));
     }
 
     #[test]
