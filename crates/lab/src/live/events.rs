@@ -23,6 +23,9 @@ use crate::scenario::{Event, Happening, Party, Scenario, Target};
 /// How long a machine that has lost its clock takes to hear of the right time.
 const BOOT_CLOCK_S: f64 = 30.0;
 
+/// The founding users stand for people who have long been there, so their start is no test.
+const FOUNDERS_A_SECOND: f64 = 100.0;
+
 type Job = Box<dyn FnOnce(&Arc<Stage>) -> anyhow::Result<()> + Send>;
 
 /// Starts a thread for everything that is to happen, but for events that were over by `since`.
@@ -379,15 +382,17 @@ fn boot_clock_error_s(boot_clock: &toml::Value) -> f64 {
     }
 }
 
-/// Starts everyone but the founding validators, each in its time. The founding users take a few
-/// seconds to trickle in, behind the relays that they need.
+/// Starts everyone but the founding validators, each in its time. The founding users trickle
+/// in during the warm-up, behind the relays that they need.
 fn arrive(stage: &Arc<Stage>) -> anyhow::Result<()> {
     let (scenario, all) = (&stage.cast.scenario, &stage.cast.all);
+    let at_a_crowds_pace = scenario.size.users as f64 / FOUNDERS_A_SECOND / scenario.size.epoch_s;
+    let trickle = at_a_crowds_pace.min(0.75 * scenario.warmup_epochs as f64).max(0.25);
     let when = |machine: &Machine| match (machine.member, all.traits(machine.member).arrives) {
         (Member::Validator(_), 0.0) => None,
         (Member::User(index), 0.0) => {
             let share = scenario.dice.stream("trickle", index).random::<f64>();
-            Some((5.0 / scenario.size.epoch_s).min(0.25) + share * 0.25)
+            Some((5.0 / scenario.size.epoch_s).min(0.25) + share * trickle)
         }
         (_, arrives) => Some(arrives),
     };

@@ -28,7 +28,8 @@ pub struct Tally {
     channels: Mutex<HashMap<ChannelId, Channel>>,
     outcomes: Mutex<BTreeMap<String, u64>>,
     departures: Mutex<BTreeMap<String, u64>>,
-    stalls: Mutex<Vec<f32>>,
+    /// How many there were, and a fair sample.
+    stalls: Mutex<(usize, Vec<f32>)>,
     waits: Mutex<Vec<Note>>,
 }
 
@@ -58,7 +59,7 @@ struct Channel {
 }
 
 impl Tally {
-    const MOST_STALLS: usize = 200_000;
+    const SAMPLED_STALLS: usize = 20_000;
 
     /// Empty counts.
     pub fn new(cast: &Cast) -> anyhow::Result<Self> {
@@ -162,9 +163,13 @@ impl Tally {
     /// A transfer has ended, and at worst went silent for so long.
     pub fn ended(&self, outcome: &str, stall_s: Option<f32>) {
         *self.outcomes.lock().entry(outcome.to_owned()).or_default() += 1;
-        let mut stalls = self.stalls.lock();
-        if stalls.len() < Self::MOST_STALLS {
-            stalls.extend(stall_s);
+        let Some(stall_s) = stall_s else { return };
+        let (seen, sample) = &mut *self.stalls.lock();
+        *seen += 1;
+        if sample.len() < Self::SAMPLED_STALLS {
+            sample.push(stall_s);
+        } else if let Some(place) = sample.get_mut(rand::random_range(0..*seen)) {
+            *place = stall_s;
         }
     }
 
@@ -243,7 +248,7 @@ impl Tally {
         );
         let departures = std::mem::take(&mut *self.departures.lock());
         notes.extend(departures.into_iter().map(|(why, count)| Note::Departures { why, count }));
-        notes.push(Note::Stalls { seconds: std::mem::take(&mut *self.stalls.lock()) });
+        notes.push(Note::Stalls { seconds: std::mem::take(&mut self.stalls.lock().1) });
         notes
     }
 
