@@ -54,8 +54,8 @@ impl Payer {
     const LONGEST_WAIT: Duration = Duration::from_millis(250);
     /// A sixteenth of the first credit window, so that paying is not what holds the relay back.
     const FIRST_STEP: u64 = 64 << 10;
-    /// At this size, checking signatures is a fiftieth of a relay's work.
-    const LARGEST_STEP: u64 = 1 << 20;
+    /// At this size, checking signatures is about a hundredth of a relay's work.
+    const LARGEST_STEP: u64 = 4 << 20;
     const SPENT_CHANNELS_KEPT: usize = 64;
 
     /// Adds a channel, which has `signed` on it already, after those that it has.

@@ -150,16 +150,26 @@ impl Session {
         tasks.push(sleep(STRANGERS_STAY).map(|()| !self.has_control.load(Relaxed)).boxed());
         let mut upload_window = 0;
         poll_fn(|cx| {
+            // The connection is polled before the streams, so that they see what has just come,
+            // and after them, so that what they have to say leaves at once.
+            let mut have_streams_run = false;
             loop {
-                while let Poll::Ready(Some(is_over)) = tasks.poll_next_unpin(cx) {
-                    if is_over {
-                        return Poll::Ready(());
+                match connection.poll_accept(cx) {
+                    Poll::Ready(Some(Ok((request, respond)))) => {
+                        tasks.extend(self.route(request, respond));
+                        have_streams_run = false;
                     }
-                }
-                self.widen(&mut connection, &mut upload_window);
-                match std::task::ready!(connection.poll_accept(cx)) {
-                    Some(Ok((request, respond))) => tasks.extend(self.route(request, respond)),
-                    Some(Err(_)) | None => return Poll::Ready(()),
+                    Poll::Ready(Some(Err(_)) | None) => return Poll::Ready(()),
+                    Poll::Pending if have_streams_run => return Poll::Pending,
+                    Poll::Pending => {
+                        while let Poll::Ready(Some(is_over)) = tasks.poll_next_unpin(cx) {
+                            if is_over {
+                                return Poll::Ready(());
+                            }
+                        }
+                        self.widen(&mut connection, &mut upload_window);
+                        have_streams_run = true;
+                    }
                 }
             }
         })

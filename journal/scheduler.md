@@ -1,0 +1,54 @@
+# The relay's scheduler
+
+## The problem
+
+A probe sees only what users leave. On a 50 Mbit/s link at 80% load one probe flow got 0.17 of it, so the
+busiest honest relays would have lost most of their pay. A flag that marks probes would let a cheat serve
+only those. So the relay has to give the link to *any* newcomer for a moment, without stalling its users,
+and a fifth of volunteers claim four times the link that they have.
+
+`FairShare` has no clock or tasks. Its tests put greedy flows behind a modelled link with one queue, and
+the figures below are from that model unless they name the lab.
+
+## Priority is not enough
+
+If the true link is slower than the limit, the relay's token bucket never empties and the queue is in the
+modem, where the relay has no say. The others must be *held back*. By how much?
+
+| Hold the others to... | Why not |
+| --- | --- |
+| a share of the limit | With a claim of four times the link, a fifth of the limit is most of the link. |
+| a share of the newcomer's speed | A newcomer on a slow phone would throttle everyone. |
+| their speed before it came | That may be zero. |
+| **the link, less four times the newcomer's speed** | Chosen. |
+
+The last feeds back. A newcomer that can use the room grows, which makes more room, until the others are
+at their floor. One that is slow for its own reasons costs little: at 2 of 50 Mbit/s the others keep over 40.
+"The link" is the higher of the score and the most that has lately been carried.
+
+## A wrong guess
+
+That rule failed its own test, with a claim of 80 on a link of 20, a 400 ms queue and eight users: the
+newcomer got 2.6 Mbit/s. We guessed that filling the queue had inflated the estimate of the link, slowed the
+estimator from 1.5 s to 4 s, raised the gain from three to four, and got 2.5. The real trouble was that a
+flow behind a full queue never shows the speed that would earn it room. Now a new channel gets 0.6 of the
+link cleared for its first 1.2 s on trust, and reaches over 0.85 of the link in all four test worlds, with no
+user silent for a second.
+
+## Who may burst
+
+1. Every new channel at once, within a budget of time. Never landed: two seats whose secret moments
+   collide would each measure half, and an attacker could spend a victim's budget.
+2. One at a time, for any channel that wakes after a pause (`82725b4`). In the lab's `busy-honest` the line
+   on a full relay never emptied: 2,382 transfers were silent for 30 s, and audits, which come after
+   pauses, waited behind heavy users and dragged the fifth-percentile score to 0.12.
+3. One at a time, and only while a channel is young (`1899624`). Heavy users move most of the bytes and no
+   longer queue, so the line is short.
+
+## Admission
+
+A full relay cannot refuse a newcomer, which may be a probe and would score it zero. It serves it for ten
+seconds and then advises it to leave. At first "full" was judged against the score, and the lab found a
+spiral: a low score made a relay call itself crowded, its users hopped, each new channel queued for a
+burst, probes got less, and the score fell further, to 0.011 of the link. Crowding is now judged against
+the link, and clients ration their moves.
