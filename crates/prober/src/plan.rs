@@ -52,6 +52,11 @@ impl Plan {
         params.grace_ms..params.epoch_ms - (params.epoch_ms / 20).min(1_000)
     }
 
+    /// How late a seat can be and still keep to the plan that anyone can work out afterwards.
+    pub fn leeway_ms(params: &Params) -> u64 {
+        (params.epoch_ms / 20).min(5_000)
+    }
+
     /// Plans a seat's visits within `span`, to those of its relays that are `wanted`.
     pub fn new(
         params: &Params,

@@ -56,7 +56,10 @@ async fn pass(seat: &Arc<Seat>, draw: &Arc<Draw>, tip: Checkpoint, done: &mut BT
     let ends = Instant::now() + Duration::from_millis(left_ms);
     let start = ends.checked_sub(epoch).unwrap_or_else(Instant::now);
     let mut span = Plan::span(network.params());
-    span.start = span.start.max(start.elapsed().as_millis() as u64);
+    let now_ms = start.elapsed().as_millis() as u64;
+    if now_ms > span.start + Plan::leeway_ms(network.params()) {
+        span.start = now_ms;
+    }
     let secret = TurnSecret::of(network.id(), &seat.key, tip.epoch);
     let wanted = |relay: &RosterRelay| !done.contains(&relay.id);
     let plan = Plan::new(network.params(), draw, (seat.id, secret), span, wanted);

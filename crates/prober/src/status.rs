@@ -62,7 +62,7 @@ pub struct ReportView {
 
 impl Status {
     const EPOCHS: usize = 24;
-    const REPORTS: usize = 40;
+    const REPORTS: usize = 20;
 
     pub fn view(&self) -> View {
         self.view.lock().clone()

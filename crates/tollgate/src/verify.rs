@@ -1,6 +1,7 @@
 //! `tollgate verify`: checks every settled epoch from the network file alone.
 
 mod books;
+mod moments;
 
 use std::path::PathBuf;
 
@@ -13,6 +14,7 @@ use tollgate_protocol::{Amount, ByteCount, Digest, Epoch};
 use tollgate_uplink::Uplink;
 
 use self::books::Books;
+use self::moments::{Moments, Punctuality};
 use crate::output::Output;
 
 /// Check the settled epochs, trusting no validator.
@@ -36,13 +38,17 @@ struct Verdict {
     paid_bytes: ByteCount,
     amount: Amount,
     root: Option<Digest>,
+    #[serde(flatten)]
+    punctuality: Punctuality,
 }
 
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let (network, endpoints) = config::load_network(&arguments.network)?;
     let uplink = Uplink::direct(network.clone(), &endpoints, None);
     let epochs = settled_epochs(&uplink).await?;
-    let (mut books, mut verdict) = (Books::new(network), Verdict { epochs, ..Verdict::default() });
+    let (mut books, mut verdict) =
+        (Books::new(network.clone()), Verdict { epochs, ..Verdict::default() });
+    let mut moments = Moments::default();
     let progress = ProgressBar::new(epochs);
     for epoch in (0..epochs).map(Epoch) {
         let missing = || format!("no validator could prove epoch {epoch}");
@@ -53,7 +59,8 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             true => Some(uplink.draw(epoch).await.with_context(missing)?),
             false => None,
         };
-        let entered = books.enter(&summary, &payouts, &measurements, draw);
+        let draw = draw.map(|proof| proof.verify(&network)).transpose()?;
+        let entered = books.enter(&summary, &payouts, &measurements, draw.as_ref());
         entered.with_context(|| format!("epoch {epoch} is certified, but breaks a rule"))?;
 
         verdict.scores += payouts.iter().filter(|row| row.capacity_bps.is_some()).count();
@@ -61,12 +68,18 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         verdict.paid_bytes += payouts.iter().map(|row| row.paid_bytes).sum();
         verdict.amount += payouts.iter().map(|row| row.amount).sum();
         verdict.root = Some(summary.root());
+        if let Some(draw) = draw {
+            moments.enter(network.params(), draw, measurements);
+        }
         progress.inc(1);
     }
     progress.finish_and_clear();
+    verdict.punctuality = moments.found;
+    let Punctuality { turns_checked, turns_on_time } = moments.found;
     let text = match verdict {
         Verdict { root: Some(root), scores, payouts, paid_bytes, .. } => format!(
             "Verified {epochs} epochs: {scores} scores, {payouts} payout rows, {paid_bytes} paid for.\n\
+             Of {turns_checked} turns whose secrets are public, {turns_on_time} were at their moments.\n\
              The newest root is {root}."
         ),
         Verdict { root: None, .. } => "No epoch has settled yet.".to_owned(),

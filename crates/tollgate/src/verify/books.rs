@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_ledger::{Discrepancy, replay_scores};
 use tollgate_protocol::{
-    Amount, ByteCount, Digest, DrawProof, Epoch, EpochSummary, Measurement, Network, Payout, Rate,
+    Amount, ByteCount, Digest, Draw, Epoch, EpochSummary, Measurement, Network, Payout, Rate,
     RelayId, Track,
 };
 
@@ -63,7 +63,7 @@ impl Books {
         summary: &EpochSummary,
         payouts: &[Payout],
         measurements: &[Measurement],
-        draw: Option<DrawProof>,
+        draw: Option<&Draw>,
     ) -> Result<(), Breach> {
         self.check_summary(summary)?;
         let sorted = payouts.is_sorted_by(|a, b| a.relay < b.relay)
@@ -102,19 +102,19 @@ impl Books {
         require(summary.supply.total() == issued, Breach::Supply)
     }
 
-    fn replay(&mut self, rows: &[Measurement], draw: Option<DrawProof>) -> Result<(), Breach> {
+    fn replay(&mut self, rows: &[Measurement], draw: Option<&Draw>) -> Result<(), Breach> {
         let inherited = self.last.is_none() && self.network.genesis().snapshot.is_some();
         for row in rows.iter().filter(|_| !inherited) {
             let before = self.tracks.remove(&row.relay).unwrap_or_default();
             // A relay that left and came back starts afresh.
             require([before, Track::default()].contains(&row.before), Breach::Track(row.relay))?;
         }
-        let tracks = match draw.map(|proof| proof.verify(&self.network)) {
-            Some(Ok(draw)) => replay_scores(self.network.params(), &draw, rows)?,
+        let tracks = match draw {
+            Some(draw) => replay_scores(self.network.params(), draw, rows)?,
             None if rows.iter().all(|row| row.committee.is_empty()) => {
                 rows.iter().map(|row| row.before.clone()).collect()
             }
-            _ => return Err(Breach::Undrawn),
+            None => return Err(Breach::Undrawn),
         };
         self.tracks.extend(rows.iter().map(|row| row.relay).zip(tracks));
         Ok(())
