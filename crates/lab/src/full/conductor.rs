@@ -33,6 +33,9 @@ pub async fn conduct(
 ) -> anyhow::Result<Histories> {
     let recorder = Recorder::in_memory();
     recorder.note_all(founders.iter().flatten().map(Heirloom::entry).collect());
+    for (place, _) in faults::liars(&cast) {
+        recorder.note(Entry::Dishonest(rig.endpoints[place].id.key()));
+    }
     let first = faults::begin(&cast, rig).await?;
     let world = Arc::new(create(cast, first, recorder, rig, report).await?);
     let reader = || Reader::new(rig.network.clone(), rig.endpoints.clone(), world.recorder.clone());
@@ -55,6 +58,10 @@ pub async fn conduct(
     }
     // Relays are still fetching the last payouts.
     sleep(world.epochs(0.25).min(Duration::from_secs(30))).await;
+    for (place, _) in faults::liars(&world.cast) {
+        let deeds = rig.deeds(place).await;
+        world.tally.deeds.lock().extend(deeds);
+    }
     let seen = judge.conclude(&rig.usage().await, report);
     report.measures.set("node_rejoin_epochs", quantile(&faults.rejoins, 1.0));
     auditor.sweep().await?;

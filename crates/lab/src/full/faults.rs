@@ -11,8 +11,8 @@ use tollgate_protocol::{Endpoint, Timestamp};
 use super::weather::{self, Weather, hits_validators};
 use super::world::Cast;
 use crate::population::Member;
-use crate::rig::{Paths, Rig};
-use crate::scenario::{Event, Happening, Target};
+use crate::rig::{Lies, Paths, Rig};
+use crate::scenario::{Attack, Event, Happening, Target};
 
 /// How often [`Faults::act`] should be called.
 pub const TICK: Duration = Duration::from_millis(100);
@@ -39,12 +39,29 @@ pub async fn serve(cast: &Cast, rig: &mut Rig) -> anyhow::Result<()> {
 
 /// Starts this host's validators, waits for all, and returns the time of the first block.
 pub async fn begin(cast: &Cast, rig: &mut Rig) -> anyhow::Result<Timestamp> {
+    liars(cast).try_for_each(|(place, lies)| rig.corrupt(place, &lies))?;
     (0..rig.endpoints.len()).try_for_each(|place| rig.start(place, &Paths::default()))?;
     let status = rig.ready().await?;
     let first = Timestamp(status.epoch_ends_ms.0 - cast.params.epoch_ms);
     let late = status.epoch.0 > 0 || system_time().ms_since(first) > cast.params.epoch_ms / 2;
     anyhow::ensure!(!late, "the validators began half an epoch before the load was ready");
     Ok(first)
+}
+
+/// The validators that lie, by their places. As the lead goes round, any one is the leader.
+pub fn liars(Cast { scenario, all, .. }: &Cast) -> impl Iterator<Item = (usize, Lies)> {
+    let adversaries = scenario.adversaries.iter().zip(&all.groups);
+    let lying = adversaries.filter_map(|(adversary, group)| {
+        let Attack::LyingSettlementNode { acts, victim_share } = adversary.kind.clone() else {
+            return None;
+        };
+        let (name, from, relays) = (adversary.name.clone(), adversary.from, all.relays.len());
+        let lies = Lies { name, from, acts, victim_share, relays };
+        let count = if adversary.target == Target::Leader { 1 } else { usize::MAX };
+        let validators = group.iter().filter(|it| matches!(it, Member::Validator(_))).take(count);
+        Some(validators.map(move |&it| (weather::index(it), lies.clone())))
+    });
+    lying.flatten()
 }
 
 impl Faults {

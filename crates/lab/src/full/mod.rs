@@ -56,18 +56,28 @@ pub fn run(
     }
     let params = &rules.try_into()?;
     let mut report = Report { not_run: scenario.not_run.clone(), ..Report::default() };
-    let Some(seen) = act(scenario, params, placement, out, &mut report)? else {
-        return Ok(ExitCode::SUCCESS);
+    let mut other = Report::default();
+    let compares = scenario.targets.bounds().any(|bound| bound.measure == "victim_score_share");
+    let mut calm = || {
+        let (calm, beside) = (scenario.control(), Placement { beside: 1, ..placement.clone() });
+        let out = out.join("control");
+        if compares && control { act(&calm, params, &beside, &out, &mut other) } else { Ok(None) }
     };
+    let mut stormy = || act(scenario, params, placement, out, &mut report);
+    // Hosts that serve cannot tell when one run is over, so they serve both at once.
+    let (seen, calm) = if placement.validators_at.is_empty() {
+        (stormy()?, calm()?)
+    } else {
+        std::thread::scope(|scope| {
+            let calm = scope.spawn(calm);
+            anyhow::Ok((stormy()?, calm.join().expect("the control run does not panic")?))
+        })?
+    };
+    let Some(seen) = seen else { return Ok(ExitCode::SUCCESS) };
     let all = Population::of(scenario);
     measures::of_relays(scenario, &all, &seen, &mut report);
-    let compares = scenario.targets.bounds().any(|bound| bound.measure == "victim_score_share");
-    if compares && control && placement.validators_at.is_empty() {
-        eprintln!("Again, with nobody cheating, to compare.");
-        let mut other = Report::default();
-        let calm = act(&scenario.control(), params, placement, &out.join("control"), &mut other)?;
-        let share =
-            calm.and_then(|calm| measures::victim_score_share(scenario, &all, &seen, &calm));
+    if let Some(calm) = calm {
+        let share = measures::victim_score_share(scenario, &all, &seen, &calm);
         report.measures.set("victim_score_share", share);
         report.violations.extend(other.violations.iter().map(|it| format!("in the control: {it}")));
         report.not_run.extend(other.not_run.iter().map(|it| format!("in the control: {it}")));

@@ -34,9 +34,10 @@ pub fn start(world: &Arc<World>, ring_seats: &BTreeSet<SeatId>) {
     let Cast { scenario, all, .. } = &world.cast;
     for (member, place) in schemers(&world.cast) {
         let (guide, weather, teller) = (world.clone(), world.weather.clone(), world.clone());
-        let mark = move |_| {
-            let relay = guide.relays[guide.pick_relay()?].open_to_users(&guide)?;
-            Some(Mark { id: relay.id, way: None })
+        let marks = move || {
+            let known = |_| Some(guide.relays[guide.pick_relay()?].open_to_users(&guide)?.id);
+            let distinct: BTreeSet<_> = (0..32).filter_map(known).collect();
+            distinct.into_iter().map(|id| Mark { id, way: None }).collect()
         };
         let adversary = scenario.adversaries[place].clone();
         let rogue = Rogue {
@@ -49,7 +50,7 @@ pub fn start(world: &Arc<World>, ring_seats: &BTreeSet<SeatId>) {
             source: None,
             network: world.network.clone(),
             routes: world.routes(member),
-            marks: Arc::new(move || (0..32).filter_map(&mark).collect()),
+            marks: Arc::new(marks),
             clock: Arc::new(move || weather.now()),
             demand_bps: 0.0,
             honest_receipts: scenario.size.users + 9 * scenario.size.relays,

@@ -4,6 +4,7 @@
 //! what is preloaded, so hosts that are given the same command line found the same network, and
 //! each can run its own validator without any file being copied.
 
+mod liar;
 mod lines;
 mod node;
 mod wan;
@@ -27,9 +28,11 @@ use tollgate_protocol::{
     Timestamp, ValidatorId,
 };
 
+pub use self::liar::Lies;
 pub use self::lines::{Lines, Reach, persist};
 pub use self::node::serve;
 pub use self::wan::Paths;
+use crate::attack::Deed;
 use crate::usage::Usage;
 
 /// Where the validators run.
@@ -45,6 +48,9 @@ pub struct Placement {
     /// Be the validator at this place in the list, counted from 0, until stopped.
     #[arg(long, value_name = "PLACE", requires = "validators_at")]
     pub serve: Option<usize>,
+    /// How many other networks of this run are on the same hosts, each with the next two ports.
+    #[arg(skip)]
+    pub beside: u16,
 }
 
 /// Makes every key of a run.
@@ -91,13 +97,15 @@ pub struct Status {
 impl Placement {
     /// The run's keys.
     pub fn keys(&self) -> Keys {
-        let given = |secret: &String| SecretKey::from_seed(Digest::of("tollgate/lab/1", secret).0);
+        let given = |secret: &String| {
+            SecretKey::from_seed(Digest::of("tollgate/lab/1", &(secret, self.beside)).0)
+        };
         Keys(self.secret.as_ref().map_or_else(SecretKey::generate, given))
     }
 
     fn addresses(&self, count: usize) -> anyhow::Result<Vec<[String; 2]>> {
         if !self.validators_at.is_empty() {
-            let at = |host| [7000, 7001].map(|port| format!("{host}:{port}"));
+            let at = |host| [7000, 7001].map(|port| format!("{host}:{}", port + 2 * self.beside));
             return Ok(self.validators_at.iter().map(at).collect());
         }
         // Below the ports that the system hands to outgoing connections, which could take one of
@@ -184,6 +192,16 @@ impl Rig {
             self.shape(place, paths);
         }
         Ok(())
+    }
+
+    /// Has a validator lie, from when it is next started.
+    pub fn corrupt(&self, place: usize, lies: &Lies) -> std::io::Result<()> {
+        fs::write(node::lies(&self.folder, place), json(lies))
+    }
+
+    /// The lies that a validator has told since it was started.
+    pub async fn deeds(&self, place: usize) -> Vec<Deed> {
+        self.get(place, liar::DEEDS).await.unwrap_or_default()
     }
 
     /// Changes what becomes of a validator's messages to the others.

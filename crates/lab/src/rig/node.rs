@@ -7,10 +7,11 @@ use std::sync::Arc;
 use anyhow::{Context, bail};
 use axum::routing::get;
 use axum::{Json, Router};
+use tollgate_node::files;
 use tollgate_validator::{Config, Hooks};
 
-use super::Rig;
 use super::wan::Wan;
+use super::{Lies, Rig};
 use crate::usage::Usage;
 
 /// Where a validator on another host says what it has used.
@@ -20,15 +21,15 @@ pub(super) const USAGE: &str = "/lab/usage";
 /// [`Paths`](super::Paths) from its input, a line of JSON each, and ends with that input.
 pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> {
     tollgate_node::process::stop_on_panic();
-    let network = folder.join(Rig::NETWORK);
-    let endpoint = tollgate_node::config::load_network(&network)?.1.swap_remove(place);
+    let (network, endpoints) = tollgate_node::config::load_network(&folder.join(Rig::NETWORK))?;
+    let endpoint = endpoints.get(place).context("there is no such validator")?;
     let listen = |address: &str| -> anyhow::Result<SocketAddr> {
         let (host, port) = address.rsplit_once(':').context("an address has no port")?;
         let loopback = host.parse().ok().filter(Ipv4Addr::is_loopback);
         Ok((loopback.unwrap_or(Ipv4Addr::UNSPECIFIED), port.parse()?).into())
     };
     let config = Config {
-        network,
+        network: folder.join(Rig::NETWORK),
         founding: folder.join(Rig::FOUNDING),
         key: identity(folder, place),
         data: data(folder, place),
@@ -49,14 +50,26 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
     let usage = get(async || Json(Usage::of(std::process::id())));
     let api = Box::new(|routes: Router| routes.route(USAGE, usage));
     runtime.block_on(async {
-        let hooks = Hooks { courier: Some(wan), api: Some(api), ..Hooks::default() };
+        let mut hooks = Hooks { courier: Some(wan), api: Some(api), ..Hooks::default() };
+        let mut lying = None;
+        if let Ok(lies) = std::fs::read(lies(folder, place)) {
+            let lies: Lies = serde_json::from_slice(&lies)?;
+            lying = Some((lies.fit(network, files::read_key(&config.key)?, &mut hooks), lies));
+        }
         let validator = tollgate_validator::start(&config, hooks)?;
+        if let Some((liar, lies)) = lying {
+            tokio::spawn(lies.begin(liar, validator.validator().clone()));
+        }
         bail!("the validator stopped: {}", validator.stopped().await)
     })
 }
 
 pub(super) fn identity(folder: &Path, place: usize) -> PathBuf {
     folder.join(format!("validator-{place}.key"))
+}
+
+pub(super) fn lies(folder: &Path, place: usize) -> PathBuf {
+    folder.join(format!("validator-{place}.lies"))
 }
 
 pub(super) fn data(folder: &Path, place: usize) -> PathBuf {
