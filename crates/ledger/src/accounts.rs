@@ -3,7 +3,8 @@
 //! An order runs only with its account's next nonce, and only until an epoch that it names, at most
 //! [`Order::LIFE_EPOCHS`] ahead. So an account that has been empty for that long is forgotten, nonce
 //! and all: every order that it ever ran has expired. One that holds less than the smallest note
-//! is forgotten too, but only after lying untouched for as long as a note would have lasted.
+//! is forgotten too, after lying untouched for that share of a note's life: otherwise single units
+//! would buy weeks of every validator's memory.
 
 use tollgate_protocol::{AccountId, Amount, Digest, Epoch, Order, Params, Refusal};
 
@@ -134,9 +135,9 @@ impl Account {
     fn deadline(&self, Now { params, epoch }: Now) -> Deadline {
         let orders_expire = epoch.plus(Order::LIFE_EPOCHS);
         match self.balance {
-            Amount::ZERO => orders_expire.into(),
             dust if dust < SMALLEST_NOTE => {
-                orders_expire.plus(params.generation_epochs.saturating_mul(2)).into()
+                let share = params.generation_epochs.saturating_mul(2 * dust.0) / SMALLEST_NOTE.0;
+                orders_expire.plus(share).into()
             }
             _ => Deadline::NEVER,
         }

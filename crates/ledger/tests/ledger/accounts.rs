@@ -43,15 +43,18 @@ fn an_empty_account_is_forgotten_and_its_old_order_never_runs_again() {
 }
 
 #[test]
-fn dust_is_burned_after_two_idle_generations_and_a_notes_worth_is_kept() {
+fn dust_lasts_in_proportion_to_its_size_and_a_notes_worth_is_kept() {
     let mut world = World::new();
-    world.act(&user(0), pay(&user(8), 65_535));
-    world.act(&user(0), pay(&user(9), 65_536));
-    world.skip(2 * params().generation_epochs + Order::LIFE_EPOCHS);
-    assert_eq!(world.balance(&user(8)), Amount(65_535));
+    for (owner, amount) in [(7, 1), (8, 32_768), (9, 65_536)] {
+        world.act(&user(0), pay(&user(owner), amount));
+    }
+    let balances = |world: &World| [7, 8, 9].map(|owner| world.balance(&user(owner)).0);
+    world.skip(Order::LIFE_EPOCHS + params().generation_epochs);
+    assert_eq!(balances(&world), [0, 32_768, 65_536]);
     world.skip(1);
-    assert_eq!([world.balance(&user(8)), world.balance(&user(9))], [Amount(0), Amount(65_536)]);
-    assert_eq!(world.ledger.supply().burned, Amount(65_535));
+    assert_eq!(balances(&world), [0, 0, 65_536]);
+    world.skip(2 * params().generation_epochs);
+    assert_eq!((balances(&world), world.ledger.supply().burned), ([0, 0, 65_536], Amount(32_769)));
 }
 
 #[test]
