@@ -186,6 +186,10 @@ impl User<'_> {
             self.leave(place);
             return None;
         }
+        if world.ledger_time().epoch >= channel.account.terms.expires {
+            self.leave(place)?.release(world);
+            return None;
+        }
         let posture = relay.posture(world);
         if f64::from(channel.account.terms.id.0[0]) < posture.junk * 256.0 {
             channel.pay(world, JUNK_BYTES);
