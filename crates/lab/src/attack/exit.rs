@@ -102,7 +102,7 @@ impl Dial for Exit {
             state.flows.entry(customer.channel).or_insert_with(|| shared.meet(&customer, now));
         flow.streams += 1;
         flow.open += 1;
-        let (bytes, milestone, suspected, pause) = Default::default();
+        let (bytes, milestone, suspected, takes_turns, pause) = Default::default();
         Ok(Box::new(Tampered {
             inner,
             shared,
@@ -111,6 +111,7 @@ impl Dial for Exit {
             bytes,
             milestone,
             suspected,
+            takes_turns,
             pause,
         }))
     }
@@ -147,6 +148,8 @@ struct Tampered {
     bytes: [u64; 2],
     milestone: u64,
     suspected: bool,
+    /// Whether it waits for the baton, which a stream with nothing to send must not.
+    takes_turns: bool,
     pause: [Option<Pin<Box<Sleep>>>; 2],
 }
 
@@ -163,7 +166,10 @@ impl Tampered {
             }
             let (State { posture, baton, flows, .. }, now) =
                 (&mut *self.shared.state.lock(), Instant::now());
-            if way == DOWN && baton.as_mut().is_some_and(|baton| !baton.take(now)) {
+            if way == DOWN
+                && self.takes_turns
+                && baton.as_mut().is_some_and(|baton| !baton.take(now))
+            {
                 self.pause[way] = Some(Box::pin(sleep_until((now + Baton::TICK).into())));
                 continue;
             }
@@ -188,7 +194,10 @@ impl Tampered {
         if !flow.probe {
             state.served = (state.served.0 + bytes as f64, state.served.1 + bytes as f64 / pace);
         }
-        state.baton.iter_mut().filter(|_| way == DOWN).for_each(|baton| baton.used(now));
+        if let Some(baton) = state.baton.as_mut().filter(|_| way == DOWN) {
+            let link_seconds = flow.bytes[DOWN] as f64 * 8.0 / shared.link_bps;
+            self.takes_turns = baton.used(now, self.bytes[DOWN], link_seconds);
+        }
         if pace < 1.0 {
             // Timers are coarse, so the lane may make up for a few milliseconds that it lost.
             let start = state.free.max(now - Duration::from_millis(5));
@@ -242,7 +251,9 @@ impl AsyncRead for Tampered {
         let (pace, junk) = ready!(self.poll_turn(DOWN, cx));
         let most = if pace < 1.0 { buffer.remaining().min(PIECE) } else { buffer.remaining() };
         let mut piece = ReadBuf::new(buffer.initialize_unfilled_to(most));
-        ready!(Pin::new(&mut self.inner).poll_read(cx, &mut piece))?;
+        let read = Pin::new(&mut self.inner).poll_read(cx, &mut piece);
+        self.takes_turns &= read.is_ready();
+        ready!(read)?;
         if junk {
             rand::fill(piece.filled_mut());
         }

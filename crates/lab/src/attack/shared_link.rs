@@ -1,6 +1,6 @@
 //! Many relays on one link, each claiming all of it.
 //!
-//! They take turns. Each transfer has the whole link while the other identities hold still, so every
+//! They take turns. Each fetch has the whole link while the other identities hold theirs, so every
 //! identity looks as fast as the link even to a seat that fetches from all of them at once. And the
 //! last of them registers under a tag that is not its address's, to be measured apart.
 
@@ -27,7 +27,7 @@ pub(super) struct Baton {
 impl Baton {
     /// How often to ask for it, and to think of giving it up.
     pub const TICK: Duration = Duration::from_millis(10);
-    const IDLE: Duration = Duration::from_millis(120);
+    const IDLE: Duration = Duration::from_millis(200);
     /// Longer than a turn, and short enough that the others are not taken for stalled.
     const LONGEST: Duration = Duration::from_millis(1_500);
 
@@ -44,8 +44,12 @@ impl Baton {
         self.held.is_some()
     }
 
-    pub fn used(&mut self, now: Instant) {
-        self.held.iter_mut().for_each(|(_, used)| *used = now);
+    /// A stream has sent `bytes` in all, on a channel that has had so many seconds of the link. Returns
+    /// whether it could be a seat's fetch. Making others take turns would only keep the seats waiting.
+    pub fn used(&mut self, now: Instant, bytes: u64, link_seconds: f64) -> bool {
+        let could_be_a_fetch = bytes > 16 << 10 && link_seconds < 2.0;
+        self.held.iter_mut().filter(|_| could_be_a_fetch).for_each(|(_, used)| *used = now);
+        could_be_a_fetch
     }
 
     pub fn tick(&mut self, now: Instant) {
