@@ -98,4 +98,9 @@ two of four runs had a third pause, probably that. Tighter timeouts would trade 
   initialize verified archive`, has lost its cause, and is what a restart on a full disk produces. It
   would have thrown away a good log. A test write now comes first; on a full tmpfs the validator stopped
   within 0.1 s four times out of four, refused to start while full, and kept its log.
+- **That only blocks care what time it is.** Commonware times its timeouts and rate limits by the wall
+  clock. With the clocks of a devnet stepped back ten minutes, it made one block in ten seconds, and
+  none after they were put right. The simulation could not see this, having no sockets and one clock
+  for its runtime; we found it by asking what `SystemTime` does in a rate limiter. Commonware now gets a
+  clock that only ticks, and the same trial makes 65 blocks, and then 80.
 - **That an empty list of recipients means "not sent".** See seed 1998 in [simulation.md](simulation.md).

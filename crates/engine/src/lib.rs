@@ -25,11 +25,13 @@ mod handle;
 mod host;
 mod keys;
 mod net;
+mod overlay;
 mod runner;
 mod shared;
 mod signing;
 #[cfg(feature = "simulation")]
 pub mod simulation;
+mod steady;
 mod watch;
 pub mod wire;
 

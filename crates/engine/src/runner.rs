@@ -14,6 +14,7 @@ use tokio::runtime::{Handle, Id};
 use crate::failure::{Failure, panic_text};
 use crate::net::tcp;
 use crate::shared::{Progress, Shared};
+use crate::steady::Steady;
 use crate::{
     Application, Config, Engine, Inbox, Log, MAX_PAYLOAD_BYTES, StartError, Stop, consensus, handle,
 };
@@ -87,7 +88,7 @@ fn run(shared: &Arc<Shared>, listen: SocketAddr, log: PathBuf) -> Result<(), Fai
     let config = tcp::runtime_config().with_worker_threads(THREADS).with_storage_directory(log);
     runtime::Runner::new(config).start(|context| async move {
         RUNTIMES.lock().push(Handle::current().id());
-        let switchboard = shared.switchboard.clone();
+        let (context, switchboard) = (Steady::new(context), shared.switchboard.clone());
         let (transport, connections) = tcp::start(
             &context,
             &shared.identity,

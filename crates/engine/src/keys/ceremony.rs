@@ -22,6 +22,7 @@ use super::round::{Acceptance, Offer};
 use super::{BadFounding, Dealing, Dealings, Founding, Round};
 use crate::Watch;
 use crate::net::{Lane, Queue, tcp};
+use crate::steady::Steady;
 
 const SPEAK_EVERY: Duration = Duration::from_millis(250);
 /// How long a founder that has finished stays, in case its last word was lost.
@@ -118,7 +119,7 @@ impl Ceremony {
             let arrivals = inbox.clone();
             let receive = move |_, from, body| arrivals.push(from, body);
             let (wire, connections) =
-                tcp::start(&context, &self.identity, &self.terms.0, listen, &addresses, receive);
+                tcp::start(&Steady::new(context), &self.identity, &self.terms.0, listen, &addresses, receive);
             let mut connections = std::pin::pin!(connections);
             let (mut deadline, mut ticks) = (Instant::now() + patience, tokio::time::interval(SPEAK_EVERY));
             let mut heard = BTreeSet::from([me]);

@@ -26,6 +26,7 @@ use super::queue::Budget;
 use super::{Lane, MAX_PEERS, Transport};
 use crate::Watch;
 use crate::committee::{peer_key, signing_key, validator_id};
+use crate::steady::Steady;
 
 /// Where a peer whose address is unknown is dialled in vain, until it dials us.
 const NOWHERE: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
@@ -35,7 +36,7 @@ pub(crate) type Addresses = BTreeMap<ValidatorId, Option<String>>;
 
 struct Tcp {
     /// Commonware bounds its queues by count, which lets a peer that reads slowly hold gigabytes.
-    lanes: Vec<(Mutex<lookup::Sender<PublicKey, runtime::Context>>, Budget)>,
+    lanes: Vec<(Mutex<lookup::Sender<PublicKey, Steady>>, Budget)>,
     keys: Mutex<BTreeMap<ValidatorId, PublicKey>>,
 }
 
@@ -50,7 +51,7 @@ pub(crate) fn runtime_config() -> runtime::Config {
 /// Starts listening, and returns the transport and a future that keeps it connected to `addresses`.
 /// The future ends only if the network does. Only peers with the same `namespace` can connect.
 pub(crate) fn start<'a, R>(
-    context: &runtime::Context,
+    context: &Steady,
     identity: &SecretKey,
     namespace: &[u8],
     listen: SocketAddr,
@@ -121,8 +122,8 @@ fn config(
 ) -> lookup::Config<
     commonware_stream::SakeCups<commonware_cryptography::ed25519::PrivateKey, ChaCha20Poly1305>,
 > {
-    // A validator that boots with a wrong clock must still connect. The handshake's fresh keys
-    // make a replay useless, so its timestamps only save work.
+    // Each side's timestamp is its own uptime (see `Steady`), so any must do. The handshake's
+    // fresh keys make a replay useless, and the timestamps would only have saved work.
     let any_clock = Duration::from_secs(100 * 365 * 24 * 3600);
     let sake = Sake {
         signer: signing_key(identity),

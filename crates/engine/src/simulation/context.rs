@@ -1,25 +1,21 @@
 //! A simulated machine's two faces: a [`Host`] for our code, and a runtime for Commonware's.
 
-use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, SystemTime};
 
-use commonware_runtime::signal::Signal;
-use commonware_runtime::telemetry::metrics::{Metric, Registered};
-use commonware_runtime::{
-    BlobVersion, Clock, Error, Handle, Metrics, Name, Spawner, Storage, Supervisor, deterministic,
-};
+use commonware_runtime::{BlobVersion, Clock, Error, Spawner, Storage, Supervisor, deterministic};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use rand::{RngExt, TryCryptoRng, TryRng};
+use rand::RngExt;
 use tollgate_protocol::Timestamp;
 
 use super::START;
 use super::disk::{Disk, OpenFile};
 use crate::Host;
+use crate::overlay::Overlay;
 
 /// One life of a machine. Once halted, it starts nothing, and its timers never fire.
 pub(super) struct SimulatedHost {
@@ -29,11 +25,7 @@ pub(super) struct SimulatedHost {
 }
 
 /// The deterministic runtime, with one machine's disk in place of its storage.
-pub(super) struct WithDisk {
-    pub inner: deterministic::Context,
-    pub disk: Disk,
-    pub host: Arc<dyn Host>,
-}
+pub(super) type WithDisk = Overlay<deterministic::Context, (Disk, Arc<SimulatedHost>)>;
 
 impl SimulatedHost {
     pub fn new(context: deterministic::Context, clock_error_ms: Arc<AtomicI64>) -> Arc<Self> {
@@ -92,12 +84,6 @@ impl Host for SimulatedHost {
     }
 }
 
-impl WithDisk {
-    fn map(self, change: impl FnOnce(deterministic::Context) -> deterministic::Context) -> Self {
-        Self { inner: change(self.inner), ..self }
-    }
-}
-
 impl Storage for WithDisk {
     type Blob = OpenFile;
 
@@ -107,77 +93,17 @@ impl Storage for WithDisk {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(OpenFile, u64, BlobVersion), Error> {
-        let (file, size) = self.disk.open(&self.host, partition, name).await?;
+        let (disk, host) = &self.own;
+        let (file, size) = disk.open(host.clone(), partition, name).await?;
         Ok((file, size, *versions.end()))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.disk.unlink(partition, name)
+        self.own.0.unlink(partition, name)
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.disk.scan(partition)
-    }
-}
-
-impl Supervisor for WithDisk {
-    fn name(&self) -> Name {
-        self.inner.name()
-    }
-
-    fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), disk: self.disk.clone(), host: self.host.clone() }
-    }
-
-    fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
-        self.map(|inner| inner.with_attribute(key, value))
-    }
-}
-
-impl Spawner for WithDisk {
-    fn shared(self, blocking: bool) -> Self {
-        self.map(|inner| inner.shared(blocking))
-    }
-
-    fn dedicated(self) -> Self {
-        self.map(Spawner::dedicated)
-    }
-
-    fn spawn<F, Fut, T>(self, task: F) -> Handle<T>
-    where
-        F: FnOnce(Self) -> Fut + Send + 'static,
-        Fut: Future<Output = T> + Send + 'static,
-        T: Send + 'static,
-    {
-        let Self { inner, disk, host } = self;
-        inner.spawn(|inner| task(Self { inner, disk, host }))
-    }
-
-    fn stop(
-        self,
-        value: i32,
-        timeout: Option<Duration>,
-    ) -> impl Future<Output = Result<(), Error>> + Send {
-        self.inner.stop(value, timeout)
-    }
-
-    fn stopped(&self) -> Signal {
-        self.inner.stopped()
-    }
-}
-
-impl Metrics for WithDisk {
-    fn register<N: Into<String>, H: Into<String>, M: Metric>(
-        &self,
-        name: N,
-        help: H,
-        metric: M,
-    ) -> Registered<M> {
-        self.inner.register(name, help, metric)
-    }
-
-    fn encode(&self) -> String {
-        self.inner.encode()
+        self.own.0.scan(partition)
     }
 }
 
@@ -207,21 +133,3 @@ impl governor::clock::Clock for WithDisk {
 }
 
 impl governor::clock::ReasonablyRealtime for WithDisk {}
-
-impl TryRng for WithDisk {
-    type Error = Infallible;
-
-    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
-        self.inner.try_next_u32()
-    }
-
-    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
-        self.inner.try_next_u64()
-    }
-
-    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
-        self.inner.try_fill_bytes(bytes)
-    }
-}
-
-impl TryCryptoRng for WithDisk {}

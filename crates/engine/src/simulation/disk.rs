@@ -127,7 +127,7 @@ impl Disk {
 
     pub(super) async fn open(
         &self,
-        host: &Arc<dyn Host>,
+        host: Arc<dyn Host>,
         partition: &str,
         name: &[u8],
     ) -> Result<(OpenFile, u64), Error> {
@@ -141,7 +141,7 @@ impl Disk {
             return Err(Error::BlobAlreadyOpen(partition.into(), format!("{name:?}")));
         }
         let size = file.lock().current.len() as u64;
-        let file = OpenFile { file, disk: self.clone(), host: host.clone() };
+        let file = OpenFile { file, disk: self.clone(), host };
         if is_new {
             file.sync().await?;
         }

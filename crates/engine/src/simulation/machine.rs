@@ -177,7 +177,7 @@ impl Boot {
             life.engine = Some(shared.clone());
         }
         let place = machine.0.place;
-        WithDisk { inner, disk: self.disk.clone(), host: self.host.clone() }.spawn(
+        WithDisk { inner, own: (self.disk.clone(), self.life.clone()) }.spawn(
             move |context| async move {
                 tokio::select! {
                     biased;

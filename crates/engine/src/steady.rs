@@ -1,0 +1,92 @@
+//! Commonware's Tokio runtime, with a clock that never steps.
+//!
+//! Commonware times its timeouts and rate limits by the wall clock. Set that back ten minutes, and
+//! a validator believes that it has used up ten minutes of every allowance, and falls silent.
+//! Nothing in Commonware needs the date, so it is given one that only ever ticks. Blocks take their
+//! time from the [`Host`](crate::Host).
+
+use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant, SystemTime};
+
+use commonware_runtime::tokio::Context;
+use commonware_runtime::{BlobVersion, Clock, Error, Network, Resolver, SinkOf, Storage, StreamOf};
+
+use crate::overlay::Overlay;
+
+/// Where the clock starts: far enough from 1970 for anything to be subtracted from it.
+const START: Duration = Duration::from_secs(1 << 30);
+
+pub(crate) type Steady = Overlay<Context, Instant>;
+
+impl Steady {
+    pub fn new(inner: Context) -> Self {
+        Self { inner, own: Instant::now() }
+    }
+}
+
+impl Clock for Steady {
+    fn current(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + START + self.own.elapsed()
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
+        self.inner.sleep(duration)
+    }
+
+    fn sleep_until(
+        &self,
+        deadline: SystemTime,
+    ) -> impl Future<Output = ()> + Send + 'static + use<> {
+        self.inner.sleep(deadline.duration_since(self.current()).unwrap_or_default())
+    }
+}
+
+impl governor::clock::Clock for Steady {
+    type Instant = SystemTime;
+
+    fn now(&self) -> SystemTime {
+        self.current()
+    }
+}
+
+impl governor::clock::ReasonablyRealtime for Steady {}
+
+impl Storage for Steady {
+    type Blob = <Context as Storage>::Blob;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
+        self.inner.open_versioned(partition, name, versions).await
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.inner.remove(partition, name).await
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        self.inner.scan(partition).await
+    }
+}
+
+impl Network for Steady {
+    type Listener = <Context as Network>::Listener;
+
+    async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
+        self.inner.bind(socket).await
+    }
+
+    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
+        self.inner.dial(socket).await
+    }
+}
+
+impl Resolver for Steady {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        self.inner.resolve(host).await
+    }
+}
