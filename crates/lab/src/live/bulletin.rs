@@ -15,7 +15,7 @@ use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Time for every host to be started, or to build its lines.
+/// Longer than the first host ever takes to decide anything.
 const PATIENCE: Duration = Duration::from_secs(900);
 const LONGEST_NOTICE: u64 = 1 << 30;
 
@@ -67,6 +67,20 @@ impl Bulletin {
         Ok(serde_json::from_slice(&self.read_bytes(name)?)?)
     }
 
+    /// Which of so many hosts have not pinned up their notice in time. Only the first host can tell.
+    pub fn absentees(
+        &self,
+        hosts: usize,
+        name: impl Fn(usize) -> String,
+        time: Duration,
+    ) -> Vec<usize> {
+        let (Self::Here(notices), deadline) = (self, Instant::now() + time) else {
+            return Vec::new();
+        };
+        let left = || deadline.saturating_duration_since(Instant::now());
+        (0..hosts).filter(|&host| notices.wait(&name(host), left()).is_none()).collect()
+    }
+
     /// The value that the first host works out, on every host.
     pub fn agree<T: Serialize + DeserializeOwned>(
         &self,
@@ -92,7 +106,9 @@ impl Bulletin {
     /// Waits for some bytes.
     pub fn read_bytes(&self, name: &str) -> anyhow::Result<Arc<Vec<u8>>> {
         match self {
-            Self::Here(notices) => notices.wait(name).with_context(|| format!("no word of {name}")),
+            Self::Here(notices) => {
+                notices.wait(name, PATIENCE).with_context(|| format!("no word of {name}"))
+            }
             Self::There(first) => ask(*first, name, &[]).map(Arc::new),
         }
     }
@@ -104,9 +120,9 @@ impl Notices {
         self.changed.notify_all();
     }
 
-    fn wait(&self, name: &str) -> Option<Arc<Vec<u8>>> {
+    fn wait(&self, name: &str, patience: Duration) -> Option<Arc<Vec<u8>>> {
         let mut pinned = self.pinned.lock();
-        self.changed.wait_while_for(&mut pinned, |pinned| !pinned.contains_key(name), PATIENCE);
+        self.changed.wait_while_for(&mut pinned, |pinned| !pinned.contains_key(name), patience);
         pinned.get(name).cloned()
     }
 
@@ -115,7 +131,7 @@ impl Notices {
         let name = String::from_utf8(receive(&mut stream)?).map_err(io::Error::other)?;
         let bytes = receive(&mut stream)?;
         if bytes.is_empty() {
-            return send(&mut stream, &self.wait(&name).ok_or(io::ErrorKind::TimedOut)?);
+            return send(&mut stream, &self.wait(&name, PATIENCE).ok_or(io::ErrorKind::TimedOut)?);
         }
         send(&mut stream, &[])?;
         self.pin(&name, bytes);

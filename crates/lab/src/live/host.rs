@@ -29,6 +29,9 @@ use crate::usage::Usage;
 /// Closed channels are forgotten in the end, so what they saved is read this often, in epochs.
 const READ_SAVED_EVERY: usize = 12;
 
+const TIME_TO_START: Duration = Duration::from_secs(600);
+const TIME_TO_FINISH: Duration = Duration::from_secs(180);
+
 /// All that a run's hosts saw.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Seen {
@@ -81,7 +84,7 @@ pub fn act(
     if let Err(error) = read_saved(&stage) {
         stage.note(Note::NotRun(format!("reading what users' channels saved: {error:#}")));
     }
-    meet(&stage, "read")?;
+    meet(&stage, "read", TIME_TO_FINISH)?;
     stage.bulletin.agree("swept", || stage.observer.sweep())?;
     let notes = stage.end();
     stage.progress.finish_and_clear();
@@ -89,9 +92,20 @@ pub fn act(
     if here > 0 {
         return hand_in(&stage, &notes).map(|()| None);
     }
+    stage.bulletin.post("notes of host 0", &())?;
     let mut seen = Seen { timetable, settled: stage.observer.settled().clone(), notes };
-    for host in 1..layout.hosts {
+    let lost = stage.bulletin.absentees(
+        layout.hosts,
+        |host| format!("notes of host {host}"),
+        TIME_TO_FINISH,
+    );
+    for host in (1..layout.hosts).filter(|host| !lost.contains(host)) {
         collect(&stage, host, &mut seen.notes)?;
+    }
+    if !lost.is_empty() {
+        // With receipts missing from the record, honest pay would look like overpayment.
+        seen.notes.push(Note::NotRun(format!("the promise checker: hosts {lost:?} were lost")));
+        return Ok(Some(seen));
     }
     let violations = stage.recorder.check(&stage.cast.network).context("cannot read the record")?;
     seen.notes.extend(violations.iter().map(|violation| Note::Violation(violation.to_string())));
@@ -101,7 +115,8 @@ pub fn act(
 /// Starts the validators once every host is ready, and the clock once they have made a block.
 fn set_up(stage: &Arc<Stage>) -> anyhow::Result<Timetable> {
     let Cast { scenario, all, .. } = &stage.cast;
-    meet(stage, "ready")?;
+    let absent = meet(stage, "ready", TIME_TO_START)?;
+    anyhow::ensure!(absent.is_empty(), "the hosts in places {absent:?} did not get ready");
     let founders = (0..scenario.size.settlement_nodes).map(Member::Validator);
     founders.filter_map(|it| stage.machine(it)).try_for_each(|machine| machine.release(stage))?;
     let zero = stage.bulletin.agree("dawn", || stage.observer.dawn())?;
@@ -122,11 +137,11 @@ fn set_up(stage: &Arc<Stage>) -> anyhow::Result<Timetable> {
     Ok(timetable)
 }
 
-/// Waits until every host has got this far.
-fn meet(stage: &Stage, point: &str) -> anyhow::Result<()> {
-    stage.bulletin.post(&format!("{point} on host {}", stage.layout.here), &())?;
-    let wait = |host| stage.bulletin.read::<()>(&format!("{point} on host {host}"));
-    stage.bulletin.agree(point, || (0..stage.layout.hosts).try_for_each(wait))
+/// Waits until every host has got this far, and returns those that did not in time.
+fn meet(stage: &Stage, point: &str, time: Duration) -> anyhow::Result<Vec<usize>> {
+    let name = |host| format!("{point} on host {host}");
+    stage.bulletin.post(&name(stage.layout.here), &())?;
+    stage.bulletin.agree(point, || Ok(stage.bulletin.absentees(stage.layout.hosts, name, time)))
 }
 
 /// Waits for a quiet epoch to settle, and for a second if honest relays' pay is still held.
