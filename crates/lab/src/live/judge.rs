@@ -279,6 +279,9 @@ impl<'a> Judge<'a> {
     }
 
     fn apply_waits(&self, histories: &mut Histories) {
+        // The ledger keeps the time of its fastest validator, so an epoch truly ends that much sooner.
+        let clocks = self.cast.all.validators.iter().map(|validator| validator.clock_error_s);
+        let lead_ms = (clocks.fold(0.0, f64::max) * 1e3).ceil() as u64;
         let relays = self.cast.relays_by_id();
         for settled in &self.seen.settled {
             let (summary, epoch) = (&settled.summary, self.epoch_of(settled.summary.end_ms));
@@ -286,7 +289,8 @@ impl<'a> Judge<'a> {
                 // A relay that is down just after an epoch is not waiting for the ledger.
                 let epochs = &mut histories[index].epochs;
                 if epochs[epoch].up && epochs.get(epoch + 1).is_none_or(|next| next.up) {
-                    let wait_s = self.wait_s(index, summary.epoch, summary.end_ms);
+                    let wait_s =
+                        self.wait_s(index, summary.epoch, Timestamp(summary.end_ms.0 - lead_ms));
                     epochs[epoch].payout_wait_s =
                         Some(wait_s.max(epochs[epoch].payout_wait_s.unwrap_or(0.0)));
                 }
