@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
-use tollgate_protocol::{Checkpoint, Endpoint, Network, Timestamp};
+use tollgate_protocol::{Checkpoint, Endpoint, Network, Timestamp, Transaction};
 
 use crate::clock::LedgerClock;
 use crate::{CallError, Direct};
@@ -96,6 +96,9 @@ impl Uplink {
         request: &Request,
         accept: impl Fn(Response) -> Option<T>,
     ) -> Result<T, CallError> {
+        // Claims are large, and when two validators are slow with them it is because all are busy.
+        let growth = if matches!(request, Request::Submit(Transaction::Claims(_))) { 2 } else { 1 };
+        let mut patience = self.patience;
         let (request, routes) = (Bytes::from(rpc::encode(request)), self.routes());
         let first = self.shared.favourite.load(Relaxed);
         let mut untried = (first..first + routes.len()).map(|place| place % routes.len());
@@ -112,7 +115,10 @@ impl Uplink {
                     Some(next) => next,
                     None => return Err(failure),
                 },
-                () = tokio::time::sleep(self.patience), if untried.len() > 0 => continue,
+                () = tokio::time::sleep(patience), if untried.len() > 0 => {
+                    patience = patience.saturating_mul(growth);
+                    continue;
+                }
             };
             match reply.and_then(|response| accept(response).ok_or(CallError::Forged)) {
                 Ok(answer) => {

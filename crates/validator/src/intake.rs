@@ -13,21 +13,20 @@ use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tollgate_protocol::rpc::{self, RpcError};
-use tollgate_protocol::{
-    Body, Checked, Digest, Line, Proof, PublicKey, Refusal, Role, Transaction, Verified, codec,
-};
+use tollgate_protocol::{Digest, Line, Proof, PublicKey, Refusal, Role, Transaction, codec};
 
 use crate::backlog::{Backlog, Ticket};
-use crate::batch::Batch;
 use crate::certifier::{Answer, Certifier};
 use crate::context::Context;
 use crate::lane::{Class, Kind, Lane, Sender, Waiting};
 use crate::limit::Limit;
 use crate::screen::screen;
+use crate::seal::{self, Offence, Sealed};
 use crate::spread::Spread;
 
 /// How long a forger stays in the slow lane after its last forgery.
 const SUSPICION: Duration = Duration::from_secs(60);
+const WARINESS: Duration = Duration::from_secs(3600);
 const MAX_SUSPECTS: usize = 1 << 16;
 
 /// Where a transaction's answer goes. Dropping it tells its senders to try again.
@@ -55,6 +54,10 @@ struct State {
     /// A stranger may be a relay or a NAT that speaks for many, who should not all pay for a few
     /// forgeries. One costs about 20 ms, so this much forgiveness costs a fifth of a core.
     forgiven: Limit<Sender>,
+    /// Checking who sent claims, singly and on arrival, costs as much as ten receipts in a batch,
+    /// and is wasted on every copy that went to another validator first. So a bonded sender's name
+    /// is taken on trust until the batch is checked, for as long as nobody abuses that.
+    wary_until: Duration,
     backlog: Backlog,
 }
 
@@ -71,9 +74,10 @@ impl Intake {
         certifier: Arc<Certifier>,
         workers: usize,
     ) -> Arc<Self> {
-        let (open, parked, suspects, backlog) = Default::default();
+        let (open, parked, suspects, wary_until, backlog) = Default::default();
         let (lanes, forgiven) = (Class::ALL.map(Lane::new), Limit::new(1, 10));
-        let state = Mutex::new(State { lanes, open, parked, suspects, forgiven, backlog });
+        let state =
+            Mutex::new(State { lanes, open, parked, suspects, forgiven, wary_until, backlog });
         let intake =
             Arc::new(Self { context, spread, certifier, state, arrivals: Default::default() });
         for class in Class::ALL {
@@ -109,15 +113,16 @@ impl Intake {
             }
             staked
         };
-        let sender = match staked {
-            // Otherwise anyone could use up a relay's turn, or get it suspected.
-            Some(_) if !self.is_authentic(&transaction) => {
+        let stranger = Sender::Stranger(from, Kind::of(&transaction));
+        let sender = staked.map_or(stranger, |(key, _)| Sender::Staked(key));
+        let mut waiting = Waiting::new(&transaction, encoded, digest, sender);
+        if staked.is_some() {
+            waiting.unproven = !self.is_wary();
+            if !waiting.unproven && !seal::is_authentic(&self.context.network, &transaction) {
                 return Err(RpcError::NotAdmitted(Refusal::BadSignature));
             }
-            Some((key, _)) => Sender::Staked(key),
-            None => Sender::Stranger(from, Kind::of(&transaction)),
-        };
-        let answer = self.enqueue(Waiting::new(&transaction, encoded, digest, sender))?;
+        }
+        let answer = self.enqueue(waiting)?;
         drop(transaction);
         self.wait(answer).await
     }
@@ -161,12 +166,8 @@ impl Intake {
         with(&mut self.state.lock().backlog)
     }
 
-    fn is_authentic(&self, transaction: &Transaction) -> bool {
-        match transaction {
-            Transaction::Claims(claims) => claims.verify(self.context.network.id()).is_ok(),
-            Transaction::Reports(reports) => reports.verify(self.context.network.id()).is_ok(),
-            _ => false,
-        }
+    fn is_wary(&self) -> bool {
+        self.context.now() < self.state.lock().wary_until
     }
 
     async fn wait(&self, answer: Awaited) -> Result<Proof, RpcError> {
@@ -235,35 +236,21 @@ impl Intake {
     /// Checks transactions, and spreads those that somebody really sent.
     async fn seal(&self, taken: Vec<Waiting>) {
         let (network, me) = (self.context.network.clone(), self.context.me);
-        let height = self.context.tip().height;
-        let (batch, admitted, offences) = (self.context.host)
-            .compute(move || {
-                let decode =
-                    |it: &Waiting| borsh::from_slice(&it.encoded).expect("it was encoded here");
-                let checked = Transaction::check_all(&network, taken.iter().map(decode).collect());
-                let (mut kept, mut admitted, mut offences) = (Vec::new(), Vec::new(), Vec::new());
-                for (checked, Waiting { encoded, sender, .. }) in checked.into_iter().zip(taken) {
-                    let verdict = judge(&checked);
-                    if verdict != Verdict::Clean {
-                        offences.push((sender, checked.digest, verdict));
-                    }
-                    if !matches!(verdict, Verdict::Refused(_)) {
-                        kept.push(encoded);
-                        admitted.push(checked);
-                    }
-                }
-                (Batch::new(me, height, &kept), admitted, offences)
-            })
-            .await;
+        let (height, wary) = (self.context.tip().height, self.is_wary());
+        let seal = move || seal::seal(&network, (me, height), taken, wary);
+        let Sealed { batch, admitted, offences } = self.context.host.compute(seal).await;
         if !admitted.is_empty() {
             self.spread.publish(batch, admitted);
         }
         let now = self.context.now();
         self.context.metrics.forgeries.inc_by(offences.len() as u64);
         let mut state = self.state.lock();
-        for (sender, digest, verdict) in offences {
-            state.suspect(sender, now);
-            if let Verdict::Refused(refusal) = verdict
+        for Offence { digest, culprit, refusal } in offences {
+            match culprit {
+                Some(sender) => state.suspect(sender, now),
+                None => state.wary_until = now + WARINESS,
+            }
+            if let Some(refusal) = refusal
                 && let Some(reply) = state.close(digest)
             {
                 reply.send(Err(refusal)).ok();
@@ -318,24 +305,5 @@ impl State {
 
     fn queued(&self) -> i64 {
         self.lanes.iter().map(Lane::len).sum::<usize>() as i64
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Verdict {
-    Clean,
-    /// Some of its receipts are forged, which must not sink the rest.
-    Tainted,
-    Refused(Refusal),
-}
-
-fn judge(checked: &Verified<Checked>) -> Verdict {
-    match &checked.body {
-        Err(refusal) => Verdict::Refused(*refusal),
-        Ok(Body::Claims { receipts, close, .. }) if receipts.iter().any(Option::is_none) => {
-            let worthless = close.is_empty() && receipts.iter().all(Option::is_none);
-            if worthless { Verdict::Refused(Refusal::BadSignature) } else { Verdict::Tainted }
-        }
-        Ok(_) => Verdict::Clean,
     }
 }

@@ -57,6 +57,8 @@ pub struct Waiting {
     pub ticket: Option<Ticket>,
     /// Its sender had nothing else in the lane.
     pub first: bool,
+    /// It names a bonded sender, whose signature has not been checked.
+    pub unproven: bool,
     /// It has waited once for a peer's batch, which is all that a liar gets.
     pub was_parked: bool,
 }
@@ -117,7 +119,8 @@ impl Waiting {
         sender: Sender,
     ) -> Self {
         let cost_us = cost_us(transaction);
-        Self { encoded, digest, cost_us, sender, ticket: None, first: false, was_parked: false }
+        let (ticket, first, unproven, was_parked) = Default::default();
+        Self { encoded, digest, cost_us, sender, ticket, first, unproven, was_parked }
     }
 }
 

@@ -46,6 +46,7 @@ mod post;
 mod queue;
 mod rpc;
 mod screen;
+mod seal;
 mod server;
 mod settled;
 mod snapshot;
