@@ -32,8 +32,7 @@ impl Application for Deputy {
         let Validator { context, spread, intake, .. } = &*validator;
         let max_liars = context.committee().max_faults();
         let drained = intake.backlog(|backlog| backlog.drained(max_liars, context.now()));
-        let (batches, carried) = spread.carry(spread.select(ancestors));
-        Payload { drained, batches, carried }.encode()
+        Payload { drained, batches: spread.select(ancestors) }.encode()
     }
 
     async fn verify(&self, block: &Block) -> bool {

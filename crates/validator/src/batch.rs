@@ -40,8 +40,6 @@ pub struct Payload {
     pub drained: Option<Epoch>,
     /// Executed in this order.
     pub batches: Vec<Entry>,
-    /// The leader's own batches in full, when they are not spread beforehand.
-    pub carried: Vec<Vec<u8>>,
 }
 
 impl Batch {
@@ -167,7 +165,7 @@ mod tests {
     fn a_block_that_names_too_much_is_refused_before_anything_is_fetched() {
         let named = |count| {
             let batches = vec![Entry { digest: Digest::ZERO, size: 1 << 20 }; count];
-            Payload::decode(&Payload { drained: None, batches, carried: Vec::new() }.encode())
+            Payload::decode(&Payload { drained: None, batches }.encode())
         };
         assert!(named(16).is_some());
         assert!(named(17).is_none());

@@ -130,11 +130,6 @@ impl<T> Pool<T> {
         self.pending.get(&digest).map(|pending| &pending.companion)
     }
 
-    /// The batch will travel inside this validator's own block.
-    pub fn mark_carried(&mut self, digest: Digest) {
-        self.pending.entry(digest).and_modify(|it| (it.durable, it.eager) = (true, true));
-    }
-
     pub fn is_being_written(&self, digest: Digest) -> bool {
         self.pending.get(&digest).is_some_and(|pending| !pending.durable)
     }

@@ -46,11 +46,6 @@ pub struct Spread {
     unwritten: Watch<Vec<Batch>>,
     fetches: Semaphore,
     lookahead: Mutex<Lookahead>,
-    /// The design to compare with, chosen by `TOLLGATE_BLOCK_BYTES`: nothing is spread, and each
-    /// leader carries up to this much of its own batches inside its block.
-    block_bytes: Option<usize>,
-    own: Mutex<BTreeMap<Digest, Bytes>>,
-    carried: Mutex<BTreeMap<Digest, Checks>>,
 }
 
 /// Batches that a peer sent along with one that was asked for. No block is known to name them, so
@@ -71,9 +66,6 @@ impl Spread {
             room: Notify::new(),
             unwritten: Watch::default(),
             lookahead: Mutex::default(),
-            block_bytes: std::env::var("TOLLGATE_BLOCK_BYTES").ok().and_then(|it| it.parse().ok()),
-            own: Mutex::default(),
-            carried: Mutex::default(),
             context,
             peers,
         });
@@ -104,12 +96,6 @@ impl Spread {
         let mut pool = self.pool.lock();
         if pool.companion(batch.digest).is_some() {
             return;
-        }
-        if self.block_bytes.is_some() {
-            pool.insert(&batch, false, now, std::future::ready(Arc::new(checked)).boxed().shared());
-            pool.mark_carried(batch.digest);
-            self.own.lock().insert(batch.digest, batch.bytes);
-            return self.context.engine.wake();
         }
         let eager = pool.may_hurry(&batch, &committee);
         pool.insert(&batch, eager, now, std::future::ready(Arc::new(checked)).boxed().shared());
@@ -151,7 +137,7 @@ impl Spread {
     /// Reminds peers of this validator's batches that are slow to be ordered.
     pub fn offer(&self) {
         let overdue = self.pool.lock().overdue(self.context.now());
-        if !overdue.is_empty() && self.block_bytes.is_none() {
+        if !overdue.is_empty() {
             self.context.send(&self.context.peers(), &Letter::Offer(overdue));
         }
     }
@@ -208,45 +194,8 @@ impl Spread {
         self.pool.lock().select(parent + 1, &named, &committee)
     }
 
-    /// Cuts a selection down to what a block can carry, and adds the batches themselves.
-    pub fn carry(&self, mut entries: Vec<Entry>) -> (Vec<Entry>, Vec<Vec<u8>>) {
-        let Some(limit) = self.block_bytes else { return (entries, Vec::new()) };
-        let (own, mut carried, mut size) = (self.own.lock(), Vec::new(), 0);
-        for bytes in entries.iter().map_while(|entry| own.get(&entry.digest)) {
-            size += bytes.len();
-            if size > limit && !carried.is_empty() {
-                break;
-            }
-            carried.push(bytes.to_vec());
-        }
-        entries.truncate(carried.len());
-        (entries, carried)
-    }
-
-    /// Starts on a block's own batches, so that they are checked while it is voted on.
-    fn unload(&self, payload: &Payload) -> Vec<Checks> {
-        let unload = |(entry, bytes): (&Entry, &Vec<u8>)| {
-            if let Some(own) = self.pool.lock().companion(entry.digest) {
-                return Some(own.clone());
-            }
-            let mut carried = self.carried.lock();
-            if let Some(started) = carried.get(&entry.digest) {
-                return Some(started.clone());
-            }
-            let batch = Batch::parse(bytes.clone().into()).filter(|it| it.entry() == *entry)?;
-            let checks = check(self.context.clone(), batch).boxed().shared();
-            self.context.spawn(checks.clone().map(drop));
-            carried.insert(entry.digest, checks.clone());
-            Some(checks)
-        };
-        payload.batches.iter().zip(&payload.carried).filter_map(unload).collect()
-    }
-
     /// Waits until every batch that a block names is durable, and says whether it may name them.
     pub async fn secure(&self, block: &Block, payload: &Payload) -> bool {
-        if self.block_bytes.is_some() {
-            return self.unload(payload).len() == payload.batches.len();
-        }
         let secure = async |entry: &Entry| {
             let stored = self.durable(entry.digest, block.proposer).await;
             stored.size == entry.size && Batch::is_live(stored.expires, block.height)
@@ -256,9 +205,6 @@ impl Spread {
 
     /// The transactions of a final block's batches, which are durable here on return.
     pub async fn gather(&self, block: &Block, payload: &Payload) -> Vec<Transactions> {
-        if self.block_bytes.is_some() {
-            return join_all(self.unload(payload)).await;
-        }
         let gather = async |entry: &Entry| loop {
             self.durable(entry.digest, block.proposer).await;
             let checks = self.pool.lock().companion(entry.digest).cloned();
@@ -280,8 +226,6 @@ impl Spread {
             for entry in named {
                 self.store.mark_executed(entry.digest);
                 pool.remove(entry.digest);
-                self.own.lock().remove(&entry.digest);
-                self.carried.lock().remove(&entry.digest);
             }
             pool.retain_peers(&committee);
             let expired = pool.expire(height);
