@@ -15,6 +15,8 @@ use tollgate_protocol::{Epoch, ValidatorId};
 
 /// A queue this slow for a sender's first transaction is congested.
 const CONGESTED: Duration = Duration::from_millis(250);
+/// For a proof to be certified and reach a relay, and its next claims to come back.
+const FOLLOW_UP: Duration = Duration::from_millis(800);
 /// How long a peer's word stands unless it is repeated.
 const WORD_LASTS: Duration = Duration::from_millis(1000);
 /// Longer than a relay waits for one validator.
@@ -36,7 +38,10 @@ pub struct Ticket {
 
 struct Closing {
     epoch: Epoch,
+    began: Duration,
     cutoff: Duration,
+    /// Congestion's stragglers get as long again as it lasted.
+    aftermath: Duration,
     /// When an honest validator was last surely behind.
     agreed: Duration,
     /// When each peer last said that it was.
@@ -57,6 +62,15 @@ impl Backlog {
             && now > ticket.arrived + CONGESTED
         {
             closing.cutoff = closing.cutoff.max(now);
+            closing.aftermath = now + (now - closing.began);
+        }
+    }
+
+    /// A block held a full transaction of claims. Its sender may have more, which it could not send
+    /// in time if this one was held up by congestion.
+    pub fn saw_full(&mut self, now: Duration) {
+        if let Some(closing) = self.closing.as_mut().filter(|closing| now < closing.aftermath) {
+            closing.cutoff = closing.cutoff.max(now + FOLLOW_UP);
         }
     }
 
@@ -71,7 +85,9 @@ impl Backlog {
             let cutoff = now + grace / 2;
             self.closing = epoch.map(|epoch| Closing {
                 epoch,
+                began: now,
                 cutoff,
+                aftermath: now,
                 agreed: cutoff,
                 peers: BTreeMap::new(),
             });
@@ -145,6 +161,20 @@ mod tests {
         assert_eq!(backlog.drained(1, ms(2000)), None);
         backlog.leave(late);
         assert_eq!(backlog.drained(1, ms(2000)), Some(EPOCH));
+    }
+
+    #[test]
+    fn a_big_relay_is_waited_for_after_congestion_and_cannot_hold_an_epoch_open_by_itself() {
+        let mut backlog = closing();
+        backlog.saw_full(ms(1500));
+        assert_eq!(backlog.drained(1, ms(1500)), Some(EPOCH));
+        backlog.served_first(Ticket { arrived: ms(0), serial: 0 }, ms(3000));
+        backlog.saw_full(ms(5900));
+        backlog.saw_full(ms(6100));
+        assert_eq!(
+            (backlog.drained(1, ms(6600)), backlog.drained(1, ms(6700))),
+            (None, Some(EPOCH))
+        );
     }
 
     #[test]

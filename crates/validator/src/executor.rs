@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tollgate_engine::{Block, Log, Stop};
 use tollgate_ledger::{Candidate, Event, Executed, Ledger};
-use tollgate_protocol::{Checkpoint, Digest, Epoch, Timestamp};
+use tollgate_protocol::{Body, Checkpoint, Digest, Epoch, Timestamp, Transaction};
 
 use crate::Validator;
 use crate::batch::Payload;
@@ -72,6 +72,8 @@ impl Executor {
         let backlog = payload.drained.is_none() || payload.drained != context::closing(&before);
         let (mut ledger, began) = (context.ledger.clone().write_owned().await, context.now());
         let Block { height, time, proposer, .. } = block;
+        let is_full = |it: &Body| matches!(it, Body::Claims { receipts, .. } if receipts.len() == Transaction::MAX_ITEMS);
+        let had_full = batches.iter().flat_map(|it| it.iter()).flat_map(|it| &it.body).any(is_full);
         let execute = move || {
             let transactions: Vec<_> = batches.iter().flat_map(|it| it.iter()).cloned().collect();
             let transactions = &*transactions;
@@ -83,9 +85,12 @@ impl Executor {
         let Executed { outcomes, tree, checkpoint, events } = executed;
         context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
 
+        if had_full {
+            intake.backlog(|backlog| backlog.saw_full(context.now()));
+        }
         let replies = intake.claim(outcomes.iter().map(|outcome| outcome.transaction));
         certifier.certify(&before, checkpoint, (outcomes, tree), replies);
-        let expired = spread.executed(height, &payload.batches).await;
+        let expired = spread.executed(height, &payload.batches);
         let lost = expired.iter().flat_map(|batch| batch.iter().map(|checked| checked.digest));
         drop(intake.claim(lost));
         for event in events {

@@ -13,7 +13,7 @@ use crate::batch::Batch;
 use crate::queue::FairQueue;
 
 /// A batch of this cost takes about as long to check as a full one of receipts.
-const BATCH_COST_US: u64 = 18_000;
+pub const BATCH_COST_US: u64 = 18_000;
 /// The least time between batches that are not full. Each costs every validator a sync.
 const LINGER: Duration = Duration::from_millis(20);
 /// The memory that a waiting transaction takes besides its own bytes, its request's included.
@@ -173,8 +173,9 @@ impl Lane {
     }
 }
 
-/// Roughly the microseconds that a transaction costs each validator.
-fn cost_us(transaction: &Transaction) -> u64 {
+/// Roughly the microseconds that a transaction costs each validator. It bounds a batch, so all
+/// validators must reckon it alike.
+pub fn cost_us(transaction: &Transaction) -> u64 {
     const SIGNATURE: usize = 7;
     const NOTE: usize = 200;
     const ITEM: usize = 4;

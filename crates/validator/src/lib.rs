@@ -33,6 +33,7 @@ mod disk;
 mod draws;
 mod executor;
 mod explorer;
+mod fetcher;
 mod intake;
 mod json;
 mod lane;

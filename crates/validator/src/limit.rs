@@ -1,7 +1,7 @@
 //! Rate limits for work that nobody pays for.
 //!
-//! Each source has an allowance, and all of them together a larger one. A source that is over its
-//! own takes nothing from the common one, so it cannot use up everybody else's.
+//! Each source has an allowance, and all of them together a larger one. When that is used up, each
+//! source keeps a hundredth of its own, so a few greedy ones cannot shut out the many who ask little.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 /// How far ahead of its rate anyone may run.
 const BURST: Duration = Duration::from_secs(5);
+const SCARCE_SHARE: u32 = 100;
 const MAX_SOURCES: usize = 1 << 16;
 
 pub struct Limit<Source> {
@@ -30,19 +31,23 @@ impl<Source: Ord> Limit<Source> {
         Self { each_per_s, all_per_s, debts }
     }
 
-    /// Charges a source for so many units, unless it or everyone is over the limit.
+    /// Charges a source for so many units, unless it is over its limit.
     pub fn allows(&self, source: Source, units: usize, now: Duration) -> bool {
         let mut debts = self.debts.lock();
         let own = debts.each.get(&source).copied().unwrap_or_default();
-        if own.max(debts.all) > now + BURST {
+        let scarce = debts.all > now + BURST;
+        if own > now + BURST {
             return false;
         }
         if debts.each.len() >= MAX_SOURCES {
             debts.each.clear();
         }
-        let after = |debt: Duration, rate| debt.max(now) + Duration::from_secs(units as u64) / rate;
-        debts.each.insert(source, after(own, self.each_per_s));
-        debts.all = after(debts.all, self.all_per_s);
+        let units = Duration::from_secs(units as u64);
+        let price = if scarce { SCARCE_SHARE } else { 1 };
+        debts.each.insert(source, own.max(now) + units * price / self.each_per_s);
+        if !scarce {
+            debts.all = debts.all.max(now) + units / self.all_per_s;
+        }
         true
     }
 }
@@ -59,6 +64,7 @@ mod tests {
         assert_eq!(granted(1, Duration::from_secs(1)), 10);
         assert_eq!(granted(2, Duration::from_secs(1)), 51);
         let crowd: usize = (3..100).map(|source| granted(source, Duration::from_secs(1))).sum();
-        assert!((100..=200).contains(&crowd), "{crowd}");
+        assert!((200..=300).contains(&crowd), "{crowd}");
+        assert_eq!(granted(100, Duration::from_secs(1)), 1);
     }
 }

@@ -1,7 +1,7 @@
 //! The batches that wait to be ordered, and who is known to hold them. It does no I/O.
 //!
-//! A leader names a batch only once a quorum has it on disk, so that its block is never held up by
-//! a download. An *eager* batch skips that wait: it is small and had an idle link to itself, so it
+//! A leader names a batch only once a quorum has it checked and on disk, so that its block is never
+//! held up. An *eager* batch skips that wait: it is small and had an idle link to itself, so it
 //! arrives before any block that names it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -38,12 +38,20 @@ pub struct Pool<T> {
     arrivals: u64,
 }
 
+/// What a batch needs here before it is ready to be named, in either order.
+#[derive(Clone, Copy)]
+pub enum Step {
+    Durable,
+    Checked,
+}
+
 struct Pending<T> {
     origin: ValidatorId,
     size: u32,
     expires: u64,
     eager: bool,
     durable: bool,
+    checked: bool,
     arrival: u64,
     arrived: Duration,
     offered: Duration,
@@ -99,13 +107,14 @@ impl<T> Pool<T> {
         for transaction in &contents {
             self.carriers.entry(*transaction).or_insert(batch.digest);
         }
-        let (durable, arrived, offered) = (false, now, now);
+        let (durable, checked, arrived, offered) = (false, false, now, now);
         let pending = Pending {
             origin,
             size,
             expires,
             eager,
             durable,
+            checked,
             arrival,
             arrived,
             offered,
@@ -120,9 +129,9 @@ impl<T> Pool<T> {
     /// the log is so busy that the transaction would be waiting anyway.
     pub fn carries(&self, transaction: Digest, committee: &Committee, now: Duration) -> bool {
         self.carriers.get(&transaction).is_some_and(|batch| {
-            let Pending { eager, arrived, .. } = self.pending[batch];
-            let may_spread = now < arrived + SPREADS_WITHIN && self.bytes() >= UNSPREAD_BYTES;
-            eager || may_spread || self.is_spread(*batch, committee)
+            let it = &self.pending[batch];
+            (it.is_ready() && (it.eager || self.is_spread(*batch, committee)))
+                || (now < it.arrived + SPREADS_WITHIN && self.bytes() >= UNSPREAD_BYTES)
         })
     }
 
@@ -134,11 +143,19 @@ impl<T> Pool<T> {
         self.pending.get(&digest).is_some_and(|pending| !pending.durable)
     }
 
-    /// The batch is on this validator's disk. Returns whether others wait to hear it.
-    pub fn mark_durable(&mut self, digest: Digest) -> bool {
+    /// Whether the batch is durable and sound here, if it is in the pool.
+    pub fn is_ready(&self, digest: Digest) -> Option<bool> {
+        self.pending.get(&digest).map(Pending::is_ready)
+    }
+
+    /// Returns whether the batch is now ready, and others wait to hear it.
+    pub fn mark(&mut self, digest: Digest, step: Step) -> bool {
         self.pending.get_mut(&digest).is_some_and(|pending| {
-            pending.durable = true;
-            !pending.eager
+            match step {
+                Step::Durable => pending.durable = true,
+                Step::Checked => pending.checked = true,
+            }
+            pending.is_ready() && !pending.eager
         })
     }
 
@@ -164,7 +181,7 @@ impl<T> Pool<T> {
         committee: &Committee,
     ) -> Vec<Entry> {
         let mut ready: Vec<_> = (self.pending.iter())
-            .filter(|(digest, it)| it.durable && !named.contains(digest))
+            .filter(|(digest, it)| it.is_ready() && !named.contains(digest))
             .filter(|(_, it)| Batch::is_live(it.expires, height))
             .filter(|(digest, it)| it.eager || self.is_spread(**digest, committee))
             .map(|(digest, it)| {
@@ -252,6 +269,12 @@ impl<T> Pool<T> {
     }
 }
 
+impl<T> Pending<T> {
+    fn is_ready(&self) -> bool {
+        self.durable && self.checked
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::SecretKey;
@@ -275,7 +298,8 @@ mod tests {
             let batch = Batch::new(self.ids[origin], 0, &[serial, vec![0; size]]);
             holders.iter().for_each(|peer| self.pool.mark_held(self.ids[*peer], batch.digest));
             self.pool.insert(&batch, eager, Duration::ZERO, ());
-            self.pool.mark_durable(batch.digest);
+            self.pool.mark(batch.digest, Step::Durable);
+            self.pool.mark(batch.digest, Step::Checked);
             batch.digest
         }
 

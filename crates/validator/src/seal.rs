@@ -5,7 +5,7 @@ use tollgate_protocol::{
 };
 
 use crate::batch::Batch;
-use crate::lane::{Sender, Waiting};
+use crate::lane::{self, Sender, Waiting};
 
 pub struct Sealed {
     pub batch: Batch,
@@ -54,6 +54,16 @@ pub fn seal(
         offences.extend(offence);
     }
     Sealed { batch: Batch::new(origin, height, &kept), admitted, offences }
+}
+
+/// Checks another validator's batch. It is sound if [`seal`] could have made it: it is no more work
+/// than a lane gives at once, and has no transaction that would have been refused.
+pub fn open(network: &Network, batch: &Batch) -> Option<Vec<Verified<Checked>>> {
+    let transactions = batch.transactions();
+    let before_last: u64 = transactions.iter().rev().skip(1).map(lane::cost_us).sum();
+    let checked = (before_last < lane::BATCH_COST_US)
+        .then(|| Transaction::check_all(network, transactions))?;
+    checked.iter().all(|checked| checked.body.is_ok()).then_some(checked)
 }
 
 /// Whether claims or reports were signed by the key that they name.
@@ -113,9 +123,15 @@ mod tests {
             let Sealed { batch, offences, .. } =
                 seal(network, (ValidatorId([0; 32]), 0), taken, wary);
             assert_eq!(batch.contents(), passing);
+            assert_eq!(open(network, &batch).unwrap().len(), 2);
             let verdicts: Vec<_> =
                 offences.iter().map(|it| (it.culprit, it.refusal.is_some())).collect();
             assert_eq!(verdicts, [(None, true), (Some(sender), true), (Some(sender), false)]);
         }
+
+        let made_of =
+            |it: Waiting, count| Batch::new(ValidatorId([0; 32]), 0, &vec![it.encoded; count]);
+        assert!(open(network, &made_of(waiting(NetworkId([0; 32]), vec![good]), 1)).is_none());
+        assert!(open(network, &made_of(waiting(network.id(), vec![good; 1024]), 4)).is_none());
     }
 }

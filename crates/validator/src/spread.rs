@@ -1,73 +1,79 @@
 //! Getting batches to every validator, checked and on disk, by the time a block names them.
 //!
-//! A batch's signatures are checked as soon as it arrives, on as many threads as there are, so that
-//! executing its block is only bookkeeping. Its origin checked them before admitting them, and does
-//! not do so again.
+//! A batch's signatures are checked as soon as it arrives, so that executing its block is only
+//! bookkeeping. Its origin checked them before admitting them, and does not do so again. Nobody says
+//! that it holds a batch, names it or votes for it before finding it [sound](crate::seal::open). So
+//! a liar's forgeries never reach the log, where everyone would have to wait for them.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, Shared, join_all};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, OnceCell, Semaphore};
 use tollgate_engine::{Block, Watch};
-use tollgate_protocol::{Checked, Digest, Transaction, ValidatorId, Verified, codec};
+use tollgate_protocol::{Checked, Digest, ValidatorId, Verified, codec};
 
 use crate::batch::{Batch, Entry, Payload};
 use crate::context::Context;
-use crate::letter::{CHUNK_BYTES, Letter, Want};
+use crate::fetcher::Fetcher;
+use crate::letter::{CHUNK_BYTES, Letter};
 use crate::peers::Peers;
-use crate::pool::Pool;
-use crate::store::Store;
+use crate::pool::{Pool, Step};
+use crate::seal;
+use crate::store::{Store, Stored};
 
 /// How long a batch that a block names gets to arrive by itself.
 const STRAGGLER: Duration = Duration::from_millis(50);
-/// How long one peer gets before the next is asked as well.
-const HEDGE: Duration = Duration::from_millis(700);
-const FETCHES_AT_ONCE: usize = 16;
-const LOOKAHEAD_BYTES: usize = 16 << 20;
+/// How long an origin's batches are ignored after one that no honest validator would have made.
+const SHUN_FOR: Duration = Duration::from_secs(60);
+/// The work that a lying leader can cause with one block, before the first unsound batch ends it.
+const STRAYS_AT_ONCE: usize = 8;
+const REMEMBERED_STRAYS: usize = 64;
 
 /// A batch's transactions, ready for the ledger.
 pub type Transactions = Arc<Vec<Verified<Checked>>>;
-type Checks = Shared<BoxFuture<'static, Transactions>>;
+/// Filled by whoever needs it first. `None` is an unsound batch.
+type Checks = Arc<OnceCell<Option<Transactions>>>;
 
 pub struct Spread {
     context: Arc<Context>,
-    peers: Arc<Peers>,
+    fetcher: Fetcher,
     store: Arc<Store>,
     pool: Mutex<Pool<Checks>>,
+    /// Batches that a block named before their origin's letter came.
+    strays: Mutex<BTreeMap<Digest, Checks>>,
+    /// The engine admits only so many peers, so this is bounded.
+    origins: Mutex<BTreeMap<ValidatorId, Origin>>,
+    threads_per_origin: usize,
     /// Woken when this validator's window may have opened.
     room: Notify,
     /// Its watchers are also woken when a write is done.
     unwritten: Watch<Vec<Batch>>,
-    fetches: Semaphore,
-    lookahead: Mutex<Lookahead>,
 }
 
-/// Batches that a peer sent along with one that was asked for. No block is known to name them, so
-/// they stay off the disk.
-#[derive(Default)]
-struct Lookahead {
-    batches: BTreeMap<Digest, Batch>,
-    oldest_first: VecDeque<Entry>,
-    bytes: usize,
+#[derive(Clone)]
+struct Origin {
+    /// One origin's costly batches queue here, and not in front of everyone else's.
+    threads: Arc<Semaphore>,
+    shunned_until: Duration,
 }
 
 impl Spread {
     pub fn start(context: Arc<Context>, peers: Arc<Peers>, store: Store) -> Arc<Self> {
         let spread = Arc::new(Self {
-            pool: Mutex::new(Pool::new(context.me)),
+            fetcher: Fetcher::new(context.clone(), peers),
             store: Arc::new(store),
-            fetches: Semaphore::new(FETCHES_AT_ONCE),
+            pool: Mutex::new(Pool::new(context.me)),
+            strays: Mutex::default(),
+            origins: Mutex::default(),
+            threads_per_origin: context.workers.available_permits().div_ceil(2),
             room: Notify::new(),
             unwritten: Watch::default(),
-            lookahead: Mutex::default(),
             context,
-            peers,
         });
         spread.context.spawn(spread.clone().write());
         spread
@@ -98,7 +104,8 @@ impl Spread {
             return;
         }
         let eager = pool.may_hurry(&batch, &committee);
-        pool.insert(&batch, eager, now, std::future::ready(Arc::new(checked)).boxed().shared());
+        pool.insert(&batch, eager, now, Arc::new(Some(Arc::new(checked)).into()));
+        pool.mark(batch.digest, Step::Checked);
         drop(pool);
         let letter = Letter::Batch { eager, bytes: batch.bytes.to_vec() };
         self.context.send(&self.context.peers(), &letter);
@@ -106,22 +113,36 @@ impl Spread {
     }
 
     /// Takes a batch from its origin.
-    pub fn receive(&self, from: ValidatorId, eager: bool, bytes: Bytes) {
-        let Some(batch) = Batch::parse(bytes).filter(|batch| batch.origin == from) else { return };
+    pub fn receive(self: &Arc<Self>, from: ValidatorId, eager: bool, bytes: Bytes) {
         let (height, now) = (self.context.tip().height, self.context.now());
+        let Origin { threads, shunned_until } = self.origin(from, |origin| origin.clone());
+        let Some(batch) = Batch::parse(bytes).filter(|batch| batch.origin == from) else { return };
         let mut pool = self.pool.lock();
-        if !Batch::is_live(batch.expires, height + 1)
+        if now < shunned_until
+            || !Batch::is_live(batch.expires, height + 1)
             || !pool.accepts(from)
             || pool.companion(batch.digest).is_some()
             || self.store.get(batch.digest).is_some_and(|stored| stored.executed)
         {
             return;
         }
-        let checks = check(self.context.clone(), batch.clone()).boxed().shared();
+        let checks = self.strays.lock().remove(&batch.digest).unwrap_or_default();
         pool.insert(&batch, eager, now, checks.clone());
         drop(pool);
-        self.context.spawn(checks.map(drop));
-        self.unwritten.update(|unwritten| unwritten.push(batch));
+        self.unwritten.update(|unwritten| unwritten.push(batch.clone()));
+        let (this, digest) = (self.clone(), batch.digest);
+        self.context.spawn(async move {
+            let _thread = threads.acquire().await;
+            let shunned = this.origin(from, |origin| this.context.now() < origin.shunned_until);
+            if !shunned && checks.get_or_init(|| this.check(batch)).await.is_some() {
+                return this.advance(vec![digest], Step::Checked);
+            }
+            this.pool.lock().remove(digest);
+            if !shunned {
+                tracing::warn!(validator = %from, "a validator sent a batch of forgeries");
+                this.origin(from, |origin| origin.shunned_until = this.context.now() + SHUN_FOR);
+            }
+        });
     }
 
     pub fn held(&self, from: ValidatorId, digests: &[Digest]) {
@@ -147,11 +168,12 @@ impl Spread {
         self.held(from, &digests);
         let (mut held, mut missing) = (Vec::new(), Vec::new());
         for digest in digests {
-            let pooled = self.pool.lock().companion(digest).is_some();
-            match self.store.get(digest) {
-                Some(stored) if pooled || stored.executed => held.push(digest),
-                None if pooled => {}
-                _ => missing.push(digest),
+            let executed = self.store.get(digest).is_some_and(|stored| stored.executed);
+            match self.pool.lock().is_ready(digest) {
+                Some(true) => held.push(digest),
+                None if executed => held.push(digest),
+                None => missing.push(digest),
+                Some(false) => {}
             }
         }
         if !held.is_empty() {
@@ -178,7 +200,7 @@ impl Spread {
         }
     }
 
-    /// Answers [`Want::Batches`].
+    /// Answers [`Want::Batches`](crate::letter::Want::Batches).
     pub async fn serve(&self, digest: Digest) -> Option<Vec<u8>> {
         let run = self.read(digest, CHUNK_BYTES / 2).await;
         let run: Vec<&[u8]> = run.iter().map(|batch| &*batch.bytes).collect();
@@ -196,36 +218,31 @@ impl Spread {
 
     /// Waits until every batch that a block names is durable, and says whether it may name them.
     pub async fn secure(&self, block: &Block, payload: &Payload) -> bool {
-        let secure = async |entry: &Entry| {
+        let fits = async |entry: &Entry| {
             let stored = self.durable(entry.digest, block.proposer).await;
             stored.size == entry.size && Batch::is_live(stored.expires, block.height)
         };
-        join_all(payload.batches.iter().map(secure)).await.into_iter().all(|fits| fits)
+        let sound = async |entry: Entry| self.open(entry.digest, block.proposer).await.is_some();
+        let verdicts = stream::iter(payload.batches.clone()).map(sound);
+        join_all(payload.batches.iter().map(fits)).await.into_iter().all(|fits| fits)
+            && verdicts.buffer_unordered(STRAYS_AT_ONCE).all(std::future::ready).await
     }
 
     /// The transactions of a final block's batches, which are durable here on return.
     pub async fn gather(&self, block: &Block, payload: &Payload) -> Vec<Transactions> {
-        let gather = async |entry: &Entry| loop {
-            self.durable(entry.digest, block.proposer).await;
-            let checks = self.pool.lock().companion(entry.digest).cloned();
-            if let Some(checks) = checks {
-                return checks.await;
-            }
-            if let Some(batch) = self.read(entry.digest, 0).await.pop() {
-                return check(self.context.clone(), batch).await;
-            }
-        };
-        join_all(payload.batches.iter().map(gather)).await
+        let opened = payload.batches.iter().map(|entry| self.open(entry.digest, block.proposer));
+        join_all(opened).await.into_iter().flatten().collect()
     }
 
     /// Forgets a block's batches, and returns those that have now expired without being ordered.
-    pub async fn executed(&self, height: u64, named: &[Entry]) -> Vec<Transactions> {
+    pub fn executed(&self, height: u64, named: &[Entry]) -> Vec<Transactions> {
         let committee = self.context.committee();
         let expired = {
             let mut pool = self.pool.lock();
             for entry in named {
                 self.store.mark_executed(entry.digest);
                 pool.remove(entry.digest);
+                self.strays.lock().remove(&entry.digest);
             }
             pool.retain_peers(&committee);
             let expired = pool.expire(height);
@@ -233,7 +250,7 @@ impl Spread {
             expired
         };
         self.room.notify_waiters();
-        join_all(expired).await
+        expired.iter().filter_map(|checks| checks.get()?.clone()).collect()
     }
 
     pub async fn prune(&self, height: u64) {
@@ -251,18 +268,55 @@ impl Spread {
         loop {
             self.unwritten.until(|unwritten| !unwritten.is_empty()).await;
             let (batches, store) = (self.unwritten.update(std::mem::take), self.store.clone());
-            let mut digests: Vec<_> = batches.iter().map(|batch| batch.digest).collect();
+            let digests = batches.iter().map(|batch| batch.digest).collect();
             self.context.host.compute(move || store.put(&batches)).await;
-            digests.retain(|digest| self.pool.lock().mark_durable(*digest));
-            if !digests.is_empty() {
-                self.context.send(&self.context.peers(), &Letter::Held(digests));
-            }
             self.unwritten.update(|_| ());
-            self.context.engine.wake();
+            self.advance(digests, Step::Durable);
         }
     }
 
-    async fn durable(&self, digest: Digest, proposer: ValidatorId) -> crate::store::Stored {
+    /// Tells the others, and the engine, of batches that this step has made ready.
+    fn advance(&self, mut digests: Vec<Digest>, step: Step) {
+        digests.retain(|digest| self.pool.lock().mark(*digest, step));
+        if !digests.is_empty() {
+            self.context.send(&self.context.peers(), &Letter::Held(digests));
+        }
+        self.context.engine.wake();
+    }
+
+    fn origin<R>(&self, id: ValidatorId, with: impl FnOnce(&mut Origin) -> R) -> R {
+        let threads = || Arc::new(Semaphore::new(self.threads_per_origin));
+        let new = || Origin { threads: threads(), shunned_until: Duration::ZERO };
+        with(self.origins.lock().entry(id).or_insert_with(new))
+    }
+
+    /// A batch that a block names, once it is durable, unless it is unsound.
+    async fn open(&self, digest: Digest, proposer: ValidatorId) -> Option<Transactions> {
+        self.durable(digest, proposer).await;
+        let pooled = self.pool.lock().companion(digest).cloned();
+        let checks = pooled.unwrap_or_else(|| {
+            let mut strays = self.strays.lock();
+            if strays.len() >= REMEMBERED_STRAYS && !strays.contains_key(&digest) {
+                strays.pop_first();
+            }
+            strays.entry(digest).or_default().clone()
+        });
+        let check = async || loop {
+            match self.read(digest, 0).await.pop() {
+                Some(batch) => return self.check(batch).await,
+                None => self.durable(digest, proposer).await,
+            };
+        };
+        checks.get_or_init(check).await.clone()
+    }
+
+    async fn check(&self, batch: Batch) -> Option<Transactions> {
+        let (_worker, network) =
+            (self.context.workers.acquire().await, self.context.network.clone());
+        self.context.host.compute(move || seal::open(&network, &batch).map(Arc::new)).await
+    }
+
+    async fn durable(&self, digest: Digest, proposer: ValidatorId) -> Stored {
         let obtain = async {
             let batch = self.obtain(digest, proposer).await;
             self.unwritten.update(|unwritten| unwritten.push(batch));
@@ -276,73 +330,17 @@ impl Spread {
     }
 
     async fn obtain(&self, digest: Digest, proposer: ValidatorId) -> Batch {
-        let early = || self.lookahead.lock().batches.get(&digest).cloned();
+        // No letter is on its way with an old block's batches.
         let mut wait = self.context.engine.status().caught_up;
         loop {
-            if let Some(batch) = early() {
-                return batch;
-            }
             if std::mem::replace(&mut wait, true) {
                 self.context.host.sleep(STRAGGLER).await;
             }
-            if self.pool.lock().is_being_written(digest) {
-                continue;
-            }
-            let _turn = self.fetches.acquire().await;
-            let fetched = match early() {
-                None => self.fetch(digest, proposer).await,
-                found => found,
-            };
-            if let Some(batch) = fetched {
-                self.context.metrics.fetched_batches.inc();
+            if !self.pool.lock().is_being_written(digest)
+                && let Some(batch) = self.fetcher.fetch(digest, proposer).await
+            {
                 return batch;
             }
         }
     }
-
-    /// Asks the leader that named the batch, and then everyone else.
-    async fn fetch(&self, digest: Digest, proposer: ValidatorId) -> Option<Batch> {
-        let mut peers = self.peers.shuffled();
-        peers.sort_by_key(|peer| *peer != proposer);
-        let (mut untried, mut asked) = (peers.into_iter(), FuturesUnordered::new());
-        loop {
-            asked.extend(untried.next().map(|peer| self.peers.ask(peer, Want::Batches(digest))));
-            let Some(answer) = self.context.host.within(HEDGE, asked.next()).await else {
-                continue;
-            };
-            let Some(answer) = answer? else { continue };
-            let run: Vec<Vec<u8>> = codec::decode(&answer, answer.len()).unwrap_or_default();
-            let mut run = run.into_iter().filter_map(|bytes| Batch::parse(bytes.into()));
-            if let Some(batch) = run.next().filter(|batch| batch.digest == digest) {
-                let mut lookahead = self.lookahead.lock();
-                run.for_each(|later| lookahead.insert(later));
-                return Some(batch);
-            }
-        }
-    }
-}
-
-impl Lookahead {
-    /// What an entry costs besides its bytes.
-    const OVERHEAD_BYTES: usize = 256;
-
-    fn insert(&mut self, batch: Batch) {
-        let entry = batch.entry();
-        if self.batches.insert(entry.digest, batch).is_none() {
-            self.oldest_first.push_back(entry);
-            self.bytes += entry.size as usize + Self::OVERHEAD_BYTES;
-        }
-        while self.bytes > LOOKAHEAD_BYTES
-            && let Some(oldest) = self.oldest_first.pop_front()
-        {
-            self.batches.remove(&oldest.digest);
-            self.bytes -= oldest.size as usize + Self::OVERHEAD_BYTES;
-        }
-    }
-}
-
-async fn check(context: Arc<Context>, batch: Batch) -> Transactions {
-    let (_worker, network) = (context.workers.acquire().await, context.network.clone());
-    let check = move || Arc::new(Transaction::check_all(&network, batch.transactions()));
-    context.host.compute(check).await
 }
