@@ -8,9 +8,11 @@ use bytes::Bytes;
 use tollgate_engine::{Application, Block, Subject};
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::{
-    Action, Contact, Descriptor, Digest, Discover, Epoch, Knock, Purpose, Role, Signed,
+    Action, Claims, Contact, Descriptor, Digest, Discover, Epoch, Knock, NetworkId, Purpose, Role,
+    Signed, Transaction, codec,
 };
 use tollgate_validator::Hooks;
+use tollgate_validator::wire::{Batch, Letter};
 
 use crate::rig::{Rig, eventually};
 
@@ -116,6 +118,27 @@ async fn users_still_find_a_relay_after_every_validator_restarts() {
     let listings =
         eventually("a listing", async || rig.through(0).listings(&request).await.ok()).await;
     assert_eq!(listings[0].descriptor, descriptor);
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_validator_that_spreads_forgeries_gets_none_into_the_log() {
+    let rig = Rig::started(60_000).await;
+    let channel = rig.open_channel().await;
+    assert_eq!(rig.saved(1, &channel).await, Some(0));
+    let (logged, liar) = (rig.metric(1, "transactions_total").await, rig.validator(0));
+    let status = liar.status();
+    for total in 0..100 {
+        let claims = Claims { receipts: vec![rig.receipt(&channel, total)], close: Vec::new() };
+        let forged = Transaction::Claims(Signed::new(NetworkId([0; 32]), &rig.relay, claims));
+        let bytes = Batch::new(status.id, status.height, &[codec::encode(&forged)]).bytes.into();
+        liar.engine().send(&status.committee, Letter::Batch { eager: true, bytes }.encode());
+    }
+    for total in [200, 300] {
+        let claims = rig.claims(&rig.relay, vec![rig.receipt(&channel, total)]);
+        rig.through(1).submit(claims).await.unwrap();
+    }
+    assert_eq!(rig.metric(1, "transactions_total").await, logged + 2);
     rig.finish().await;
 }
 

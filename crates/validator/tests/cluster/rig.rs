@@ -16,7 +16,7 @@ use tollgate_protocol::{
     SecretKey, Signed, Spend, Transaction,
 };
 use tollgate_uplink::{Answer, CallError, Uplink};
-use tollgate_validator::{Config, Handle, Hooks};
+use tollgate_validator::{Config, Handle, Hooks, Validator};
 
 /// Far longer than anything takes, even on a loaded machine.
 const GIVE_UP: Duration = Duration::from_secs(120);
@@ -110,6 +110,10 @@ impl Rig {
 
     pub async fn finish(self) {
         futures::future::join_all(self.running.into_iter().flatten().map(Handle::stop)).await;
+    }
+
+    pub fn validator(&self, validator: usize) -> &Validator {
+        self.running[validator].as_ref().unwrap().validator()
     }
 
     pub fn data(&self, validator: usize) -> PathBuf {
