@@ -138,6 +138,11 @@ document! {
 
 impl Statement for Claims {
     const DOMAIN: &'static str = "tollgate/claims/1";
+
+    /// Only a digest: Ed25519's own hash is several times slower over a hundred kilobytes.
+    fn message(&self, network: NetworkId) -> Vec<u8> {
+        crate::codec::encode(&(network, Digest::of(Self::DOMAIN, self)))
+    }
 }
 
 impl Statement for Order {
