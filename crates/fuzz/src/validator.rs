@@ -18,9 +18,7 @@ pub fn letter(bytes: &[u8]) {
 pub fn letters() -> Vec<Vec<u8>> {
     let transactions: Vec<_> = ledger::sample().sent.iter().step_by(5).map(codec::encode).collect();
     let batch = Batch::new(ValidatorId([1; 32]), 7, &transactions);
-    let payload =
-        Payload { drained: Some(Epoch(1)), batches: vec![batch.entry()], ..Payload::default() }
-            .encode();
+    let payload = Payload { drained: Some(Epoch(1)), batches: vec![batch.entry()] }.encode();
     let letters = [
         Letter::Batch { eager: true, bytes: batch.bytes.into() },
         Letter::Held(vec![Digest::ZERO]),
