@@ -62,7 +62,17 @@ have been half price. **A fast start cannot be lent; it has to be bought.** So t
 
     window = max(fee, min(paid / 4, one second of the link)) + paid / 32
 
-LOSSY_FEE
+Both sizes were then measured on 50 Mbit/s at 150 ms with 1% loss each way, on a new channel, in turns with
+the same transport unmetered (`OPEN_FEE=262144 scripts/relay-bench lossy`; five runs each, in Mbit/s):
+
+| First window | 60 MB, metered | unmetered | 5 MB, metered | unmetered |
+| --- | --- | --- | --- | --- |
+| 256 KiB | 30.4-32.1 | 35.2-35.9 | 9.2-10.0 | 12.9-16.3 |
+| **1 MiB** | 32.5-35.3 | 34.1-35.9 | 12.6-13.8 | 12.3-14.4 |
+
+The small window misses the target of 0.9 (0.87 for the long download, 0.68 for the short). The large one
+cannot be told from no meter on the short download, and gets 0.96 on the long. Its price is that a user who
+moves 100 kB on a channel has paid for ten times that, so clients keep their channels.
 
 The pipe is a second of the link and not a measured round trip, since a client can make its round trip
 as long as it likes.
