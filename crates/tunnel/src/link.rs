@@ -36,6 +36,7 @@ impl Link {
     const CONNECTION_WINDOW: u32 = 128 << 20;
     const LARGEST_FRAME: u32 = 256 << 10;
     const UNSENT_BYTES: u32 = 64 << 10;
+    const READ_BYTES: usize = 64 << 10;
 
     /// Reaches a relay.
     pub async fn connect(contact: &Contact, source: Option<IpAddr>) -> Result<Self, TunnelError> {
@@ -153,6 +154,8 @@ impl Link {
         pin: Digest,
         knock: Knock,
     ) -> Result<Self, TunnelError> {
+        // TLS asks for a few kilobytes at a time, and each asking would be a system call.
+        let transport = tokio::io::BufReader::with_capacity(Self::READ_BYTES, transport);
         let handshake = timeout(Self::PATIENCE, tls::connect_to_relay(transport, pin, knock));
         let (stream, binding) = handshake.await.map_err(|_| TunnelError::Silent)??;
         let (requests, connection) = h2::client::Builder::new()

@@ -29,6 +29,7 @@ pub struct Payer {
     /// When the oldest and the newest of the unsigned bytes were counted.
     counted: Option<(Instant, Instant)>,
     urgent: bool,
+    last_paid: Option<Instant>,
 }
 
 /// How much of a channel has been used.
@@ -48,7 +49,8 @@ impl ChannelUse {
 }
 
 impl Payer {
-    /// A pause this long is taken for the end of a transfer.
+    /// A pause this long is taken for the end of a transfer. It also spaces small payments, of
+    /// which a relay will check only fifty a second.
     const PAUSE: Duration = Duration::from_millis(40);
     /// The most time's worth of traffic that a relay loses when a client vanishes.
     const LONGEST_WAIT: Duration = Duration::from_millis(250);
@@ -87,13 +89,17 @@ impl Payer {
         let more = total.checked_sub(self.forwarded).filter(|_| total <= self.sent);
         self.count(more.ok_or(TunnelError::FalseAcknowledgement)?, now);
         self.forwarded = total;
-        // The relay has already waited to gather these.
-        self.hurry();
         Ok(())
     }
 
-    /// Makes whatever is owed due at once, because a stream or the session is ending.
+    /// Makes whatever is owed due at once, because the session or a channel is ending.
     pub fn hurry(&mut self) {
+        self.last_paid = None;
+        self.handle_end();
+    }
+
+    /// A stream has ended, so what is owed is due, unless a payment has only just been made.
+    pub fn handle_end(&mut self) {
         self.urgent = self.unsigned.0 > 0;
     }
 
@@ -101,8 +107,11 @@ impl Payer {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let (oldest, newest) = self.counted.filter(|_| self.left().0 > 0)?;
         let step = (self.signed.0 / 64).clamp(Self::FIRST_STEP, Self::LARGEST_STEP);
-        if self.urgent || self.unsigned.0 >= step {
+        if self.unsigned.0 >= step {
             return Some(oldest);
+        }
+        if self.urgent {
+            return Some(self.last_paid.map_or(oldest, |paid| oldest.max(paid + Self::PAUSE)));
         }
         Some((oldest + Self::LONGEST_WAIT).min(newest + Self::PAUSE))
     }
@@ -110,6 +119,7 @@ impl Payer {
     /// Signs for what is owed, if it is due.
     pub fn poll_payment(&mut self, now: Instant) -> Option<Payment> {
         self.poll_timeout().filter(|due| *due <= now)?;
+        self.last_paid = Some(now);
         let mut receipts = Vec::new();
         for purse in &mut self.purses {
             let part = self.unsigned.min(purse.usage.remaining());

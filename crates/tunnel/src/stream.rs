@@ -65,7 +65,7 @@ impl AsyncBufRead for Stream {
         while this.unread.is_empty() {
             let body = ready!(this.poll_open(cx))?;
             let Some(chunk) = ready!(body.poll_data(cx)) else {
-                this.tunnel.meter(|payer, _| payer.hurry());
+                this.tunnel.meter(|payer, _| payer.handle_end());
                 break;
             };
             let released = chunk.and_then(|chunk| {
@@ -129,7 +129,7 @@ impl AsyncWrite for Stream {
 
 impl Drop for Stream {
     fn drop(&mut self) {
-        self.tunnel.meter(|payer, _| payer.hurry());
+        self.tunnel.meter(|payer, _| payer.handle_end());
     }
 }
 

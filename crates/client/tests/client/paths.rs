@@ -1,10 +1,12 @@
 //! A client keeps going when relays and the ledger fail it, and pays for exactly what it got.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tollgate_client::{Config, Departure, Hops};
-use tollgate_protocol::{ByteCount, Params};
+use tollgate_client::{Client, Config, Departure, Hooks, Hops};
+use tollgate_protocol::{ByteCount, Params, Terms};
 use tollgate_tunnel::{Denial, Target, TunnelError};
 
 use crate::world::{Act, World, signed, until};
@@ -221,4 +223,22 @@ async fn a_connection_outlives_its_channel_and_the_change_comes_home() {
     })
     .await;
     assert_eq!(*world.departures.lock(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_of_small_requests_stays_within_the_receipts_that_a_relay_will_check() {
+    let (world, receipts) = (World::new(&[true]).await, Arc::new(AtomicU64::new(0)));
+    let count = receipts.clone();
+    let observer = move |_: &Terms, _| drop(count.fetch_add(1, Relaxed));
+    let hooks = Hooks { signed: Some(Arc::new(observer)), ..Hooks::default() };
+    let client = Client::start_with(world.config(), world.key.clone(), None, hooks).await.unwrap();
+    client.ready().await.unwrap();
+    let started = tokio::time::Instant::now();
+    for _ in 0..500 {
+        world.fetch(&client, 10).await.unwrap();
+    }
+    client.stop().await.unwrap();
+    let allowed = 3 + started.elapsed().as_millis() as u64 * 50 / 1000;
+    assert!(receipts.load(Relaxed) <= allowed, "{receipts:?} where {allowed} are checked");
+    assert_eq!(signed(&client, None), 500 * 18);
 }
