@@ -217,14 +217,18 @@ impl Shared {
     }
 
     pub fn report(&self, error: ConnectError) {
-        let text = error.to_string();
-        let mut trouble = self.trouble.lock();
-        // That the wallet is empty explains more than that no relay was found as a result.
-        if matches!(error, ConnectError::NoRelay) && trouble.is_some() {
+        // Lanes often find no relay: all may be taken by other lanes. That is trouble only for a user
+        // who has been cut off, and even then an empty wallet would be the better explanation.
+        if matches!(error, ConnectError::NoRelay)
+            && (!self.is_cut_off() || self.trouble.lock().is_some())
+        {
             return;
         }
-        let repeated = trouble.replace(error).is_some_and(|old| old.to_string() == text);
-        drop(trouble);
+        let text = error.to_string();
+
+        let repeated =
+            self.trouble.lock().replace(error).is_some_and(|old| old.to_string() == text);
+
         self.paths.send_modify(|_| ());
         if !repeated && self.is_desperate() {
             tracing::warn!("{text}");

@@ -14,6 +14,9 @@ use super::roster::Place;
 use crate::client::Shared;
 use crate::{ConnectError, Departure};
 
+/// How many relays a pass shows, when there are that many.
+const FULL_PASS: usize = 4;
+
 /// When passes were last used. Its lock makes paths that both need a relay buy one pass.
 #[derive(Default)]
 pub(crate) struct Passes {
@@ -36,21 +39,25 @@ impl Shared {
             return Ok(());
         }
         let newest = self.access.roster.lock().known.passes.first().cloned();
-        let mut news = match newest {
-            Some(pass) => self.show(Request::Discover(pass)).await.unwrap_or(false),
-            None => false,
+        let shown = match newest {
+            Some(pass) => self.wallet.uplink().listings(&Request::Discover(pass)).await.ok(),
+            None => None,
         };
+        let mut news = shown.as_deref().is_some_and(|shown| self.learn(shown));
+        // A pass that is not full has shown the whole network, unless its carrier hid some.
+        let exhausted = !desperate && shown.is_some_and(|shown| shown.len() < FULL_PASS);
         passes.asked = Some(Instant::now());
         if !news
+            && !exhausted
             && since(passes.bought) >= pause.min(if desperate { epoch / 4 } else { 36 * epoch })
         {
             self.ready_funds().await?;
             let pass = self.wallet.buy_pass().await?;
             self.access.roster.lock().keep_pass(pass.clone());
             (passes.bought, passes.fruitless) = (Some(Instant::now()), passes.fruitless + 1);
-            let shown = self.show(Request::Discover(pass)).await;
+            let shown = self.wallet.uplink().listings(&Request::Discover(pass)).await;
             passes.asked = Some(Instant::now());
-            news = shown?;
+            news = self.learn(&shown?);
             if news {
                 passes.fruitless = 0;
             }
@@ -133,10 +140,6 @@ impl Shared {
         };
         self.access.roster.lock().known.relays.entry(relay).and_modify(|it| it.score = score);
         Ok(())
-    }
-
-    async fn show(&self, pass: Request) -> Result<bool, CallError> {
-        Ok(self.learn(&self.wallet.uplink().listings(&pass).await?))
     }
 
     fn learn(&self, listings: &[Listing]) -> bool {
