@@ -29,7 +29,8 @@ pub struct Payer {
     /// When the oldest and the newest of the unsigned bytes were counted.
     counted: Option<(Instant, Instant)>,
     urgent: bool,
-    last_paid: Option<Instant>,
+    /// When the payments made in a hurry would have been over, had they come one to a pause.
+    hurried_until: Option<Instant>,
 }
 
 /// How much of a channel has been used.
@@ -49,8 +50,9 @@ impl ChannelUse {
 }
 
 impl Payer {
-    /// A pause this long is taken for the end of a transfer. It also spaces small payments, of
-    /// which a relay will check only fifty a second.
+    /// A relay checks only so many small receipts. After a run of this many, they come one to a pause.
+    const HURRIES: u32 = 100;
+    /// A pause this long is taken for the end of a transfer.
     const PAUSE: Duration = Duration::from_millis(40);
     /// The most time's worth of traffic that a relay loses when a client vanishes.
     const LONGEST_WAIT: Duration = Duration::from_millis(250);
@@ -89,16 +91,18 @@ impl Payer {
         let more = total.checked_sub(self.forwarded).filter(|_| total <= self.sent);
         self.count(more.ok_or(TunnelError::FalseAcknowledgement)?, now);
         self.forwarded = total;
+        // The relay has already waited to gather these.
+        self.handle_end();
         Ok(())
     }
 
     /// Makes whatever is owed due at once, because the session or a channel is ending.
     pub fn hurry(&mut self) {
-        self.last_paid = None;
+        self.hurried_until = None;
         self.handle_end();
     }
 
-    /// A stream has ended, so what is owed is due, unless a payment has only just been made.
+    /// A transfer has ended, so what is owed is due, unless many have ended lately.
     pub fn handle_end(&mut self) {
         self.urgent = self.unsigned.0 > 0;
     }
@@ -111,7 +115,9 @@ impl Payer {
             return Some(oldest);
         }
         if self.urgent {
-            return Some(self.last_paid.map_or(oldest, |paid| oldest.max(paid + Self::PAUSE)));
+            let allowed =
+                self.hurried_until.and_then(|it| it.checked_sub(Self::HURRIES * Self::PAUSE));
+            return Some(allowed.map_or(oldest, |allowed| allowed.max(oldest)));
         }
         Some((oldest + Self::LONGEST_WAIT).min(newest + Self::PAUSE))
     }
@@ -119,7 +125,10 @@ impl Payer {
     /// Signs for what is owed, if it is due.
     pub fn poll_payment(&mut self, now: Instant) -> Option<Payment> {
         self.poll_timeout().filter(|due| *due <= now)?;
-        self.last_paid = Some(now);
+        if self.urgent {
+            self.hurried_until =
+                Some(self.hurried_until.map_or(now, |it| it.max(now)) + Self::PAUSE);
+        }
         let mut receipts = Vec::new();
         for purse in &mut self.purses {
             let part = self.unsigned.min(purse.usage.remaining());
