@@ -12,7 +12,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use tollgate_protocol::{AddressTag, Digest, Draw, Params, Rate, RosterRelay, SeatId, TurnSecret};
+use tollgate_protocol::{Digest, Draw, Params, Rate, RosterRelay, SeatId, TurnSecret};
 
 /// One seat's work in one epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -85,10 +85,6 @@ impl Plan {
         for (_, tag, relays, audit) in duties {
             let mut dice =
                 Dice::new(Digest::of("tollgate/visit/1", &(secret, draw.randomness(), tag)));
-            if params.together {
-                plan.visits.push(Visit::together(params, draw.randomness(), tag, relays));
-                continue;
-            }
             let mut fetches = shape(params, audit, &mut dice);
             let moment_ppm = secret.moment_ppm(draw.randomness(), tag);
             let Some(start_ms) = diary.book(&mut fetches, room(&relays), moment_ppm) else {
@@ -108,22 +104,6 @@ impl Plan {
 }
 
 impl Visit {
-    /// One fetch, as long as all the turns would be, at a moment that the whole committee shares.
-    fn together(
-        params: &Params,
-        randomness: Digest,
-        tag: AddressTag,
-        relays: Vec<RosterRelay>,
-    ) -> Self {
-        let link_ms = params.turn_ms * u64::from(params.committee_seats);
-        let first_ms = params.grace_ms + 2 * SETUP_MS;
-        let starts_ms = Plan::span(params).end.saturating_sub(first_ms + link_ms);
-        let at_ms =
-            first_ms + starts_ms * TurnSecret([0; 32]).moment_ppm(randomness, tag) / 1_000_000;
-        let fetches = vec![Fetch { at_ms, link_ms }];
-        Self { relays, connect_ms: at_ms - 2 * SETUP_MS, fetches, linger_ms: 0 }
-    }
-
     /// Whether it goes on after the turn.
     pub fn is_audit(&self) -> bool {
         self.fetches.len() > 1
@@ -250,7 +230,7 @@ impl Dice {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{Amount, Epoch, RelayId, Roster, RosterSeat};
+    use tollgate_protocol::{AddressTag, Amount, Epoch, RelayId, Roster, RosterSeat};
 
     use super::*;
 

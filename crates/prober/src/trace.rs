@@ -69,13 +69,6 @@ impl Trace {
         ByteCount(self.arrivals.iter().map(|(_, bytes)| bytes).sum())
     }
 
-    /// The mean speed from the end of its first second until `end_ms`.
-    pub fn mean_speed(&self, end_ms: u64) -> Rate {
-        let late = self.arrivals.iter().filter(|(at_us, _)| *at_us > 1_000_000);
-        let bytes: u64 = late.map(|(_, bytes)| bytes).sum();
-        Rate((bytes * 8_000).checked_div(end_ms.saturating_sub(1_000)).unwrap_or(0))
-    }
-
     /// The speed of its later part.
     pub fn speed(&self) -> Rate {
         self.slope(Self::LATE)

@@ -81,9 +81,7 @@ async fn measure<'a>(round: &'a Round, visit: &Visit, parties: &mut Vec<Party<'a
     }
     // Anyone can register another's tag. Such a relay is not at this address, and takes no room.
     let visit = &Visit { relays: found.iter().map(|(relay, _)| *relay).collect(), ..visit.clone() };
-    // Together, a seat may take up to twice its share.
-    let parts = if round.seat.uplink.network().params().together { 4 } else { 1 };
-    let crew = round.seat.fleet.crew(Rate(visit.room().0 / parts));
+    let crew = round.seat.fleet.crew(visit.room());
     let opening =
         found.into_iter().map(|(relay, place)| Party::open(round, visit, &crew, relay, place));
     parties.extend(join_all(opening).await);
@@ -138,21 +136,6 @@ async fn fetch(
 ) -> Option<(Instant, Vec<Figure>)> {
     sleep_until(round.at(at_ms)).await;
     join_all(parties.iter_mut().map(Party::connect)).await;
-    let params = round.seat.uplink.network().params();
-    if params.together {
-        let began = Instant::now();
-        let fetched =
-            join_all(parties.iter_mut().map(|it| it.fetch(round, link_ms, link_ms))).await;
-        let figure = |(_, legs): &(_, Vec<Fetched>)| {
-            let share = crate::Trace::sum(legs.iter().map(|leg| &leg.trace)).mean_speed(link_ms);
-            let bps = Rate(share.0 * u64::from(params.committee_seats));
-            Figure {
-                bps,
-                finding: if bps > Rate::ZERO { Finding::Measured } else { Finding::Stalled },
-            }
-        };
-        return Some((began, fetched.iter().map(figure).collect()));
-    }
     let room = timeout_at(round.ends, crew.room()).await.ok()?;
     let began = Instant::now();
     let deadline_ms = round.ends.checked_duration_since(began)?.as_millis() as u64;
@@ -229,12 +212,6 @@ impl<'a> Party<'a> {
         // A twentieth is kept back for what the origin's own protocol adds.
         let size = ByteCount(self.budget.0 / 20 * 19 / self.legs.len().max(1) as u64);
         let limits = Limits { size, patience_ms, deadline_ms };
-        // Together, only the clock ends a fetch.
-        let together = round.seat.uplink.network().params().together;
-        let (link_ms, limits) = match together {
-            true => (16 * link_ms, Limits { size: ByteCount(48 << 20), ..limits }),
-            false => (link_ms, limits),
-        };
         let mut fetched =
             join_all(self.legs.iter_mut().map(|leg| leg.fetch(link_ms, limits))).await;
         let planned: Rate = self.legs.iter().map(|paid| paid.speed).sum();

@@ -44,8 +44,6 @@ document! {
         pub turn_ms: u64,
         /// How much more of it an audit takes, on average. At 0 there are no audits.
         pub audit_ms: u64,
-        /// Whether a whole committee probes at once and its shares are added, instead of taking turns.
-        pub together: bool,
         /// The most that a relay's first score can be.
         pub starter_bps: Rate,
         /// For how many epochs a score stands. At 1, every epoch measures every relay.
@@ -79,7 +77,6 @@ impl Params {
             // Short epochs are for tests, and must still have room for every seat's turn.
             turn_ms: (epoch_ms / 40).min(700),
             audit_ms: (epoch_ms / 20).min(3_000),
-            together: false,
             starter_bps: Rate::mbps(20),
             score_epochs: 1,
         }

@@ -223,9 +223,7 @@ fn assemble(
         id,
         token: session::token_digest(format!("Bearer {}", identity.knock).as_bytes()),
         identity,
-        scheduler: parts.scheduler.clone().unwrap_or_else(|| {
-            Arc::new(Fair::new(config.limit()).with_bursts(!uplink.network().params().together))
-        }),
+        scheduler: parts.scheduler.clone().unwrap_or_else(|| Arc::new(Fair::new(config.limit()))),
         dial: parts.dial.clone().unwrap_or_else(|| Arc::new(Internet::new(&config))),
         decoy: Decoy::new(&key, home),
         credit,

@@ -76,9 +76,6 @@ pub(super) fn epoch(
         let row = |(&place, relay)| blank(relay, &committee, evidence(place as usize, &committee));
         let mut rows: Vec<_> = group.members.iter().zip(draw.members(group)).map(row).collect();
         rows.iter_mut().for_each(count_votes);
-        if params.together {
-            rows.iter_mut().for_each(add_shares);
-        }
         share_link(&mut rows);
         verdicts.extend(rows.into_iter().map(|row| weigh_history(params, row)));
     }
@@ -126,16 +123,6 @@ fn count_votes(row: &mut Measurement) {
     let now = mean(&shortfalls[..shortfalls.len().saturating_sub(2)]);
     let lately = mean(&[mean(&shortfalls), a, b, c]).saturating_sub(WHOLE / 10);
     lower(row, figure.part(Rate(WHOLE - now.max(lately)), Rate(WHOLE)), Reason::Uneven);
-}
-
-/// Where seats probe at once, each vote is its share times the committee's size. The score is the
-/// sum of the shares, none counted above the majority's, with the two largest left out as lies.
-fn add_shares(row: &mut Measurement) {
-    let clip = reached(row);
-    let sum = row.reports.iter().map(|vote| u128::from(vote.bps.min(clip).0)).sum::<u128>();
-    let trimmed = sum.saturating_sub(2 * u128::from(clip.0)) / row.committee.len().max(1) as u128;
-    let score = Rate(u64::try_from(trimmed).unwrap_or(u64::MAX)).min(row.claim_bps);
-    row.capacity_bps = row.capacity_bps.and(Some(score)).filter(|&score| score > Rate::ZERO);
 }
 
 fn reached(row: &Measurement) -> Rate {

@@ -56,8 +56,6 @@ pub(super) struct LaneId(u64);
 #[derive(Debug)]
 pub(super) struct FairShare {
     pace: Pace,
-    /// Off where a committee probes at once, and needs equal shares.
-    pub bursts: bool,
     joined: u64,
     lanes: HashMap<LaneId, Lane>,
     /// The head, and those that may burst after it. Those that have carried least stand first.
@@ -97,7 +95,6 @@ impl FairShare {
         let link = Bucket::full(speed, speed * SLACK_SECONDS, now);
         Self {
             pace: Pace { limit, score: None, is_over_cap: false },
-            bursts: true,
             joined: 0,
             lanes: HashMap::new(),
             line: VecDeque::new(),
@@ -213,9 +210,6 @@ impl FairShare {
 
     /// The lane that may burst now, after those whose bursts are over have left the line.
     fn head(&mut self, now: Instant) -> Option<LaneId> {
-        if !self.bursts {
-            self.line.clear();
-        }
         let (link, speed) = (self.link_speed(), self.head_speed.speed(now));
         loop {
             let id = *self.line.front()?;

@@ -69,12 +69,6 @@ pub struct Fair {
 }
 
 impl Fair {
-    /// The same, with bursts or with equal shares for all.
-    pub fn with_bursts(self, bursts: bool) -> Self {
-        self.shared.state.lock().share.bursts = bursts;
-        self
-    }
-
     /// Starts it on the current runtime.
     pub fn new(limit: Rate) -> Self {
         let share = FairShare::new(limit, Instant::now());
