@@ -1,13 +1,12 @@
 //! What it costs to keep channels: for each receipt, in memory, on disk, and at a restart.
 //!
 //! ```text
-//! cargo run --release --example channel_store -- table --channels 4000000 --dir /tmp/store
+//! cargo run --release --example channel_store -- --channels 4000000 --dir /tmp/store
 //! ```
 //!
-//! Signatures and the log itself cost the same whatever the store, so neither is timed. At the end
+//! Signatures and the log itself are not timed. At the end
 //! the store is opened again from disk, and every channel that had a receipt is read back.
 
-mod qmdb;
 mod table;
 mod traffic;
 
@@ -21,7 +20,6 @@ use crate::traffic::Traffic;
 
 #[derive(Parser)]
 struct Options {
-    store: Store,
     #[arg(long, default_value_t = 4_000_000)]
     channels: usize,
     /// How many blocks of 20,000 receipts.
@@ -30,12 +28,6 @@ struct Options {
     /// A folder that does not exist yet. It is removed afterwards.
     #[arg(long)]
     dir: PathBuf,
-}
-
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-enum Store {
-    Table,
-    Qmdb,
 }
 
 struct Figures {
@@ -57,18 +49,15 @@ fn stopwatch() -> impl FnOnce() -> Lap {
 }
 
 fn main() -> anyhow::Result<()> {
-    let Options { store, channels, blocks, dir } = Options::parse();
+    let Options { channels, blocks, dir } = Options::parse();
     std::fs::create_dir(&dir)?;
     let traffic = Traffic::new(channels, blocks);
-    let figures = match store {
-        Store::Table => table::run(&traffic, &dir)?,
-        Store::Qmdb => qmdb::run(&traffic, &dir)?,
-    };
+    let figures = table::run(&traffic, &dir)?;
     let each_us = |seconds: fn(&Lap) -> f64| {
         figures.blocks.iter().map(seconds).sum::<f64>() * 1e6 / (blocks * traffic::BLOCK) as f64
     };
     println!(
-        "{store:?}, {channels} channels: {:.2} us a receipt ({:.2} of CPU), slowest block {:.0?}, \
+        "{channels} channels: {:.2} us a receipt ({:.2} of CPU), slowest block {:.0?}, \
          restart {:.2?}, disk {} MB, peak memory {} MB",
         each_us(|lap| lap.wall.as_secs_f64()),
         each_us(|lap| lap.cpu_s),
