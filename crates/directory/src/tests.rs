@@ -122,3 +122,20 @@ fn repeating_a_departed_relays_descriptor_does_not_keep_it_listed() {
     world.directory.settle(&[], |_| true, later);
     assert_eq!(world.directory.entries.keys().collect::<Vec<_>>(), [&world.relays[2].id()]);
 }
+
+#[test]
+fn only_a_bonded_relay_is_told_of_meeting_points_and_always_of_the_same_reachable_ones() {
+    let mut world = World::new();
+    for relay in &world.relays.clone()[5..] {
+        let mut hidden = Descriptor { serial: 2, ..world.descriptor(relay) };
+        let Contact { address, pin, knock, .. } = hidden.contact;
+        hidden.contact.via = Some(tollgate_protocol::Meeting { address, pin, knock });
+        world.directory.announce(world.sign(relay, hidden), |_| true, NOW).unwrap();
+    }
+    let ask = |bonded| world.directory.meet(&world.sign(&world.relays[0], Meet), |_| bonded, NOW);
+    assert_eq!(ask(false), Err(RpcError::Forbidden));
+    let told = ask(true).unwrap();
+    assert_eq!(ask(true).unwrap(), told);
+    let is_told = |relay: &SecretKey| told.iter().any(|it| it.signer::<RelayId>() == relay.id());
+    assert!(told.len() == 4 && world.relays[1..5].iter().all(is_told));
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tollgate_protocol::{ByteCount, Epoch};
+use tollgate_protocol::{ByteCount, ChannelState, Checkpoint, Epoch};
 use tollgate_relay::{Paid, Parts};
 use tollgate_tunnel::{Ending, Funding, Rejection};
 
@@ -131,4 +131,26 @@ async fn a_relay_that_cannot_write_stops_and_still_claims_what_it_has() {
     relay.failed().await;
     assert!(relay.stop().await.unwrap_err().to_string().contains("receipts"));
     assert_eq!(world.on_ledger(&funding).saved.0, moved);
+}
+
+#[tokio::test]
+async fn an_expired_channel_ends_its_session_is_not_taken_again_and_is_closed_with_its_receipt() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, funding) = world.user(&relay, 15 * MB).await;
+    let moved = world.download(&tunnel, 1000).await;
+    tunnel.ping().await.unwrap();
+
+    // The same channel, proved as if by a block of the epoch in which it expires.
+    let (outcome, &checkpoint) = funding.proof.verify(world.network()).unwrap();
+    let (height, epoch) = (u64::MAX, world.on_ledger(&funding).terms.expires);
+    let proof =
+        world.chain.authority.prove(outcome.clone(), Checkpoint { height, epoch, ..checkpoint });
+    let late = Funding { proof, ..funding.clone() };
+    assert_eq!(world.attach(&relay, &late).await.unwrap_err(), Rejection::Expired.into());
+    let expired = Ending::Expired(funding.key.id());
+    assert_eq!(tunnel.wait_for(|_| false).await.ended, Some(expired.into()));
+    relay.stop().await.unwrap();
+    let ChannelState { saved, closed, .. } = world.on_ledger(&funding);
+    assert_eq!((saved.0, closed), (moved, true));
 }

@@ -64,3 +64,15 @@ async fn a_recorded_session_shows_no_name_and_replaying_it_gets_no_service() {
     let _ = replay.read_to_end(&mut Vec::new()).await;
     assert_eq!(relay.overview().statement.carried_bytes.0, moved);
 }
+
+#[tokio::test]
+async fn an_http_1_client_gets_the_operators_own_page() {
+    let world = World::new().await;
+    let page = world.folder.path().join("home.html");
+    std::fs::write(&page, "<h1>Our allotment</h1>").unwrap();
+    let relay = world.relay_with(0, |config| config.decoy_page = Some(page)).await;
+    let mut curl = tokio::process::Command::new("curl");
+    curl.args(["--silent", "--insecure", "--http1.1", "--noproxy", "*"]);
+    let fetched = curl.arg(format!("https://{}/", relay.contact().address)).output().await.unwrap();
+    assert_eq!(fetched.stdout, b"<h1>Our allotment</h1>");
+}

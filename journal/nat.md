@@ -1,0 +1,62 @@
+# Volunteers behind NAT
+
+## The problem
+
+About one volunteer in fifty is known to be freely reachable. The rest must be reached with no central
+server, by users who can reach nothing but relays, and be measured and paid like any other.
+
+## Which library
+
+Neither alternative was built; this is from reading them.
+
+- **iroh** punches well, but coordinates through its own relay servers and falls back to sending traffic
+  through them. Every reachable volunteer would have had to run one, and carry that traffic unpaid. It is
+  about 240 crates.
+- **A whole WebRTC stack** would look most like a video call. But its reliable stream is SCTP, whose
+  congestion control backs off on loss, and on our 150 ms, 1% path loss-based control carried a thirtieth of
+  what BBR did.
+- **WebRTC's ICE alone** (`is`, the agent from str0m), **then quinn.** Chosen. ICE finds the path, QUIC with
+  BBR makes it a byte stream, and the ordinary tunnel runs inside. Nothing above the socket knows the
+  difference, so receipts, probes and second hops needed no change. It costs a second TLS handshake and
+  double encryption.
+
+Port mapping is `portmapper`, which speaks UPnP, PCP and NAT-PMP.
+
+## Decisions
+
+- **A door is tested from outside.** A router may grant a mapping behind a carrier's NAT, and a machine with
+  its own address may have a firewall. So up to four other relays call back, and the majority decides.
+- **A guess is never announced.** A relay behind NAT with nobody to ask stays unlisted, and says why. If it
+  announced itself as direct, it would be handed to others as a meeting point.
+- **Nobody names an address, only a port.** The meeting point stamps the caller's address, and the relay's
+  is in its signed contact. So neither end can be aimed at a third party, and a relay cannot register one
+  line and answer from another.
+- **A call proves the knock.** Relays' ids are public, and a relay reveals its address by punching. Without
+  this, one known meeting point would give away everyone who stands by there.
+- **STUN is keyed with the knock**, so the UDP port is silent to scanners.
+- **A socket for each call.** It makes ICE's hand-over to QUIC trivial: the relay answers checks until it
+  peeks at a datagram that is not STUN, and leaves that for quinn.
+
+## What the lab found
+
+`behind-walls`, with Linux's own NAT and miniupnpd: 54 relays and 600 users.
+
+The first full run (`cd55639`) found 9 relays direct, 10 mapped, 6 behind symmetric NAT, which they reported
+as such, and the rest punched; all but the later arrivals were listed within 6 s of starting. 0.973 of the
+relays behind mapped or cone NAT were scored and paid, against a target of 0.9, and the median score was 0.85
+of the link.
+
+It also showed a relay at 0.27 GiB. Quinn sizes an endpoint's receive buffer for 32 batches of 64 merged
+datagrams, 3 MB, and we had an endpoint for each caller. Merging is now off.
+
+## Limits
+
+- A contact has one meeting point. If a censor blocks it, the relay is cut off too and does not know. If
+  it dies, the relay moves within about 11 s, and users have its old contact until they ask again.
+- A call takes six round trips before the first request, where a direct connection takes two.
+- Behind symmetric NAT a relay is reached only by callers whose own NAT lets in any port. The lab's users have
+  no NAT, so NAT at both ends has not been tested.
+- STUN followed by QUIC on one port is not what a browser does, and QUIC's hello is rustls's. A censor that
+  looks can tell, and some drop QUIC outright.
+- Only a relay that is reachable over UDP answers STUN. At a meeting point that has only its TCP port mapped,
+  each side waits a second and then guesses that its NAT keeps the port.
