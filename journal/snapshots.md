@@ -27,7 +27,10 @@ in it, and is kept until the log is pruned past that. Nothing about votes has to
 
 **A fetched batch brings its neighbours.** The engine hands over one block at a time, so a validator that is catching up
 would spend a round trip on each, and across 200 ms that is no faster than the log grows. A peer therefore answers with
-the batches that it stored next as well, up to 128 KiB. They stay in a bounded cache until a block names them.
+the batches that it stored next as well, which stay in a bounded cache until a block names them. We began with 128 KiB,
+and dropped new batches once the pool was full. Working through Driftway's numbers (1.3 MB a block, four blocks a second)
+showed that a restarted validator would then fetch more slowly than the log grew, for ever. Now it asks for 2 MiB at a time,
+and writes new batches straight to disk, so that only those from its absence have to be fetched.
 
 **The directory is saved after all.** It began as soft state, since relays announce once an epoch. Then a rolling
 restart, which takes less than an epoch, would have emptied it on every validator: no seat could find a relay, and no

@@ -64,6 +64,13 @@ impl Context {
         self.progress.read(|progress| progress.committee.clone())
     }
 
+    /// Whether the executor is working through old blocks, and not just a moment behind new ones.
+    pub fn is_behind(&self) -> bool {
+        const MOMENT_BLOCKS: u64 = 8;
+        let status = self.engine.status();
+        !status.caught_up || status.finalized > status.acknowledged + MOMENT_BLOCKS
+    }
+
     pub async fn reach(&self, height: u64) {
         self.progress.until(|progress| progress.tip.height >= height).await;
     }

@@ -18,7 +18,7 @@ use crate::peers::Peers;
 /// How long one peer gets before the next is asked as well.
 const HEDGE: Duration = Duration::from_millis(700);
 const FETCHES_AT_ONCE: usize = 16;
-const LOOKAHEAD_BYTES: usize = 16 << 20;
+const LOOKAHEAD_BYTES: usize = 32 << 20;
 
 pub struct Fetcher {
     context: Arc<Context>,
@@ -43,7 +43,12 @@ impl Fetcher {
 
     /// Asks the leader that named the batch, and then everyone else.
     pub async fn fetch(&self, digest: Digest, proposer: ValidatorId) -> Option<Batch> {
-        let _turn = self.turns.acquire().await;
+        // Blocks come one at a time, so catching up takes large answers, and those overlap.
+        let (want, turns, hedge) = match self.context.is_behind() {
+            true => (Want::Backlog(digest), FETCHES_AT_ONCE / 2, 3 * HEDGE),
+            false => (Want::Batches(digest), 1, HEDGE),
+        };
+        let _turn = self.turns.acquire_many(turns as u32).await;
         if let Some(batch) = self.lookahead.lock().batches.get(&digest) {
             return Some(batch.clone());
         }
@@ -52,8 +57,8 @@ impl Fetcher {
         peers.sort_by_key(|peer| *peer != proposer);
         let (mut untried, mut asked) = (peers.into_iter(), FuturesUnordered::new());
         loop {
-            asked.extend(untried.next().map(|peer| self.peers.ask(peer, Want::Batches(digest))));
-            let Some(answer) = self.context.host.within(HEDGE, asked.next()).await else {
+            asked.extend(untried.next().map(|peer| self.peers.ask(peer, want)));
+            let Some(answer) = self.context.host.within(hedge, asked.next()).await else {
                 continue;
             };
             let Some(answer) = answer? else { continue };

@@ -35,8 +35,10 @@ pub enum Letter {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "each variant describes its fields")]
 pub enum Want {
-    /// A list of batches: this one, and perhaps some that were stored after it.
+    /// A list of batches: this one, and a few that were stored after it.
     Batches(Digest),
+    /// The same with many more, for a validator that is far behind.
+    Backlog(Digest),
     /// The manifest of the newest certified snapshot.
     Manifest,
     /// A piece of the snapshot at a height.

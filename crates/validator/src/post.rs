@@ -9,7 +9,7 @@ use tollgate_engine::Inbox;
 use tollgate_protocol::ValidatorId;
 
 use crate::Validator;
-use crate::letter::{Letter, Want};
+use crate::letter::{CHUNK_BYTES, Letter, Want};
 
 const TICK: Duration = Duration::from_millis(100);
 /// Disk reads under way for one peer. An honest one's downloads all fit; the rest are dropped.
@@ -70,7 +70,8 @@ pub async fn tick(validator: Arc<Validator>) {
 
 async fn serve(validator: &Validator, want: Want) -> Option<Vec<u8>> {
     match want {
-        Want::Batches(digest) => validator.spread.serve(digest).await,
+        Want::Batches(digest) => validator.spread.serve(digest, CHUNK_BYTES / 8).await,
+        Want::Backlog(digest) => validator.spread.serve(digest, CHUNK_BYTES * 8).await,
         Want::Manifest => validator.snapshots.serve_manifest(),
         Want::Snapshot { height, chunk } => validator.snapshots.serve_chunk(height, chunk).await,
         Want::Epoch { epoch, chunk } => validator.archive.serve(epoch, chunk).await,

@@ -124,7 +124,7 @@ async fn converse(stream: TcpStream, line: Line, routes: Router, connections: &B
         .max_concurrent_streams(1 << 16)
         .max_pending_accept_reset_streams(1 << 12)
         .initial_stream_window_size(1 << 20)
-        .initial_connection_window_size(8 << 20)
+        .initial_connection_window_size(2 << 20)
         .max_frame_size(128 << 10);
     let quiet = async {
         let mut spells = if timeout(SLOW, asked.notified()).await.is_ok() { 0 } else { usize::MAX };

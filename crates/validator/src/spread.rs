@@ -20,7 +20,8 @@ use tollgate_protocol::{Checked, Digest, ValidatorId, Verified, codec};
 use crate::batch::{Batch, Entry, Payload};
 use crate::context::Context;
 use crate::fetcher::Fetcher;
-use crate::letter::{CHUNK_BYTES, Letter};
+use crate::letter::Letter;
+use crate::limit::Limit;
 use crate::peers::Peers;
 use crate::pool::{Pool, Step};
 use crate::seal;
@@ -33,6 +34,8 @@ const SHUN_FOR: Duration = Duration::from_secs(60);
 /// The work that a lying leader can cause with one block, before the first unsound batch ends it.
 const STRAYS_AT_ONCE: usize = 8;
 const REMEMBERED_STRAYS: usize = 64;
+/// From one origin: more than all of Driftway's receipts.
+const STOWED_BYTES_PER_S: u32 = 8 << 20;
 
 /// A batch's transactions, ready for the ledger.
 pub type Transactions = Arc<Vec<Verified<Checked>>>;
@@ -49,6 +52,7 @@ pub struct Spread {
     /// The engine admits only so many peers, so this is bounded.
     origins: Mutex<BTreeMap<ValidatorId, Origin>>,
     threads_per_origin: usize,
+    stowed: Limit<ValidatorId>,
     /// Woken when this validator's window may have opened.
     room: Notify,
     /// Its watchers are also woken when a write is done.
@@ -71,6 +75,7 @@ impl Spread {
             strays: Mutex::default(),
             origins: Mutex::default(),
             threads_per_origin: context.workers.available_permits().div_ceil(2),
+            stowed: Limit::new(STOWED_BYTES_PER_S, u32::MAX),
             room: Notify::new(),
             unwritten: Watch::default(),
             context,
@@ -119,12 +124,14 @@ impl Spread {
         let Some(batch) = Batch::parse(bytes).filter(|batch| batch.origin == from) else { return };
         let mut pool = self.pool.lock();
         if now < shunned_until
-            || !Batch::is_live(batch.expires, height + 1)
-            || !pool.accepts(from)
             || pool.companion(batch.digest).is_some()
             || self.store.get(batch.digest).is_some_and(|stored| stored.executed)
         {
             return;
+        }
+        if !Batch::is_live(batch.expires, height + 1) || !pool.accepts(from) {
+            drop(pool);
+            return self.stow(batch);
         }
         let checks = self.strays.lock().remove(&batch.digest).unwrap_or_default();
         pool.insert(&batch, eager, now, checks.clone());
@@ -200,9 +207,9 @@ impl Spread {
         }
     }
 
-    /// Answers [`Want::Batches`](crate::letter::Want::Batches).
-    pub async fn serve(&self, digest: Digest) -> Option<Vec<u8>> {
-        let run = self.read(digest, CHUNK_BYTES / 2).await;
+    /// A batch for a peer, and those after it up to this many bytes.
+    pub async fn serve(&self, digest: Digest, limit: usize) -> Option<Vec<u8>> {
+        let run = self.read(digest, limit).await;
         let run: Vec<&[u8]> = run.iter().map(|batch| &*batch.bytes).collect();
         (!run.is_empty()).then(|| codec::encode(&run))
     }
@@ -275,6 +282,20 @@ impl Spread {
         }
     }
 
+    /// Keeps a batch that is too far ahead for the pool, if this validator is behind. Otherwise it
+    /// would have to fetch all that came while it was catching up, and might never finish.
+    fn stow(&self, batch: Batch) {
+        let (status, size) = (self.context.engine.status(), batch.bytes.len());
+        let waiting = self.unwritten.read(|it| it.iter().map(|it| it.bytes.len()).sum::<usize>());
+        if self.context.is_behind()
+            && Batch::is_live(batch.expires, status.finalized)
+            && waiting < Payload::MAX_BYTES
+            && self.stowed.allows(batch.origin, size, self.context.now())
+        {
+            self.unwritten.update(|unwritten| unwritten.push(batch));
+        }
+    }
+
     /// Tells the others, and the engine, of batches that this step has made ready.
     fn advance(&self, mut digests: Vec<Digest>, step: Step) {
         digests.retain(|digest| self.pool.lock().mark(*digest, step));
@@ -331,7 +352,7 @@ impl Spread {
 
     async fn obtain(&self, digest: Digest, proposer: ValidatorId) -> Batch {
         // No letter is on its way with an old block's batches.
-        let mut wait = self.context.engine.status().caught_up;
+        let mut wait = !self.context.is_behind();
         loop {
             if std::mem::replace(&mut wait, true) {
                 self.context.host.sleep(STRAGGLER).await;
