@@ -52,6 +52,14 @@ impl Recorder {
         Ok(Self(Arc::new(Inner { clock, disk, history: Mutex::default() })))
     }
 
+    /// Makes room for so many more channels. Growing a table of millions holds up every caller for
+    /// seconds.
+    pub fn reserve(&self, channels: usize) {
+        let mut history = self.0.history.lock();
+        history.channels.reserve(channels);
+        history.notes.reserve(channels);
+    }
+
     /// The true time.
     pub fn now(&self) -> Timestamp {
         (self.0.clock)()

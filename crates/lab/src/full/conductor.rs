@@ -32,6 +32,8 @@ pub async fn conduct(
     report: &mut Report,
 ) -> anyhow::Result<Histories> {
     let recorder = Recorder::in_memory();
+    let (size, epochs) = (&cast.scenario.size, cast.scenario.epochs as usize + 2);
+    recorder.reserve(2 * cast.all.users.len() + epochs * (9 * size.relays + size.users / 4));
     recorder.note_all(founders.iter().flatten().map(Heirloom::entry).collect());
     for (place, _) in faults::liars(&cast) {
         recorder.note(Entry::Dishonest(rig.endpoints[place].id.key()));
