@@ -12,9 +12,10 @@ use anyhow::{Context, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tollgate_engine::Founding;
+use tollgate_ledger::Preload;
 use tollgate_node::files;
 use tollgate_protocol::{
-    Allocation, Amount, Endpoint, Genesis, Network, NetworkFile, Params, RelayId, SecretKey,
+    Allocation, Amount, Digest, Endpoint, Genesis, Network, NetworkFile, Params, RelayId, SecretKey,
 };
 
 use super::address::Owner;
@@ -52,6 +53,7 @@ pub enum Control {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
     script: Script,
+    hosts: usize,
     secret: [u8; 32],
     network: NetworkFile,
     founding: Vec<u8>,
@@ -121,6 +123,7 @@ impl std::fmt::Display for Control {
 impl Plan {
     /// What every member starts with, beyond its stake: more than any can spend in a run.
     const POCKET: Amount = Amount(10_000_000_000_000);
+    const MOST_USERS_LISTED: usize = 1_000;
 
     /// Founds a network, by the real key ceremony, in which every member and host has money.
     pub fn found(script: Script, hosts: usize) -> anyhow::Result<Self> {
@@ -131,19 +134,23 @@ impl Plan {
         let founders = (0..scenario.size.settlement_nodes).map(Member::Validator);
         let founders: Vec<_> = founders.map(|member| key_of(&secret, member, 0)).collect();
         let founding = Founding::among(&founders)?;
-        let keys = all.members().map(|member| key_of(&secret, member, 0));
-        let keys = keys.chain((0..hosts).map(|host| idle_key(&secret, host)));
-        let fund = |key: SecretKey| Allocation { account: key.id(), amount: Self::POCKET };
-        let genesis = Genesis {
+        let mut genesis = Genesis {
             name: scenario.name.clone(),
             key: founding.key(),
             mint: founding.mint(),
             params: script
                 .tune("params", Params::for_epoch_ms((scenario.size.epoch_s * 1e3) as u64))?,
             validators: founding.validators(),
-            accounts: keys.map(fund).collect(),
+            accounts: Vec::new(),
             snapshot: None,
         };
+        // Everyone who comes by invitation downloads the genesis. No real one lists every user.
+        let accounts = pockets(&secret, &all, hosts);
+        if scenario.network.users_reach_only_relays || all.users.len() > Self::MOST_USERS_LISTED {
+            genesis.snapshot = Some(write_snapshot(&genesis, accounts, std::io::sink())?);
+        } else {
+            genesis.accounts = accounts;
+        }
         let endpoint = |index| {
             let member = Member::Validator(index);
             let at =
@@ -156,7 +163,7 @@ impl Plan {
         };
         let network =
             NetworkFile { genesis, endpoints: (0..all.validators.len()).map(endpoint).collect() };
-        Ok(Self { script, secret: secret.seed(), network, founding: founding.to_bytes() })
+        Ok(Self { script, hosts, secret: secret.seed(), network, founding: founding.to_bytes() })
     }
 
     /// Whether it was founded for this script.
@@ -166,6 +173,12 @@ impl Plan {
 
     /// Writes the files that [`Cast::load`] and the nodes read.
     pub fn save(&self, out: &Path) -> anyhow::Result<()> {
+        if self.network.genesis.snapshot.is_some() {
+            let (all, mut bytes) = (Population::of(&self.script.scenario()?), Vec::new());
+            let accounts = pockets(&SecretKey::from_seed(self.secret), &all, self.hosts);
+            write_snapshot(&self.network.genesis, accounts, &mut bytes)?;
+            files::write(&out.join(Cast::SNAPSHOT), &bytes)?;
+        }
         files::write(&out.join(Cast::FOUNDING), &self.founding)?;
         tollgate_node::config::save(&out.join(Cast::NETWORK), &self.network)?;
         Ok(files::write(&out.join(Cast::PLAN), &serde_json::to_vec(self)?)?)
@@ -184,6 +197,8 @@ impl Cast {
     pub const NETWORK: &str = "network.toml";
     /// The name of the ceremony's outcome there.
     pub const FOUNDING: &str = "founding.bin";
+    /// The name of the ledger that the genesis starts from, if it names one.
+    pub const SNAPSHOT: &str = "genesis.snapshot";
     /// The most identities that a cycling relay goes through in an epoch.
     const IDENTITIES_PER_EPOCH: u64 = 16;
 
@@ -246,6 +261,21 @@ impl Cast {
     pub fn record(&self) -> PathBuf {
         self.out.join("record")
     }
+}
+
+fn pockets(secret: &SecretKey, all: &Population, hosts: usize) -> Vec<Allocation> {
+    let keys = all.members().map(|member| key_of(secret, member, 0));
+    let keys = keys.chain((0..hosts).map(|host| idle_key(secret, host)));
+    keys.map(|key| Allocation { account: key.id(), amount: Plan::POCKET }).collect()
+}
+
+fn write_snapshot(
+    genesis: &Genesis,
+    accounts: Vec<Allocation>,
+    to: impl std::io::Write,
+) -> anyhow::Result<Digest> {
+    let draft = Network::new(Genesis { accounts, snapshot: None, ..genesis.clone() })?;
+    Ok(Preload::new(&draft).finish().write(to)?)
 }
 
 fn key_of(secret: &SecretKey, member: Member, changes: u64) -> SecretKey {

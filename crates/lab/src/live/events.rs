@@ -264,7 +264,8 @@ impl Act<'_> {
         let ends = self.event.undone(timetable.epoch_s);
         loop {
             self.each(victims, |machine| {
-                machine.excuse(Duration::from_secs(5));
+                // A relay that cannot write lets its streams finish before it goes.
+                machine.excuse(Duration::from_secs(20));
                 machine.disk.fill()
             })?;
             self.stage.reach(ends.min(timetable.now() + 0.2 / timetable.epoch_s))?;

@@ -12,7 +12,7 @@ use tollgate_validator::{Config, Hooks};
 use super::Part;
 use crate::attack::{Liar, Rogue};
 use crate::live::Note;
-use crate::live::cast::{API_PORT, PEER_PORT};
+use crate::live::cast::{API_PORT, Cast, PEER_PORT};
 
 /// Runs the validator in this place until `stop`.
 pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
@@ -64,6 +64,7 @@ fn config(part: &Part) -> anyhow::Result<Config> {
     let config = Config {
         key: part.cast.home(part.member).join("validator.key"),
         data: part.data(),
+        genesis_snapshot: Some(part.cast.out.join(Cast::SNAPSHOT)),
         workers: std::num::NonZeroUsize::new(super::validator_threads()),
         ..Config::new(&part.cast.out, any(PEER_PORT), any(API_PORT))
     };
