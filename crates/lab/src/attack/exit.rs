@@ -175,7 +175,9 @@ impl Tampered {
             }
             let flow = &flows[&self.customer.channel];
             let favoured = self.suspected || (posture.tipped && flow.tipped);
-            let pace = if favoured { posture.probe_pace } else { posture.user_pace };
+            // What slows everyone alike is left to the relay's own limit, which is fairer to probes.
+            let is_slowed = !favoured && posture.user_pace < posture.probe_pace;
+            let pace = if is_slowed { posture.user_pace } else { 1.0 };
             return Poll::Ready((pace.max(0.001), !favoured && flow.luck < posture.junk));
         }
     }

@@ -94,14 +94,18 @@ impl Operator {
     }
 
     async fn steer(&self, relay: &Relay) {
-        let (Shared { relay: index, timetable, state, .. }, born) = (&*self.shared, self.life());
+        let (Shared { relay: index, link_bps, timetable, state, .. }, born) =
+            (&*self.shared, self.life());
         while self.life() == born {
             let posture = posture(&self.part, *index, *timetable, *self.score_mbps.lock());
             let before = std::mem::replace(&mut state.lock().posture, posture);
+            let claim = Rate((posture.claim_mbps * 1e6) as u64);
             if before.claim_mbps != posture.claim_mbps {
-                let claim = Rate((posture.claim_mbps * 1e6) as u64);
                 relay.set_claim(claim);
-                relay.set_limit(claim);
+            }
+            if before != posture {
+                let slowed = Rate((posture.probe_pace.max(0.01) * link_bps) as u64);
+                relay.set_limit(if posture.probe_pace < 1.0 { slowed.min(claim) } else { claim });
             }
             if self.is(|it| matches!(it, Attack::BaitAndSwitch { .. })) {
                 self.offered(LOOK_EVERY.as_secs_f64(), posture.offered());
