@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use h2::RecvStream;
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
-use tollgate_protocol::{Checked, Spend, Transaction};
+use tollgate_protocol::{Checked, NetworkFile, Spend, Transaction};
 use tollgate_tunnel::Denial;
 use tollgate_tunnel::wire::{MAX_LEDGER_REPLY_BYTES, MAX_LEDGER_REQUEST_BYTES};
 use tollgate_uplink::CallError;
@@ -58,8 +58,13 @@ async fn ask(relay: &Shared, request: &[u8], charge: impl Fn(f64)) -> Reply {
             body.map_err(RpcError::NotAdmitted)?;
             Some(digest)
         }
-        Request::Network
-        | Request::Tip
+        // The genesis never changes, and whoever asks a relay for it has no use for validators.
+        Request::Network => {
+            let file =
+                NetworkFile { genesis: relay.network().genesis().clone(), endpoints: Vec::new() };
+            return Ok(rpc::Response::Network(Box::new(file)));
+        }
+        Request::Tip
         | Request::Mint(_)
         | Request::Epoch(_)
         | Request::Payout(..)

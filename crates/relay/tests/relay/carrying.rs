@@ -120,6 +120,8 @@ async fn a_user_with_no_channel_reaches_the_ledger_within_a_ration_and_nothing_e
         tunnel.rpc(rpc::encode(&request).into()).await.map(|it| rpc::decode_reply(&it).unwrap())
     };
     assert!(matches!(ask(Request::Tip).await, Ok(Ok(Response::Tip(_)))));
+    let Ok(Ok(Response::Network(file))) = ask(Request::Network).await else { panic!("no genesis") };
+    assert_eq!(&file.genesis, world.network().genesis());
     assert_eq!(ask(Request::Line).await, Ok(Err(RpcError::Forbidden)));
     assert_eq!(tunnel.open(&world.target()).await.unwrap_err(), Denial::Unpaid.into());
     let mut answers = Vec::new();
