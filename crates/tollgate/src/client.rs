@@ -2,9 +2,11 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use clap::{Args, ValueEnum};
+use tokio::time::{sleep, timeout};
 use tollgate_client::{Addresses, Client, Config, Hops};
 use tollgate_node::{config, files, process};
 
@@ -97,6 +99,8 @@ impl Home {
 }
 
 const FILE: &str = "client.toml";
+/// How long a client that is stopping waits for the ledger to take its notes in.
+const PARKING: Duration = Duration::from_secs(3);
 
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let Arguments { run: _, home, invite, socks, http, api, hops } = arguments;
@@ -127,6 +131,9 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         Err(error) = announce(&client, output) => return Err(error),
         () = stop => {}
     }
+    if !matches!(timeout(PARKING, client.wallet().park()).await, Ok(Ok(()))) {
+        eprintln!("The ledger did not answer. Run the client again soon, or its notes may expire.");
+    }
     Ok(client.stop().await?)
 }
 
@@ -134,7 +141,7 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
 async fn announce(client: &Client, output: Output) -> anyhow::Result<()> {
     // The log says what is wrong meanwhile.
     while client.ready().await.is_err() {
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        sleep(Duration::from_secs(1)).await;
     }
     let Addresses { socks, http, api } = client.addresses();
     let mut lines =

@@ -311,6 +311,9 @@ async fn restore(config: &Config, is_clients: bool, output: Output) -> anyhow::R
         Ok(_) => bail!("{} holds another wallet; use --dir for a new folder", config.key.display()),
         Err(error) => bail!(error),
     }
+    if is_clients {
+        Wallet::restore_later(&config.data)?;
+    }
     if !is_clients || (config.network.is_none() && config.invite.is_none()) {
         let advice = "A client finds its notes and channels when it next starts.";
         let id: AccountId = key.id();

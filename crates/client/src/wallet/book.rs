@@ -77,9 +77,18 @@ pub(super) struct Book {
     pub purses: BTreeMap<Slot, (Amount, Change)>,
     /// Gifts taken, and what is still to be moved from each.
     pub gifts: Vec<(Gift, Amount)>,
-    /// The ledger has shown that it knows something that this book does not.
-    pub behind: bool,
+    pub behind: Lag,
     pub spending: BTreeMap<Epoch, ByteCount>,
+}
+
+/// How much the ledger may know that a book does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(super) enum Lag {
+    None,
+    /// It has shown that another copy of the wallet has been at work.
+    Recent,
+    /// The book was lost, and nobody knows when it was last used.
+    Unknown,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -138,7 +147,7 @@ impl Book {
             passes: BTreeMap::new(),
             purses: BTreeMap::new(),
             gifts: Vec::new(),
-            behind: false,
+            behind: Lag::None,
             spending: BTreeMap::new(),
         }
     }
@@ -161,6 +170,11 @@ impl Book {
             }
         }
         balance
+    }
+
+    /// Takes note that the ledger knows something that this book does not.
+    pub fn fall_behind(&mut self) {
+        self.behind = self.behind.max(Lag::Recent);
     }
 
     pub fn cursor(&self, generation: Generation) -> u32 {

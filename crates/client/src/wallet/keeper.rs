@@ -108,9 +108,9 @@ impl Keeper<'_> {
         };
         let current = core.uplink.network().params().generation(epoch);
         core.state.lock().book.expire(epoch, current);
-        self.restock().await?;
         self.check_channels().await?;
         core.empty_purses().await?;
+        self.restock().await?;
         self.renew(epoch, current).await
     }
 

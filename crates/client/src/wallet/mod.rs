@@ -39,13 +39,13 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_node::files::FileError;
 use tollgate_protocol::{
     AccountId, Amount, ByteCount, ChannelId, Denomination, Discover, Epoch, Network, Purpose,
-    RelayId, SecretKey, Signed,
+    RelayId, SecretKey, Signed, Spend,
 };
 use tollgate_tunnel::{Funding, Observer};
 use tollgate_uplink::{CallError, Uplink};
 
 pub use self::book::{Balance, Change};
-use self::book::{Book, Slot, Stage};
+use self::book::{Book, Lag, Slot, Stage};
 pub use self::size::ChannelSize;
 use self::store::Store;
 use crate::Gift;
@@ -125,6 +125,7 @@ impl Wallet {
             }),
             account: tokio::sync::Mutex::new(()),
             recovery: tokio::sync::Mutex::new(()),
+            sweep: tokio::sync::Mutex::new(()),
             withdrawals: Semaphore::new(withdraw::AT_ONCE),
             looked_ahead: OnceCell::new(),
             unsaved: AtomicBool::new(false),
@@ -223,9 +224,15 @@ impl Wallet {
         self.core.redeem(gift).await
     }
 
+    /// Has the next wallet that is opened in this folder [restore](Self::restore) itself.
+    pub fn restore_later(folder: &Path) -> Result<(), WalletError> {
+        Ok(Store::ask_for_restoring(folder).map_err(Arc::new)?)
+    }
+
     /// Reads everything back from the ledger, as far as half a year on the usual schedule.
     pub async fn restore(&self) -> Result<Balance, WalletError> {
-        self.core.recover(26).await?;
+        self.core.state.lock().book.behind = Lag::Unknown;
+        self.core.catch_up().await?;
         Ok(self.balance())
     }
 
@@ -312,6 +319,16 @@ impl Wallet {
         self.core.uplink.network()
     }
 
+    /// Ends the background task, and leaves the notes in one-time accounts, where they cannot expire.
+    /// For before a long absence: the wallet takes them out again when it is next opened.
+    pub async fn park(&self) -> Result<(), WalletError> {
+        self.core.stop.cancel();
+        let some =
+            |state: &State| state.book.notes.keys().take(Spend::MAX_NOTES).copied().collect();
+        while self.core.deposit(some).await?.is_some() {}
+        Ok(())
+    }
+
     /// Ends the background task and saves the newest totals. Without it nothing is lost but time.
     pub async fn stop(&self) -> Result<(), WalletError> {
         self.core.stop.cancel();
@@ -328,6 +345,8 @@ struct Core {
     /// Held while notes are fetched for a need, so that many needs make one withdrawal.
     account: tokio::sync::Mutex<()>,
     recovery: tokio::sync::Mutex<()>,
+    /// Held while change is collected, so that a need waits for it and does not find the wallet empty.
+    sweep: tokio::sync::Mutex<()>,
     withdrawals: Semaphore,
     looked_ahead: OnceCell<()>,
     unsaved: AtomicBool,

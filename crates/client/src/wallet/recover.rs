@@ -10,32 +10,32 @@ use futures::future::try_join_all;
 use tollgate_protocol::{Amount, Fact, Generation, Query, Transaction};
 use tollgate_uplink::CallError;
 
-use super::book::Slot;
+use super::book::{Lag, Slot};
 use super::{Change, Core, WalletError, stock, withdraw};
 
 /// The longest run of unused slots that can come before a used one.
 const GAP: u32 = (withdraw::AT_ONCE * stock::MOST_NOTES) as u32;
+/// How far back a wallet with no record looks for change: half a year of ten-minute epochs.
+const FAR_EPOCHS: u64 = 26 * 7 * 144;
 /// Enough slots to notice that another copy of the wallet has gone further.
 const GLANCE: u32 = 2;
 
 impl Core {
     /// Recovers if there is any sign that the book is out of date. Once in each run it looks for one.
     pub(super) async fn catch_up(&self) -> Result<(), WalletError> {
-        if !self.state.lock().book.behind {
+        let lag = || self.state.lock().book.behind;
+        if lag() == Lag::None {
             self.looked_ahead.get_or_try_init(|| self.look_ahead()).await?;
         }
         let _turn = self.recovery.lock().await;
-        if self.state.lock().book.behind {
-            // A channel lasts days and a generation a week, so one more is as far as any can be.
-            self.read_back(2).await?;
+        let params = self.uplink.network().params();
+        let lives = params.channel_epochs.saturating_add(params.claim_epochs);
+        match lag() {
+            Lag::None => Ok(()),
+            // A note can be spent a generation after its own, and its channel then has its life.
+            Lag::Recent => self.read_back(lives.div_ceil(params.generation_epochs) + 1).await,
+            Lag::Unknown => self.read_back(FAR_EPOCHS.div_ceil(params.generation_epochs)).await,
         }
-        Ok(())
-    }
-
-    /// Recovers, looking this many generations back for channels and change.
-    pub(super) async fn recover(&self, generations: u64) -> Result<(), WalletError> {
-        let _turn = self.recovery.lock().await;
-        self.read_back(generations).await
     }
 
     async fn look_ahead(&self) -> Result<(), WalletError> {
@@ -50,13 +50,16 @@ impl Core {
         let book = &mut self.state.lock().book;
         // A slot that this run has come to use meanwhile is no news.
         let news = |slot: &Slot| slot.index >= book.cursor(slot.generation);
-        book.behind |= asked.iter().zip(found).any(|(slot, note)| note.is_some() && news(slot));
+        if asked.iter().zip(found).any(|(slot, note)| note.is_some() && news(slot)) {
+            book.fall_behind();
+        }
         Ok(())
     }
 
+    /// Looks this many generations back for channels and change.
     async fn read_back(&self, generations: u64) -> Result<(), WalletError> {
         tracing::info!("reading the wallet back from the ledger");
-        self.state.lock().book.behind = true;
+
         let (_, epoch) = self.read_account(self.key.id()).await?;
         let current = self.uplink.network().params().generation(epoch);
         self.collect_blanks().await?;
@@ -89,7 +92,7 @@ impl Core {
                 }
             }
         }
-        self.state.lock().book.behind = false;
+        self.state.lock().book.behind = Lag::None;
         self.chores.notify_one();
         self.save().await
     }

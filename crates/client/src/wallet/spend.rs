@@ -47,15 +47,26 @@ impl Core {
         choose: impl FnOnce(&State) -> Vec<Slot>,
         needed: Option<ChannelSize>,
     ) -> Result<(), WalletError> {
-        let (_claim, intent) = {
+        match self.deposit(choose).await? {
+            Some(purse) => self.empty_purse(purse.slots[0], needed).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Puts notes into the account of the first one's key, unless none is chosen.
+    pub(super) async fn deposit(
+        &self,
+        choose: impl FnOnce(&State) -> Vec<Slot>,
+    ) -> Result<Option<Claim<'_>>, WalletError> {
+        let (claim, intent) = {
             let mut state = self.state.lock();
             let slots = choose(&state);
-            let Some(&first) = slots.first() else { return Ok(()) };
+            let Some(&first) = slots.first() else { return Ok(None) };
             let intent = state.book.intend(&slots, Purpose::Deposit(self.key_of(first).id()));
             (self.claim(&mut state, vec![first]), intent)
         };
         self.conclude(&intent).await?;
-        self.empty_purse(intent.first(), needed).await
+        Ok(Some(claim))
     }
 
     /// Takes up every spend that was begun and that no call is waiting for. It claims none, so a
@@ -114,7 +125,9 @@ impl Core {
         let answer = outcome.inspect_err(|error| {
             if let CallError::Refused(refusal) = error {
                 book.retract(first);
-                book.behind |= shows_old_book(*refusal);
+                if shows_old_book(*refusal) {
+                    book.fall_behind();
+                }
             }
         })?;
         match (&answer.fact, answer.fact.channel(intent.notes[0].1.key.into())) {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use tollgate_node::files::{self, FileError, FolderLock, Problem};
 use tollgate_protocol::{AccountId, NetworkId};
 
-use super::book::Book;
+use super::book::{Book, Lag};
 use super::{Core, WalletError};
 
 pub(super) struct Store {
@@ -25,6 +25,8 @@ struct File {
 
 impl Store {
     const NAME: &str = "wallet";
+    /// Stands for a book that is behind, until it is known which network the book is for.
+    const REQUEST: &str = "restore";
     const FORMAT: u32 = 1;
 
     pub fn open(
@@ -33,19 +35,30 @@ impl Store {
         account: AccountId,
     ) -> Result<(Self, Book), WalletError> {
         let lock = FolderLock::take(folder).map_err(Arc::new)?;
-        let book = match Self::read(folder) {
+        let mut book = match Self::read(folder) {
             Ok(book) => book.unwrap_or_else(|| Book::new(network, account)),
             Err(error) if matches!(error.problem, Problem::Damaged) => {
                 tracing::warn!("{error}; reading the wallet back from the ledger");
-                Book { behind: true, ..Book::new(network, account) }
+                Book { behind: Lag::Unknown, ..Book::new(network, account) }
             }
             Err(error) => return Err(error.into()),
         };
         if book.owner != (network, account) {
             return Err(WalletError::ForeignFolder);
         }
+        let request = folder.join(Self::REQUEST);
+        if request.exists() {
+            book.behind = Lag::Unknown;
+            files::save(&folder.join(Self::NAME), Self::FORMAT, &book).map_err(Arc::new)?;
+            std::fs::remove_file(&request).map_err(FileError::at(&request)).map_err(Arc::new)?;
+        }
         let file = File { path: folder.join(Self::NAME), covered: 0, _lock: lock };
         Ok((Self { asked: AtomicU64::new(0), file: Arc::new(file.into()) }, book))
+    }
+
+    pub fn ask_for_restoring(folder: &Path) -> Result<(), FileError> {
+        files::create_folder(folder)?;
+        files::write(&folder.join(Self::REQUEST), &[])
     }
 
     pub fn read(folder: &Path) -> Result<Option<Book>, Arc<FileError>> {

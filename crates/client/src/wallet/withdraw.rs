@@ -48,7 +48,7 @@ impl Core {
                     // Another copy of this order may have been first, or another copy of the wallet.
                     self.collect_blanks().await?;
                     if refusal == Refusal::IssuedNote {
-                        self.state.lock().book.behind = true;
+                        self.state.lock().book.fall_behind();
                         self.catch_up().await?;
                     }
                 }
@@ -132,6 +132,7 @@ impl Core {
     }
 
     pub(super) async fn empty_purses(&self) -> Result<(), WalletError> {
+        let _turn = self.sweep.lock().await;
         let claim = {
             let mut state = self.state.lock();
             let idle = state.book.purses.keys().filter(|slot| !state.busy.contains(slot));

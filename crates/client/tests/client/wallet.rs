@@ -382,3 +382,24 @@ async fn no_route_carries_both_the_account_and_a_channel() {
     assert!(relay_saw(&channel.key) && !relay_saw(&world.key));
     assert!(bank_saw(&world.key) && !bank_saw(&channel.key));
 }
+
+#[tokio::test(start_paused = true)]
+async fn parked_notes_survive_a_long_absence_with_the_record_or_without() {
+    for keeps_record in [true, false] {
+        let mut world = World::new(FUNDS).await;
+        let wallet = world.wallet().await;
+        wallet.expect(SIZE, 40);
+        sleep(EPOCH).await;
+        wallet.park().await.unwrap();
+        assert_eq!(world.chain.ledger(|ledger| ledger.supply()).notes, Amount::ZERO);
+        drop(wallet);
+        sleep(6 * GENERATION_EPOCHS * EPOCH).await;
+        if !keeps_record {
+            world.folder = tempfile::tempdir().unwrap();
+            Wallet::restore_later(world.folder.path()).unwrap();
+        }
+        let wallet = world.wallet().await;
+        assert_eq!(world.audit(&wallet).await, Amount::ZERO);
+        assert_eq!(wallet.balance().total(), FUNDS);
+    }
+}
