@@ -58,8 +58,10 @@ pub enum StartError {
 /// Starts a relay on the current runtime, from the files that its configuration names.
 pub fn start(config: Config) -> Result<Relay, StartError> {
     let (network, endpoints) = tollgate_node::config::load_network(&config.network)?;
-    let (key, uplink) =
-        (files::read_key(&config.key)?, Uplink::direct(network, &endpoints, config.source));
+    let (key, uplink) = (
+        files::read_key(&config.key)?,
+        Uplink::following(network, &endpoints, config.source, &config.data),
+    );
     start_with(config, key, uplink, Parts::default())
 }
 

@@ -70,7 +70,7 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
             config.api = api.or(config.api);
             config.measurer.link_mbps = link_mbps.unwrap_or(config.measurer.link_mbps);
             let (network, endpoints) = config::load_network(&config.network)?;
-            let uplink = Uplink::direct(network, &endpoints, config.source);
+            let uplink = Uplink::following(network, &endpoints, config.source, &config.data);
             let (key, stop) = (files::read_key(&config.key)?, process::stop_signal()?);
             let prober = tollgate_prober::start(&config, key, uplink, Hooks::default())?;
             let page = prober.api().map(|api| format!("http://{api}/"));

@@ -11,6 +11,7 @@ mod backoff;
 mod calls;
 mod clock;
 mod direct;
+mod follow;
 mod uplink;
 
 pub use backoff::Backoff;

@@ -161,6 +161,11 @@ impl Uplink {
         clock.get_or_insert_with(|| LedgerClock::new(checkpoint)).observe(checkpoint);
     }
 
+    /// Whether every other clone is gone.
+    pub(crate) fn is_last(&self) -> bool {
+        Arc::strong_count(&self.shared) == 1
+    }
+
     pub(crate) fn prefer_another_route(&self) {
         self.shared.favourite.fetch_add(1, Relaxed);
     }

@@ -52,7 +52,7 @@ fn describe(epoch: Epoch, mut payouts: Vec<Payout>, nodes: &[Node]) -> String {
     }
     match payouts.len() {
         0 => line + "; no traffic",
-        ..=MOST_NAMED => line,
+        1..=MOST_NAMED => line,
         all => format!("{line}; and {} more", all - MOST_NAMED),
     }
 }

@@ -115,8 +115,14 @@ impl Devnet {
         wait(&format!("{} to stop", node.name), || lock.try_lock().ok());
     }
 
+    /// Starts a node that the devnet did not.
+    pub fn add(&mut self, node: Node) {
+        self.nodes.push(node.clone());
+        self.restart(&node);
+    }
+
     pub fn restart(&mut self, node: &Node) {
-        let log = File::options().append(true).open(&node.log).unwrap();
+        let log = File::options().create(true).append(true).open(&node.log).unwrap();
         let mut command = Command::new(&node.command[0]);
         let child = command.args(&node.command[1..]).stdout(Stdio::null()).stderr(log).spawn();
         self.children.push(child.unwrap());

@@ -10,4 +10,5 @@ mod bad_input;
 mod faults;
 mod main_job;
 mod pages;
+mod succession;
 mod user;

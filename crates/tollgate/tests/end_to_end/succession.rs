@@ -1,0 +1,81 @@
+//! Validators come and go by stake, and nobody else has to be told.
+
+use std::fs;
+use std::net::TcpListener;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tollgate_node::config;
+
+use crate::devnet::{Devnet, Node, list, tollgate, total, wait};
+use crate::origin::{Origin, Proxy};
+
+fn succeed(arguments: &[&str]) -> String {
+    let output = tollgate(arguments);
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim().to_owned()
+}
+
+#[test]
+fn a_relay_goes_on_claiming_when_the_only_validator_in_its_file_has_left() {
+    let (mut net, origin) = (Devnet::start(&["--relays", "1", "--probers", "1"]), Origin::start());
+    let path = |name: &str| net.path(name).display().to_string();
+    let (network, key) = (path("network.toml"), path("newcomer.key"));
+    let (leaver_key, rich_key) = (path("validator-1/validator.key"), path("prober-1/prober.key"));
+    let wallet = |key: &str, arguments: &[&str]| {
+        succeed(&[&["wallet", "--network", &network, "--key", key], arguments].concat())
+    };
+
+    // A host of this process's own, so that no other test takes the ports meanwhile.
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let spare = [(); 2].map(|()| TcpListener::bind(format!("127.{high}.{low}.9:0")).unwrap());
+    let [peers, api] = spare.map(|listener| listener.local_addr().unwrap());
+    let config = tollgate_validator::Config {
+        founding: "validator-1/founding.bin".into(),
+        key: key.clone().into(),
+        ..tollgate_validator::Config::new(&net.path(""), peers, api)
+    };
+    config::save(&net.path("newcomer.toml"), &config).unwrap();
+    let (leaver, relay) = (net.all("validator").remove(0), net.all("relay").remove(0));
+    let newcomer = Node {
+        name: "newcomer".into(),
+        id: succeed(&["found", "--key", &key]),
+        command: [&leaver.command[..4], &[path("newcomer.toml")]].concat(),
+        data: config.data,
+        log: net.path("newcomer.log"),
+        api: format!("http://{api}"),
+        ..leaver.clone()
+    };
+    net.add(newcomer.clone());
+    wallet(&rich_key, &["send", &newcomer.id, "1TB"]);
+    wallet(&key, &["stake", "validator", "--peers", &peers.to_string(), "--api", &api.to_string()]);
+
+    // The relay is left knowing only the validator that is about to go.
+    let mut file: tollgate_protocol::NetworkFile = config::load(network.as_ref()).unwrap();
+    file.endpoints.truncate(1);
+    config::save(&net.path("stale.toml"), &file).unwrap();
+    let settings = fs::read_to_string(&relay.command[4]).unwrap();
+    fs::write(&relay.command[4], settings.replace("network.toml", "stale.toml")).unwrap();
+    net.stop(&relay, Signal::TERM);
+    net.restart(&relay);
+
+    let sits = |node: &Node| {
+        let committee = list(newcomer.read("/v1/status")["committee"].take());
+        committee.contains(&Value::from(node.id.as_str()))
+    };
+    wait("the newcomer to sit", || sits(&newcomer).then_some(()));
+    wallet(&leaver_key, &["unstake", "validator"]);
+    wait("the founder to leave", || (!sits(&leaver)).then_some(()));
+    net.stop(&leaver, Signal::KILL);
+    net.stop(&relay, Signal::KILL);
+    net.restart(&relay);
+
+    let client = net.client();
+    let moved = wait("a download", || origin.try_download(&client, Proxy::Socks, 1_000_000).ok());
+    wait("the newcomer to save it", || {
+        let path = |channel: &Value| format!("/v1/channels/{}", channel["id"].as_str().unwrap());
+        let states: Vec<_> =
+            net.channels().iter().filter_map(|it| newcomer.get(&path(it))).collect();
+        (total(&states, "saved_bytes") >= moved).then_some(())
+    });
+}
