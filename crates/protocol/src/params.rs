@@ -46,8 +46,6 @@ document! {
         pub audit_ms: u64,
         /// The most that a relay's first score can be.
         pub starter_bps: Rate,
-        /// For how many epochs a score stands. At 1, every epoch measures every relay.
-        pub score_epochs: u64,
     }
 }
 
@@ -78,7 +76,6 @@ impl Params {
             turn_ms: (epoch_ms / 40).min(700),
             audit_ms: (epoch_ms / 20).min(3_000),
             starter_bps: Rate::mbps(20),
-            score_epochs: 1,
         }
     }
 
@@ -96,7 +93,6 @@ impl Params {
             self.cap_epochs,
             self.hold_epochs,
             self.generation_epochs,
-            self.score_epochs,
         ];
         let rules = [
             (self.epoch_ms >= 1_000, "epoch_ms must be at least 1000"),

@@ -22,7 +22,7 @@ pub(super) fn check(history: &History, params: &Params, findings: &mut Findings)
     for (summary, rows) in history.paid_epochs() {
         let (epoch, length_ms) = (summary.epoch, summary.end_ms.ms_since(summary.start_ms));
         for &Payout { relay, capacity_bps, measured_epoch, paid_bytes, .. } in rows {
-            let live = |it: &Epoch| (*it..it.plus(params.score_epochs)).contains(&epoch);
+            let live = |it: &Epoch| *it == epoch;
             let measured = measured_epoch.filter(live).and_then(|it| *scores.get(&(it, relay))?);
             if capacity_bps > measured {
                 let detail = format_args!("epoch {epoch}: no committee gave {relay:.12} its score");

@@ -151,7 +151,7 @@ impl Shared {
         let mut news = false;
         for (descriptor, row) in listings.iter().take(MOST).filter_map(|it| it.verify(network).ok())
         {
-            let life = FRESH_EPOCHS + network.params().score_epochs;
+            let life = FRESH_EPOCHS + 1;
             let row = row.filter(|row| row.measured_epoch.is_some_and(|it| it.plus(life) >= epoch));
             news |=
                 self.access.roster.lock().learn(descriptor, row.and_then(|row| row.capacity_bps));

@@ -2,7 +2,7 @@
 //! and whom to leave out when they cannot fit everyone in.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{ByteCount, Epoch, Measurement, Params, Rate, RosterRelay, Track};
+use tollgate_protocol::{ByteCount, Measurement, Params, Rate, RosterRelay, Track};
 
 /// A relay between two epochs.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -10,8 +10,6 @@ pub(super) struct Standing {
     pub track: Track,
     pub earned: ByteCount,
     claim: Rate,
-    /// The last committee's score, and its epoch.
-    score: Option<(Rate, Epoch)>,
     /// For how many epochs running its score has been withheld.
     withheld: u8,
 }
@@ -19,39 +17,16 @@ pub(super) struct Standing {
 impl Standing {
     pub fn confirmed(level: Rate) -> Self {
         let track = Track { measured_bps: [level; 2], ..Track::default() };
-        Self { track, earned: ByteCount::ZERO, claim: level, score: None, withheld: 0 }
+        Self { track, earned: ByteCount::ZERO, claim: level, withheld: 0 }
     }
 
-    pub fn after(epoch: Epoch, row: &Measurement, track: Track, before: Option<&Self>) -> Self {
+    pub fn after(row: &Measurement, track: Track, before: Option<&Self>) -> Self {
         let withheld = match row.capacity_bps {
             Some(_) => 0,
             None => before.map_or(0, |it| it.withheld).saturating_add(1),
         };
-        let score = row.capacity_bps.map(|score| (score, epoch));
-        Self { track, earned: ByteCount::ZERO, claim: row.claim_bps, score, withheld }
+        Self { track, earned: ByteCount::ZERO, claim: row.claim_bps, withheld }
     }
-
-    /// Its score, if that still stands in this epoch.
-    pub fn score(&self, params: &Params, epoch: Epoch) -> Option<(Rate, Epoch)> {
-        self.score.filter(|(_, measured)| epoch < measured.plus(params.score_epochs))
-    }
-}
-
-/// Whether a relay is measured in this epoch. Where scores live longer than one, addresses take
-/// turns, and a relay rests only on a confirmed score.
-pub(super) fn is_due(
-    params: &Params,
-    epoch: Epoch,
-    relay: &RosterRelay,
-    standing: Option<&Standing>,
-) -> bool {
-    let its_turn = (epoch.0 + u64::from(relay.tag.0[0])).is_multiple_of(params.score_epochs);
-    let may_rest = |it: &Standing| {
-        it.score(params, epoch).is_some()
-            && it.track.measured_bps[1] > Rate::ZERO
-            && relay.claim == it.claim
-    };
-    its_turn || !standing.is_some_and(may_rest)
 }
 
 pub(super) fn fill_in(params: &Params, relay: &mut RosterRelay, standing: Option<&Standing>) {

@@ -27,7 +27,7 @@ pub use self::score::{Discrepancy, replay_scores};
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Measurer {
     round: Round,
-    /// Of the bonded relays that have been on a roster.
+    /// Of the relays on the last settled roster.
     standings: Arc<BTreeMap<RelayId, Standing>>,
     /// Of the seats on the newest roster.
     revealed: BTreeMap<SeatId, Revealed>,
@@ -69,9 +69,6 @@ struct Ballot {
 impl Measurer {
     /// Begins an epoch with all who are bonded, and adds to the roster what earlier epochs found.
     pub fn freeze(&mut self, params: &Params, mut roster: Roster) -> Arc<Roster> {
-        Arc::make_mut(&mut self.standings).retain(|&relay, _| roster.relay_place(relay).is_some());
-        let epoch = roster.epoch;
-        roster.relays.retain(|it| brief::is_due(params, epoch, it, self.standings.get(&it.id)));
         for relay in &mut roster.relays {
             brief::fill_in(params, relay, self.standings.get(&relay.id));
         }
@@ -188,15 +185,14 @@ impl Measurer {
             }
         };
         let mut scored = Scored::default();
-        let standings = Arc::make_mut(&mut self.standings);
+        let mut standings = BTreeMap::new();
         for (row, track) in verdicts {
-            let standing = Standing::after(epoch, &row, track, standings.get(&row.relay));
-            standings.insert(row.relay, standing);
+            standings
+                .insert(row.relay, Standing::after(&row, track, self.standings.get(&row.relay)));
+            scored.scores.extend(row.capacity_bps.map(|score| (row.relay, (score, epoch))));
             scored.measurements.push(row);
         }
-        let live =
-            |(&relay, standing): (_, &Standing)| Some((relay, standing.score(params, epoch)?));
-        scored.scores = standings.iter().filter_map(live).collect();
+        self.standings = Arc::new(standings);
         scored.slashed = std::mem::take(&mut self.faulty).into_iter().collect();
         reports.retain(|seat, _| scored.slashed.binary_search(seat).is_err());
         let each = fees.0.checked_div(reports.values().sum()).unwrap_or(0);

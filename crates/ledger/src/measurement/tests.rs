@@ -159,17 +159,6 @@ fn a_false_audit_is_outvoted_and_the_extra_auditors_go_home() {
 }
 
 #[test]
-fn in_rotation_a_confirmed_score_stands_until_the_relay_s_next_turn() {
-    let params = Params { score_epochs: 3, ..Params::for_epoch_ms(60_000) };
-    let mut world = World { authority: Authority::new(params, Vec::new()), ..World::new(&[0]) };
-    let measured = [(); 7].map(|()| {
-        let scored = world.epoch(|_, _| Some(report(100)));
-        scored.scores[&RelayId([0; 32])].1.0
-    });
-    assert_eq!(measured, [1, 2, 3, 3, 3, 6, 6]);
-}
-
-#[test]
 fn turns_are_sized_by_what_was_found_and_not_by_the_claim() {
     assert_eq!(World::new(&[0]).begin().roster().relays[0].expected, Rate::mbps(80));
     let mut world = World::new(&[0]);

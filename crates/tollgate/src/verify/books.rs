@@ -106,8 +106,7 @@ impl Books {
         let inherited = self.last.is_none() && self.network.genesis().snapshot.is_some();
         for row in rows.iter().filter(|_| !inherited) {
             let before = self.tracks.remove(&row.relay).unwrap_or_default();
-            // A relay that left and came back starts afresh.
-            require([before, Track::default()].contains(&row.before), Breach::Track(row.relay))?;
+            require(row.before == before, Breach::Track(row.relay))?;
         }
         let tracks = match draw {
             Some(draw) => replay_scores(self.network.params(), draw, rows)?,
@@ -116,7 +115,7 @@ impl Books {
             }
             None => return Err(Breach::Undrawn),
         };
-        self.tracks.extend(rows.iter().map(|row| row.relay).zip(tracks));
+        self.tracks = rows.iter().map(|row| row.relay).zip(tracks).collect();
         Ok(())
     }
 
@@ -135,10 +134,7 @@ impl Books {
         let (params, relay) = (self.network.params(), row.relay);
         let standing = self.relays.entry(relay).or_default();
         if let Some(score) = row.capacity_bps {
-            let stands = |(measured, epoch): (Rate, Epoch)| {
-                measured == score && summary.epoch < epoch.plus(params.score_epochs)
-            };
-            require(standing.score.is_some_and(stands), Breach::Score(relay))?;
+            require(standing.score == Some((score, summary.epoch)), Breach::Score(relay))?;
             let cap = score.over_ms(summary.end_ms.ms_since(summary.start_ms));
             standing.cap = standing.cap.saturating_add(cap);
         }
