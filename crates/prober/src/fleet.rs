@@ -27,10 +27,7 @@ pub struct Machine {
 }
 
 /// The machines that make one visit, in the fleet's order.
-pub struct Crew<'a> {
-    /// Each with the part of its link that it gives.
-    pub shares: Vec<(&'a Machine, Rate)>,
-}
+pub struct Crew<'a>(pub Vec<&'a Machine>);
 
 /// A crew's room on its links, until this is dropped.
 pub struct Room<'a> {
@@ -68,11 +65,7 @@ impl Fleet {
             needed
         });
         places.sort_unstable();
-        let share = |place: usize| {
-            let machine = &self.0[place];
-            (machine, machine.link.part(room.min(together), together))
-        };
-        Crew { shares: places.into_iter().map(share).collect() }
+        Crew(places.into_iter().map(|place| &self.0[place]).collect())
     }
 }
 
@@ -100,19 +93,21 @@ impl Machine {
 }
 
 impl<'a> Crew<'a> {
-    /// What it has been given in all.
+    /// What its machines can pull together.
     pub fn link(&self) -> Rate {
-        self.shares.iter().map(|(_, share)| *share).sum()
+        self.0.iter().map(|machine| machine.link).fold(Rate::ZERO, Rate::saturating_add)
     }
 
-    /// Waits for its room. Every crew takes machines in the same order, so none can deadlock.
-    pub async fn room(&self) -> Room<'a> {
-        let mut permits = Vec::new();
-        for (machine, share) in &self.shares {
-            permits.extend(machine.free.acquire_many(kbps(*share)).await);
+    /// Waits for so much room, or for all that it has, shared among its machines by their links.
+    /// Every crew takes machines in the same order, so none can deadlock.
+    pub async fn room(&self, wanted: Rate) -> Room<'a> {
+        let (taken, mut permits) = (wanted.min(self.link()), Vec::new());
+        for machine in &self.0 {
+            let share = machine.link.part(taken, self.link());
+            permits.extend(machine.free.acquire_many(kbps(share)).await);
         }
-        let spare = self.shares.iter().map(|(machine, _)| machine.link - machine.busy());
-        Room { ceiling: self.link() + spare.sum(), _permits: permits }
+        let spare = self.0.iter().map(|machine| machine.link - machine.busy());
+        Room { ceiling: taken + spare.sum(), _permits: permits }
     }
 }
 
@@ -142,7 +137,9 @@ mod tests {
     }
 
     fn shares(fleet: &Fleet, mbps: u64) -> Vec<u64> {
-        fleet.crew(Rate::mbps(mbps)).shares.iter().map(|(_, share)| share.0 / 1_000_000).collect()
+        let crew = fleet.crew(Rate::mbps(mbps));
+        let _room = crew.room(Rate::mbps(mbps)).now_or_never().unwrap();
+        crew.0.iter().map(|machine| machine.busy().0 / 1_000_000).collect()
     }
 
     #[test]
@@ -158,11 +155,11 @@ mod tests {
     #[tokio::test]
     async fn a_fetch_waits_until_the_link_has_room_for_it() {
         let fleet = fleet(&[100]);
-        let (first, second) = (fleet.crew(Rate::mbps(60)), fleet.crew(Rate::mbps(60)));
-        let room = first.room().await;
+        let (crew, wanted) = (fleet.crew(Rate::mbps(60)), Rate::mbps(60));
+        let room = crew.room(wanted).await;
         assert_eq!(room.ceiling, Rate::mbps(100));
-        assert!(second.room().now_or_never().is_none());
+        assert!(crew.room(wanted).now_or_never().is_none());
         drop(room);
-        assert!(second.room().now_or_never().is_some());
+        assert!(crew.room(wanted).now_or_never().is_some());
     }
 }

@@ -123,7 +123,7 @@ const RAMP_MS: u64 = 500;
 pub(crate) const LEAST_PAUSE_MS: u64 = 700;
 
 /// A little more than is expected, so that a relay can show that it has got faster.
-fn room(relays: &[RosterRelay]) -> Rate {
+pub(crate) fn room(relays: &[RosterRelay]) -> Rate {
     let expected = relays.iter().map(|relay| relay.expected).fold(Rate::ZERO, Rate::saturating_add);
     expected.saturating_add(Rate(expected.0 / 8))
 }

@@ -17,7 +17,7 @@ use tollgate_tunnel::Funding;
 
 use crate::fleet::{Crew, Machine};
 use crate::measurer::{Errand, Fare, Fetched, Leg, Limits, Lost};
-use crate::plan::LEAST_PAUSE_MS;
+use crate::plan::{self, LEAST_PAUSE_MS};
 use crate::round::Round;
 use crate::tally::{Figure, tally};
 use crate::{Fetch, Notice, Visit};
@@ -135,8 +135,19 @@ async fn fetch(
     Fetch { at_ms, link_ms }: Fetch,
 ) -> Option<(Instant, Vec<Figure>)> {
     sleep_until(round.at(at_ms)).await;
-    join_all(parties.iter_mut().map(Party::connect)).await;
-    let room = timeout_at(round.ends, crew.room()).await.ok()?;
+    // Anyone can also copy another's address. Those that did not answer there take no room, and are
+    // not waited for again while others did.
+    let nobody = !parties.iter().any(Party::is_connected);
+    join_all(parties.iter_mut().filter(|it| nobody || it.is_connected()).map(Party::connect)).await;
+    let present: Vec<_> =
+        parties.iter().filter(|it| it.is_connected()).map(|it| it.relay).collect();
+    let wanted = plan::room(&present);
+    let room = timeout_at(round.ends, crew.room(wanted)).await.ok()?;
+    for Party { relay, legs, .. } in parties.iter_mut() {
+        for paid in legs {
+            paid.speed = relay.expected.part(paid.machine.link, wanted.max(crew.link()));
+        }
+    }
     let began = Instant::now();
     let deadline_ms = round.ends.checked_duration_since(began)?.as_millis() as u64;
     let fetched =
@@ -156,8 +167,8 @@ impl<'a> Party<'a> {
     ) -> Self {
         let (seat, params) = (&round.seat, round.seat.uplink.network().params());
         let link_ms: u64 = visit.fetches.iter().map(|fetch| fetch.link_ms).sum();
-        let open = async |&(machine, share): &(&'a Machine, Rate)| {
-            let speed = relay.expected.part(share, visit.room());
+        let open = async |&machine: &&'a Machine| {
+            let speed = relay.expected.part(machine.link, crew.link()).min(machine.link);
             let most = speed.over_ms(link_ms + PaidLeg::LONGEST_RAMP_MS) + params.open_fee.buys();
             let size = ChannelSize::covering(most).max(ChannelSize::FIRST);
             let first_hop =
@@ -192,8 +203,12 @@ impl<'a> Party<'a> {
                 round_trip: Err(Finding::Unreachable),
             })
         };
-        let legs = join_all(crew.shares.iter().map(open)).await.into_iter().flatten().collect();
+        let legs = join_all(crew.0.iter().map(open)).await.into_iter().flatten().collect();
         Self { relay, legs, budget: relay.allowance(params, visit.is_audit()) }
+    }
+
+    fn is_connected(&self) -> bool {
+        self.legs.iter().any(|paid| paid.round_trip.is_ok())
     }
 
     async fn connect(&mut self) {

@@ -3,13 +3,13 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use tollgate_protocol::{Epoch, Measurement, Params, Payout, RelayId};
+use tollgate_protocol::{Epoch, Measurement, Payout, RelayId};
 
 use super::Findings;
 use crate::Breach;
 use crate::history::{History, Settlement};
 
-pub(super) fn check(history: &History, params: &Params, findings: &mut Findings) {
+pub(super) fn check(history: &History, findings: &mut Findings) {
     let mut scores = HashMap::new();
     for (&epoch, settlement) in &history.epochs {
         for row in settlement.measurements.iter().flatten() {
