@@ -11,7 +11,7 @@ use crate::scenario::{Scenario, lognormal};
 /// Most transfers are small and most bytes are in the big ones.
 const SIZE_SIGMA: f64 = 1.0;
 /// A request for a download, or the answer to an upload.
-const SMALL_BYTES: u32 = 200;
+pub const SMALL_BYTES: u32 = 200;
 
 /// A stretch of time for which a user's client runs.
 #[derive(Clone, Debug)]

@@ -15,6 +15,7 @@ use tollgate_tunnel::{Observer, Tunnel};
 use super::Part;
 use crate::attack::{self, Rogue};
 use crate::live::Note;
+use crate::live::habits::SMALL_BYTES;
 use crate::live::origin::{self, Transfer};
 
 /// Runs the seat in this place until `stop`.
@@ -44,7 +45,7 @@ impl Origin for UsersOrigins {
         let target = origin::address(rand::random_range(1..=254)).into();
         let mut stream = tunnel.open(&target).await.or(Err(Finding::Refused))?;
         let down = size.0.try_into().unwrap_or(u32::MAX);
-        let transfer = Transfer { seed: rand::random(), up: 0, down, route: None };
+        let transfer = Transfer { seed: rand::random(), up: SMALL_BYTES, down, route: None };
         transfer.ask(&mut stream, arrived).await.map_err(|error| match error {
             error if origin::is_wrong_bytes(&error) => Finding::Corrupt,
             _ => Finding::Stalled,
