@@ -4,7 +4,7 @@
 //! is drawn for, at a moment that only it knows. A visit is what a user does. It opens a channel
 //! from blind notes, connects, idles, and fetches something. That first fetch is its *turn*, and
 //! the speed of its later part ([`Trace`]) is the seat's vote. An auditor stays for a few more
-//! fetches, and also reports the speed of the last.
+//! fetches, and also reports the speed of those at the end.
 //!
 //! The fetching is done by *measurers*: this process, and any other hosts of the same staker. Several
 //! pull at once when one cannot fill the relay's link. Only afterwards does a report name the
