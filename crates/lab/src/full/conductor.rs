@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep};
 use tollgate_checker::{Entry, Reader, Recorder, Span};
 use tollgate_protocol::{Draw, Epoch, SeatId, Timestamp};
@@ -173,7 +173,9 @@ async fn follow_draws(world: Arc<World>, seats: Vec<Arc<Seat>>, ring: Arc<BTreeS
         let left = Duration::from_millis(tip.epoch_ends.ms_since(world.ledger_time().now));
         let start = Instant::now() + left - Duration::from_millis(params.epoch_ms);
         let draw = Draw::new(params, proof.roster, proof.beacon.signature().randomness());
-        let round = Arc::new(Round { draw, start, ring: ring.clone() });
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let planners = Semaphore::new(cores.div_ceil(4));
+        let round = Arc::new(Round { draw, start, ring: ring.clone(), planners });
         for seat in &seats {
             tokio::spawn(seat.clone().work(world.clone(), round.clone()));
         }

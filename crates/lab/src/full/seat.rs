@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 use tollgate_client::ChannelSize;
 use tollgate_prober::{Plan, Visit};
@@ -35,6 +36,8 @@ pub struct Round {
     /// When it began, or would have if it had not been stretched.
     pub start: Instant,
     pub ring: Arc<BTreeSet<SeatId>>,
+    /// Real seats plan on machines of their own. Hundreds at once here would hold up everyone else.
+    pub planners: Semaphore,
 }
 
 impl Seat {
@@ -61,9 +64,12 @@ impl Seat {
     pub async fn work(self: Arc<Self>, world: Arc<World>, round: Arc<Round>) {
         let (params, epoch) = (&world.cast.params, round.epoch());
         let secret = TurnSecret::of(world.network.id(), &self.key, epoch);
+        let turn = round.planners.acquire().await;
         let mut span = Plan::span(params);
         span.start = span.start.max(round.start.elapsed().as_millis() as u64);
-        let plan = Plan::new(params, &round.draw, (self.id, secret), span, |_| true);
+        let plan = || Plan::new(params, &round.draw, (self.id, secret), span, |_| true);
+        let plan = tokio::task::block_in_place(plan);
+        drop(turn);
         let gathered = Arc::new(Mutex::new(Vec::new()));
         for visit in plan.visits {
             let (this, world, round, gathered) =

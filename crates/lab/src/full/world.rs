@@ -217,7 +217,16 @@ impl World {
         if moment > Instant::now() {
             tokio::time::sleep_until(moment).await;
             self.tally.wakings.add(1);
-            self.tally.late_wakings.add((moment.elapsed() > TOO_LATE).into());
+            if moment.elapsed() > TOO_LATE {
+                self.tally.late_wakings.add(1);
+                if self.tally.late_wakings.get().is_multiple_of(20_000) {
+                    eprintln!(
+                        "{:6.3}  the generator is {:.1?} behind",
+                        self.now(),
+                        moment.elapsed()
+                    );
+                }
+            }
         }
     }
 
