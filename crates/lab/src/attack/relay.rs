@@ -165,10 +165,12 @@ impl Operator {
         timetable.reach(adversary.from).await;
         state.lock().baton =
             Some(Baton::new(ring.baton(self.part.cast.all.relays[*relay].link).ok()?));
-        loop {
+        let pays = || shared_link::pays(&self.part.cast.all, *relay, *self.score_mbps.lock());
+        while pays() {
             tokio::time::sleep(Baton::TICK).await;
             state.lock().baton.as_mut()?.tick(std::time::Instant::now());
         }
+        state.lock().baton.take().map(drop)
     }
 
     fn is(&self, kind: impl FnOnce(&Attack) -> bool) -> bool {

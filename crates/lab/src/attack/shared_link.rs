@@ -1,8 +1,9 @@
 //! Many relays on one link, each claiming all of it.
 //!
 //! They take turns. Each fetch has the whole link while the other identities hold theirs, so every
-//! identity looks as fast as the link even to a seat that fetches from all of them at once. And the
-//! last of them registers under a tag that is not its address's, to be measured apart.
+//! identity looks as fast as the link even to a seat that fetches from all of them at once. If their
+//! scores show that this is seen through, they stop. And the last of them registers under a tag that
+//! is not its address's, to be measured apart.
 
 use std::fs::File;
 use std::sync::Arc;
@@ -63,11 +64,19 @@ impl Baton {
     }
 }
 
+/// Whether taking turns has brought this identity more than an even share of the link, so far.
+pub(super) fn pays(all: &Population, relay: usize, score_mbps: Option<f64>) -> bool {
+    score_mbps
+        .is_none_or(|score| score * sharers(all, relay).count() as f64 > all.relays[relay].up_mbps)
+}
+
 /// Whether this is the identity that lies about its tag. A pair has none to spare.
 pub(super) fn hides(all: &Population, relay: usize) -> bool {
-    let sharers =
-        || (0..all.relays.len()).filter(|&it| all.relays[it].link == all.relays[relay].link);
-    sharers().count() > 2 && sharers().next_back() == Some(relay)
+    sharers(all, relay).count() > 2 && sharers(all, relay).last() == Some(relay)
+}
+
+fn sharers(all: &Population, relay: usize) -> impl Iterator<Item = usize> {
+    (0..all.relays.len()).filter(move |&it| all.relays[it].link == all.relays[relay].link)
 }
 
 /// A route on which the relay's registration gets a tag of its own.
