@@ -250,7 +250,10 @@ impl<'a> Judge<'a> {
 
     fn apply_unnamed_probes(&self, histories: &mut Histories) {
         for note in &self.seen.notes {
-            if let Note::Probed { relay, bytes, on_wire: false, .. } = *note {
+            // The run ends a moment into an epoch, whose probes are never reported and never paid.
+            if let Note::Probed { relay, epoch, bytes, on_wire: false } = *note
+                && epoch < histories[relay].epochs.len()
+            {
                 histories[relay].unnamed_probe_bytes += bytes;
             }
         }
