@@ -1,10 +1,12 @@
 //! What a seat shows its operator.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 use tollgate_protocol::{AccountState, ByteCount, Epoch, Finding, Rate, RelayId, Report};
@@ -19,6 +21,9 @@ pub struct Status {
     acknowledged: Counter,
     left_out: Counter,
     bytes: Counter,
+    planned: Counter,
+    epoch: Gauge<u64, AtomicU64>,
+    balance: Gauge<u64, AtomicU64>,
 }
 
 /// The status at one moment, as `/v1/status` gives it.
@@ -82,6 +87,9 @@ impl Status {
             self.left_out.clone(),
         );
         registry.register("fetched_bytes", "Downloaded through relays", self.bytes.clone());
+        registry.register("planned", "Visits planned", self.planned.clone());
+        registry.register("epoch", "The newest epoch that it has a plan for", self.epoch.clone());
+        registry.register("balance", "Left in its account to buy notes", self.balance.clone());
         registry
     }
 
@@ -94,10 +102,13 @@ impl Status {
     }
 
     pub fn set_account(&self, account: AccountState) {
+        self.balance.set(account.balance.0);
         self.view.lock().account = Some(account);
     }
 
     pub fn planned(&self, epoch: Epoch, epoch_ms: u64, plan: &Plan) {
+        self.epoch.set(epoch.0);
+        self.planned.inc_by(plan.visits.iter().map(|visit| visit.relays.len() as u64).sum());
         self.left_out.inc_by(plan.left_out as u64);
         let mut view = self.view.lock();
         view.schedule = [0; _];
