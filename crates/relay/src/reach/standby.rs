@@ -112,7 +112,8 @@ async fn answer(
     pick_up(hole.port)?;
     // QUIC has one bound for what is queued and what is in flight: half a second of the link.
     let send_window = relay.limit.lock().over_ms(500).0.clamp(256 << 10, 32 << 20);
-    let transport = hole.answer(&call, caller, &relay.identity, send_window).await.ok()?;
+    let answered = hole.answer(&call, caller, &relay.identity, send_window).await;
+    let transport = answered.inspect_err(|error| tracing::debug!(%error, "a call failed")).ok()?;
     session::admit(relay, transport, caller);
     Some(())
 }

@@ -43,6 +43,8 @@ pub(super) async fn punch(
     agent.add_remote_candidate(Candidate::host(peer, "udp").map_err(io::Error::other)?);
 
     let (deadline, mut datagram) = (Instant::now() + PATIENCE, [0; LONGEST_MESSAGE]);
+    // The relay's own checks may never be answered, so it goes by the caller's.
+    let mut proven = None;
     while Instant::now() < deadline {
         agent.handle_timeout(Instant::now());
         while let Some(transmit) = agent.poll_transmit() {
@@ -66,9 +68,11 @@ pub(super) async fn punch(
             Ok(message) if is_peer => {
                 let packet =
                     StunPacket { proto: Protocol::Udp, source, destination: local, message };
-                agent.handle_packet(Instant::now(), packet);
+                if agent.handle_packet(Instant::now(), packet) {
+                    proven = Some(source);
+                }
             }
-            Err(_) if !is_caller && agent.has_viable_remote_candidate(source) => return Ok(source),
+            Err(_) if !is_caller && proven == Some(source) => return Ok(source),
             _ => {}
         }
         socket.recv_from(&mut datagram).await?;
@@ -80,4 +84,23 @@ fn credentials(knock: Knock, nonce: u128, is_caller: bool) -> IceCreds {
     let secret = Digest::of("tollgate/ice/1", &(knock, nonce, is_caller)).to_string();
     // The lengths that browsers use.
     IceCreds { ufrag: secret[..4].into(), pass: secret[4..28].into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_succeeds_though_the_callers_nat_dropped_the_relays_first_check() {
+        let bind = || UdpSocket::bind("127.0.0.1:0");
+        let (caller, relay, knock) = (bind().await.unwrap(), bind().await.unwrap(), Knock([1; 16]));
+        let (near, far) = (caller.local_addr().unwrap(), relay.local_addr().unwrap());
+        let call = async {
+            caller.recv(&mut [0; LONGEST_MESSAGE]).await.unwrap();
+            assert_eq!(punch(&caller, Side::Caller, far, knock, 7).await.unwrap(), far);
+            caller.send_to(b"the first QUIC packet", far).await.unwrap();
+        };
+        let (answered, ()) = tokio::join!(punch(&relay, Side::Relay, near, knock, 7), call);
+        assert_eq!(answered.unwrap(), near);
+    }
 }
