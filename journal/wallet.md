@@ -1,0 +1,74 @@
+# Notes and the wallet
+
+## The problem
+
+A wallet holds bearer money on a phone that is killed, restored from old backups and sometimes copied.
+It talks to the ledger through relays that may drop or alter anything. And it must not undo the notes'
+blindness by what it asks, or when.
+
+## The file is a cache
+
+The obvious design is a write-ahead log with an entry for each step. That makes the file the truth, so
+that losing it loses money. Instead every key is derived from (seed, network, generation, counter), and
+the first note of a spend lends its key to the channel and to the account that gets the change. The
+ledger then knows all that the file does. Change, the renewal of old notes, the breaking of a large
+note and parking all turn out to be one thing: a one-time account that is emptied into notes.
+
+That left one file, replaced whole. It is synced before a withdrawal, and before and after an opening.
+Totals are not synced at all: a relay shows the last receipt, and the client checks its own signature.
+
+## An absence cannot be proved
+
+The mint's "no such note" carries no certificate, so a relay can say it of a note that was paid for.
+
+| Option | Why not |
+| --- | --- |
+| Believe it when every route agrees | A user behind a firewall may have one route. |
+| Never use a slot twice, and ask about it for ever | Every lost answer leaves a gap, and recovery stops at gaps. |
+| **Use the slot again in the next withdrawal** | Chosen. Either it is bought now, or the ledger *certifies* that it was bought before. |
+
+The same refusal, and its twin "already spent", is how a clone or an old backup is noticed. So there is
+no code for clones as such.
+
+## Privacy
+
+- **Amounts and times.** Notes are bought by powers of two, at a random moment once half the stock is
+  gone. A test checks that an opening from stock is the only thing that the ledger sees.
+- **Questions.** One query about two channels links them, so each is asked about alone. Recovery has
+  to show all the notes together, so afterwards they are exchanged.
+- **The carrier.** At first every request went through the relay in use, which so saw the account and
+  the channels of one address: the blind signatures hid nothing from it. Account business now prefers a
+  validator or an unused relay. That splits the knowledge and does not remove it. The real cure is to
+  encrypt requests to a validator through a paid stream, and it is not built.
+
+## Small change
+
+A 64 MiB channel that is given back returns about seven notes. Paying with the largest notes first, as
+the textbook does, never spends the small ones, so a seat that opens hundreds of channels an epoch would
+collect thousands. The wallet now swaps its smallest chosen note for smaller ones while that adds up
+exactly and fits in one spend. Over 1,000 channels it never holds 60 small notes (a test). Seats can also
+take change straight into their account, since their reports have named those channels anyway.
+
+## Notes expire
+
+The ledger forgets spent notes after two generations, so unspent ones die too. A running wallet renews
+its own. We first took that for enough, with generations of a week. Then the ledger's figures showed
+that Driftway needs generations of hours, which would have emptied every phone that was off overnight.
+So a client that is stopped *parks* its notes in one-time accounts. One that is killed still loses its
+stock if it stays off for a whole generation. That is the wallet's one known way to lose money.
+
+## What tests found
+
+The tests run the real ledger in virtual time, and end in an audit: the wallet must hold exactly the
+notes that the ledger has out, and no unit may be left in any other account.
+
+- An old backup counted 192 MiB that it no longer had. The file still held the *intent* of an opening
+  that had long gone through, so the next opening repeated it, succeeded, and learnt nothing. Worse,
+  it meant that a spare channel's proof was not on disk, and a client killed in a partition could not
+  have used it. An opening now syncs twice.
+- By reading, before any test: a caller that retried after silence set aside a second lot of notes,
+  because the background task had claimed the first. They now share one intent, and a test counts fees.
+- Validators keep an empty account's orders out of the log, without a certificate. A spent gift would so
+  have looked like an outage. The wallet now follows that answer with a certified read.
+- 120 kills at random moments, over a route that loses a sixth of all messages and hides notes, lost
+  nothing from the first run.
