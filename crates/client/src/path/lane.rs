@@ -7,9 +7,10 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use tokio::time::{Instant, sleep, timeout};
+use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Amount, RelayId};
 use tollgate_tunnel::{Funding, Rejection, TunnelError, wire};
-use tollgate_uplink::Backoff;
+use tollgate_uplink::{Backoff, CallError};
 
 use super::{Condition, Hold, Hop, Path, Traffic, fund};
 use crate::client::Shared;
@@ -42,10 +43,18 @@ pub(crate) async fn run(shared: Arc<Shared>, lane: usize) {
                 (backoff, old) = (Backoff::default(), Some(path));
             }
             Err(error) => {
-                let empty = error.is_empty_wallet();
+                // Each try is several requests, and a ledger that is overloaded must not be hammered
+                // by users who can wait.
+                let seconds = match &error {
+                    _ if error.is_empty_wallet() => 5.0,
+                    ConnectError::Wallet(_) if !shared.is_desperate() => 8.0,
+                    ConnectError::Wallet(WalletError::Ledger(CallError::Unanswered(
+                        RpcError::Busy,
+                    ))) => 2.0,
+                    _ => 0.0,
+                };
                 shared.report(error);
-                // Each try at an empty wallet is several reads of the ledger.
-                sleep(Duration::from_secs(if empty { 5 } else { 0 })).await;
+                sleep(Duration::from_secs_f32(seconds * rand::random_range(0.5..1.0))).await;
                 backoff.pause().await;
             }
         }
@@ -192,11 +201,9 @@ async fn channels(hold: &Hold, carrier: &Hop) -> Result<Vec<Funding>, ConnectErr
         let size = shared.ready_funds().await?;
         shared.wallet.open_channel(hold.relay(), size).await
     });
-    let unanswered = WalletError::Ledger(tollgate_protocol::rpc::RpcError::Unreachable.into());
+    let unanswered = WalletError::Ledger(RpcError::Unreachable.into());
     let opened = opened.await.unwrap_or(Err(unanswered)).inspect_err(|error| match error {
-        WalletError::Ledger(tollgate_uplink::CallError::Refused(_)) => {
-            hold.blame(&Departure::NoLedger)
-        }
+        WalletError::Ledger(CallError::Refused(_)) => hold.blame(&Departure::NoLedger),
         WalletError::Ledger(_) => carrier.hold.blame(&Departure::NoLedger),
         _ => {}
     });
