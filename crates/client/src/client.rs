@@ -79,8 +79,8 @@ impl Client {
             addresses,
         };
 
-        // Paths connect while the gift is being taken.
-        for lane in 0..shared.config.relays_at_once.max(2) {
+        // Paths connect while the gift is being taken. The spare has first pick of the exits.
+        for lane in (0..shared.config.relays_at_once.max(2)).rev() {
             shared.serve(lane::run(shared.clone(), lane));
         }
         if let Some(gift) = gift {

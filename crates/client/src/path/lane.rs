@@ -30,10 +30,7 @@ pub(crate) async fn run(shared: Arc<Shared>, lane: usize) {
     let is_spare = lane >= shared.config.relays_at_once;
     let mut loyalty = if is_spare { shared.epoch_length() } else { Duration::ZERO };
     loop {
-        if is_spare && old.is_none() {
-            wait_until_a_spare_is_affordable(&shared).await;
-        }
-        match build(&shared, lane).await {
+        match build(&shared, lane, is_spare).await {
             Ok(path) => {
                 let path = Arc::new(path);
                 *shared.trouble.lock() = None;
@@ -86,22 +83,35 @@ async fn outlast(path: &Path, loyalty: Duration) -> Duration {
 
 async fn wait_until_a_spare_is_affordable(shared: &Shared) {
     shared.ready_funds().await.ok();
-    let has_channels = shared.wallet.channels().iter().any(|channel| channel.open);
-    while !(shared.wallet.balance().free() >= TOO_POOR_FOR_A_SPARE
-        || has_channels && shared.is_desperate())
-    {
+    while !can_afford_a_spare(shared) {
         sleep(Duration::from_secs(2)).await;
     }
 }
 
-async fn build(shared: &Arc<Shared>, lane: usize) -> Result<Path, ConnectError> {
-    let first = match reach(shared).await {
+fn can_afford_a_spare(shared: &Shared) -> bool {
+    let balance = shared.wallet.balance();
+    balance.free() >= TOO_POOR_FOR_A_SPARE || (balance.channels.0 > 0 && shared.is_desperate())
+}
+
+async fn build(shared: &Arc<Shared>, lane: usize, is_spare: bool) -> Result<Path, ConnectError> {
+    // While there is no path at all, the spare lane makes the quickest that it can, and the others
+    // still draw theirs fairly. Otherwise relays behind NAT, or that are not exits, would earn nothing.
+    let hurried = is_spare && shared.is_desperate();
+    if is_spare && !hurried {
+        wait_until_a_spare_is_affordable(shared).await;
+    }
+    let first = match reach(shared, hurried).await {
         Err(ConnectError::NoRelay) => {
             shared.discover().await?;
-            reach(shared).await?
+            reach(shared, hurried).await?
         }
         first => first?,
     };
+    if is_spare && shared.ready_funds().await.is_ok() && !can_afford_a_spare(shared) {
+        drop(first);
+        wait_until_a_spare_is_affordable(shared).await;
+        return Err(ConnectError::NoRelay);
+    }
     shared.access.add_carrier(first.session.tunnel());
     let second = if first.hold.entry.exit && shared.config.hops != Hops::Two {
         attach(&first, channels(&first.hold, &first).await?).await?;
@@ -113,11 +123,16 @@ async fn build(shared: &Arc<Shared>, lane: usize) -> Result<Path, ConnectError> 
 }
 
 /// Connects to a first hop. A blocked relay is silent, so the next is tried without waiting for it.
-async fn reach(shared: &Arc<Shared>) -> Result<Hop, ConnectError> {
+async fn reach(shared: &Arc<Shared>, hurried: bool) -> Result<Hop, ConnectError> {
     let mut attempts = FuturesUnordered::new();
     let mut overtaken = Vec::<Arc<Hold>>::new();
     loop {
-        let next = choose(shared, Place::First).map(Arc::new);
+        let exit = (hurried && shared.config.hops == Hops::Auto)
+            .then(|| choose(shared, Place::First, Hops::One));
+        let next = exit
+            .flatten()
+            .or_else(|| choose(shared, Place::First, shared.config.hops))
+            .map(Arc::new);
         let head_start = match &next {
             // Punching a hole takes longer, and only a user who has been cut off cannot wait for it.
             Some(hold) if hold.entry.contact.via.is_some() && !shared.is_cut_off() => {
@@ -159,13 +174,14 @@ async fn extend(first: &Hop) -> Result<Hop, ConnectError> {
         if !has_idle_exit(shared, first.hold.relay()) {
             shared.discover().await?;
         }
-        let hold = choose(shared, Place::Second).ok_or(ConnectError::NoRelay)?;
+        let hold =
+            choose(shared, Place::Second, shared.config.hops).ok_or(ConnectError::NoRelay)?;
+        let patience = SECOND_HOP_PATIENCE * if hold.entry.contact.via.is_some() { 2 } else { 1 };
         let reached = async {
             let own = if attached { Vec::new() } else { channels(&first.hold, first).await? };
             let extended = first.session.extend(&hold.entry.contact, &shared.options);
             let attach = async { if attached { Ok(()) } else { attach(first, own).await } };
-            let (attach, extended) =
-                tokio::join!(biased; attach, timeout(SECOND_HOP_PATIENCE, extended));
+            let (attach, extended) = tokio::join!(biased; attach, timeout(patience, extended));
             attach.map(|()| extended.unwrap_or(Err(TunnelError::Silent)))
         };
         let (reached, funding) = tokio::try_join!(reached, channels(&hold, first))?;
@@ -223,7 +239,7 @@ async fn attach(hop: &Hop, channels: Vec<Funding>) -> Result<(), ConnectError> {
     Err(error.into())
 }
 
-fn choose(shared: &Arc<Shared>, place: Place) -> Option<Hold> {
+fn choose(shared: &Arc<Shared>, place: Place, hops: Hops) -> Option<Hold> {
     let (desperate, now) = (shared.is_desperate(), Instant::now());
     let open = shared
         .wallet
@@ -236,7 +252,7 @@ fn choose(shared: &Arc<Shared>, place: Place) -> Option<Hold> {
         roster.idle(Place::Second, desperate, now).map(|it| it.contact.relay).collect();
     let pull = |entry: &Entry| {
         let relay = entry.contact.relay;
-        let fits = match (place, shared.config.hops) {
+        let fits = match (place, hops) {
             (Place::Second, _) => true,
             (Place::First, Hops::One) => entry.exit,
             // With no way out at all, any relay will do to look for an exit through.
