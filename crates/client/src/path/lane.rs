@@ -127,16 +127,16 @@ async fn reach(shared: &Arc<Shared>, hurried: bool) -> Result<Hop, ConnectError>
     let mut attempts = FuturesUnordered::new();
     let mut overtaken = Vec::<Arc<Hold>>::new();
     loop {
-        let exit = (hurried && shared.config.hops == Hops::Auto)
-            .then(|| choose(shared, Place::First, Hops::One));
-        let next = exit
-            .flatten()
-            .or_else(|| choose(shared, Place::First, shared.config.hops))
-            .map(Arc::new);
+        let hops = shared.config.hops;
+        let exits_only = hurried && hops == Hops::Auto;
+        let next = choose(shared, Place::First, if exits_only { Hops::One } else { hops });
+        let any = || attempts.is_empty().then(|| choose(shared, Place::First, hops)).flatten();
+        let next = next.or_else(any).map(Arc::new);
         let head_start = match &next {
+            _ if hurried => HEAD_START / 4,
             // Punching a hole takes longer, and only a user who has been cut off cannot wait for it.
             Some(hold) if hold.entry.contact.via.is_some() && !shared.is_cut_off() => {
-                3 * HEAD_START
+                2 * HEAD_START
             }
             _ => HEAD_START,
         };
@@ -157,7 +157,10 @@ async fn reach(shared: &Arc<Shared>, hurried: bool) -> Result<Hop, ConnectError>
         let Some(hold) = Arc::into_inner(overtaken.remove(place)) else { continue };
         match connected {
             Ok(session) => {
-                overtaken[..place].iter().for_each(|it| it.blame(&TunnelError::Silent.into()));
+                overtaken[..place]
+                    .iter()
+                    .filter(|_| !hurried)
+                    .for_each(|it| it.blame(&TunnelError::Silent.into()));
                 return Ok(Hop { session, hold });
             }
             Err(error) => hold.blame(&error.into()),

@@ -71,6 +71,10 @@ impl Shared {
     /// Every few epochs, reads scores again and leaves relays that have fallen behind.
     pub(crate) async fn survey(&self) {
         const SPARE_RELAYS: usize = 2;
+        // A newcomer needs a pass anyway, and its invitation's one exit may be out of its reach.
+        if self.access.roster.lock().known.passes.is_empty() {
+            self.discover().await.ok();
+        }
         self.paths.subscribe().wait_for(|paths| !paths.is_empty()).await.ok();
         let mut first = true;
         loop {
