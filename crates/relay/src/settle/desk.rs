@@ -141,7 +141,7 @@ impl Desk {
         let Credentials { state, receipt, .. } = credentials;
         let (id, is_in_doubt) = (state.terms.id, self.is_in_doubt(credentials));
         if self.records.len() >= Self::MAX_RECORDS {
-            self.forget_idle();
+            self.forget_idle(id);
         }
         let holder = self.records.get(&id).and_then(|record| record.holder.upgrade());
         let is_here = holder.as_ref().is_some_and(|holder| Arc::ptr_eq(holder, meter));
@@ -268,9 +268,12 @@ impl Desk {
         })
     }
 
-    fn forget_idle(&mut self) {
+    /// The channel that is `attaching` stays: its proof was trusted because of its record.
+    fn forget_idle(&mut self, attaching: ChannelId) {
         let book = &self.book;
-        self.records.retain(|id, it| it.holder.strong_count() > 0 || book.get(*id).is_some());
+        self.records.retain(|id, it| {
+            *id == attaching || it.holder.strong_count() > 0 || book.get(*id).is_some()
+        });
         // Any proof may now be of a forgotten channel, until the ledger has answered again.
         self.horizon = None;
         tracing::info!("the table of channels was full, and has forgotten the idle ones");

@@ -76,14 +76,12 @@ async fn fetch(relay: &Shared, uplink: &Uplink, epoch: Epoch) -> (Option<Payout>
     loop {
         match uplink.payout(epoch, relay.id).await {
             Ok((payout, summary)) => return (Some(payout), summary),
-            // Nothing certifies that a row is missing, so that is believed slowly, and never when
-            // the relay holds an acknowledgement for the epoch.
-            Err(error) if error == NO_ROW && relay.accounts.lock().saved_for(epoch).0 == 0 => {
+            Err(error) if error == NO_ROW => {
                 denials += 1;
                 if denials >= 3
-                    && let Ok(summary) = uplink.epoch(epoch).await
+                    && let Ok(found) = after_denials(relay, uplink, epoch).await
                 {
-                    return (None, summary);
+                    return found;
                 }
             }
             Err(error) => tracing::debug!(%epoch, %error, "no payout yet"),
@@ -93,6 +91,21 @@ async fn fetch(relay: &Shared, uplink: &Uplink, epoch: Epoch) -> (Option<Payout>
             backoff = Backoff::default();
         }
     }
+}
+
+/// Only the whole table proves that a row is missing, so a relay reads it when it holds an
+/// acknowledgement for the epoch. Even then it may have none: a receipt that is sent again after a
+/// crash is acknowledged again, and was counted long ago.
+async fn after_denials(
+    relay: &Shared,
+    uplink: &Uplink,
+    epoch: Epoch,
+) -> Result<(Option<Payout>, EpochSummary), CallError> {
+    if relay.accounts.lock().saved_for(epoch).0 == 0 {
+        return Ok((None, uplink.epoch(epoch).await?));
+    }
+    let (rows, summary) = uplink.payouts(epoch).await?;
+    Ok((rows.into_iter().find(|row| row.relay == relay.id), summary))
 }
 
 /// A payout can overtake the acknowledgement of its last claims, so this gives them a moment.

@@ -46,6 +46,22 @@ async fn an_epochs_receipts_are_claimed_at_its_end_and_its_statement_adds_up() {
 }
 
 #[tokio::test]
+async fn told_that_it_has_no_row_a_relay_with_an_acknowledgement_reads_the_whole_table() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, _) = world.user(&relay, 15 * MB).await;
+    let moved = world.download(&tunnel, 100_000).await;
+    tunnel.close().await;
+    relay.stop().await.unwrap();
+
+    world.chain.deny_rows();
+    world.chain.run_until(|checkpoint| checkpoint.settled.is_some());
+    let relay = world.relay().await;
+    let settled = until("the epoch", || Some(relay.overview()).filter(|it| it.latest.is_some()));
+    assert_eq!(settled.await.statement.held_bytes.0, moved);
+}
+
+#[tokio::test]
 async fn cut_off_from_the_ledger_a_relay_serves_to_the_deposit_and_a_crash_loses_no_receipt() {
     let world = World::new().await;
     let relay = world.relay().await;

@@ -41,7 +41,8 @@ impl World {
             epochs: BTreeMap::new(),
             descriptors: BTreeMap::new(),
         };
-        let chain = Arc::new(Chain { authority, state: Mutex::new(state), is_cut: false.into() });
+        let (state, is_cut, denies_rows) = (Mutex::new(state), false.into(), false.into());
+        let chain = Arc::new(Chain { authority, state, is_cut, denies_rows });
         Self { chain, origin: origin().await, folder: TempDir::new().unwrap() }
     }
 
@@ -184,6 +185,7 @@ pub struct Chain {
     pub authority: Authority,
     state: Mutex<State>,
     is_cut: AtomicBool,
+    denies_rows: AtomicBool,
 }
 
 struct State {
@@ -197,6 +199,10 @@ struct State {
 impl Chain {
     pub fn cut(&self, is_cut: bool) {
         self.is_cut.store(is_cut, SeqCst);
+    }
+
+    pub fn deny_rows(&self) {
+        self.denies_rows.store(true, SeqCst);
     }
 
     pub fn submit(&self, transaction: Transaction) -> Proof {
@@ -260,7 +266,11 @@ impl Chain {
             Request::Epoch(epoch) => {
                 Response::Epoch(self.authority.certify(settled(epoch)?.summary))
             }
-            Request::Payout(epoch, relay) => {
+            Request::Payouts(epoch) => {
+                let Settlement { summary, payouts, .. } = *settled(epoch)?;
+                Response::Payouts(self.authority.certify(summary), payouts)
+            }
+            Request::Payout(epoch, relay) if !self.denies_rows.load(SeqCst) => {
                 let Settlement { summary, payouts, payout_tree, .. } = *settled(epoch)?;
                 let place =
                     payouts.iter().position(|row| row.relay == relay).ok_or(RpcError::NotFound)?;
