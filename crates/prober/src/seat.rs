@@ -156,6 +156,11 @@ impl Prober {
         self.api
     }
 
+    /// What pays for its channels.
+    pub fn wallet(&self) -> &Wallet {
+        &self.seat.wallet
+    }
+
     /// Stops, and saves the wallet. It stays bonded.
     pub async fn stop(self) -> Result<(), WalletError> {
         self.seat.stop.cancel();

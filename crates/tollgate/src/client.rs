@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::{Args, ValueEnum};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tollgate_client::{Addresses, Client, Config, Hops};
 use tollgate_node::{config, files, process};
 
 use crate::output::Output;
+use crate::parking::park;
 
 /// Run a SOCKS5 and HTTP proxy that pays relays for what they carry.
 #[derive(Args)]
@@ -99,8 +100,6 @@ impl Home {
 }
 
 const FILE: &str = "client.toml";
-/// How long a client that is stopping waits for the ledger to take its notes in.
-const PARKING: Duration = Duration::from_secs(3);
 
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let Arguments { run: _, home, invite, socks, http, api, hops } = arguments;
@@ -131,9 +130,7 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         Err(error) = announce(&client, output) => return Err(error),
         () = stop => {}
     }
-    if !matches!(timeout(PARKING, client.wallet().park()).await, Ok(Ok(()))) {
-        eprintln!("The ledger did not answer. Run the client again soon, or its notes may expire.");
-    }
+    park(client.wallet()).await;
     Ok(client.stop().await?)
 }
 

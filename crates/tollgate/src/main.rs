@@ -4,6 +4,7 @@ mod client;
 mod devnet;
 mod found;
 mod output;
+mod parking;
 mod prober;
 mod relay;
 mod validator;

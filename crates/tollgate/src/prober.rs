@@ -11,6 +11,7 @@ use tollgate_protocol::SeatId;
 use tollgate_uplink::Uplink;
 
 use crate::output::Output;
+use crate::parking::park;
 
 /// Measure relays, for a share of the network's fees.
 #[derive(Args)]
@@ -76,7 +77,10 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
             let page = prober.api().map(|api| format!("http://{api}/"));
             tracing::info!(seat = %prober.id(), page, "the seat is running");
             stop.await;
-            Ok(prober.stop().await?)
+            let wallet = prober.wallet().clone();
+            prober.stop().await?;
+            park(&wallet).await;
+            Ok(wallet.stop().await?)
         }
         Command::Host { config } => {
             let (config, stop) = (HostConfig::load(&config)?, process::stop_signal()?);

@@ -1,0 +1,23 @@
+//! Putting a wallet's notes where they cannot expire, before its process stops.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+use tollgate_client::Wallet;
+
+/// How long to wait for a ledger that takes nothing in. A seat's large stock takes many deposits.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Parks the notes, or says what is at stake if the ledger does not answer.
+pub async fn park(wallet: &Wallet) {
+    let mut parking = std::pin::pin!(wallet.park());
+    loop {
+        let before = wallet.balance().returning;
+        match timeout(PATIENCE, &mut parking).await {
+            Ok(Ok(())) => return,
+            Err(_) if wallet.balance().returning > before => {}
+            _ => break,
+        }
+    }
+    eprintln!("The ledger did not answer. Run this again soon, or the wallet's notes may expire.");
+}
