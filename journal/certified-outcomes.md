@@ -27,7 +27,9 @@ its answer is certified and is provably newer than the question.
   and nodes make few: on starting, and on recovering.
 - With no quorum there are no certified reads. Nothing that promise 5 covers needs one.
 - Absence from an epoch's table cannot be proved with one path. A relay that is told "you have no row"
-  asks the other validators, and an auditor takes the whole table.
+  asks the other validators, and takes the whole table if it holds an acknowledgement for that epoch. It
+  used to insist on a row instead, and review found that it could wait for ever: a receipt that is sent
+  again after a crash is acknowledged again, in an epoch in which the relay may be owed nothing.
 
 ## A channel is named by its key
 

@@ -197,6 +197,12 @@ impl Accounts {
         self.month.1
     }
 
+    /// The epoch to settle next. New accounts begin at `first`, or earlier if something was saved.
+    pub fn next_epoch(&self, first: Epoch) -> Epoch {
+        let earliest = self.settling.keys().next().map_or(first, |&saved| saved.min(first));
+        self.last_epoch().map_or(earliest, Epoch::next)
+    }
+
     pub fn last_epoch(&self) -> Option<Epoch> {
         self.epochs.back().map(|record| record.epoch)
     }

@@ -60,7 +60,7 @@ async fn next_ended(relay: &Shared) -> Epoch {
         if relay.status.borrow().has_heard_ledger {
             let time = relay.ledger_time();
             let first = *first.get_or_insert(time.epoch.previous().unwrap_or(time.epoch));
-            let wanted = relay.accounts.lock().last_epoch().map_or(first, Epoch::next);
+            let wanted = relay.accounts.lock().next_epoch(first);
             let wanted = wanted.max(Epoch(time.epoch.0.saturating_sub(MOST_MISSED_EPOCHS)));
             if wanted < time.current_epoch() {
                 return wanted;
