@@ -74,8 +74,8 @@ pub struct Options {
     /// The hosts talk on this TCP and UDP port, and on the next two for control runs.
     #[arg(long, default_value_t = 7400)]
     port: u16,
-    /// Act out a control run, for the run that started this one.
-    #[arg(long, hide = true)]
+    /// Act out only a control run, in a folder within `--out`, for `report` to find there.
+    #[arg(long, conflicts_with = "no_control")]
     control: Option<Control>,
 }
 
