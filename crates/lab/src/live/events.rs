@@ -182,10 +182,7 @@ impl Act<'_> {
     fn warn_checker(&self, victims: &[Member]) {
         let Self { stage, event, .. } = *self;
         let ends = event.undone(stage.cast.scenario.size.epoch_s);
-        let linger_s = match event.kind {
-            Happening::Disconnect { return_within_s } => return_within_s.unwrap_or(0.0),
-            _ => 0.0,
-        };
+        let linger_s = event.kind.linger_s();
         let from = true_time();
         let until = stage.timetable().moment(ends).max(from).plus_ms((linger_s * 1e3) as u64);
         let span = Span { from, until };

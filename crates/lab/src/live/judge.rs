@@ -190,12 +190,7 @@ impl<'a> Judge<'a> {
         for (place, event) in scenario.events.iter().enumerate() {
             let starts = event.starts(scenario.size.epoch_s);
             let ends = event.undone(scenario.size.epoch_s);
-            let linger_s = if let Happening::Disconnect { return_within_s: Some(s) } = event.kind {
-                s
-            } else {
-                0.0
-            };
-            let ends = ends + linger_s / scenario.size.epoch_s;
+            let ends = ends + event.kind.linger_s() / scenario.size.epoch_s;
             for member in all.victims(scenario, place) {
                 let Member::Relay(index) = member else { continue };
                 for (epoch, seen) in histories[index].epochs.iter_mut().enumerate() {
@@ -281,10 +276,14 @@ impl<'a> Judge<'a> {
         }
     }
 
-    fn apply_waits(&self, histories: &mut Histories) {
-        // The ledger keeps the time of its fastest validator, so an epoch truly ends that much sooner.
+    /// The ledger keeps the time of its fastest validator, so an epoch truly ends that much sooner.
+    fn lead_ms(&self) -> u64 {
         let clocks = self.cast.all.validators.iter().map(|validator| validator.clock_error_s);
-        let lead_ms = (clocks.fold(0.0, f64::max) * 1e3).ceil() as u64;
+        (clocks.fold(0.0, f64::max) * 1e3).ceil() as u64
+    }
+
+    fn apply_waits(&self, histories: &mut Histories) {
+        let lead_ms = self.lead_ms();
         let relays = self.cast.relays_by_id();
         for settled in &self.seen.settled {
             let (summary, epoch) = (&settled.summary, self.epoch_of(settled.summary.end_ms));
@@ -353,11 +352,11 @@ impl<'a> Judge<'a> {
                 .filter(|it| matches!(it, Member::Validator(_)))
                 .count();
             let halts = event.kind.interrupts() && 3 * validators >= scenario.size.settlement_nodes;
-            let Some(healed) =
-                event.ends(epoch_s).filter(|_| halts || event.kind.cuts_settlement())
-            else {
+            let healed = event.undone(epoch_s) + event.kind.linger_s() / epoch_s;
+            let hurts = event.kind.interrupts() || event.kind.cuts_settlement();
+            if !hurts || healed > scenario.epochs as f64 {
                 continue;
-            };
+            }
             let there = |index: usize| {
                 let next = histories[index]
                     .epochs
@@ -369,7 +368,15 @@ impl<'a> Judge<'a> {
             let relays =
                 (0..all.relays.len()).filter(|&it| all.relays[it].traits.honest() && there(it));
             let moment = timetable.moment(healed);
-            catch_ups.extend(relays.map(|relay| self.wait_s(relay, Epoch(0), moment) / epoch_s));
+            // Where settlement went on, only the epochs that had ended can have left a backlog.
+            let ends = self.seen.settled.iter().map(|it| it.summary.end_ms);
+            let last_end = ends.take_while(|&end| end <= moment).last().unwrap_or(timetable.zero);
+            let cutoff = if halts || event.kind.cuts_settlement() { moment } else { last_end };
+            let head_start_s = moment.ms_since(cutoff) as f64 / 1e3;
+            let wait_s = |relay| {
+                self.wait_s(relay, Epoch(0), Timestamp(cutoff.0 - self.lead_ms())) - head_start_s
+            };
+            catch_ups.extend(relays.map(|relay| wait_s(relay).max(0.0) / epoch_s));
         }
         report.measures.set("catch_up_epochs", quantile(&catch_ups, 1.0));
 

@@ -50,6 +50,7 @@ pub enum Happening {
     /// Sides cannot reach each other, though users still reach relays, and relays the internet. With
     /// `one_way`, only what a side sends to later sides is lost. With `flap_s`, it comes and goes.
     Partition {
+        #[serde(deserialize_with = "sides")]
         sides: Vec<Vec<Party>>,
         #[serde(default)]
         one_way: bool,
@@ -81,6 +82,11 @@ impl Happening {
             Join | AuditFromScratch => false,
             _ => true,
         }
+    }
+
+    /// For how long after it is undone some of its victims stay away.
+    pub fn linger_s(&self) -> f64 {
+        if let Self::Disconnect { return_within_s: Some(seconds) } = *self { seconds } else { 0.0 }
     }
 
     /// Whether its victims stop serving anyone meanwhile.
@@ -116,4 +122,23 @@ impl Event {
     pub fn ends(&self, epoch_s: f64) -> Option<f64> {
         Some(self.starts(epoch_s) + self.for_epochs?)
     }
+}
+
+/// A side of one party needs no brackets, and a lone side is cut from the rest.
+fn sides<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Vec<Party>>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Side {
+        Many(Vec<Party>),
+        One(Party),
+    }
+    let parties = |side| match side {
+        Side::Many(parties) => parties,
+        Side::One(party) => vec![party],
+    };
+    let mut sides: Vec<_> = Vec::deserialize(from)?.into_iter().map(parties).collect();
+    if sides.len() == 1 {
+        sides.push(vec![Party::Region(Party::REST.to_owned())]);
+    }
+    Ok(sides)
 }

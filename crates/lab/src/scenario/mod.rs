@@ -156,6 +156,14 @@ impl Scenario {
             apply(&mut table, setting)?;
         }
         let mut not_run = Vec::new();
+        weed::<Size>(&mut table, "live", &mut not_run);
+        weed::<Size>(&mut table, "full", &mut not_run);
+        weed::<Geography>(&mut table, "network", &mut not_run);
+        weed::<Volunteers>(&mut table, "relays", &mut not_run);
+        weed::<Traffic>(&mut table, "traffic", &mut not_run);
+        weed::<Sessions>(&mut table, "sessions", &mut not_run);
+        weed::<Ring>(&mut table, "ring", &mut not_run);
+        weed::<Targets>(&mut table, "targets", &mut not_run);
         let mut file: File = lenient(table, "the file", &mut not_run)?;
         let size = if form == Form::Live { file.live } else { file.full };
         if file.traffic.classes.is_empty() {
@@ -182,7 +190,7 @@ impl Scenario {
         };
         scenario.check()?;
         scenario.scale(changes.scale.unwrap_or(1.0));
-        scenario.drop_what_cannot_happen();
+        scenario.drop_what_cannot_happen(form == Form::Live && epochs == file.epochs);
         Ok(scenario)
     }
 
@@ -215,7 +223,8 @@ impl Scenario {
         size.offered_mbps *= by;
     }
 
-    fn drop_what_cannot_happen(&mut self) {
+    /// The live form has a quiet epoch for events too, unless it is only quiet for being cut short.
+    fn drop_what_cannot_happen(&mut self, quiet_epoch: bool) {
         let (end, regions, not_run) =
             (self.epochs as f64, &self.network.regions, &mut self.not_run);
         self.events.retain(|event| {
@@ -223,7 +232,7 @@ impl Scenario {
                 matches!(party, Party::Region(name) if name != Party::REST && !regions.contains(name))
             };
             let flaw = match &event.kind {
-                _ if event.at > end => Some("it comes after the last epoch".to_owned()),
+                _ if event.at > end + f64::from(quiet_epoch) => Some("it comes after the last epoch".to_owned()),
                 Happening::Partition { sides, .. } => {
                     sides.iter().flatten().find(stranger).map(|it| format!("there is no {it:?}"))
                 }
@@ -300,6 +309,15 @@ pub fn apply(table: &mut Table, setting: &str) -> Result<(), BadScenario> {
     Ok(())
 }
 
+/// Takes out of one table the keys whose values make no sense, so that they get their defaults.
+fn weed<T: DeserializeOwned>(file: &mut Table, name: &str, not_run: &mut Vec<String>) {
+    let Some(table) = file.get_mut(name).and_then(Value::as_table_mut) else { return };
+    table.retain(|key, value| {
+        let alone = T::deserialize(Table::from_iter([(key.to_owned(), value.clone())]));
+        alone.map_err(|error| not_run.push(format!("{name}.{key}: {}", error.message()))).is_ok()
+    });
+}
+
 fn lenient<T: DeserializeOwned>(
     table: Table,
     place: &str,
@@ -362,19 +380,28 @@ pub(crate) mod tests {
     #[test]
     fn strange_keys_kinds_and_targets_are_listed_and_the_rest_still_runs() {
         let scenario = live(
-            "moons = 2
+            "moons = 2\n[relays]\nqueue_ms = { dist = 'pareto', shape = 2 }
              [[events]]\nkind = 'earthquake'\nat = 1\ntarget = 'relays'
              [[events]]\nkind = 'kill'\nat = 1\ntarget = 'martians'
              [[events]]\nkind = 'slow_disk'\nat = 2\ntarget = 'relays'\nsync_ms = 5\nnoise = 1
              [[events]]\nkind = 'partition'\nat = 3\nsides = [['atlantis'], ['rest']]
-             [[events]]\nkind = 'kill'\nat = 7\ntarget = 'relays'",
+             [[events]]\nkind = 'kill'\nat = 8\ntarget = 'relays'",
         );
         assert_eq!(scenario.events.len(), 1);
-        let strangers = ["moons", "earthquake", "martians", "noise", "atlantis", "last epoch"];
+        let strangers =
+            ["queue_ms", "moons", "earthquake", "martians", "noise", "atlantis", "last epoch"];
         assert_eq!(scenario.not_run.len(), strangers.len());
         for (line, stranger) in scenario.not_run.iter().zip(strangers) {
             assert!(line.contains(stranger), "{line}");
         }
+    }
+
+    #[test]
+    fn a_partition_with_one_bare_side_cuts_it_from_the_rest() {
+        let scenario = live("[[events]]\nkind = 'partition'\nat = 1\nsides = ['probers']");
+        let Happening::Partition { sides, .. } = &scenario.events[0].kind else { panic!() };
+        let rest = Party::Region(Party::REST.to_owned());
+        assert_eq!(*sides, [[Party::Target(Target::Probers)], [rest]]);
     }
 
     #[test]
