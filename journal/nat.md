@@ -47,15 +47,31 @@ relays behind mapped or cone NAT were scored and paid, against a target of 0.9, 
 of the link.
 
 It also showed a relay at 0.27 GiB. Quinn sizes an endpoint's receive buffer for 32 batches of 64 merged
-datagrams, 3 MB, and we had an endpoint for each caller. Merging is now off.
+datagrams, 3 MB, and we had an endpoint for each caller. Merging is now off, and the largest relay of the next
+run had 0.06 GiB.
+
+### Every call from behind NAT failed
+
+Newcomers waited 5.9 s for a first byte at the 95th percentile, and in the next run 8.4, against a target of 5. We first
+blamed the client, which had changed between the two. But a small world with no loss and little load still had 22 departures
+for "its streams keep failing" when relays were behind NAT, and none when they were not. Logging second hops showed that
+direct relays reached hidden ones 36 times of 36, and hidden ones 0 times of 13.
+
+The relay starts checking first, so the caller's router drops that check. The caller's own check then succeeds at once, and it
+moves on to QUIC and answers no more STUN. The relay was waiting for a check of *its own* to succeed before it would take a
+QUIC packet, and waited for ever. It now goes by the caller's authenticated check (`74fec9f`, with a test).
+
+The tests on loopback had no router to drop anything, and the lab's users and probers have no NAT, so scores and pay looked
+perfect. Nearly every real user is behind NAT. Only the second hops of one scenario exercised that case at all. After the fix
+the small world had no departures of any kind.
 
 ## Limits
 
 - A contact has one meeting point. If a censor blocks it, the relay is cut off too and does not know. If
   it dies, the relay moves within about 11 s, and users have its old contact until they ask again.
 - A call takes six round trips before the first request, where a direct connection takes two.
-- Behind symmetric NAT a relay is reached only by callers whose own NAT lets in any port. The lab's users have
-  no NAT, so NAT at both ends has not been tested.
+- Behind symmetric NAT a relay is reached only by callers whose own NAT lets in any port. NAT at both ends
+  has been tested only between relays, and only with Linux's.
 - STUN followed by QUIC on one port is not what a browser does, and QUIC's hello is rustls's. A censor that
   looks can tell, and some drop QUIC outright.
 - Only a relay that is reachable over UDP answers STUN. At a meeting point that has only its TCP port mapped,

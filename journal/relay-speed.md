@@ -38,7 +38,8 @@ streams run, so that a request leaves for the destination before the answer to `
 
 ## What did not help
 
-Reads of 64 or 128 KiB instead of 256, smaller frames, and a 2 MB queue were all within the noise, or worse.
+Reads of 64 or 128 KiB instead of 256, smaller frames, and a 2 MB queue were all no better, though the
+machine was too busy then to show a difference of a few percent.
 
 What is left is two thirds kernel, mostly the two copies and the zeroing of fresh pages, which any proxy pays.
 Of the rest, the cipher and one copy are the same for both programs. Ours then has about a tenth spread thinly over
@@ -47,7 +48,22 @@ ourselves, or kernel TLS, which our kernel lacks. Looking like a web server is w
 
 ## Where it stands
 
-RESULTS
+`4f2745a`, on an otherwise idle machine of 8 EPYC cores. Each row is the median of five turns, over shadowsocks-rust's.
+
+| Run | Speed | Relay CPU | Time to first byte |
+| --- | --- | --- | --- |
+| 1 | 1.50x | 0.93x | 0.89x |
+| 2 | 1.03x | 0.96x | 0.94x |
+| 3 | 0.85x | 1.07x | 1.06x |
+| 4 | 0.99x | 1.07x | 0.90x |
+| 5 | 0.99x | 1.11x | 0.98x |
+| Target | at least 1 | at most 1 | at most 1 |
+
+That is level with it, and meets all three targets in two runs of five, so **the target is not reliably met**. On the same
+machine the four-thread relay took 1.17-2.07 times the CPU in five runs. On a Xeon that was twice oversubscribed, builds from
+just before this one took 1.2-1.4 times.
+
+An idle relay had 15-18 MiB resident in all builds, and one with 2,000 clients moving 300 Mbit/s peaked at 166-171 MiB.
 
 On 50 Mbit/s at 150 ms with 1% loss, a metered 60 MB download gets 0.95-1.00 of the same transport unmetered.
 [The credit window's entry](credit-window.md) has those runs. `scripts/relay-bench` repeats them and the figures
