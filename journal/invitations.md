@@ -27,8 +27,23 @@ the mint, the opening, the channel's proof, and the request itself. Paths connec
 and both hops' channels open at once.
 
 Those relays were all reachable, and the link lost nothing. A relay behind NAT takes some seven round
-trips to reach, and the first version reached it twice: once to greet it and once for the path. With real
-NATs that gave 5.9 s at the 95th percentile. A path now takes over the greeting's connection.
+trips to reach, and the first version reached it twice: once to greet it and once for the path. A path now takes over the greeting's connection.
+
+That did not help where it counted. `behind-walls`, with real NATs, gave these at the 95th percentile:
+
+| Version | First byte (5 s) | Recovery (10 s) | Run |
+| --- | --- | --- | --- |
+| First | 5.9 | 15 | Full size |
+| With the greeting's connection reused | 8.4 | 9.8 | Full size |
+| Much the same | 11.3 | 8.2 | Half size, short epochs, busy machine |
+| With the two changes below | 3.4 | 16.3 | Likewise, and fewer epochs |
+| And a fix to hole punching from behind NAT | 2.9 | 5.7 | Likewise |
+
+In the third run the median was 2.6 s. We took the tail to be the newcomers whose first draw, or whose invitation's one
+exit, was slow or out of reach, and who waited for each failure in turn. So a newcomer now buys its pass
+at once instead of after its first path. And while there is no path at all, the lane that will stand by
+races the known exits 300 ms apart, and the other still draws fairly. In the last run 4.7% of transfers
+failed and were taken up again, about half of them after 30 s of silence, and we have not found out why.
 
 The genesis lists every first balance, so a network founded with 62,000 accounts sent each newcomer
 2.7 MB, and its validators' allowance ran out. A network that large should start from a snapshot.

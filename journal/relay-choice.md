@@ -35,7 +35,7 @@ at 3 s, and ending the *open* ones waits for 7 s.
 
 The first version built a replacement only at the second step, and kept the dead relay first among its
 ways to the ledger. With real NATs and 30% of relays blocked, recovery took 15 s at the 95th percentile
-against a target of 10.
+against a target of 10. [Later runs](invitations.md) gave 5.7 to 16 s.
 
 ## Slowness
 
@@ -75,4 +75,6 @@ The cost is that a dead site shows as a reset, so it can be turned off.
 
 On loopback the client's one thread, not the relay, limited a download: about 1.0 CPU-s a gigabyte.
 rustls was reading 4 kB at a time. A buffer under it gave 0.63 to 0.75 in one run and 0.91 to 1.2 in
-another, on a machine under a load of 90, so the gain is not established.
+another, on a machine under a load of 90, so the gain is not established. On a quiet machine afterwards, with the
+relay's own changes too, a download ran at 1.50 times shadowsocks-rust's speed and its first byte took
+0.89 times as long.
