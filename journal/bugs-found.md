@@ -9,7 +9,7 @@ Each part's own journal has the bugs that its own tests found. These were found 
 | **One lying validator could stop the ledger for good.** It spread batches of forged notes. Honest validators stored them, honest leaders named them, and everyone then waited for about two pairings for every 150 bytes. | Suspected on reading, and confirmed by `scenarios/forger.toml`: 2 MB of forgeries each time the liar led, every core busy, no epoch settled, and honest pay of 0.35. The documents had called it a slowdown. | Nobody holds, names or votes for a batch before finding it sound, and a batch's cost is bounded. Run again, with 4,776 forged batches: pay 1.000, a wait of 2.1 s, and the cores 16% busy. |
 | **A certified answer was wrong.** After `[a, b]` and `[c, d]` had each bought a channel, spending `[a, d]` was answered as a repeat of the first. | The checker, in `bad-night` with wallets rolled back: seven notes "spent twice". No money had moved. | Fixed in the ledger, `f64df5f`. Loosening the checker was the other way out, and would have been wrong: a wallet acts on that answer. |
 | **A full relay starved its streams**, which in a partition broke promise 5. | The checker, in `bad-night`: four funded channels cut off, among 4,059 transfers that timed out. | Only young channels queue for bursts, `1899624`. |
-| **A relay that spoils whole channels kept its score.** With 30% of channels spoilt, most of a committee sees a perfect relay, and the median says so. | Worked out while writing `drop_and_pad`. With that rule patched back in it scores 1.31 to 1.43 times what it offers. | Shortfalls count, and are remembered for four epochs, `5e23980`. |
+| **A relay that spoils whole channels kept its score.** With 30% of channels spoilt, most of a committee sees a perfect relay, and the median says so. | Worked out while writing `drop_and_pad`. Against the plain majority it scores 1.31 to 1.35 times what it offers. | Shortfalls count, and are remembered for four epochs, `5e23980`. |
 | **A relay can tell every probe from every user.** | `probe_detection_auc` was 1.000 in the first run, by three signals that each sufficed. | Open. See [attackers.md](attackers.md). |
 | Honest relays warned that their payout was short, in runs where it was not. | Their logs, in every run. | A seat's report can save a probe's receipt an epoch before the relay claims it, so the warning was false, and is gone. |
 
@@ -20,7 +20,7 @@ Each part's own journal has the bugs that its own tests found. These were found 
 | A relay that had lost its disk asked the ledger about a channel, and did not compare the terms. Once the ledger forgets a channel its key can open another, so the relay's work could be made to pay somebody else. | It compares them. |
 | Four addresses sending junk could use up the validators' whole free allowance, so that no seat could fetch the draw and every score was withheld. | When it is scarce, each address keeps a hundredth of its own. |
 | One guest's forged spend, forwarded by a relay, put all that relay's users in the slow lane for a minute. | Relays check before they forward, and an address is forgiven a few. |
-| Anyone could register under another relay's address tag, and join its group. | A member that is not at the address takes no part. SYBIL |
+| Anyone could register under another relay's address tag, and join its group. | A member that does not answer at the address takes no part, and no room, `67220b8`. |
 | A relay that had moved kept its old address on one validator's word, and the certificate for it can be replayed. | It goes by the majority. |
 | Anyone could keep a departed relay listed, by repeating its last announcement. | Only a new one counts, `994a2c3`. |
 | A user could pay 14 MB, take 3.5 MB more, and have its change back at once: a standing discount of a fifth. | The window grows by less, and a debtor's change stays locked. |
@@ -34,9 +34,9 @@ that the certificate picks the relays, and the code already did otherwise.
 
 ## In our own tools
 
-- The first `shared_link` scored 0.08 of its link, far worse than not cheating. It made every stream wait its turn, so the
-  seats' fetches queued behind users. A ratio of 0.08 looks like a fine defence, and meant only a poor attacker.
-- The first `bait_and_switch` slowed down at its exit, which also took the probes' bursts away, and so scored under what
-  it offered.
+- `shared_link` scored 0.08 of its link, far worse than not cheating, and `ring_net_gain` counted probes that were never paid.
+  [attackers.md](attackers.md) has both.
+- The first `bait_and_switch` slowed down at its exit, which also took the probes' bursts away. In one run it scored 0.03 of
+  what it offered. It now uses the relay's own limit.
 - The lying validator picked its victims by hash, and in one run none of them ever used it. It now picks among those who do.
 - The full form once listed a relay twice, so `double_spend` sent one spend twice and took the repeated answer for a win.

@@ -1,0 +1,105 @@
+# The attackers
+
+## The problem
+
+The number that matters most is the cheater's advantage, and it is measured by cheaters that we wrote ourselves. A feeble
+one makes any defence look good. So each had to be a real node, as strong as its description allows, and be shown to win
+when its defence is gone.
+
+## Real nodes, and no switch in the product
+
+An attacker is the honest library with something hostile at a seam that has an honest use too: a relay's `Dial`, a seat's
+`Conduct`, the uplink's `Route`, the engine's `Courier`. Cheating users have no client at all, and speak the tunnel by hand.
+What a relay or seat *decides* is a pure function, so the full form's link model meets the same decisions.
+
+Where the description left a choice, we took the one that hurts:
+
+- `drop_and_pad` does not spoil 30% of every stream, which fails every probe. It spoils all of 30% of its channels.
+- `bait_and_switch` does not stay slow. It speeds up again when its score falls.
+- `wait_for_committee` cannot raise a claim after the draw, so it keeps one standing and its seats do the waiting.
+- `take_and_run` pays first, because a fresh channel's credit only buys back its fee.
+- `favor_probes` trains a classifier every epoch on the whole ring's flows, and is tuned to miss one probe in twenty.
+
+**What a cheater offers** is measured at its exit. For `favor_probes` it is the link times honest users' bytes, over the time
+that those bytes take at the pace each was given. A flat 0.3 would count a relay that favours everybody as a cheat. An
+arithmetic mean by bytes would flatter us, since a slow byte takes longer.
+
+## With the defences
+
+Score over what is offered, in the worst epoch. Runs 2 to 4 are `cheaters.toml` with `--scale 0.25 --epochs 11 --set
+live.epoch_s=20 --set ring.relays=0.4 --set live.probers=120`, so that each attack has two relays or more; run 1 is at half
+scale with 30 s epochs. They are of four successive builds, each alone or one of two on an 8-core machine, and none was void.
+
+| | 1 | 2 | 3 | 4 |
+| --- | ---: | ---: | ---: | ---: |
+| `inflate_claim` | 0.92 | 0.94 | 0.95 | 0.95 |
+| `wait_for_committee` | 0.96 | 0.87 | 0.80 | 0.89 |
+| `shared_link` | 0.75 | 0.08 | 0.07 | 0.77 |
+| `bait_and_switch` | 0.98 | 0.96 | 0.99 | 0.99 |
+| `drop_and_pad` | 0.94 | 1.07 | 1.19 | 1.10 |
+| `favor_probes` | **3.10** | **3.01** | **3.11** | **2.99** |
+| `self_deal`, the ring's gain | -0.8 GB | -1.2 GB | -1.3 GB | -1.3 GB |
+| `steer_draw`, places won | 12 of 99 | 9 of 90 | 5 of 90 | 8 of 90 |
+| Honest relays' pay | 0.999 | 1.000 | 1.000 | not noted |
+
+These rings are too small ever to hold a committee, so only the full form and a unit test say anything about
+`wait_for_committee` proper.
+
+A ratio of 0.08 is not a good defence but a bad attacker. Our first guess was that `shared_link` kept seats waiting behind
+its users, so we made it take turns only with what could be a probe. That was wrong, or not all of it: it still scored 0.07.
+With the joint fetch taken out the same attacker scores 2.0, so it is the defence that punishes taking turns, and harder than
+plain sharing. It now stops once its scores show that, which is run 4.
+
+## Without the defences
+
+The product has no switch for this, so [without-defences.patch](without-defences.patch) adds some. It applies to c863370:
+
+    git apply journal/without-defences.patch && cargo build --release --workspace
+    sudo WITHOUT=probes,history target/release/tollgate-lab run scenarios/cheaters.toml --form live --out /tmp/run
+
+We considered working the undefended scores out from a normal run's votes instead. That needs no patch, but cannot undo a defence
+inside a seat, and shows nothing about the checker.
+
+| `WITHOUT` | What is left | Who then wins | The checker says |
+| --- | --- | --- | --- |
+| `probes,history` | The score is the claim | `inflate_claim` 7.9, `wait_for_committee` 24, `identity_cycling` 21, `bait_and_switch` 4.0 | Scores without a majority |
+| `majority,history` | The mean of the votes | `inflate_claim` 2.6, on its friends' reports | Scores without a majority |
+| `shortfalls` | The plain majority | `drop_and_pad` 1.31, 1.35 | |
+| `sharing` | Each identity is scored alone | `shared_link` 1.7, 2.0 | |
+| `netting` | Probes earn like users | The ring gains 57 MB | |
+| `window` | Credit up to the deposit | `take_and_run` gets 92% off, which is 18% of all bytes | |
+| `nonces,payee` | | `double_spend`, 116 tries of 155 | |
+| `closer` | Anyone closes a channel | `early_refund`, 78 of 78 | |
+| `signatures` | Receipts are not checked | `odd_receipts`, `poison_submissions` | Overpayment |
+| `maximum` | A repeated receipt adds | `replay` is paid 3.9 times, and `hoard` 3.1 | Double counts, overpayment |
+| `certificates` | Acknowledgements are believed | The liar's victims wait 40 s, not 3 | |
+
+`steer_draw` needs no patch: the tags that it ground would have had a third of their places under the beacon that it knew, and got
+a tenth under the next. `favor_probes` wins as it is. We did not find a subsidy whose return would make `self_deal` pay, other than
+probes, since there is none to put back; and we did not take out the lanes that stop `poison_submissions` and `dust_channels`
+from delaying others, which at this size they could not do anyway.
+
+One surprise: believing the liar's acknowledgements lost no pay. Receipts are cumulative, so the next one made good each loss, and
+only the wait showed it.
+
+## What each signal is worth to `favor_probes`
+
+`scenarios/watchers.toml`, with its `signals` shortened.
+
+| It may use | Gain |
+| --- | ---: |
+| Everything | 3.04, 3.05 |
+| All but the source address, as if seats had a perfect pool | 3.06, 3.02 |
+| Nor the shape of the flow | 2.82, 2.85 |
+| Only its own seats' tip-offs | 0.62 |
+
+The second figure of each pair is after the lab's probes were made to ask in as many bytes as its users. That took the AUC of shape
+alone from 1.000 to 0.987, and changed the gain not at all. The third row is the one to think about: a weak classifier (the channel's
+history has an AUC of about 0.85) is nearly as good as a perfect one. It need not tell all users from probes, only the few who carry
+most of the bytes.
+
+## A mistake in a measure
+
+`ring_net_gain` was a few megabytes above zero in runs with no self-dealing. It counted the probes of the epoch in which the run ends,
+which are never reported and never paid. Without them it is exactly zero, and the bytes that seats signed for match those that the
+ledger gave back.
