@@ -25,8 +25,8 @@ pub struct Settled {
 pub struct Judge {
     world: Arc<World>,
     epochs: Vec<Settled>,
-    /// The largest validator's memory as each epoch settled.
-    footprints: Vec<f64>,
+    /// The largest validator's memory as each epoch settled, unless none answered.
+    footprints: Vec<Option<f64>>,
     peak_bytes: u64,
     /// Receipts, claims, openings and reports as the last epoch settled.
     counts: [u64; 4],
@@ -44,8 +44,8 @@ impl Judge {
     }
 
     pub fn note_epoch(&mut self, settled: Settled, usage: &[Option<Usage>]) {
-        let bytes = usage.iter().flatten().map(|it| it.bytes).max().unwrap_or(0);
-        self.footprints.push(bytes as f64);
+        let bytes = usage.iter().flatten().map(|it| it.bytes as f64).reduce(f64::max);
+        self.footprints.push(bytes);
         self.peak_bytes =
             usage.iter().flatten().map(|it| it.peak_bytes).fold(self.peak_bytes, u64::max);
         let tally = &self.world.tally;
@@ -59,7 +59,7 @@ impl Judge {
              opened, {reports} reports, {scored} scores; {:.2} GiB a validator; {} late wakings",
             settled.at,
             settled.summary.epoch,
-            bytes as f64 / GIB,
+            bytes.map_or(f64::NAN, |bytes| bytes / GIB),
             tally.late_wakings.get(),
         );
         self.epochs.push(settled);
@@ -115,8 +115,8 @@ impl Judge {
         let lasted_s = self.world.epochs(self.world.now()).as_secs_f64();
         measures.set("validator_cores", cpu_s.map(|cpu_s| cpu_s / lasted_s));
         let last = self.footprints.len().min(self.world.cast.scenario.epochs as usize) - 1;
-        let earlier = last.checked_sub(4).map(|epoch| self.footprints[epoch]);
-        measures.set("footprint_growth", earlier.and_then(|it| ratio(self.footprints[last], it)));
+        let earlier = last.checked_sub(4).and_then(|epoch| self.footprints[epoch]);
+        measures.set("footprint_growth", earlier.and_then(|it| ratio(self.footprints[last]?, it)));
     }
 
     /// One who never got a byte has waited until the end.
