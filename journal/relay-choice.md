@@ -76,5 +76,5 @@ The cost is that a dead site shows as a reset, so it can be turned off.
 On loopback the client's one thread, not the relay, limited a download: about 1.0 CPU-s a gigabyte.
 rustls was reading 4 kB at a time. A buffer under it gave 0.63 to 0.75 in one run and 0.91 to 1.2 in
 another, on a machine under a load of 90, so the gain is not established. On a quiet machine afterwards, with the
-relay's own changes too, a download ran at 1.50 times shadowsocks-rust's speed and its first byte took
-0.89 times as long.
+relay's own changes too, five runs gave 0.85 to 1.50 times shadowsocks-rust's speed (median 0.99), and a
+first byte 0.89 to 1.06 times as late (median 0.94). That is level, not ahead.
