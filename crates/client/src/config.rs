@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tollgate_node::files::FileError;
 use tollgate_protocol::{ByteCount, RelayId};
 use tollgate_tunnel::Observer;
 use tollgate_uplink::Route;
@@ -80,12 +79,6 @@ impl Default for Config {
 }
 
 impl Config {
-    /// Reads a configuration file. Paths in it are relative to it.
-    pub fn load(path: &Path) -> Result<Self, FileError> {
-        let config: Self = tollgate_node::config::load(path)?;
-        Ok(config.within(path.parent().unwrap_or(path)))
-    }
-
     /// The same, with its relative paths taken to be in this folder.
     pub fn within(self, folder: &Path) -> Self {
         Self {

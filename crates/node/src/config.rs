@@ -1,6 +1,6 @@
 //! Configuration files, which are TOML.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -12,6 +12,13 @@ use crate::files::{self, FileError, Problem};
 pub fn load<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     let text = std::fs::read_to_string(path).map_err(FileError::at(path))?;
     toml::from_str(&text).map_err(invalid(path))
+}
+
+/// Makes the relative paths of a configuration count from the folder of its `file`.
+pub fn anchor<'a>(file: &Path, paths: impl IntoIterator<Item = &'a mut PathBuf>) {
+    for path in paths {
+        *path = file.parent().unwrap_or(file).join(&path);
+    }
 }
 
 /// Writes a configuration.

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tollgate_client::Invitation;
+use tollgate_node::config::anchor;
 use tollgate_node::files::FileError;
 use tollgate_protocol::{Amount, Rate};
 
@@ -102,7 +103,7 @@ impl Config {
     /// Reads a file, whose paths are relative to itself.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = tollgate_node::config::load(path)?;
-        beside(path, [&mut config.network, &mut config.key, &mut config.data]);
+        anchor(path, [&mut config.network, &mut config.key, &mut config.data]);
         Ok(config)
     }
 }
@@ -111,7 +112,7 @@ impl HostConfig {
     /// Reads a file, whose paths are relative to itself.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = tollgate_node::config::load(path)?;
-        beside(path, [&mut config.network, &mut config.key]);
+        anchor(path, [&mut config.network, &mut config.key]);
         Ok(config)
     }
 }
@@ -119,10 +120,4 @@ impl HostConfig {
 /// Nonsense, such as a negative figure, is no link at all.
 pub(crate) fn rate(mbps: f64) -> Rate {
     Rate((mbps * 1e6) as u64)
-}
-
-fn beside<const N: usize>(file: &Path, paths: [&mut PathBuf; N]) {
-    for path in paths {
-        *path = file.parent().unwrap_or(Path::new("")).join(&path);
-    }
 }

@@ -4,6 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use tollgate_node::config::anchor;
 use tollgate_node::files::FileError;
 use tollgate_protocol::Rate;
 
@@ -74,11 +75,8 @@ impl Config {
     /// Reads a configuration. Its paths count from its own folder.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = tollgate_node::config::load(path)?;
-        let folder = path.parent().unwrap_or(path);
-        let paths = [&mut config.network, &mut config.key, &mut config.data];
-        for path in paths.into_iter().chain(&mut config.decoy_page) {
-            *path = folder.join(&path);
-        }
+        let Self { network, key, data, decoy_page, .. } = &mut config;
+        anchor(path, [network, key, data].into_iter().chain(decoy_page));
         Ok(config)
     }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_engine::wire::Courier;
 use tollgate_engine::{Application, BadFounding, Founding, Stop, Timing, TokioHost};
 use tollgate_ledger::{BadSnapshot, Ledger};
+use tollgate_node::config::anchor;
 use tollgate_node::files::{self, FileError, FolderLock};
 use tollgate_node::web::{self, ListenError};
 use tollgate_protocol::Network;
@@ -105,9 +106,7 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = tollgate_node::config::load(path)?;
         let Self { network, founding, key, data, genesis_snapshot, .. } = &mut config;
-        for file in [network, founding, key, data].into_iter().chain(genesis_snapshot) {
-            *file = path.parent().unwrap_or(path).join(&file);
-        }
+        anchor(path, [network, founding, key, data].into_iter().chain(genesis_snapshot));
         Ok(config)
     }
 
