@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tollgate_protocol::{
-    BlindSignature, Certified, Endpoint, NoteRequest, Statement, ThresholdSignature, ValidatorId,
-};
+use tollgate_protocol::{BlindSignature, Certified, Endpoint, NoteRequest, Statement, ValidatorId};
 
 use crate::net::Lane;
 use crate::shared::Shared;
@@ -70,18 +68,13 @@ impl Engine {
     /// It ends when a quorum has signed the same, and asks again for as long as it is polled. Those
     /// who are asked and do not remember signing turn to [`endorse`](crate::Application::endorse).
     pub async fn sign<T: Statement>(&self, statement: T) -> Certified<T> {
-        let signature = self.sign_as(&statement, Demand::Common).await;
-        Certified::new(statement, signature)
+        let subject = Subject::of(self.0.network.id(), &statement);
+        let signatures = self.0.signer.sign(subject, Demand::Common).await;
+        Certified::new(statement, signatures.expect("every statement hashes to a point")[0])
     }
 
-    /// Signs a statement that only this validator wants. The others sign if their
-    /// [`endorse`](crate::Application::endorse) agrees, so put a time limit on it.
-    pub async fn solicit<T: Statement>(&self, statement: T, evidence: Vec<u8>) -> Certified<T> {
-        let signature = self.sign_as(&statement, Demand::Mine { evidence }).await;
-        Certified::new(statement, signature)
-    }
-
-    /// Has the mint sign notes that this validator knows to be paid for, as [`Self::solicit`] does.
+    /// Has the mint sign notes that this validator knows to be paid for. The others sign if their
+    /// [`endorse`](crate::Application::endorse) agrees with the evidence, so put a time limit on it.
     /// The signatures are checked, and in the order of the requests.
     pub async fn mint(
         &self,
@@ -123,11 +116,6 @@ impl Engine {
     pub async fn stop(&self) {
         self.0.stopping.set(true);
         self.stopped().await;
-    }
-
-    async fn sign_as(&self, statement: &impl Statement, demand: Demand) -> ThresholdSignature {
-        let subject = Subject::of(self.0.network.id(), statement);
-        self.0.signer.sign(subject, demand).await.expect("every statement hashes to a point")[0]
     }
 }
 

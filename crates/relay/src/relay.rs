@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_node::files::{self, FileError};
 use tollgate_node::web::{self, ListenError};
-use tollgate_protocol::{ByteCount, Contact, Rate, Receipt, RelayId, SecretKey};
+use tollgate_protocol::{Contact, Rate, Receipt, RelayId, SecretKey};
 use tollgate_tunnel::{CreditRule, tls};
 use tollgate_uplink::Uplink;
 
@@ -155,15 +155,6 @@ impl Relay {
     pub fn set_limit(&self, limit: Rate) {
         *self.shared.limit.lock() = limit;
         self.shared.update_pace();
-    }
-
-    /// Claims a receipt that did not come over a connection, such as one from a backup. It is the
-    /// ledger that checks it.
-    pub fn claim_receipt(&self, receipt: Receipt) {
-        let time = self.shared.ledger_time();
-        let mut desk = self.shared.desk.lock();
-        desk.book.handle_receipt(receipt, ByteCount::ZERO, time);
-        desk.revision += 1;
     }
 
     /// Resolves if the disk has failed. The relay should then be stopped, which gives the error.

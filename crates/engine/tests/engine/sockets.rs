@@ -167,7 +167,7 @@ async fn four_validators_order_certify_mint_and_write_to_each_other() {
     assert_eq!(engine.mint(requests, PAID.into()).await, Err(BadNotes));
 
     let link = cluster.world.record.lock().links[&5];
-    assert_eq!(engine.solicit(link, Vec::new()).await.verify(&network), Ok(&link));
+    assert_eq!(engine.sign(link).await.verify(&network), Ok(&link));
     let lie = engine.sign(Link { height: 6, ..link });
     assert!(tokio::time::timeout(Duration::from_secs(1), lie).await.is_err());
 
