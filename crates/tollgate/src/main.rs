@@ -32,21 +32,22 @@ struct Arguments {
 const EXAMPLES: &str = "\
 Examples:
   tollgate devnet                          Run a whole network on this machine
+  tollgate client --invite LINK            Join one, and get a local proxy
+  tollgate relay init --help               Lend it your connection
   tollgate verify --network network.toml   Check its payouts, trusting no validator
 
 Set TOLLGATE_LOG=tollgate=debug for more detail in the logs.";
 
 #[derive(Subcommand)]
 enum Command {
-    Devnet(devnet::Arguments),
     Client(client::Arguments),
-    Found(found::Arguments),
-    Prober(prober::Arguments),
-    #[command(subcommand)]
-    Validator(validator::Command),
-    Relay(relay::Arguments),
-    Verify(verify::Arguments),
     Wallet(wallet::Arguments),
+    Relay(relay::Arguments),
+    Prober(prober::Arguments),
+    Validator(validator::Arguments),
+    Found(found::Arguments),
+    Verify(verify::Arguments),
+    Devnet(devnet::Arguments),
     /// Print a shell's completions.
     #[command(after_help = "Example:\n  source <(tollgate completions bash)")]
     Completions {
@@ -76,13 +77,13 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(client::run(arguments, output))
         }
-        Command::Devnet(arguments) => runtime()?.block_on(devnet::run(arguments, output)),
-        Command::Found(arguments) => found::run(arguments, output),
-        Command::Prober(arguments) => runtime()?.block_on(prober::run(arguments, output)),
-        Command::Validator(command) => runtime()?.block_on(validator::run(command)),
-        Command::Relay(arguments) => relay::run(arguments, output),
-        Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),
         Command::Wallet(arguments) => runtime()?.block_on(wallet::run(arguments, output)),
+        Command::Relay(arguments) => relay::run(arguments, output),
+        Command::Prober(arguments) => runtime()?.block_on(prober::run(arguments, output)),
+        Command::Validator(arguments) => runtime()?.block_on(validator::run(arguments)),
+        Command::Found(arguments) => found::run(arguments, output),
+        Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),
+        Command::Devnet(arguments) => runtime()?.block_on(devnet::run(arguments, output)),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "tollgate", &mut script);

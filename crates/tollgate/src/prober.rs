@@ -29,34 +29,34 @@ enum Command {
     /// Make a seat's key and configuration, and the key for its other machines.
     Init {
         /// The network file.
-        #[arg(long)]
+        #[arg(long, value_name = "FILE")]
         network: PathBuf,
         /// What this machine can really download.
-        #[arg(long)]
+        #[arg(long, value_name = "MBPS")]
         link_mbps: f64,
         /// This machine's public address, and a port on which relays can reach it.
-        #[arg(long)]
+        #[arg(long, value_name = "ADDRESS")]
         origin: SocketAddr,
         /// The configuration to write.
-        #[arg(long, default_value = "prober.toml")]
+        #[arg(long, default_value = "prober.toml", value_name = "FILE")]
         config: PathBuf,
     },
     /// Run a seat. It bonds its stake if it has not yet.
     Run {
         /// Its configuration.
-        #[arg(long, default_value = "prober.toml")]
+        #[arg(long, default_value = "prober.toml", value_name = "FILE")]
         config: PathBuf,
         /// Serve the page here instead.
-        #[arg(long)]
+        #[arg(long, value_name = "ADDRESS")]
         api: Option<SocketAddr>,
         /// What this machine can download, instead.
-        #[arg(long)]
+        #[arg(long, value_name = "MBPS")]
         link_mbps: Option<f64>,
     },
     /// Run one of a seat's other machines, as a measurer and an origin.
     Host {
         /// Its configuration.
-        #[arg(long, default_value = "host.toml")]
+        #[arg(long, default_value = "host.toml", value_name = "FILE")]
         config: PathBuf,
     },
 }

@@ -20,7 +20,7 @@ pub struct Arguments {
     #[command(subcommand)]
     command: Command,
     /// The relay's configuration.
-    #[arg(long, global = true, default_value = "relay.toml")]
+    #[arg(long, global = true, default_value = "relay.toml", value_name = "FILE")]
     config: PathBuf,
 }
 
@@ -56,16 +56,16 @@ enum Command {
 #[derive(Args)]
 struct Overrides {
     /// Where clients connect.
-    #[arg(long)]
+    #[arg(long, value_name = "ADDRESS")]
     listen: Option<SocketAddr>,
     /// Where to serve the page and the metrics.
-    #[arg(long)]
+    #[arg(long, value_name = "ADDRESS")]
     api: Option<SocketAddr>,
     /// The speed to claim, in megabits a second.
-    #[arg(long)]
+    #[arg(long, value_name = "MBPS")]
     claim_mbps: Option<f64>,
     /// The speed to hold all traffic to.
-    #[arg(long)]
+    #[arg(long, value_name = "MBPS")]
     limit_mbps: Option<f64>,
 }
 

@@ -7,27 +7,34 @@ use tollgate_node::process;
 use tollgate_validator::{Config, Hooks};
 
 /// Keep the settlement log, together with the network's other validators.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tollgate validator run --config validator.toml")]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
 #[derive(clap::Subcommand)]
-pub enum Command {
-    /// Run a validator until it is interrupted.
-    #[command(after_help = "Example:\n  tollgate validator run --config validator.toml")]
+enum Command {
+    /// Run a validator until it is stopped.
     Run {
         /// Its configuration.
-        #[arg(long, default_value = "validator.toml")]
+        #[arg(long, default_value = "validator.toml", value_name = "FILE")]
         config: PathBuf,
         /// Keep data in this folder instead.
-        #[arg(long)]
+        #[arg(long, value_name = "FOLDER")]
         data: Option<PathBuf>,
         /// Listen here for other validators instead.
-        #[arg(long)]
+        #[arg(long, value_name = "ADDRESS")]
         peers: Option<SocketAddr>,
         /// Listen here for everyone else instead.
-        #[arg(long)]
+        #[arg(long, value_name = "ADDRESS")]
         api: Option<SocketAddr>,
     },
 }
 
-pub async fn run(Command::Run { config, data, peers, api }: Command) -> anyhow::Result<()> {
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Command::Run { config, data, peers, api } = arguments.command;
     let (file, signal) = (Config::load(&config)?, process::stop_signal()?);
     let config = Config {
         data: data.unwrap_or(file.data),

@@ -21,22 +21,22 @@ use crate::output::Output;
     --monthly-quota-gb 500 --hours 22:00-07:00")]
 pub struct Arguments {
     /// The network to join.
-    #[arg(long)]
+    #[arg(long, value_name = "FILE")]
     network: PathBuf,
     /// The upload speed to give, in megabits a second.
-    #[arg(long)]
+    #[arg(long, value_name = "MBPS")]
     mbps: f64,
     /// Where clients connect.
-    #[arg(long, default_value = "0.0.0.0:8443")]
+    #[arg(long, default_value = "0.0.0.0:8443", value_name = "ADDRESS")]
     listen: SocketAddr,
     /// Where to serve the relay's page.
-    #[arg(long, default_value = "127.0.0.1:7402")]
+    #[arg(long, default_value = "127.0.0.1:7402", value_name = "ADDRESS")]
     api: SocketAddr,
     /// Connect users to the open internet, from your address. Otherwise, only to other relays.
     #[arg(long)]
     exit: bool,
     /// The most to carry in a calendar month.
-    #[arg(long)]
+    #[arg(long, value_name = "GB")]
     monthly_quota_gb: Option<u64>,
     /// When to carry traffic, in local time.
     #[arg(long, value_name = "FROM-UNTIL")]
