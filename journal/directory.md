@@ -9,8 +9,8 @@ find the relays that they are drawn for.
 ## Options for users
 
 1. **An address comes with a channel.** No new message. But relays' ids are public, so a censor would
-   ask for each in turn, at one opening fee apiece: 40,000 x 256 KiB is 10 GB of credit for the whole
-   network, with no luck needed.
+   ask for each in turn, at one opening fee apiece: 40,000 x 256 KiB, as the fee then was, is 10 GB of
+   credit for the whole network, with no luck needed.
 2. **A paid pass, with its certificate as the randomness.** The buyer cannot predict or grind it. This
    was the plan until we came to write it: every transaction may be repeated and is then proved again
    under a new checkpoint, so one pass would have drawn afresh for ever, free.

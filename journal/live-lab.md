@@ -57,5 +57,6 @@ process of a PID namespace, and its network namespaces have no names. There is n
 - `node_rejoin_epochs` came out as 8.0. A relay had outlasted a full disk without dying, so it never said
   again that it was answering. Nodes now say so whenever their host calls.
 - The first host had a validator, so "all validators lose power" would have taken the record with it.
-- A seat's origin is the one that `tollgate prober` really has. Letting seats fetch from the users' origins
-  was a ten-line hook, and would have hidden from us that relays can tell probes by their destination.
+- Seats at first fetched from their own hosts, as `tollgate prober` does by default, which showed that relays
+  can tell probes by their destination. Through exits they now fetch from the users' origins (28a4ade), which
+  stands for a seat that sets `files`. So the lab's figures flatter a seat that does not.
