@@ -52,3 +52,11 @@ seconds and then advises it to leave. At first "full" was judged against the sco
 spiral: a low score made a relay call itself crowded, its users hopped, each new channel queued for a
 burst, probes got less, and the score fell further, to 0.011 of the link. Crowding is now judged against
 the link, and clients ration their moves.
+
+## Turns inside one connection
+
+In `behind-walls` about one transfer in forty was silent for 30 s, and review found a likely cause. A connection's streams
+wait for its turns in a list. Each joined the list before asking, so as to miss no grant, and the one that got the
+turn stayed there, at the head, for the next. So on a busy relay one download shut out the same user's others until
+it ended. A stream now leaves the list when it carries something
+(`on_a_paced_connection_no_download_waits_for_another_to_end`, which failed before).

@@ -106,7 +106,11 @@ impl Meter {
         Poll::Ready(state.turn.min(usize::try_from(credit.0).unwrap_or(usize::MAX)))
     }
 
-    pub(super) fn carried(&self, flow: Flow, bytes: usize) {
+    /// Counts a chunk, and sends its stream to the back of the line. Left where it was listed on
+    /// asking, it would be first for every turn.
+    pub(super) fn carried(&self, flow: Flow, bytes: usize, cx: &mut Context<'_>) {
+        self.waiting.0.lock().retain(|listed| !listed.will_wake(cx.waker()));
+        cx.waker().wake_by_ref();
         let mut state = self.state.lock();
         state.turn = state.turn.saturating_sub(bytes);
         let bytes = ByteCount(bytes as u64);

@@ -139,10 +139,8 @@ impl Pipe<'_> {
         Poll::Pending
     }
 
-    /// Counts a chunk, and goes to the back of the connection's queue of streams.
     fn carried(&self, flow: Flow, bytes: usize, cx: &mut Context<'_>) {
-        self.session.meter.carried(flow, bytes);
+        self.session.meter.carried(flow, bytes, cx);
         self.session.relay.carried.fetch_add(bytes as u64, Relaxed);
-        cx.waker().wake_by_ref();
     }
 }

@@ -79,6 +79,21 @@ async fn a_relay_holds_itself_to_its_limit() {
 }
 
 #[tokio::test]
+async fn on_a_paced_connection_no_download_waits_for_another_to_end() {
+    let world = World::new().await;
+    let relay = world.relay_with(0, |config| config.limit_mbps = Some(16.0)).await;
+    let (tunnel, _) = world.user(&relay, 63 * MB).await;
+    let short = async {
+        tunnel.wait_for(|status| status.remaining.0 < 62 * MB).await;
+        world.download(&tunnel, MB).await
+    };
+    tokio::select! {
+        _ = world.download(&tunnel, 8 * MB) => panic!("the long download kept every turn"),
+        _ = short => {}
+    }
+}
+
+#[tokio::test]
 async fn the_default_policy_keeps_users_out_of_the_operators_network_by_any_name() {
     let world = World::new().await;
     let relay = world.relay_with(0, |config| config.exit.allow_private = false).await;
