@@ -26,6 +26,11 @@ Each part's own journal has the bugs that its own tests found. These were found 
 | A user could pay 14 MB, take 3.5 MB more, and have its change back at once: a standing discount of a fifth. | The window grows by less, and a debtor's change stays locked. |
 | That lock could be dodged by leaving the debt with a second, tiny channel. | It goes by the debt at the moment of release. |
 | Two validators' stakes bought a third of a new network's votes. | One newcomer an epoch, with at least the median stake. It is dearer, and still one vote each. |
+| A relay waited for ever for its row of an epoch in which a repeated receipt was acknowledged and it had no row. It showed no later epoch. | It reads the whole table, which proves absence. |
+| A relay that was stopped in its first epoch, and came back two later, left that epoch out of its statement. | Its accounts begin with the first epoch that it saved something for. |
+| Purging a relay's full table could drop the record of the very channel being attached, whose old proof was then believed. | That record stays. No test reaches this: it takes 50,000 channels. |
+| A seat that was stopped kept its stock as notes, which expire. | It parks them, as a client does. |
+| One download took every turn of a paced connection, and the same user's other streams waited for it to end. | [Streams take turns](scheduler.md#turns-inside-one-connection). |
 | A liar who hides a vote can make a rolled-back validator contradict itself. | Not fixable without halting whenever one member is dead. It is a stated limit. |
 | A relay with its own TCP stack can make late bytes seem to arrive at once. | A stated limit. Not acted out. |
 

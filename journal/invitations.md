@@ -43,7 +43,8 @@ In the third run the median was 2.6 s. We took the tail to be the newcomers whos
 exit, was slow or out of reach, and who waited for each failure in turn. So a newcomer now buys its pass
 at once instead of after its first path. And while there is no path at all, the lane that will stand by
 races the known exits 300 ms apart, and the other still draws fairly. In the last run 4.7% of transfers
-failed and were taken up again, about half of them after 30 s of silence, and we have not found out why.
+failed and were taken up again, about half of them after 30 s of silence, probably for
+[a bug in the relay](scheduler.md#turns-inside-one-connection) that was fixed afterwards.
 
 The genesis lists every first balance, so a network founded with 62,000 accounts sent each newcomer
 2.7 MB, and its validators' allowance ran out. A network that large should start from a snapshot.
