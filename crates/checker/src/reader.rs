@@ -178,7 +178,12 @@ impl Reader {
     async fn read_epoch(&self, validator: &Endpoint, epoch: Epoch) {
         for part in Part::ALL {
             let (by, path) = (validator.id, part.path(epoch));
-            let Some(Some(json)) = self.get(validator, &path).await else { continue };
+            let Some(json) = self.get(validator, &path).await else { continue };
+            let Some(json) = json else {
+                let why = "it had called that epoch settled, and now has no such thing".into();
+                self.recorder.note(Entry::Garbled { by, path, why });
+                continue;
+            };
             let digest = tokio::task::spawn_blocking(move || part.digest(&json)).await;
             self.recorder.note(match digest.expect("parsing does not panic") {
                 Ok(digest) => Entry::Shown { by, epoch, part, digest },

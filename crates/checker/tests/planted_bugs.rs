@@ -35,6 +35,7 @@ planted! {
     two_blocks_at_one_height_are_a_fork: Forks => [ChangedEpoch];
     scoring_by_the_best_vote_lacks_a_majority: TakesBestVote => [ScoreWithoutMajority];
     votes_that_no_seat_signed_are_no_majority: InventsVotes => [ScoreWithoutMajority];
+    a_committee_of_one_is_no_majority: ShrinksCommittee => [ScoreWithoutMajority];
     a_score_kept_after_a_missed_quorum_is_a_guess: KeepsOldScore => [ScoreWithoutMajority];
     a_relay_that_needs_the_ledger_cuts_off_a_channel: RefusesInPartition => [CutOff];
     a_partition_with_no_traffic_cut_everyone_off: StallsInPartition => [CutOff];
@@ -170,7 +171,8 @@ impl World {
             Bug::KeepsOldScore if epoch == Epoch(2) => None,
             _ => Some(votes[4].bps),
         };
-        let committee = self.seats.iter().map(SecretKey::id).collect();
+        let dropped = if self.bug == Bug::ShrinksCommittee { 8 } else { 0 };
+        let committee = self.seats.iter().skip(dropped).map(SecretKey::id).collect();
         let (reason, claim_bps, before) = (Reason::Majority, Rate::mbps(50), Track::default());
         Measurement { relay, committee, reports: votes, capacity_bps, reason, claim_bps, before }
     }

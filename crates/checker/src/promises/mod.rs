@@ -22,7 +22,7 @@ pub(crate) fn check(history: &History, network: &Network) -> Vec<Violation> {
     receipts::check(history, network.params(), &mut findings);
     payouts::check(history, &mut findings);
     finality::check(history, &mut findings);
-    scores::check(history, &mut findings);
+    scores::check(history, network.params(), &mut findings);
     partition::check(history, &mut findings);
     conservation::check(history, network, &mut findings);
     stake::check(history, &mut findings);

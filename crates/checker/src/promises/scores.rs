@@ -3,17 +3,17 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use tollgate_protocol::{Epoch, Measurement, Payout, RelayId};
+use tollgate_protocol::{Epoch, Measurement, Params, Payout, RelayId};
 
 use super::Findings;
 use crate::Breach;
 use crate::history::{History, Settlement};
 
-pub(super) fn check(history: &History, findings: &mut Findings) {
+pub(super) fn check(history: &History, params: &Params, findings: &mut Findings) {
     let mut scores = HashMap::new();
     for (&epoch, settlement) in &history.epochs {
         for row in settlement.measurements.iter().flatten() {
-            check_majority(epoch, row, settlement, findings);
+            check_majority(epoch, row, settlement, params, findings);
             scores.insert((epoch, row.relay), row.capacity_bps);
         }
     }
@@ -42,7 +42,13 @@ pub(super) fn check(history: &History, findings: &mut Findings) {
     }
 }
 
-fn check_majority(epoch: Epoch, row: &Measurement, record: &Settlement, findings: &mut Findings) {
+fn check_majority(
+    epoch: Epoch,
+    row: &Measurement,
+    record: &Settlement,
+    params: &Params,
+    findings: &mut Findings,
+) {
     let Some(score) = row.capacity_bps else { return };
     let committee: BTreeSet<_> = row.committee.iter().collect();
     let signed = |seat| record.reported.get(&(row.relay, seat)).is_some_and(|&bps| bps >= score);
@@ -50,7 +56,9 @@ fn check_majority(epoch: Epoch, row: &Measurement, record: &Settlement, findings
         .filter(|vote| vote.bps >= score && committee.contains(&vote.seat) && signed(vote.seat))
         .map(|vote| vote.seat)
         .collect();
-    if 2 * agree.len() <= row.committee.len() {
+    // A small network has small committees, but never one that is a minority of a whole one.
+    let is_whole = 2 * committee.len() > params.committee_seats as usize;
+    if 2 * agree.len() <= row.committee.len() || !is_whole {
         let (relay, agree, seats) = (row.relay, agree.len(), row.committee.len());
         let detail = format_args!(
             "epoch {epoch}: {agree} of {seats} seats signed for {relay:.12}'s score of {score}"
