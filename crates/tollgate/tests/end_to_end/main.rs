@@ -7,6 +7,7 @@ mod origin;
 mod promises;
 
 mod bad_input;
+mod behind_nat;
 mod faults;
 mod main_job;
 mod pages;
