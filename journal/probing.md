@@ -104,6 +104,19 @@ delivered (1.000 in these runs), and clients leave relays that are slow. Audits 
 favours only a channel's first download, at least in the full form, whose model assumes that an audit is not
 recognised: there it scores 1.00. We have not run that form of the attack on real links.
 
+## At full size
+
+One run each of b9c9b14, shared between two 8-core machines, with its control. One such machine alone falls behind,
+and the run is void.
+
+- `busy-honest` met every target: scores 0.79 at the 5th percentile, 0.90 at the median and 1.00 at most, pay 0.995,
+  goodput 0.968 of that with no probes, 7.8 link-seconds. But users do feel the probes: one transfer in a hundred was
+  silent for 4.2 s, against 2.5 s without them, so we have not shown that a probe never stalls a user for over a
+  second. The payout wait, which that scenario does not bound, was 62 s at the 99th percentile; we did not find why.
+- `cheaters` missed one target: `favor_probes` scored 3.16. The rest: `drop_and_pad` 1.14, `bait_and_switch` 0.97,
+  `self_deal` 0.95, `wait_for_committee` 0.94, `inflate_claim` 0.93, `shared_link` 0.27. Smeared relays kept 0.988 of
+  their scores, and honest ones 0.999 of their pay, at 8.5 link-seconds.
+
 ## Bugs that tests found
 
 - A seat's hosts used their TLS knock as a password, and a relay that forwards to a second hop is told the knock. We saw
