@@ -65,6 +65,24 @@ The tests on loopback had no router to drop anything, and the lab's users and pr
 perfect. Nearly every real user is behind NAT. Only the second hops of one scenario exercised that case at all. After the fix
 the small world had no departures of any kind.
 
+### The three full runs
+
+One run each, on 8 cores. None broke a promise, and none met all four targets.
+
+| | First | Second | After the fix above | Target |
+| --- | --- | --- | --- | --- |
+| Relays behind NAT that earn | 0.973 | 0.973 | 0.973 | 0.9 |
+| Honest pay | 1.004 | 1.007 | 1.010 | 0.99 |
+| A newcomer's first byte, p95 | 5.9 s | 8.4 s | 4.3 s | 5 s |
+| Recovery from a block, p95 | 15.1 s | 9.8 s | 17.9 s | 10 s |
+| Transfers that failed | 0.003 | 0.030 | 0.057 | |
+| Fifth-percentile score | 0.75 | 0.78 | 0.015 | |
+| Processors busy | 59% | 59% | 84% | |
+
+The client changed between runs too. All three came before [streams took turns](scheduler.md), which may explain
+the failed transfers. We did not find out why the worst scores collapsed in the third run; its machine was much busier.
+Blocking 30% of relays also cuts off those that meet at them, which leaves about half.
+
 ## Limits
 
 - A contact has one meeting point. If a censor blocks it, the relay is cut off too and does not know. If
