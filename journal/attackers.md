@@ -47,8 +47,8 @@ These rings are too small ever to hold a committee, so only the full form and a 
 
 A ratio of 0.08 is not a good defence but a bad attacker. Our first guess was that `shared_link` kept seats waiting behind
 its users, so we made it take turns only with what could be a probe. That was wrong, or not all of it: it still scored 0.07.
-With the joint fetch taken out the same attacker scores 2.0, so it is the defence that punishes taking turns, and harder than
-plain sharing. It now stops once its scores show that, which is run 4.
+With the joint fetch and the shortfalls both taken out the same attacker scores 2.0, so it is the defences that punish taking
+turns, and harder than plain sharing. It now stops once its scores show that, which is run 4.
 
 ## Without the defences
 
@@ -65,7 +65,9 @@ inside a seat, and shows nothing about the checker.
 | `probes,history` | The score is the claim | `inflate_claim` 7.9, `wait_for_committee` 24, `identity_cycling` 21, `bait_and_switch` 4.0 | Scores without a majority |
 | `majority,history` | The mean of the votes | `inflate_claim` 2.6, on its friends' reports | Scores without a majority |
 | `shortfalls` | The plain majority | `drop_and_pad` 1.31, 1.35 | |
-| `sharing` | Each identity is scored alone | `shared_link` 1.7, 2.0 | |
+| `sharing` | Each identity is scored alone | Nobody: `shared_link` gets 1.05 | |
+| `sharing,shortfalls` | The same, by the plain majority | `shared_link` 1.7, 2.0, before it learned to stop taking turns | |
+| `sharing,shortfalls,history` | The same, with no memory | `shared_link` as it is now, 1.4 | |
 | `netting` | Probes earn like users | The ring gains 57 MB | |
 | `window` | Credit up to the deposit | `take_and_run` gets 92% off, which is 18% of all bytes | |
 | `nonces,payee` | | `double_spend`, 116 tries of 155 | |
