@@ -73,4 +73,10 @@ gets its origin ignored for a minute (`25c8802`). The same attack then left a pa
   count them.
 - The flood's relays send one transaction at a time, where real ones keep sixteen in flight. When the flood is over before the
   biggest has sent its last, that one is paid in the next epoch. Waiting for it always would let any relay hold every epoch open,
-  so validators wait only after real congestion. It still happened in one run on separate machines, with 20 million channels.
+  so validators wait only after real congestion. It still happened in one run on separate machines, with 20 million channels,
+  and in every run with everything on one machine. We guessed that one validator's word was being ignored after the cutoff had
+  moved, changed that, saw no difference, and left it as it was. The next guess, untested, is that the busy load generator takes
+  longer to send a relay's next transaction than the 800 ms that validators wait.
+- On one Xeon shared by all four validators and the load, a receipt costs 14.2-14.4 µs, which is 3.01 times bare: a miss. A tenth
+  of it is threads waking each other. Six runtime threads instead of 32 (14.4) and the allocator's settings (14.7) did not help.
+- Catching up with large fetches is reasoned, and tested only with small logs. We did not time it under Driftway's load.
