@@ -107,12 +107,13 @@ async fn build(shared: &Arc<Shared>, lane: usize, is_spare: bool) -> Result<Path
         }
         first => first?,
     };
+    // Before waiting for funds, which may have no other honest relay to come through.
+    shared.access.add_carrier(first.session.tunnel());
     if is_spare && shared.ready_funds().await.is_ok() && !can_afford_a_spare(shared) {
         drop(first);
         wait_until_a_spare_is_affordable(shared).await;
         return Err(ConnectError::NoRelay);
     }
-    shared.access.add_carrier(first.session.tunnel());
     let second = if first.hold.entry.exit && shared.config.hops != Hops::Two {
         attach(&first, channels(&first.hold, &first).await?).await?;
         None
