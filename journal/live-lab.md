@@ -60,3 +60,35 @@ process of a PID namespace, and its network namespaces have no names. There is n
 - Seats at first fetched from their own hosts, as `tollgate prober` does by default, which showed that relays
   can tell probes by their destination. Through exits they now fetch from the users' origins (28a4ade), which
   stands for a seat that sets `files`. So the lab's figures flatter a seat that does not.
+- **Payout waits of 42 s that were not there.** With validators' clocks up to 0.5 s fast, an epoch truly ends that much before
+  its `end_ms`. Receipts that came in between were rightly counted in the next epoch, and we charged them a whole epoch's wait. The cutoff
+  and the start of the wait now both move by the fastest clock's error; the checker's author reviewed that. One record went from 45.5 s to 5.9.
+- **The same again between hosts, and not fixed.** `busy-honest` on two hosts gave 58 waits of 62 s out of 551. We first blamed full
+  queues. But all 58 were on the second host, for receipts stamped 1 to 17 ms before the end, which points to that host's clock being behind.
+- **We funded 62,500 users in the genesis.** Every invited user downloads the genesis, so each fetched 2.7 MB through a relay. On
+  108 hosts that used up the validators' allowance for free requests (18 million refusals each), the mint starved, and users got 1% of
+  their demand. Big worlds are now funded from a snapshot (3602f9e). The weakness that it showed is real: a large genesis is expensive.
+
+## What the first full-size runs found in Tollgate
+
+- **A death spiral.** In `bad-night` at half scale, a relay with a low score called itself crowded, its users moved, every new channel
+  queued for a burst, turns got under 1 Mbps, and more scores fell. The median score was 0.011 of the link and pay 0.75, with 12,000
+  channels for 500 users. It took ten short epochs to develop, and no test of one part had shown it. Fixed in 1899624 and in the client.
+- **Audits crushed busy honest relays** (`honest_score_p5` 0.12): an audit got one user's share of a full link, and that became the score.
+- **A validator whose clock stepped back went mute** for the length of the step, so that one more fault halted the ledger (8eb697b).
+- **Relays that were not exits were never scored**: only 20 of 51 relays were.
+
+## Real power loss
+
+`bad-night` ran twice on 14 virtual machines, with each of the 7 validators alone on one. The lab's own power cut and full disk for
+validators were replaced by real ones: the machines were stopped dead and lost their unsynced writes, twice all seven at once and once
+one, and one machine's disk was filled for 28 s. Everything else, the lying validator included, was as in the file, except that there was
+no control run. Relays' power cuts were the lab's ext4 ones.
+
+| Commit | Violations | Honest pay | Longest payout wait | Catch-up, epochs | Rejoin, epochs |
+| --- | --- | --- | --- | --- | --- |
+| 5a79a5f | 0 | 1.000 | 44.8 s, by the mistaken measure above | 0.67 | 0.14 |
+| 3602f9e | 0 | 1.000 | 6.3 s | 0.62 | 0.11 |
+
+A host's notes do not survive its power cut, so rejoin times are only those since each machine's last cut. The first run also showed a
+validator that was restarted on a full disk exiting with a panic, 52 times of 56, instead of with its named error.
