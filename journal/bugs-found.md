@@ -11,6 +11,9 @@ Each part's own journal has the bugs that its own tests found. These were found 
 | **A full relay starved its streams**, which in a partition broke promise 5. | The checker, in `bad-night`: four funded channels cut off, among 4,059 transfers that timed out. | Only young channels queue for bursts, `1899624`. |
 | **A relay that spoils whole channels kept its score.** With 30% of channels spoilt, most of a committee sees a perfect relay, and the median says so. | Worked out while writing `drop_and_pad`. Against the plain majority it scores 1.31 to 1.35 times what it offers. | Shortfalls count, and are remembered for four epochs, `5e23980`. |
 | **A relay can tell every probe from every user.** | `probe_detection_auc` was 1.000 in the first run, by three signals that each sufficed. | Open. See [attackers.md](attackers.md). |
+| **An overloaded relay still stalls a stream now and then**, and **a wallet cloned in a partition** takes the first device's channels. | The checker, in `every-event` and `siege`. | Open. See [final-check.md](final-check.md). |
+| **Catch-up takes 1.7 epochs** if a partition begins between an epoch's end and its settlement. | `siege`, in all three runs. | Open. |
+| A foreign relay in an invitation could block a newcomer. | A test, in continuous integration. | A spare lane carries ledger requests while it waits for funds. |
 | Honest relays warned that their payout was short, in runs where it was not. | Their logs, in every run. | A seat's report can save a probe's receipt an epoch before the relay claims it, so the warning was false, and is gone. |
 
 ## By reading
@@ -43,5 +46,7 @@ that the certificate picks the relays, and the code already did otherwise.
   [attackers.md](attackers.md) has both.
 - The first `bait_and_switch` slowed down at its exit, which also took the probes' bursts away. In one run it scored 0.03 of
   what it offered. It now uses the relay's own limit.
+- The checker times a retried read from the retry, and once took that for a lost receipt. It is
+  [not fixed](final-check.md#a-false-alarm).
 - The lying validator picked its victims by hash, and in one run none of them ever used it. It now picks among those who do.
 - The full form once listed a relay twice, so `double_spend` sent one spend twice and took the repeated answer for a win.
