@@ -118,7 +118,9 @@ struct World {
 
 impl World {
     fn new() -> Self {
-        let folder = tempfile::tempdir().unwrap();
+        // Left for `cargo clean`: a validator that is still writing as its folder goes stops the process.
+        let mut folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        folder.disable_cleanup(true);
         let founders: Vec<_> = (0..4).map(key).collect();
         let founding = Founding::among(&founders).unwrap();
         let funds = |id| Allocation { account: key(id).id(), amount: Amount(1 << 40) };

@@ -8,7 +8,11 @@ use tollgate_tunnel::{Options, Target, Tunnel, TunnelError};
 use crate::world::*;
 
 fn hidden(world: &World, relay: u8) -> Config {
-    Config { listen: ([127, 0, 0, 2], 0).into(), ..world.config(relay) }
+    // The same port on its line stays shut, or another test's relay could answer the call back.
+    let shut = Box::leak(Box::new(tokio::net::TcpSocket::new_v4().unwrap()));
+    shut.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listen = ([127, 0, 0, 2], shut.local_addr().unwrap().port()).into();
+    Config { listen, ..world.config(relay) }
 }
 
 async fn start_hidden(world: &World) -> Relay {

@@ -172,7 +172,9 @@ async fn origin() -> SocketAddr {
         while let Ok((mut stream, _)) = listener.accept().await {
             tokio::spawn(async move {
                 let (mut read, mut write) = stream.split();
-                write.write_all(&pattern(read.read_u64().await?)).await?;
+                // A stray TLS hello would read as a request for exabytes.
+                let size = u32::try_from(read.read_u64().await?).map_err(std::io::Error::other)?;
+                write.write_all(&pattern(size.into())).await?;
                 tokio::io::copy(&mut read, &mut write).await
             });
         }

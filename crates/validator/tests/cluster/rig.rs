@@ -50,7 +50,9 @@ pub async fn eventually<T>(what: &str, attempt: impl AsyncFn() -> Option<T>) -> 
 impl Rig {
     /// Four founders, none started yet, and so many funded validators who are not founders.
     pub fn new(epoch_ms: u64, outsiders: usize) -> Self {
-        let folder = tempfile::tempdir().unwrap();
+        // Left for `cargo clean`: a validator that is still writing as its folder goes stops the process.
+        let mut folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        folder.disable_cleanup(true);
         let keys: Vec<_> = (0..4 + outsiders).map(|_| SecretKey::generate()).collect();
         let founding = Founding::among(&keys[..4]).unwrap().with_era_blocks(40);
         let (user, relay) = (SecretKey::generate(), SecretKey::generate());
