@@ -1,6 +1,7 @@
 //! Receipts and pay, through crashes, lost disks and partitions.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -19,12 +20,13 @@ async fn an_epochs_receipts_are_claimed_at_its_end_and_its_statement_adds_up() {
         world.start(0, world.config(0), Parts { on_paid: Some(on_paid), ..Parts::default() }).await;
     relay.listed().await;
     // A relay claims all that it has on first learning the ledger's time, within one of its ticks.
-    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
     let (tunnel, funding) = world.user(&relay, 15 * MB).await;
     let moved = world.download(&tunnel, 2 * MB).await;
     // The last receipt waits for a pause in the traffic, so a ping can overtake it.
     let signed = || Some(relay.overview().statement).filter(|it| it.signed_bytes.0 == moved);
-    assert_eq!(until("the last receipt", signed).await.unsaved_bytes.0, moved);
+    let last = tokio::time::timeout(Duration::from_secs(5), until("the last receipt", signed));
+    assert_eq!(last.await.unwrap().unsaved_bytes.0, moved);
 
     // A newcomer's proof is how this relay learns that the ledger's clock has jumped.
     world.chain.run_until(|checkpoint| checkpoint.epoch == Epoch(1));
