@@ -50,3 +50,10 @@ that the certificate picks the relays, and the code already did otherwise.
   [not fixed](final-check.md#a-false-alarm).
 - The lying validator picked its victims by hash, and in one run none of them ever used it. It now picks among those who do.
 - The full form once listed a relay twice, so `double_spend` sent one spend twice and took the repeated answer for a win.
+
+## Tests that failed only on a starved machine
+
+Before trusting the suite we ran four of its programs over and over, at the lowest priority on a machine with a load of 160. Four
+failures were races in the tests' own set-up, and were taken out (8875d26); the relay's tests then passed 60 times of 60, having
+failed 5 of 50. One is unexplained: once in 18 runs, `a_download_crosses_from_channel_to_channel_and_the_ledger_saves_each_byte_once`
+gave up waiting for every channel to be closed at its total after the client left. We have not seen it on a machine with processors to spare.
