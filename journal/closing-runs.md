@@ -86,3 +86,18 @@ A target's bound follows the figure in brackets.
   This is one run.
 - `driftway` was not run on this binary. Its one live run, which was void and broke promise 5, is in
   [docs/performance.md](../docs/performance.md).
+
+## Once more, after the last fix
+
+One fix came after ce14b85 (e450956, in the client). These ran with it, on one machine of 32 Xeon cores. `busy-honest`, `cheaters`,
+`driftway` and `siege` were not run again.
+
+| Check | Result |
+| --- | --- |
+| The main job, through curl | 24,003,000 bytes moved, 24,003,903 signed and paid; best score 49.9 of 50 Mbps |
+| Validators killed, wiped and frozen | Four faults; 1,732 reads and six epochs agree |
+| Pages and metrics | All four roles |
+| `bad-night:live` | Every target, and no violation: wait 6.0 s, catch-up 0.71, rejoin 0.26, pay 1.000. The paused validator died of a SIGHUP, which we did not trace |
+| `behind-walls:live` | Every target, and no violation: first byte 3.3 s, recovery 8.9 s. The fifth percentile of scores was only 0.37, while tests shared the machine |
+| Against shadowsocks-rust, three runs | **Missed** in each: speed 0.97, 0.89, 0.93; CPU 1.02, 0.95, 1.12; first byte 1.12, 1.00, 1.01 |
+| The flood | **Missed**: 292,584 receipts a second in 0.9 GiB, but at 3.1 times bare verification, against 3. The longest payout wait was 32 s |
