@@ -134,11 +134,13 @@ impl Client {
 
     /// Pays what is owed and hangs up. Its channels stay open, so the next start needs no ledger.
     pub async fn stop(&self) -> Result<(), WalletError> {
-        const PATIENCE: Duration = Duration::from_secs(5);
+        // Closing channels takes several round trips more, and cutting it short locks money up.
+        let patience =
+            Duration::from_secs(if self.shared.releasing.load(Relaxed) { 20 } else { 5 });
         self.shared.stopping.cancel();
         self.shared.paths.send_modify(|_| ());
         self.shared.tasks.close();
-        timeout(PATIENCE, self.shared.tasks.wait()).await.ok();
+        timeout(patience, self.shared.tasks.wait()).await.ok();
         self.shared.dropped.cancel();
         self.shared.access.save(&self.shared.config.data).await;
         self.shared.wallet.stop().await

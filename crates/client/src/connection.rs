@@ -4,13 +4,13 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 use tollgate_protocol::{Rate, RelayId};
-use tollgate_tunnel::{Stream, Target, TunnelError};
+use tollgate_tunnel::{Stream, Target, TunnelError, poll_read_buffered};
 
 use crate::Departure;
 use crate::path::Path;
@@ -96,15 +96,11 @@ impl AsyncBufRead for Connection {
 
 impl AsyncRead for Connection {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let unread = ready!(self.as_mut().poll_fill_buf(cx))?;
-        let size = unread.len().min(buffer.remaining());
-        buffer.put_slice(&unread[..size]);
-        self.consume(size);
-        Poll::Ready(Ok(()))
+        poll_read_buffered(self, cx, buffer)
     }
 }
 

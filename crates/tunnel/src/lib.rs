@@ -23,7 +23,7 @@ pub mod wire;
 pub use error::TunnelError;
 pub use link::Link;
 pub use payer::{ChannelUse, Payer};
-pub use stream::{Stream, poll_drained};
+pub use stream::{Stream, poll_drained, poll_read_buffered};
 pub use tab::{Account, CreditRule, Tab};
 pub use tunnel::{Funding, Observer, Options, Status, Tunnel};
 pub use wire::{Denial, Ending, Rejection, Target};

@@ -7,6 +7,9 @@
 //! Most sessions are short and end without a goodbye, so the payer does not wait for a round sum.
 //! It signs when a step of the credit window has built up, when a stream ends, when traffic pauses,
 //! and in any case within a quarter of a second.
+//!
+//! Copies of one wallet take turns with a channel. Each adds only its own bytes, to a total that it
+//! has been shown proof of, so whatever the relay says no byte is signed for twice.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -14,7 +17,7 @@ use std::time::{Duration, Instant};
 use tollgate_protocol::{ByteCount, ChannelId, NetworkId, Receipt, SecretKey, Terms};
 
 use crate::TunnelError;
-use crate::wire::Payment;
+use crate::wire::{Payment, Recall};
 
 /// Counts one connection's bytes and signs for them.
 #[derive(Debug, Default)]
@@ -40,6 +43,8 @@ pub struct ChannelUse {
     pub terms: Terms,
     /// Its highest total, from this connection or an earlier one.
     pub signed: ByteCount,
+    /// Another copy of the wallet has come to share it, and should be left with it.
+    pub superseded: bool,
 }
 
 impl ChannelUse {
@@ -67,7 +72,27 @@ impl Payer {
         if self.channels().filter(|it| it.remaining().0 == 0).count() >= Self::SPENT_CHANNELS_KEPT {
             self.purses.pop_front();
         }
-        self.purses.push_back(Purse { network, key, usage: ChannelUse { terms, signed } });
+        let usage = ChannelUse { terms, signed, superseded: false };
+        self.purses.push_back(Purse { network, key, usage, is_away: false });
+    }
+
+    /// Signs no more on a channel until it is returned. It says whether the channel was here.
+    pub fn handle_recall(&mut self, Recall { channel, superseded }: Recall) -> bool {
+        let Some(purse) = self.purse(channel).filter(|it| !it.is_away) else { return false };
+        (purse.is_away, purse.usage.superseded) = (true, superseded);
+        true
+    }
+
+    /// A channel is back, with this total proved.
+    pub fn handle_return(&mut self, channel: ChannelId, total: ByteCount) {
+        if let Some(Purse { usage, is_away, .. }) = self.purse(channel) {
+            (usage.signed, *is_away) = (usage.signed.max(total), false);
+        }
+    }
+
+    /// Whether something is owed that only a channel which is away can pay.
+    pub fn awaits_turn(&self) -> bool {
+        self.unsigned.0 > 0 && !self.can_sign() && self.left().0 > 0
     }
 
     /// Stops using a channel.
@@ -109,7 +134,7 @@ impl Payer {
 
     /// When [`Self::poll_payment`] will next have something, unless more happens first.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let (oldest, newest) = self.counted.filter(|_| self.left().0 > 0)?;
+        let (oldest, newest) = self.counted.filter(|_| self.can_sign())?;
         let step = (self.signed.0 / 64).clamp(Self::FIRST_STEP, Self::LARGEST_STEP);
         if self.unsigned.0 >= step {
             return Some(oldest);
@@ -130,7 +155,7 @@ impl Payer {
                 Some(self.hurried_until.map_or(now, |it| it.max(now)) + Self::PAUSE);
         }
         let mut receipts = Vec::new();
-        for purse in &mut self.purses {
+        for purse in self.purses.iter_mut().filter(|purse| !purse.is_away) {
             let part = self.unsigned.min(purse.usage.remaining());
             if part.0 > 0 {
                 purse.usage.signed += part;
@@ -160,6 +185,14 @@ impl Payer {
         self.left().saturating_sub(self.unsigned)
     }
 
+    fn purse(&mut self, channel: ChannelId) -> Option<&mut Purse> {
+        self.purses.iter_mut().find(|purse| purse.usage.terms.id == channel)
+    }
+
+    fn can_sign(&self) -> bool {
+        self.purses.iter().any(|purse| !purse.is_away && purse.usage.remaining().0 > 0)
+    }
+
     fn left(&self) -> ByteCount {
         self.channels().map(|it| it.remaining()).fold(ByteCount::ZERO, ByteCount::saturating_add)
     }
@@ -177,6 +210,7 @@ struct Purse {
     network: NetworkId,
     key: SecretKey,
     usage: ChannelUse,
+    is_away: bool,
 }
 
 impl Purse {

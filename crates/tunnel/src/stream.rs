@@ -87,15 +87,11 @@ impl AsyncBufRead for Stream {
 
 impl AsyncRead for Stream {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let unread = ready!(self.as_mut().poll_fill_buf(cx))?;
-        let size = unread.len().min(buffer.remaining());
-        buffer.put_slice(&unread[..size]);
-        self.consume(size);
-        Poll::Ready(Ok(()))
+        poll_read_buffered(self, cx, buffer)
     }
 }
 
@@ -131,6 +127,19 @@ impl Drop for Stream {
     fn drop(&mut self) {
         self.tunnel.meter(|payer, _| payer.handle_end());
     }
+}
+
+/// Reads by way of a buffer, so that whatever [`AsyncBufRead::consume`] counts is counted here too.
+pub fn poll_read_buffered(
+    mut reader: Pin<&mut impl AsyncBufRead>,
+    cx: &mut Context<'_>,
+    buffer: &mut ReadBuf<'_>,
+) -> Poll<io::Result<()>> {
+    let unread = ready!(reader.as_mut().poll_fill_buf(cx))?;
+    let size = unread.len().min(buffer.remaining());
+    buffer.put_slice(&unread[..size]);
+    reader.consume(size);
+    Poll::Ready(Ok(()))
 }
 
 /// Waits until most of what was written to a stream has left, and the peer will take more.

@@ -12,6 +12,9 @@
 //! The channels on a connection pool their windows, and a spent one leaves its standing to the next,
 //! so a stream crosses to a successor at full speed. No stream may hold more than seven times the
 //! credit that is still free, so one that its application has stopped reading cannot block the rest.
+//!
+//! A channel that copies of a wallet share is on one tab at a time, and takes its debt from one to
+//! the next. So it has one window however many connections it is on.
 
 use std::collections::BTreeMap;
 
@@ -92,7 +95,11 @@ pub struct Tab {
     rule: CreditRule,
     /// In the order of their use. While they are here, their debts are pooled in `debt`.
     accounts: Vec<Account>,
+    /// Those that still take receipts, and give no more credit.
+    recalled: Vec<ChannelId>,
     debt: ByteCount,
+    /// Paid for debt that had left with a shared channel, and set against it when it comes back.
+    ahead: ByteCount,
     /// What a spent channel leaves when its successor has not come yet.
     bequest: ByteCount,
     /// What each open stream has been sent and its application has not taken.
@@ -102,13 +109,15 @@ pub struct Tab {
 impl Tab {
     /// A tab with no channel, and so no credit.
     pub fn new(rule: CreditRule) -> Self {
-        let (debt, bequest) = (ByteCount::ZERO, ByteCount::ZERO);
-        Self { rule, accounts: Vec::new(), debt, bequest, unread: BTreeMap::new() }
+        let ([debt, ahead, bequest], unread) = ([ByteCount::ZERO; 3], BTreeMap::new());
+        Self { rule, accounts: Vec::new(), recalled: Vec::new(), debt, ahead, bequest, unread }
     }
 
     /// Adds a channel after the others.
     pub fn attach(&mut self, mut account: Account) {
-        self.debt += std::mem::take(&mut account.debt);
+        let prepaid = self.ahead.min(account.debt);
+        self.ahead -= prepaid;
+        self.debt += std::mem::take(&mut account.debt) - prepaid;
         account.standing = account.standing.saturating_add(std::mem::take(&mut self.bequest));
         self.accounts.push(account);
     }
@@ -127,10 +136,22 @@ impl Tab {
         accounts
     }
 
+    /// Gives no more credit on a channel, so that little is owed by the time that it is lent.
+    pub fn recall(&mut self, channel: ChannelId) {
+        self.recalled.push(channel);
+    }
+
+    /// Takes a channel off for another connection, with the debt that the others cannot answer for.
+    pub fn lend(&mut self, channel: ChannelId) -> Option<Account> {
+        let mut account = self.remove(channel)?;
+        account.debt = self.debt.saturating_sub(self.window_of(&self.accounts));
+        self.debt -= account.debt;
+        Some(account)
+    }
+
     /// Drops a channel that is being closed. The debt stays with the others.
     pub fn release(&mut self, channel: ChannelId) -> Option<Account> {
-        let place = self.accounts.iter().position(|account| account.terms.id == channel)?;
-        let account = self.accounts.remove(place);
+        let account = self.remove(channel)?;
         let heir = self.accounts.first_mut().map_or(&mut self.bequest, |next| &mut next.standing);
         *heir = heir.saturating_add(account.standing);
         Some(account)
@@ -145,7 +166,11 @@ impl Tab {
             total if total > account.terms.deposit => return Err(Ending::OverflowingReceipt),
             total if total < account.paid => return Err(Ending::FallingReceipt),
             total if total == account.paid => return Err(Ending::ReplayedReceipt),
-            total => self.debt = self.debt.saturating_sub(account.raise(total)),
+            total => {
+                let more = account.raise(total);
+                self.ahead = self.ahead.saturating_add(more.saturating_sub(self.debt));
+                self.debt = self.debt.saturating_sub(more);
+            }
         }
         let account = *account;
         if account.left().0 == 0 {
@@ -199,8 +224,7 @@ impl Tab {
 
     /// The pooled credit window.
     pub fn window(&self) -> ByteCount {
-        let windows = self.accounts.iter().map(|account| self.rule.window(account.standing));
-        windows.fold(ByteCount::ZERO, ByteCount::saturating_add)
+        self.window_of(self.in_force())
     }
 
     /// Carried and not signed for.
@@ -213,12 +237,27 @@ impl Tab {
         self.room_to_forward().0 < self.rule.first.0 / 16
     }
 
+    fn remove(&mut self, channel: ChannelId) -> Option<Account> {
+        let place = self.accounts.iter().position(|account| account.terms.id == channel)?;
+        self.recalled.retain(|recalled| *recalled != channel);
+        Some(self.accounts.remove(place))
+    }
+
+    fn in_force(&self) -> impl Iterator<Item = &Account> {
+        self.accounts.iter().filter(|account| !self.recalled.contains(&account.terms.id))
+    }
+
+    fn window_of<'a>(&self, accounts: impl IntoIterator<Item = &'a Account>) -> ByteCount {
+        let windows = accounts.into_iter().map(|account| self.rule.window(account.standing));
+        windows.fold(ByteCount::ZERO, ByteCount::saturating_add)
+    }
+
     fn free(&self) -> ByteCount {
         self.window().saturating_sub(self.debt)
     }
 
     fn affordable(&self) -> ByteCount {
-        let left = self.accounts.iter().map(Account::left);
+        let left = self.in_force().map(Account::left);
         left.fold(ByteCount::ZERO, ByteCount::saturating_add).saturating_sub(self.debt)
     }
 }

@@ -100,6 +100,7 @@ impl Tunnel {
             observer: options.observer.clone(),
             inner: Mutex::new(Inner {
                 payer: Payer::default(),
+                network: None,
                 control,
                 offers: VecDeque::new(),
                 pings: VecDeque::new(),
@@ -163,7 +164,7 @@ impl Tunnel {
 
     /// Pays what is owed, and has the relay close a channel so that its change is freed.
     pub async fn release(&self, channel: ChannelId) -> Result<(), TunnelError> {
-        self.meter(|payer, _| payer.hurry());
+        let _ = timeout(Self::PATIENCE, self.shared.pay_up()).await;
         self.shared.ask(|inner| {
             inner.payer.detach(channel);
             FromClient::Release(channel)
@@ -257,6 +258,8 @@ struct Shared {
 
 struct Inner {
     payer: Payer,
+    /// Known once a channel is attached.
+    network: Option<Network>,
     control: SendStream<Bytes>,
     offers: VecDeque<(Offer, oneshot::Sender<Result<ByteCount, TunnelError>>)>,
     pings: VecDeque<oneshot::Sender<()>>,
@@ -304,12 +307,14 @@ impl Shared {
             FromRelay::Attached(verdict) => {
                 let (offer, done) = inner.offers.pop_front().ok_or_else(unasked)?;
                 let resumed = match verdict {
-                    Ok(highest) => Ok(offer.resume(highest)?),
+                    Ok(highest) => {
+                        Ok(proved(highest, &offer.network, offer.terms.id)?.max(offer.signed))
+                    }
                     Err(rejection) => Err(rejection.into()),
                 };
                 if let Ok(total) = resumed {
                     inner.payer.attach(offer.network.id(), offer.key, offer.terms, total);
-                    inner.starved = false;
+                    (inner.starved, inner.network) = (false, Some(offer.network));
                 }
                 let _ = done.send(resumed);
             }
@@ -318,6 +323,18 @@ impl Shared {
             FromRelay::Draining => inner.draining = true,
             FromRelay::Pong => drop(inner.pings.pop_front().ok_or_else(unasked)?.send(())),
             FromRelay::Ended(ending) => return Err(ending.into()),
+            FromRelay::Recall(recall) => {
+                inner.payer.hurry();
+                self.pay(&mut inner);
+                if inner.payer.handle_recall(recall) {
+                    inner.send(&FromClient::Yield(recall.channel));
+                }
+            }
+            FromRelay::Returned(channel, Ok(highest)) => {
+                let total = proved(highest, inner.network.as_ref().ok_or_else(unasked)?, channel)?;
+                inner.payer.handle_return(channel, total);
+            }
+            FromRelay::Returned(channel, Err(_)) => inner.payer.detach(channel),
         }
         self.pay(&mut inner);
         self.changes.send_replace(());
@@ -398,12 +415,25 @@ impl Shared {
         self.answer(answer).await.map(|()| started.elapsed())
     }
 
+    /// Signs for all that is owed, which on a shared channel has to wait for a turn.
+    async fn pay_up(&self) {
+        let mut changes = self.changes.subscribe();
+        let is_done = |inner: &Inner| inner.ended.is_some() || !inner.payer.awaits_turn();
+        loop {
+            self.meter(|payer, _| payer.hurry());
+            if is_done(&self.inner.lock()) {
+                return;
+            }
+            let _ = changes.changed().await;
+        }
+    }
+
     async fn close(&self) {
         // The first round trip brings the last acknowledgement of uploads, and the second
         // delivers the receipt for them.
         let goodbye = async {
             for _ in 0..2 {
-                self.meter(|payer, _| payer.hurry());
+                self.pay_up().await;
                 self.ping().await?;
             }
             Ok::<_, TunnelError>(())
@@ -430,19 +460,22 @@ struct Offer {
     signed: ByteCount,
 }
 
-impl Offer {
-    fn resume(&self, highest: Highest) -> Result<ByteCount, TunnelError> {
-        let shown = match highest {
-            Highest::AsOffered => Some(self.signed),
-            Highest::Signed(receipt) => {
-                let receipt = receipt.verify(self.network.id()).ok();
-                receipt.filter(|it| it.channel == self.terms.id).map(|it| it.total)
-            }
-            Highest::Saved(proof) => {
-                let outcome = proof.verify(&self.network).ok();
-                outcome.and_then(|(it, _)| it.fact.channel(self.terms.id)).map(|it| it.saved)
-            }
-        };
-        Ok(shown.ok_or(TunnelError::FalseTotal)?.max(self.signed))
-    }
+/// The total that a relay's evidence proves.
+fn proved(
+    highest: Highest,
+    network: &Network,
+    channel: ChannelId,
+) -> Result<ByteCount, TunnelError> {
+    let shown = match highest {
+        Highest::AsOffered => Some(ByteCount::ZERO),
+        Highest::Signed(receipt) => {
+            let receipt = receipt.verify(network.id()).ok();
+            receipt.filter(|it| it.channel == channel).map(|it| it.total)
+        }
+        Highest::Saved(proof) => {
+            let outcome = proof.verify(network).ok();
+            outcome.and_then(|(it, _)| it.fact.channel(channel)).map(|it| it.saved)
+        }
+    };
+    shown.ok_or(TunnelError::FalseTotal)
 }

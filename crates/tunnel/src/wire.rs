@@ -21,7 +21,7 @@ use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{ByteCount, ChannelId, Contact, Proof, Receipt, Signature, Statement};
 
 /// The control stream. The number is the version of its messages.
-pub const SESSION_PATH: &str = "/v1/session";
+pub const SESSION_PATH: &str = "/v2/session";
 /// Forwards a request to the validators.
 pub const LEDGER_PATH: &str = "/v1/ledger";
 /// Keeps a relay that is behind NAT on call.
@@ -99,6 +99,8 @@ pub enum FromClient {
     Release(ChannelId),
     /// Asks for a [`FromRelay::Pong`], which comes after the answers to all that was said before.
     Ping,
+    /// Answers a [`FromRelay::Recall`]: nothing more is signed on this channel until it is returned.
+    Yield(ChannelId),
 }
 
 /// A channel's credentials.
@@ -139,6 +141,20 @@ pub enum FromRelay {
     Pong,
     /// The last word.
     Ended(Ending),
+    /// Another copy of the wallet needs a turn with a channel.
+    Recall(Recall),
+    /// Answers each [`FromClient::Yield`], when it is this connection's turn again.
+    Returned(ChannelId, Result<Highest, Rejection>),
+}
+
+/// Asks for a [`FromClient::Yield`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Recall {
+    /// Which channel.
+    pub channel: ChannelId,
+    /// A newer connection has it, so this one should get another when it can. If both did, copies
+    /// of one wallet would spend the same notes, and share the next channel too.
+    pub superseded: bool,
 }
 
 /// The relay's evidence for the total from which a channel resumes.
@@ -194,7 +210,7 @@ pub enum Ending {
     MalformedMessage,
     #[error("a message is oversized")]
     OversizedMessage,
-    #[error("channel {0:.12} was attached on another connection")]
+    #[error("channel {0:.12} is shared by too many newer connections")]
     Superseded(ChannelId),
     #[error("channel {0:.12} has expired or is closed")]
     Expired(ChannelId),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{Amount, ByteCount, RelayId};
-use tollgate_tunnel::{ChannelUse, Ending, Funding, Status, TunnelError, wire};
+use tollgate_tunnel::{ChannelUse, Ending, Funding, Rejection, Status, TunnelError, wire};
 use tollgate_uplink::Backoff;
 
 use super::budget::Budget;
@@ -16,6 +16,17 @@ pub(super) fn usable(wallet: &Wallet, relay: RelayId) -> Vec<Funding> {
     let mut channels = wallet.channels();
     channels.retain(|it| it.relay == relay && it.signed_bytes < it.deposit_bytes);
     channels.iter().filter_map(|channel| wallet.funding(channel.id)).collect()
+}
+
+/// Attaches whatever else the wallet has at this relay, such as a successor that was being opened
+/// when the path ended. A relay closes only what it has been shown, and the rest waits for expiry.
+pub(super) async fn gather(hop: &Hop) {
+    const PATIENCE: Duration = Duration::from_secs(3);
+    let (wallet, tunnel) = (&hop.hold.shared.wallet, hop.session.tunnel());
+    timeout(PATIENCE, wallet.finish_spends()).await.ok();
+    let loose = usable(wallet, hop.hold.relay()).into_iter();
+    let loose = loose.filter(|it| tunnel.receipt(it.key.id()).is_none());
+    futures::future::join_all(loose.map(|funding| hop.session.attach(funding))).await;
 }
 
 /// Runs until the hop's tunnel ends.
@@ -35,7 +46,7 @@ pub(super) async fn keep_up(path: &Path, hop: &Hop) {
     if let TunnelError::Ended(Ending::Superseded(id) | Ending::Expired(id)) = error
         && tunnel.receipt(id).is_some()
     {
-        // If another copy of this wallet has the channel, taking it back would start a tug of war.
+        // If too many copies of this wallet share the channel, coming back would push one out.
         hop.hold.shared.wallet.give_back(id, Change::Notes);
     }
     // The second hop runs through the first, and so ends with it through no fault of its own.
@@ -132,12 +143,17 @@ impl<'a> Treasurer<'a> {
     fn is_short(&self, status: &Status) -> bool {
         let live = || status.channels.iter().filter(|it| it.remaining().0 > 0);
         let lasting: ByteCount =
-            live().filter(|it| !self.is_expiring(it)).map(ChannelUse::remaining).sum();
+            live().filter(|it| !self.is_passing(it)).map(ChannelUse::remaining).sum();
         let short =
             lasting.min(status.remaining) < self.budget.reserve(self.wallet.balance().free());
         let idle = self.path.condition.borrow().leaving
             && self.path.traffic.streams.load(super::Relaxed) == 0;
         (short || status.starved) && !idle && live().count() < wire::MAX_CHANNELS - 1
+    }
+
+    /// Whether to replace a channel when the ledger allows. Taking turns with a clone is slow.
+    fn is_passing(&self, channel: &ChannelUse) -> bool {
+        channel.superseded || self.is_expiring(channel)
     }
 
     fn is_expiring(&self, channel: &ChannelUse) -> bool {
@@ -146,15 +162,15 @@ impl<'a> Treasurer<'a> {
         self.wallet.epoch().is_some_and(|epoch| channel.terms.expires <= epoch.plus(margin))
     }
 
-    /// Gives back channels that are spent, and those near expiry once another can take over.
+    /// Gives back channels that are spent, and those that are passing once another can take over.
     async fn tidy(&self, status: &Status) {
         let relieved =
-            status.channels.iter().any(|it| it.remaining().0 > 0 && !self.is_expiring(it));
+            status.channels.iter().any(|it| it.remaining().0 > 0 && !self.is_passing(it));
         for channel in &status.channels {
             let id = channel.terms.id;
             if channel.remaining().0 == 0 {
                 self.wallet.give_back(id, Change::Notes);
-            } else if relieved && self.is_expiring(channel) {
+            } else if relieved && self.is_passing(channel) {
                 self.hop.session.release_channel(id, Change::Notes).await.ok();
             }
         }
@@ -163,15 +179,17 @@ impl<'a> Treasurer<'a> {
     async fn add_channel(&mut self, status: &Status) -> Result<(), ConnectError> {
         let (relay, free) = (self.hop.hold.relay(), self.wallet.balance().free());
         let mut size = self.budget.next_size(free);
-        if status.starved && status.remaining >= self.budget.reserve(free) {
-            self.pleas += 1;
-            if self.pleas > Self::MOST_PLEAS {
+        let is_plea = status.starved && status.remaining >= self.budget.reserve(free);
+        if is_plea {
+            if self.pleas >= Self::MOST_PLEAS {
                 return Err(TunnelError::Silent.into());
             }
             size = size.min(self.hop.hold.shared.first_size());
         }
         let is_new = |it: &Funding| status.channels.iter().all(|old| old.terms.id != it.key.id());
-        let funding = match usable(self.wallet, relay).into_iter().find(is_new) {
+        let spare = usable(self.wallet, relay).into_iter().find(is_new);
+        let is_spare = spare.is_some();
+        let funding = match spare {
             Some(funding) => funding,
             None => self.wallet.open_channel(relay, size).await?,
         };
@@ -179,7 +197,13 @@ impl<'a> Treasurer<'a> {
             self.wallet.expect(size.grown(), 1);
         }
         self.look(&self.hop.session.tunnel().status());
-        self.hop.session.attach(funding).await?;
+        match self.hop.session.attach(funding).await {
+            // Another copy of the wallet may have used it up, which is no fault of the relay's.
+            Err(TunnelError::Rejected(Rejection::Closed)) if is_spare => return Ok(()),
+            attached => attached?,
+        };
+        // Only now, or a ledger that is away would be held against the relay.
+        self.pleas += u32::from(is_plea);
         self.seen = (self.hop.session.tunnel().status().remaining, Instant::now());
         *self.hop.hold.shared.trouble.lock() = None;
         self.hop.hold.shared.paths.send_modify(|_| ());

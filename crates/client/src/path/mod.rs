@@ -175,15 +175,20 @@ impl Path {
         let Condition { leaving, condemned, .. } = self.condition.borrow().clone();
         drop(listing);
         self.change(|it| it.leaving = true);
+        let is_failed = matches!(condemned, Some(Departure::Failed(_)));
+        let is_kept = condemned.is_none() && !leaving && !shared.releasing.load(Relaxed);
+        if condemned.is_none() && !is_kept {
+            futures::future::join_all(self.hops().map(fund::gather)).await;
+        }
         // The second hop's last words go through the first, so it is closed first.
         for Hop { session, hold } in self.hops().rev() {
             shared.access.remove_carrier(hold.relay());
-            match &condemned {
-                Some(Departure::Failed(_)) => session.tunnel().abort(),
-                None if !leaving && !shared.releasing.load(Relaxed) => {
-                    session.tunnel().close().await
-                }
-                _ => session.release(Change::Notes).await,
+            if is_failed {
+                session.tunnel().abort();
+            } else if is_kept {
+                session.tunnel().close().await;
+            } else {
+                session.release(Change::Notes).await;
             }
             hold.free();
         }

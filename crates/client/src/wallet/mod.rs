@@ -169,6 +169,11 @@ impl Wallet {
         Err(WalletError::Contested)
     }
 
+    /// Sees through any spend that was begun and is no longer waited for.
+    pub async fn finish_spends(&self) -> Result<(), WalletError> {
+        self.core.conclude_abandoned().await
+    }
+
     /// The open channels to one relay, oldest first.
     pub fn open_to(&self, relay: RelayId) -> Vec<Funding> {
         let mut open = self.channels();

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tollgate_client::{Client, Config, Departure, Hooks, Hops};
+use tollgate_client::{ChannelSize, Client, Config, Departure, Hooks, Hops};
 use tollgate_protocol::{ByteCount, Params, Terms};
 use tollgate_tunnel::{Denial, Target, TunnelError};
 
@@ -27,6 +27,20 @@ async fn a_download_crosses_from_channel_to_channel_and_the_ledger_saves_each_by
     until("every channel to be closed at its total", || {
         let state = |id| world.chain.ledger(|ledger| ledger.channel(id)).unwrap();
         channels.iter().all(|it| state(it.id).saved == it.signed_bytes && state(it.id).closed)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_leaves_gives_back_a_successor_that_it_had_not_attached_yet() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    client.wallet().open_channel(world.relays[0].id(), ChannelSize::FIRST).await.unwrap();
+    client.leave().await.unwrap();
+    let channels = client.wallet().channels();
+    assert_eq!(channels.iter().map(|it| it.open).collect::<Vec<_>>(), [false, false]);
+    until("both to be closed", || {
+        channels.iter().all(|it| world.chain.ledger(|ledger| ledger.channel(it.id)).unwrap().closed)
     })
     .await;
 }
@@ -198,12 +212,44 @@ async fn a_cloned_wallet_works_on_both_devices_and_pays_once() {
             + world.fetch(&second, 200_000).await.unwrap();
     }
     tokio::try_join!(first.stop(), second.stop()).unwrap();
+    assert_eq!(signed_by_copies(&[first, second]), moved);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wallet_cloned_without_the_ledger_works_on_both_devices_and_they_part_afterwards() {
+    let world = World::new(&[true]).await;
+    let (first, copy) = (world.client(world.config(), 1).await, tempfile::tempdir().unwrap());
+    world.ledger_up.send_replace(false);
+    for file in ["wallet", "relays"] {
+        let from = world.config().data.join(file);
+        until("the file", || std::fs::copy(&from, copy.path().join(file)).is_ok()).await;
+    }
+    let config = Config { data: copy.path().into(), invite: None, ..world.config() };
+    let second = world.client(config, 1).await;
+    let mut moved = 0;
+    for _ in 0..3 {
+        let both = (world.fetch(&first, 3_000_000), world.fetch(&second, 2_000_000));
+        moved += tokio::try_join!(both.0, both.1).map(|(one, other)| one + other).unwrap();
+    }
+    world.ledger_up.send_replace(true);
+    let open = |client: &Client| -> Vec<_> {
+        client.wallet().channels().iter().filter(|it| it.open).map(|it| it.id).collect()
+    };
+    until("a channel each", || open(&first).iter().all(|id| !open(&second).contains(id))).await;
+    moved += world.fetch(&first, 1000).await.unwrap() + world.fetch(&second, 1000).await.unwrap();
+    tokio::try_join!(first.stop(), second.stop()).unwrap();
+    assert_eq!(*world.departures.lock(), []);
+    assert_eq!(signed_by_copies(&[first, second]), moved);
+}
+
+/// The sum of each channel's highest total.
+fn signed_by_copies(copies: &[Client]) -> u64 {
     let mut totals = std::collections::BTreeMap::new();
-    for channel in [first, second].iter().flat_map(|client| client.wallet().channels()) {
+    for channel in copies.iter().flat_map(|client| client.wallet().channels()) {
         let total = totals.entry(channel.id).or_default();
         *total = channel.signed_bytes.0.max(*total);
     }
-    assert_eq!(totals.values().sum::<u64>(), moved);
+    totals.values().sum()
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use h2::{RecvStream, SendStream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tollgate_protocol::codec::DecodeError;
-use tollgate_protocol::{ByteCount, Query, Terms, Transaction};
+use tollgate_protocol::{ByteCount, ChannelId, Query, Terms, Transaction};
 use tollgate_tunnel::wire::{self, Attach, Deframer, FromClient, FromRelay, Highest, Payment};
 use tollgate_tunnel::{Ending, Rejection, poll_drained};
 use tollgate_uplink::Backoff;
@@ -28,6 +28,8 @@ const STARVING: Duration = Duration::from_millis(1500);
 const LOOKUP_PATIENCE: Duration = Duration::from_millis(1500);
 /// A crowded relay serves a newcomer for this long before it asks it to leave. It might be a probe.
 const WELCOME: Duration = Duration::from_secs(10);
+/// How often a connection that is waiting for a shared channel looks whether the holder's time is up.
+const TURN_TICK: Duration = Duration::from_millis(50);
 /// What messages may cost the relay, in signature checks: a second, at once, and one for a pairing.
 const CHECKS: (f64, f64, f64) = (50.0, 400.0, 25.0);
 /// Each of these that a client pays for earns it another check.
@@ -47,6 +49,7 @@ pub(super) async fn serve(session: &Session, receive: RecvStream, send: SendStre
         is_starved: false,
         unwelcome_at: None,
         is_draining: false,
+        yielded: Vec::new(),
     };
     let Err(Some(ending)) = control.run(receive).await else { return };
     tracing::debug!(%ending, "ending a session");
@@ -67,6 +70,8 @@ struct Control<'a> {
     is_starved: bool,
     unwelcome_at: Option<Instant>,
     is_draining: bool,
+    /// Shared channels that it is in line for.
+    yielded: Vec<ChannelId>,
 }
 
 impl Control<'_> {
@@ -97,6 +102,7 @@ impl Control<'_> {
 
     /// Tells the client what is due, and returns when to look again.
     async fn report(&mut self) -> Result<Instant, Over> {
+        self.take_turns().await?;
         let (relay, reading, now) =
             (&self.session.relay, self.session.meter.reading(), Instant::now());
         let status = *relay.status.borrow();
@@ -124,8 +130,29 @@ impl Control<'_> {
             self.say(&FromRelay::Draining).await?;
         }
         let starving = self.starved_at.filter(|_| !self.is_starved);
-        let alarms = [self.acknowledge_at, starving, self.unwelcome_at];
+        let turn = (!self.yielded.is_empty()).then(|| now + TURN_TICK);
+        let alarms = [self.acknowledge_at, starving, self.unwelcome_at, turn];
         Ok(alarms.into_iter().flatten().fold(self.heard + SILENCE, Instant::min))
+    }
+
+    /// Asks for the channels that another copy of the wallet needs, and returns those that it has had.
+    async fn take_turns(&mut self) -> Result<(), Over> {
+        let Session { relay, meter, .. } = self.session;
+        for recall in meter.take_recalls() {
+            self.acknowledge().await?;
+            self.say(&FromRelay::Recall(recall)).await?;
+        }
+        for channel in std::mem::take(&mut self.yielded) {
+            let turn = relay.desk.lock().poll_turn(meter, channel, Instant::now().into_std());
+            match turn {
+                Some(verdict) => {
+                    self.replenished();
+                    self.say(&FromRelay::Returned(channel, verdict)).await?;
+                }
+                None => self.yielded.push(channel),
+            }
+        }
+        Ok(())
     }
 
     async fn handle(&mut self, message: FromClient) -> Result<(), Over> {
@@ -148,6 +175,15 @@ impl Control<'_> {
             FromClient::Release(channel) => {
                 let time = relay.ledger_time();
                 relay.desk.lock().release(meter, channel, time);
+                self.yielded.retain(|yielded| *yielded != channel);
+                Ok(())
+            }
+            FromClient::Yield(channel) => {
+                relay.desk.lock().handle_yield(meter, channel);
+                // One that is not in line is answered, and so leaves this list, at the next report.
+                if !self.yielded.contains(&channel) {
+                    self.yielded.push(channel);
+                }
                 Ok(())
             }
             FromClient::Ping => {
@@ -180,7 +216,11 @@ impl Control<'_> {
         if !place.make_room(now.into_std()) {
             return Err(Rejection::Full);
         }
-        let (highest, is_new) = relay.desk.lock().attach(&credentials, meter, time)?;
+        if self.yielded.len() >= wire::MAX_CHANNELS {
+            return Err(Rejection::TooMany);
+        }
+        let attached = relay.desk.lock().attach(&credentials, meter, time, now.into_std());
+        let (highest, is_new) = attached?;
         place.mark_paying(now.into_std());
         let (deposit, proved) = (terms.deposit, credentials.checkpoint.time);
         let customer = Customer { channel: terms.id, deposit, proved, address: *address, is_new };
@@ -198,7 +238,7 @@ impl Control<'_> {
         for receipt in receipts {
             let receipt =
                 receipt.verify(relay.network().id()).map_err(|_| Ending::ForgedReceipt)?;
-            let more = relay.desk.lock().pay(meter, &receipt, time)?;
+            let Some(more) = relay.desk.lock().pay(meter, &receipt, time)? else { continue };
             relay.parts.on_receipt.iter().for_each(|observe| observe(&receipt));
             self.checks.charge(1.0 - more.0 as f64 / BYTES_A_CHECK);
             place.mark_paying(self.heard.into_std());

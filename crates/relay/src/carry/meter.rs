@@ -6,6 +6,7 @@ use std::task::{Context, Poll, Wake, Waker, ready};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tollgate_protocol::ByteCount;
+use tollgate_tunnel::wire::Recall;
 use tollgate_tunnel::{Account, CreditRule, Ending, Tab};
 
 use crate::{Customer, Lane};
@@ -40,11 +41,14 @@ struct State {
     /// What is left of the lane's last turn.
     turn: usize,
     reading: Reading,
+    /// Channels that the client has yet to be asked for.
+    recalls: Vec<Recall>,
 }
 
 impl Meter {
     pub fn new(rule: CreditRule) -> Self {
-        let state = State { tab: Tab::new(rule), lane: None, turn: 0, reading: Reading::default() };
+        let (tab, reading) = (Tab::new(rule), Reading::default());
+        let state = State { tab, lane: None, turn: 0, reading, recalls: Vec::new() };
         Self { state: Mutex::new(state), waiting: Arc::default(), news: Notify::new() }
     }
 
@@ -58,6 +62,28 @@ impl Meter {
         state.reading.ending.get_or_insert(ending);
         self.news.notify_one();
         state.tab.settle()
+    }
+
+    /// Whether it still carries.
+    pub fn is_running(&self) -> bool {
+        self.reading().ending.is_none()
+    }
+
+    /// Has the client asked to yield a channel.
+    pub fn recall(&self, recall: Recall) {
+        let mut state = self.state.lock();
+        state.tab.recall(recall.channel);
+        state.recalls.push(recall);
+        self.news.notify_one();
+    }
+
+    /// Has the control stream look at once whether a channel's turn has come.
+    pub fn nudge(&self) {
+        self.news.notify_one();
+    }
+
+    pub(super) fn take_recalls(&self) -> Vec<Recall> {
+        std::mem::take(&mut self.state.lock().recalls)
     }
 
     /// Gives the connection a lane, unless it has one.

@@ -6,5 +6,6 @@ mod carrying;
 mod offences;
 mod punching;
 mod settling;
+mod sharing;
 mod strangers;
 mod world;

@@ -135,6 +135,27 @@ async fn a_user_who_never_signs_takes_no_more_than_its_fee_however_often_it_conn
 }
 
 #[tokio::test]
+async fn connections_that_share_a_channel_have_one_credit_window_between_them() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (funding, mut rogues) = (world.channel(relay.id(), 63 * MB), Vec::new());
+    for _ in 0..3 {
+        let rogue = rogues.push_mut(Rogue::connect(&relay).await);
+        rogue.attach(rogue.offer(&world, &funding)).await.unwrap();
+        rogue.grab(&world).await;
+    }
+    // No holder yields, so each is given its turn by force.
+    for rogue in &mut rogues[..2] {
+        rogue.say(wire::frame(&FromClient::Yield(funding.key.id())));
+        while !matches!(rogue.hear().await, FromRelay::Returned(_, Ok(_))) {}
+        assert_eq!(rogue.hear().await, FromRelay::Starved(false));
+        rogue.grab(&world).await;
+    }
+    let carried = relay.overview().statement.carried_bytes;
+    assert!(carried.0 > MB / 2 && carried <= world.network().params().open_fee.buys());
+}
+
+#[tokio::test]
 async fn a_user_who_runs_with_a_grown_window_gets_no_early_refund() {
     let world = World::new().await;
     let relay = world.relay().await;

@@ -103,8 +103,8 @@ async fn whoever_has_forgotten_a_channel_resumes_from_the_highest_total() {
     // A copy of the wallet takes the channel over, and the relay tells it the total.
     let (clone, resumed) = world.attach(&relay, &forgetful).await.unwrap();
     assert_eq!(resumed, total);
-    let superseded = Ending::Superseded(forgetful.key.id());
-    assert_eq!(tunnel.wait_for(|_| false).await.ended, Some(superseded.into()));
+    assert_eq!(tunnel.wait_for(|it| it.channels[0].superseded).await.ended, None);
+    tunnel.close().await;
     total += world.download(&clone, 100_000).await;
     clone.close().await;
     relay.stop().await.unwrap();

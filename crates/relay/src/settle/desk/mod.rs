@@ -6,8 +6,11 @@
 //! trusts its memory only for what happened after a *horizon*: the ledger's height when this process
 //! started. For an older proof it asks the ledger, and carries on without the answer if none comes.
 
+mod turns;
+
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
@@ -17,6 +20,7 @@ use tollgate_protocol::{
 use tollgate_tunnel::wire::{Attach, Binding, Highest, MAX_CHANNELS};
 use tollgate_tunnel::{Account, CreditRule, Ending, Rejection};
 
+use self::turns::Turns;
 use super::{ClaimBook, LedgerTime, Unsaved};
 use crate::carry::Meter;
 
@@ -78,6 +82,8 @@ struct Record {
     /// The ledger's proof, if that is the only evidence of `account.paid`.
     saved: Option<Box<Proof>>,
     holder: Weak<Meter>,
+    /// Only if it has been on two connections at once.
+    turns: Option<Box<Turns>>,
     closed: bool,
     /// Nothing can have happened to it that this record lacks.
     confirmed: bool,
@@ -130,27 +136,26 @@ impl Desk {
         (record.closed, record.confirmed) = (record.closed || is_over, true);
     }
 
-    /// Moves a channel onto a connection, from any other that has it. It also says whether the
-    /// channel has never been paid on.
+    /// Moves a channel onto a connection, from any other that has it, which may ask for turns. It
+    /// also says whether the channel has never been paid on.
     pub fn attach(
         &mut self,
         credentials: &Credentials,
         meter: &Arc<Meter>,
         time: LedgerTime,
+        now: Instant,
     ) -> Result<(Highest, bool), Rejection> {
         let Credentials { state, receipt, .. } = credentials;
         let (id, is_in_doubt) = (state.terms.id, self.is_in_doubt(credentials));
         if self.records.len() >= Self::MAX_RECORDS {
             self.forget_idle(id);
         }
-        let holder = self.records.get(&id).and_then(|record| record.holder.upgrade());
-        let is_here = holder.as_ref().is_some_and(|holder| Arc::ptr_eq(holder, meter));
+        let is_here =
+            self.records.get(&id).is_some_and(|it| it.is_held_by(meter) || it.is_owed_to(meter));
         if is_here || meter.with_tab(|tab| tab.accounts().len()) >= MAX_CHANNELS {
             return Err(Rejection::TooMany);
         }
-        if let Some(holder) = holder {
-            self.end(&holder, Ending::Superseded(id));
-        }
+        self.displace(meter, id, now);
         let record = Self::record(&mut self.records, &self.book, state.terms);
         if record.account.terms != state.terms {
             return Err(Rejection::Closed);
@@ -168,24 +173,21 @@ impl Desk {
             return Err(Rejection::Closed);
         }
         let (paid, offered) = (record.account.paid, receipt.map_or(state.saved, |it| it.total));
-        let highest = match (record.receipt.filter(|it| it.total == paid), &record.saved) {
-            _ if offered >= paid => Highest::AsOffered,
-            (Some(receipt), _) => Highest::Signed(receipt),
-            (None, Some(proof)) => Highest::Saved(proof.clone()),
-            (None, None) => Highest::AsOffered,
-        };
-        record.holder = Arc::downgrade(meter);
-        meter.with_tab(|tab| tab.attach(record.account));
-        Ok((highest, paid.0 == 0))
+        record.hand_to(meter);
+        Ok((if offered >= paid { Highest::AsOffered } else { record.highest() }, paid.0 == 0))
     }
 
-    /// Takes a receipt from a connection, and returns what it adds.
+    /// Takes a receipt from a connection, and returns what it adds, unless it crossed a recall.
     pub fn pay(
         &mut self,
         meter: &Meter,
         receipt: &Verified<Receipt>,
         time: LedgerTime,
-    ) -> Result<ByteCount, Ending> {
+    ) -> Result<Option<ByteCount>, Ending> {
+        // It would put the total ahead of what the channel's new holder is adding to.
+        if self.records.get(&receipt.channel).is_some_and(|record| record.is_owed_to(meter)) {
+            return Ok(None);
+        }
         let account = meter.with_tab(|tab| tab.handle_receipt(receipt))?;
         let record = Self::record(&mut self.records, &self.book, account.terms);
         let more = account.paid.saturating_sub(record.account.paid);
@@ -195,15 +197,18 @@ impl Desk {
         }
         self.book.handle_receipt(**receipt, more, time);
         self.revision += 1;
-        Ok(more)
+        Ok(Some(more))
     }
 
     /// A client gives a channel up. One that leaves owing more than its fee covered gets no early
     /// refund: its change stays locked until the channel expires.
     pub fn release(&mut self, meter: &Meter, channel: ChannelId, time: LedgerTime) {
-        let (account, debt) = meter.with_tab(|tab| (tab.release(channel), tab.debt()));
-        let Some(account) = account else { return };
-        let record = Self::record(&mut self.records, &self.book, account.terms);
+        let Some(record) = self.records.get_mut(&channel) else { return };
+        if !record.give_up(meter) {
+            return;
+        }
+        let (held, debt) = meter.with_tab(|tab| (tab.release(channel), tab.debt()));
+        let debt = if held.is_some() { debt } else { debt + record.account.debt };
         (record.closed, record.holder) = (true, Weak::new());
         if debt <= self.rule.first_window() {
             self.book.handle_close(channel, time);
@@ -272,7 +277,10 @@ impl Desk {
     fn forget_idle(&mut self, attaching: ChannelId) {
         let book = &self.book;
         self.records.retain(|id, it| {
-            *id == attaching || it.holder.strong_count() > 0 || book.get(*id).is_some()
+            *id == attaching
+                || it.holder.strong_count() > 0
+                || it.is_awaited()
+                || book.get(*id).is_some()
         });
         // Any proof may now be of a forgotten channel, until the ledger has answered again.
         self.horizon = None;
@@ -283,7 +291,26 @@ impl Desk {
 impl Record {
     fn new(terms: Terms, paid: ByteCount) -> Self {
         let (account, holder) = (Account::new(terms, paid), Weak::new());
-        Self { account, receipt: None, saved: None, holder, closed: false, confirmed: false }
+        let (receipt, saved, turns) = (None, None, None);
+        Self { account, receipt, saved, holder, turns, closed: false, confirmed: false }
+    }
+
+    fn is_held_by(&self, meter: &Meter) -> bool {
+        std::ptr::eq(self.holder.as_ptr(), meter)
+    }
+
+    fn hand_to(&mut self, meter: &Arc<Meter>) {
+        self.holder = Arc::downgrade(meter);
+        meter.with_tab(|tab| tab.attach(self.account));
+    }
+
+    /// The evidence for its total.
+    fn highest(&self) -> Highest {
+        match (self.receipt.filter(|it| it.total == self.account.paid), &self.saved) {
+            (Some(receipt), _) => Highest::Signed(receipt),
+            (None, Some(proof)) => Highest::Saved(proof.clone()),
+            (None, None) => Highest::AsOffered,
+        }
     }
 
     /// Unsaved receipts reach the disk sooner than records do, so after a crash they may be ahead.
@@ -293,5 +320,44 @@ impl Record {
             self.receipt = receipt;
         }
         self.closed |= close;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::{Digest, Params, Rate, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn a_spent_channel_stays_spent_when_its_own_return_makes_a_full_table_forget() {
+        let (params, relay) = (Params::for_epoch_ms(60_000), RelayId([1; 32]));
+        let spent = |number: usize| {
+            let (id, deposit) = (ChannelId(Digest::of("test", &number).0), ByteCount(1 << 20));
+            let terms = Terms { id, relay, deposit, expires: Epoch(9) };
+            Kept { terms, paid: deposit, receipt: None, closed: true }
+        };
+        let (book, rule) =
+            (ClaimBook::new(relay, &params, Vec::new()), CreditRule::new(&params, Rate::mbps(5)));
+        let mut desk = Desk::new(book, rule, (0..Desk::MAX_RECORDS).map(spent).collect());
+        desk.handle_height(1);
+        let checkpoint = Checkpoint {
+            height: 2,
+            time: Timestamp(0),
+            epoch: Epoch(0),
+            epoch_ends: Timestamp(60_000),
+            settled: None,
+            outcomes: Digest([0; 32]),
+        };
+        let as_opened = |number| {
+            let state =
+                ChannelState { terms: spent(number).terms, saved: ByteCount::ZERO, closed: false };
+            Credentials { state, checkpoint, receipt: None }
+        };
+        let (meter, time) =
+            (Arc::new(Meter::new(rule)), LedgerTime::new(Timestamp(0), &checkpoint));
+        let verdict = desk.attach(&as_opened(0), &meter, time, Instant::now());
+        assert_eq!(verdict, Err(Rejection::Closed));
+        assert!(desk.is_in_doubt(&as_opened(1)), "one that was forgotten has to be looked up");
     }
 }
