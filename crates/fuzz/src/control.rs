@@ -33,6 +33,10 @@ pub fn from_client(bytes: &[u8]) {
             }
             FromClient::Release(channel) => _ = tab.release(channel),
             FromClient::Ping => tab.settle().into_iter().for_each(|account| tab.attach(account)),
+            FromClient::Yield(id) => {
+                tab.recall(id);
+                tab.lend(id).into_iter().for_each(|account| tab.attach(account));
+            }
         }
         let down = tab.room_to_send(1);
         tab.handle_sent(1, down);
@@ -55,6 +59,8 @@ pub fn from_relay(bytes: &[u8]) {
             FromRelay::Forwarded(total) => _ = payer.handle_forwarded(total, now),
             FromRelay::Attached(Ok(Highest::Signed(receipt))) => _ = receipt.verify(network().id()),
             FromRelay::Attached(Ok(Highest::Saved(proof))) => _ = proof.verify(network()),
+            FromRelay::Recall(recall) => _ = payer.handle_recall(recall),
+            FromRelay::Returned(id, _) => payer.handle_return(id, ByteCount::ZERO),
             FromRelay::Ended(ending) => drop(ending.to_string()),
             _ => {}
         }

@@ -138,7 +138,8 @@ impl Tab {
 
     /// Gives no more credit on a channel, so that little is owed by the time that it is lent.
     pub fn recall(&mut self, channel: ChannelId) {
-        self.recalled.push(channel);
+        let held = self.accounts.iter().any(|account| account.terms.id == channel);
+        self.recalled.extend(held.then_some(channel));
     }
 
     /// Takes a channel off for another connection, with the debt that the others cannot answer for.
