@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::dice::{Stream, portion};
-use crate::scenario::{Attack, Event, Happening, Nat, Scenario, Target, lognormal};
+use crate::scenario::{Attack, Distribution, Event, Happening, Nat, Scenario, Target, lognormal};
 
 /// The cast of one run.
 #[derive(Clone, Debug, Default)]
@@ -24,6 +24,8 @@ pub struct Population {
     pub probers: Vec<Prober>,
     /// Users.
     pub users: Vec<User>,
+    /// Destinations.
+    pub origins: Vec<Origin>,
     /// The members of each of the scenario's adversaries. That of [`Target::Leader`] lists every
     /// validator, and the form narrows it down when the time comes.
     pub groups: Vec<Vec<Member>>,
@@ -116,9 +118,27 @@ pub struct User {
     pub rtt_ms: f64,
     /// The share of its packets lost, each way.
     pub loss: f64,
+    /// Its own link from the internet, which may be infinite.
+    pub down_mbps: f32,
+    /// And towards it.
+    pub up_mbps: f32,
+}
+
+/// A destination on the open internet.
+#[derive(Clone, Copy, Debug)]
+pub struct Origin {
+    /// The pace of each of its answers, which may be infinite.
+    pub mbps: f64,
+    /// What it sends between two pauses.
+    pub lump_bytes: f64,
+    /// How long it thinks first.
+    pub wait_ms: f64,
 }
 
 impl Population {
+    /// What `throttle_links` multiplies, for a validator.
+    pub const VALIDATOR_MBPS: f64 = 1_000.0;
+
     /// Samples the cast.
     pub fn of(scenario: &Scenario) -> Self {
         let size = &scenario.size;
@@ -131,6 +151,7 @@ impl Population {
         all.relays = (0..size.relays).map(|index| Relay::sample(scenario, index)).collect();
         all.probers = (0..size.probers).map(|index| Prober::sample(scenario, index)).collect();
         all.users = (0..size.users).map(|index| User::sample(scenario, index)).collect();
+        all.origins = (0..Origin::COUNT).map(|index| Origin::sample(scenario, index)).collect();
         all.form_ring(scenario);
         let departures = all.replace_leavers(scenario);
         for (place, event) in scenario.events.iter().enumerate() {
@@ -440,6 +461,9 @@ impl Prober {
 }
 
 impl User {
+    /// What `throttle_links` multiplies, for a user whose scenario gives it no link.
+    pub const USUAL_MBPS: f64 = 20.0;
+
     fn sample(scenario: &Scenario, index: usize) -> Self {
         let (network, stream) = (&scenario.network, &mut scenario.dice.stream("user", index));
         let classes: Vec<_> = scenario.traffic.classes.iter().enumerate().collect();
@@ -451,8 +475,28 @@ impl User {
             demand_bps: lognormal(habits.weight_sigma, stream),
             rtt_ms: network.user_rtt_ms.sample(stream),
             loss: network.user_loss.sample(stream),
+            down_mbps: speed(network.user_down_mbps.as_ref(), stream) as f32,
+            up_mbps: speed(network.user_up_mbps.as_ref(), stream) as f32,
         }
     }
+}
+
+impl Origin {
+    /// How many there are.
+    pub const COUNT: usize = 254;
+
+    fn sample(scenario: &Scenario, index: usize) -> Self {
+        let (traffic, stream) = (&scenario.traffic, &mut scenario.dice.stream("origin", index));
+        Self {
+            mbps: speed(traffic.origin_mbps.as_ref(), stream),
+            lump_bytes: traffic.origin_lump_kb.sample(stream).max(1.0) * 1e3,
+            wait_ms: traffic.origin_wait_ms.sample(stream).max(0.0),
+        }
+    }
+}
+
+fn speed(mbps: Option<&Distribution>, stream: &mut Stream) -> f64 {
+    mbps.map_or(f64::INFINITY, |it| it.sample(stream).max(0.001))
 }
 
 impl fmt::Display for Member {

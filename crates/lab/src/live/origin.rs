@@ -7,15 +7,18 @@
 use std::io::{Error, ErrorKind, Result};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use tokio::io::{
     AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader,
 };
 use tokio::net::TcpSocket;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::address::Owner;
 use crate::dice::Stream;
+use crate::population::Origin;
 
 const PORT: u16 = 443;
 const CHUNK: usize = 16 << 10;
@@ -63,8 +66,16 @@ pub fn address(which: u8) -> SocketAddr {
     (Owner::Origin(which.clamp(1, 254)).address(), PORT).into()
 }
 
+/// The origins that a seat's operator would choose to fetch from: those that are faster than its own
+/// link, or failing any, the fastest.
+pub fn fast(origins: &[Origin], link_mbps: f64) -> Vec<SocketAddr> {
+    let enough = origins.iter().map(|it| it.mbps).fold(0.0, f64::max).min(link_mbps);
+    let fast = origins.iter().zip(1..=u8::MAX).filter(|(it, _)| it.mbps >= enough);
+    fast.map(|(_, which)| address(which)).collect()
+}
+
 /// Serves every origin, for as long as the runtime lasts.
-pub fn serve(credit: Credit) -> Result<()> {
+pub fn serve(origins: Vec<Origin>, credit: Credit) -> Result<()> {
     let socket = TcpSocket::new_v4()?;
     socket.set_nodelay(true)?;
     // The kernel would buffer megabytes for each of thousands of streams.
@@ -73,8 +84,12 @@ pub fn serve(credit: Credit) -> Result<()> {
     let listener = socket.listen(4096)?;
     tokio::spawn(async move {
         loop {
-            if let Ok((stream, _)) = listener.accept().await {
-                tokio::spawn(answer(stream, credit.clone()));
+            if let Ok((stream, _)) = listener.accept().await
+                && let Ok(SocketAddr::V4(here)) = stream.local_addr()
+                && let Some(Owner::Origin(which)) = Owner::of(*here.ip())
+                && let Some(&origin) = origins.get(usize::from(which).wrapping_sub(1))
+            {
+                tokio::spawn(answer(stream, origin, credit.clone()));
             }
         }
     });
@@ -118,14 +133,30 @@ impl Transfer {
     }
 }
 
-async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin, credit: Credit) -> Result<()> {
+async fn answer<S>(stream: S, origin: Origin, credit: Credit) -> Result<()>
+where
+    S: AsyncRead + AsyncWrite + Unpin,
+{
     let mut stream = BufReader::with_capacity(CHUNK, stream);
     loop {
         let transfer = Transfer::read(&mut stream).await?;
         let checked = |bytes| transfer.route.into_iter().for_each(|route| credit(route, bytes));
         checked(Transfer::HEADER);
         receive(&mut stream, transfer.seed, transfer.up, checked).await?;
-        send(&mut stream, &[], !transfer.seed, transfer.down).await?;
+        if origin.wait_ms > 0.0 {
+            sleep(Duration::from_secs_f64(origin.wait_ms / 1e3)).await;
+        }
+        let (mut lump_began, mut lump) = (Instant::now(), 0.0);
+        for chunk in payload(!transfer.seed, transfer.down) {
+            if lump >= origin.lump_bytes && origin.mbps.is_finite() {
+                let due = lump_began + Duration::from_secs_f64(lump * 8e-6 / origin.mbps);
+                (lump_began, lump) = (due.max(Instant::now()), 0.0);
+                sleep_until(due).await;
+            }
+            stream.write_all(&chunk).await?;
+            lump += chunk.len() as f64;
+        }
+        stream.flush().await?;
     }
 }
 
@@ -194,12 +225,15 @@ mod tests {
         let counted = up.clone();
         let credit =
             move |route, bytes| _ = counted.fetch_add(bytes * usize::from(route == ROUTE), Relaxed);
-        tokio::spawn(answer(origin, Arc::new(credit)));
+        let slow = Origin { mbps: 4.0, lump_bytes: 20e3, wait_ms: 30.0 };
+        let began = Instant::now();
+        tokio::spawn(answer(origin, slow, Arc::new(credit)));
         let (mut user, mut down) = (BufReader::new(user), 0);
         for _ in 0..2 {
             TRANSFER.ask(&mut user, |bytes| down += bytes).await.unwrap();
         }
         assert_eq!((up.load(Relaxed), down), (2 * (20_001 + Transfer::HEADER), 2 * 50_003));
+        assert!(began.elapsed() >= 2 * Duration::from_millis(30 + 65), "it thinks and pauses");
     }
 
     #[tokio::test]

@@ -89,9 +89,9 @@ impl Stage {
         }) {
             tally.expect(&habits::sessions(scenario, all, user, false), scenario.size.epoch_s);
         }
-        let credit = tally.clone();
+        let (credit, origins) = (tally.clone(), all.origins.clone());
         observer.run(async move {
-            origin::serve(Arc::new(move |route, bytes| credit.moved(route, bytes)))
+            origin::serve(origins, Arc::new(move |route, bytes| credit.moved(route, bytes)))
         })??;
         Ok(Self {
             machines: machines.context("cannot make the disks")?,
@@ -219,12 +219,11 @@ impl Stage {
 
     /// Multiplies the speed of these members' lines.
     pub fn throttle(&self, lines: &HashSet<Member>, factor: f64) -> anyhow::Result<()> {
-        let shaped = |member: &Member| matches!(member, Member::Relay(_) | Member::Prober(_));
-        ensure!(lines.iter().all(shaped), "only relays and probers have links with a speed");
         let mut throttles = self.throttles.lock();
         for &member in lines {
             let product = throttles.entry(member).or_insert(1.0);
             *product *= factor.max(f64::MIN_POSITIVE);
+            self.net.internet.narrows.throttle(member, *product);
             let links = (0..2).filter_map(|line| self.net.link(Wire::Own(member, line)));
             links.into_iter().try_for_each(|link| link.throttle(*product))?;
         }

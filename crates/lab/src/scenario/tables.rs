@@ -43,6 +43,10 @@ pub struct Geography {
     pub user_rtt_ms: Distribution,
     /// The share of a user's packets that is lost, each way.
     pub user_loss: Distribution,
+    /// A user's own link, from the internet. Without it, that never sets the pace.
+    pub user_down_mbps: Option<Distribution>,
+    /// The same, towards the internet.
+    pub user_up_mbps: Option<Distribution>,
     /// Clocks are off by up to this much, either way.
     pub clock_error_s: ClockErrors,
     /// Whether a firewall keeps users from everything else.
@@ -109,6 +113,12 @@ pub struct Traffic {
     pub online_share: f64,
     /// Multiplies the weight that clients give a relay.
     pub relay_pull: Distribution,
+    /// The pace at which a destination answers each request. Without it, as fast as it is taken.
+    pub origin_mbps: Option<Distribution>,
+    /// A destination keeps its pace by sending this much at once, and then pausing.
+    pub origin_lump_kb: Distribution,
+    /// How long a destination thinks before it answers.
+    pub origin_wait_ms: Distribution,
     /// Kinds of user.
     pub classes: Vec<Class>,
 }
@@ -211,6 +221,8 @@ impl Default for Geography {
             region_rtt_ms: BTreeMap::new(),
             user_rtt_ms: Fixed(0.0),
             user_loss: Fixed(0.0),
+            user_down_mbps: None,
+            user_up_mbps: None,
             clock_error_s: ClockErrors::default(),
             users_reach_only_relays: false,
         }
@@ -236,7 +248,15 @@ impl Default for Volunteers {
 
 impl Default for Traffic {
     fn default() -> Self {
-        Self { load: Vec::new(), online_share: 1.0, relay_pull: Fixed(1.0), classes: Vec::new() }
+        Self {
+            load: Vec::new(),
+            online_share: 1.0,
+            relay_pull: Fixed(1.0),
+            origin_mbps: None,
+            origin_lump_kb: Fixed(16.0),
+            origin_wait_ms: Fixed(0.0),
+            classes: Vec::new(),
+        }
     }
 }
 

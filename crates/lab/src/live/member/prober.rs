@@ -20,10 +20,11 @@ use crate::live::origin::{self, Transfer};
 
 /// Runs the seat in this place until `stop`.
 pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+    let all = &part.cast.all;
     let hooks = Hooks {
         signed: Some(count_probes(part).await),
         conduct: Some(attack::conduct(part, index)?),
-        origin: Some(Arc::new(UsersOrigins)),
+        origin: Some(Arc::new(UsersOrigins(origin::fast(&all.origins, all.probers[index].mbps)))),
     };
     let prober = tollgate_prober::start(&config(part, index)?, part.key(), part.uplink(), hooks)?;
     part.answering();
@@ -32,7 +33,7 @@ pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> a
     Ok(prober.stop().await?)
 }
 
-struct UsersOrigins;
+struct UsersOrigins(Vec<SocketAddr>);
 
 #[async_trait::async_trait]
 impl Origin for UsersOrigins {
@@ -42,7 +43,7 @@ impl Origin for UsersOrigins {
         size: ByteCount,
         arrived: &mut (dyn FnMut(usize) + Send),
     ) -> Result<(), Finding> {
-        let target = origin::address(rand::random_range(1..=254)).into();
+        let target = self.0[rand::random_range(0..self.0.len())].into();
         let mut stream = tunnel.open(&target).await.or(Err(Finding::Refused))?;
         let down = size.0.try_into().unwrap_or(u32::MAX);
         let transfer = Transfer { seed: rand::random(), up: SMALL_BYTES, down, route: None };

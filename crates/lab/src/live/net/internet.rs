@@ -1,8 +1,9 @@
 //! The lab's internet: it takes each packet off one wire, loses or delays it, and puts it on another.
 //!
 //! Many kernels lack netem, and none could give thousands of users a round trip each without thousands
-//! of queues. Speed is no business of this module: the kernel shapes each [`Link`](super::Link). It
-//! notes how long it was too busy to keep time, since a run in which it set the limits is void.
+//! of queues. The kernel shapes each relay's and seat's [`Link`](super::Link), and only users' and
+//! validators' [`Narrows`] are kept here. It notes how long it was too busy to keep time, since a run
+//! in which it set the limits is void.
 //!
 //! Packets for members on other hosts travel in UDP, several to a datagram, after their delay.
 
@@ -23,6 +24,7 @@ use parking_lot::RwLock;
 use rand::RngExt;
 
 use super::link::OFFLOAD_HEADER;
+use super::narrows::{Narrows, Way};
 use super::{Cause, Cut, Weather};
 use crate::dice::Stream;
 use crate::live::address::{CLONE_ADDRESS, Layout, Owner};
@@ -39,6 +41,8 @@ const TUNNEL: u64 = u64::MAX;
 /// This host's part of the internet.
 #[derive(Debug)]
 pub struct Internet {
+    /// The lines that have no router.
+    pub narrows: Narrows,
     all: Arc<Population>,
     layout: Layout,
     hosts: Vec<SocketAddr>,
@@ -82,6 +86,7 @@ impl Internet {
             probed_bytes: all.relays.iter().map(|_| AtomicU64::default()).collect(),
             lag_us: (0..threads).map(|_| AtomicU64::default()).collect(),
             weather: RwLock::default(),
+            narrows: Narrows::new(&all),
             all,
             layout,
             hosts,
@@ -260,7 +265,19 @@ impl Carrier {
             let payload = packet.len().saturating_sub(HEADERS);
             self.internet.probed_bytes[link].fetch_add(payload as u64, Relaxed);
         }
-        match self.internet.fate(from, to, weather, &mut self.luck) {
+        let Internet { narrows, all, layout, .. } = &*self.internet;
+        let fate = self.internet.fate(from, to, weather, &mut self.luck).and_then(|delay| {
+            let delay = delay + narrows.pass(from, Way::Up, packet.len(), now)?;
+            match to {
+                Owner::Member(member, _) if !layout.has(all, member) => Some(delay),
+                _ => Some(delay + narrows.pass(to, Way::Down, packet.len(), now)?),
+            }
+        });
+        self.send(packet, fate, now);
+    }
+
+    fn send(&mut self, packet: &[u8], fate: Option<Duration>, now: Instant) {
+        match fate {
             Some(Duration::ZERO) => self.deliver(packet),
             Some(delay) => {
                 self.packets += 1;
@@ -315,7 +332,9 @@ impl Carrier {
             while let Some((length, after)) = rest.split_first_chunk()
                 && let Some(split) = after.split_at_checked(u32::from_le_bytes(*length) as usize)
             {
-                self.deliver(split.0);
+                let (packet, now) = (split.0, Instant::now());
+                let pass = |(_, to)| self.internet.narrows.pass(to, Way::Down, packet.len(), now);
+                self.send(packet, self.internet.ends(packet).and_then(pass), now);
                 rest = split.1;
             }
         }

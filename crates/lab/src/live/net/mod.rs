@@ -3,6 +3,7 @@
 mod internet;
 mod link;
 mod namespace;
+mod narrows;
 mod router;
 mod weather;
 

@@ -63,6 +63,17 @@ fn a_download_takes_its_round_trip_and_its_time_on_the_relays_link() {
 }
 
 #[test]
+fn a_download_is_no_faster_than_the_users_own_link_as_it_is_throttled() {
+    let net = world("relay_up_mbps = 50\n[network]\nuser_down_mbps = 8");
+    net.internet.narrows.throttle(USER, 0.5);
+    let listener = inside(&net, RELAY, || TcpListener::bind("0.0.0.0:443"));
+    std::thread::spawn(move || listener.accept().unwrap().0.write_all(&[7; 500_000]).unwrap());
+    let (began, mut bytes) = (Instant::now(), Vec::new());
+    inside(&net, USER, || TcpStream::connect(at(RELAY, 443))).read_to_end(&mut bytes).unwrap();
+    assert!(bytes == [7; 500_000] && began.elapsed() >= Duration::from_secs(1));
+}
+
+#[test]
 fn a_cone_nat_lets_in_replies_and_a_symmetric_one_changes_ports() {
     for (nat, same_port) in [("cone", true), ("symmetric", false)] {
         let net = world(&format!("[relays]\nnat = '{nat}'"));
