@@ -19,7 +19,7 @@ pub fn request(bytes: &[u8]) {
     };
     match request {
         Request::Submit(transaction) => drop(Transaction::check_all(network(), vec![transaction])),
-        Request::Mint(notes) => notes.iter().for_each(|note| _ = note.point()),
+        Request::Mint(notes) => notes.iter().for_each(|(_, note)| _ = note.point()),
         Request::Announce(it) => drop(directory().announce(it, |_| true, Timestamp(0))),
         Request::Discover(it) => drop(directory().discover(&it, Timestamp(0))),
         Request::Locate(it) => drop(directory().locate(&it, |_, _, _| true)),
@@ -54,7 +54,10 @@ pub fn requests() -> Vec<Vec<u8>> {
     let (epoch, relay) = (Epoch(1), key(0).id());
     let others = [
         Request::Tip,
-        Request::Mint(vec![Blank::new(key(0), Generation(0)).blind(network().id())]),
+        Request::Mint(vec![(
+            Generation(0),
+            Blank::new(key(0), Generation(0)).blind(network().id()),
+        )]),
         Request::Payout(epoch, relay),
         Request::Announce(descriptor()),
         Request::Discover(signed(1, Discover { pass: proof(Fact::Pass(key(1).public())) })),

@@ -6,7 +6,7 @@
 //! is forgotten too, after lying untouched for that share of a note's life: otherwise single units
 //! would buy weeks of every validator's memory.
 
-use tollgate_protocol::{AccountId, Amount, Digest, Epoch, Order, Params, Refusal};
+use tollgate_protocol::{AccountId, Amount, Digest, Epoch, Generation, Order, Params, Refusal};
 
 use crate::notes::SMALLEST_NOTE;
 use crate::table::{Deadline, Record, Table};
@@ -35,6 +35,13 @@ pub struct Now<'a> {
     pub params: &'a Params,
     /// The epoch in which traffic falls.
     pub epoch: Epoch,
+}
+
+impl Now<'_> {
+    /// The generation of the notes that are made now.
+    pub fn generation(self) -> Generation {
+        self.params.generation(self.epoch)
+    }
 }
 
 impl Accounts {

@@ -14,21 +14,37 @@ use crate::accounts::Now;
 use crate::channels::{Change, Claimed};
 use crate::ledger::State;
 use crate::notes::SMALLEST_NOTE;
-use crate::{Block, Event, Executed, Ledger};
+use crate::{Block, Event, Executed, Ledger, Lookup, Recalled};
 
 impl Ledger {
-    /// Runs the next block of the log.
+    /// What must be looked up among the filed marks before these transactions run, in the next block.
+    pub fn lookups<'a>(
+        &self,
+        block: impl IntoIterator<Item = &'a Verified<Checked>>,
+    ) -> Vec<Lookup> {
+        let now = Now { params: self.network.params(), epoch: self.state.clock.running().epoch };
+        let bodies = block.into_iter().flat_map(|checked| &checked.body);
+        bodies.flat_map(|body| self.state.notes.lookups(now, body)).collect()
+    }
+
+    /// Runs the next block of the log, for a ledger that has filed no marks.
+    pub fn execute(&mut self, block: &Block) -> Executed {
+        self.execute_with(block, Recalled::new())
+    }
+
+    /// Runs the next block of the log, given the answers to its [`Self::lookups`].
     ///
     /// # Panics
     ///
-    /// If its height is not above the last, or if money has appeared or vanished.
-    pub fn execute(&mut self, block: &Block) -> Executed {
+    /// If its height is not above the last, an answer is missing, or money has appeared or vanished.
+    pub fn execute_with(&mut self, block: &Block, recalled: Recalled) -> Executed {
         let (params, state) = (self.network.params(), &mut self.state);
         let last = state.checkpoint;
         assert!(last.is_none_or(|last| block.height > last.height), "a block came twice");
         let time = state.clock.advance(params, block.time, state.measurer.awaited().is_none());
         let now = Now { params, epoch: state.clock.running().epoch };
-        state.notes.expire(params.generation(now.epoch));
+        state.notes.marks.expire(params, now.generation());
+        state.notes.marks.recall(recalled);
 
         let mut run = Run { params, now, state, events: Vec::new(), saved: 0 };
         let outcomes: Vec<_> = block.transactions.iter().map(|it| run.transaction(it)).collect();
@@ -39,6 +55,7 @@ impl Ledger {
         }
 
         let Run { state, events, .. } = run;
+        state.notes.marks.recall(Recalled::new());
         assert_eq!(state.supply().total(), state.issued, "money is not conserved");
         let tree = Tree::new(&outcomes);
         let checkpoint = *state.checkpoint.insert(Checkpoint {
@@ -149,8 +166,8 @@ impl Run<'_> {
     }
 
     fn spend(&mut self, notes: &[Note], purpose: Purpose) -> Result<Fact, Refusal> {
-        let (name, repeat) =
-            (notes[0].key, |state: &State| state.notes.have_bought(notes, purpose));
+        let (name, now) = (notes[0].key, self.now);
+        let repeat = |state: &State| state.notes.have_bought(now, notes, purpose);
         match purpose {
             Purpose::Channel(relay) => self.open(notes, relay),
             Purpose::Pass => {
@@ -178,10 +195,9 @@ impl Run<'_> {
         let (id, fee) = (notes[0].key.into(), self.params.open_fee);
         if let Some(channel) = self.state.channel(id) {
             let worth: Amount = notes.iter().map(|note| note.denomination.value()).sum();
-            let generation = self.params.generation(self.now.epoch);
             // Once the notes' generation is forgotten, the terms are all that is left to go by.
-            let bought = !notes[0].generation.is_live_in(generation)
-                || self.state.notes.have_bought(notes, Purpose::Channel(relay));
+            let bought = !notes[0].generation.is_redeemable_in(self.now.generation(), self.params)
+                || self.state.notes.have_bought(self.now, notes, Purpose::Channel(relay));
             let same = channel.terms.relay == relay
                 && channel.terms.deposit.price() + fee == worth
                 && bought;
@@ -193,7 +209,7 @@ impl Run<'_> {
         }
         if self.state.stakes.active(Role::Relay, relay.account()).is_none() {
             // A wallet takes this refusal to mean that it still has its notes.
-            self.state.notes.appraise(self.params.generation(self.now.epoch), notes)?;
+            self.state.notes.appraise(self.now, notes, Purpose::Channel(relay))?;
             return Err(Refusal::UnknownRelay);
         }
         let worth = self.redeem(notes, Purpose::Channel(relay), fee.saturating_add(Amount(1)))?;
@@ -206,11 +222,11 @@ impl Run<'_> {
 
     /// Takes back notes worth at least `needed`, and returns their worth.
     fn redeem(&mut self, notes: &[Note], on: Purpose, needed: Amount) -> Result<Amount, Refusal> {
-        let available = self.state.notes.appraise(self.params.generation(self.now.epoch), notes)?;
+        let available = self.state.notes.appraise(self.now, notes, on)?;
         if available < needed {
             return Err(Refusal::InsufficientFunds { needed, available });
         }
-        self.state.notes.spend(notes, on);
+        self.state.notes.spend(self.now, notes, on);
         Ok(available)
     }
 
@@ -224,7 +240,10 @@ impl Run<'_> {
                 Fact::Channels(ids.iter().map(|&id| state.channel(id)).collect())
             }
             Query::Notes(serials) => Fact::Notes(
-                serials.iter().map(|&(era, key)| state.notes.is_spent(era, key)).collect(),
+                serials
+                    .iter()
+                    .map(|&(era, key)| state.notes.is_spent(self.now, era, key))
+                    .collect(),
             ),
         }
     }

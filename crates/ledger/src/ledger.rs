@@ -7,7 +7,6 @@ use tollgate_protocol::{
     Denomination, Digest, Draw, Epoch, Generation, Network, PublicKey, Role, Supply,
 };
 
-use crate::Candidate;
 use crate::accounts::{Accounts, Now};
 use crate::books::Books;
 use crate::channels::Channels;
@@ -15,6 +14,7 @@ use crate::clock::Clock;
 use crate::measurement::Measurer;
 use crate::notes::Notes;
 use crate::stakes::{Entry, Stakes};
+use crate::{Candidate, Lookup};
 
 /// A network's state after some block. Every read here takes about one cache miss.
 #[derive(Debug)]
@@ -30,8 +30,8 @@ pub struct Census {
     pub accounts: usize,
     /// Channels, open or lately closed.
     pub channels: usize,
-    /// Fingerprints of notes issued and of notes spent.
-    pub notes: usize,
+    /// Marks of notes issued and of notes spent that are not filed.
+    pub marks: usize,
 }
 
 state! {
@@ -117,14 +117,16 @@ impl Ledger {
         self.state.channel(id)
     }
 
-    /// Whether a note has been spent. Nothing is known of generations that are over.
-    pub fn is_spent(&self, generation: Generation, key: PublicKey) -> bool {
-        self.state.notes.is_spent(generation, key)
+    /// The size in which the mint should sign this blinded note, if it has been paid for and its
+    /// mark is not filed. [`Lookup::issued`] finds one that is.
+    pub fn issued_note(&self, generation: Generation, blinded: &Blinded) -> Option<Denomination> {
+        let lookup = Lookup::issued(generation, blinded);
+        self.state.notes.marks.find_recent(self.network.params(), &lookup)
     }
 
-    /// The size in which the mint should sign this blinded note, if it has been paid for.
-    pub fn issued_note(&self, blinded: &Blinded) -> Option<Denomination> {
-        self.state.notes.issued(blinded)
+    /// Lets go of the marks from before this epoch, which a snapshot has filed.
+    pub fn forget_marks(&mut self, before: Epoch) {
+        self.state.notes.marks.forget(before);
     }
 
     /// Where the money is.
@@ -140,7 +142,7 @@ impl Ledger {
     /// How many records it holds.
     pub fn census(&self) -> Census {
         let State { accounts, channels, notes, .. } = &self.state;
-        Census { accounts: accounts.len(), channels: channels.len(), notes: notes.len() }
+        Census { accounts: accounts.len(), channels: channels.len(), marks: notes.marks.len() }
     }
 }
 

@@ -34,6 +34,7 @@ mod channels;
 mod clock;
 mod execute;
 mod ledger;
+mod marks;
 mod measurement;
 mod notes;
 mod orders;
@@ -45,6 +46,7 @@ mod table;
 
 pub use block::{Block, Candidate, Event, Executed, Settlement};
 pub use ledger::{Census, Ledger};
+pub use marks::{Filing, Fingerprint, Lookup, Mark, Recalled};
 pub use measurement::{Discrepancy, replay_scores};
 pub use preload::Preload;
 pub use snapshot::{BadSnapshot, Snapshot};

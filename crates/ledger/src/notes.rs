@@ -1,40 +1,27 @@
 //! What the mint has been paid to sign, and which notes have come back.
 //!
-//! The two cannot be matched, which is the point of blind notes. Each is kept as a 15-byte
-//! fingerprint: to block somebody's note, one would have to find a second preimage. A note is good
-//! for its generation and the next, and after that everything about that generation is dropped.
+//! The two cannot be matched, which is the point of blind notes. A note buys things in its own
+//! generation and the next. For `redeem_generations` it can still be paid into an account, and after
+//! that everything about its generation is dropped.
 
-use std::collections::BTreeMap;
-
-use borsh::BorshSerialize;
 use tollgate_protocol::{
-    Amount, Blinded, Denomination, Digest, Generation, Note, NoteRequest, PublicKey, Purpose,
-    Refusal,
+    Action, Amount, Blinded, Body, Denomination, Generation, Note, NoteRequest, Order, PublicKey,
+    Purpose, Query, Refusal,
 };
 
-use crate::table::{Deadline, Record, Table};
+use crate::accounts::Now;
+use crate::marks::{Fingerprint, Lookup, Mark, Marks};
 
 /// What the smallest [`Denomination`] is worth.
 pub const SMALLEST_NOTE: Amount = Amount(64 << 10);
 
 state! {
-    /// The live generations of notes.
+    /// The notes that are not void.
     #[derive(Default)]
     pub struct Notes {
-        /// By the generation in which they were paid for.
-        issued: BTreeMap<Generation, Table<Issued>>,
-        /// Notes' keys, by their own generation, and with them what they bought together.
-        spent: BTreeMap<Generation, Table<Fingerprint>>,
+        pub marks: Marks,
         outstanding: Amount,
     }
-
-    struct Issued {
-        blinded: Fingerprint,
-        denomination: Denomination,
-    }
-
-    #[derive(PartialEq, Eq, Hash)]
-    struct Fingerprint([u8; 15]);
 }
 
 impl Notes {
@@ -43,48 +30,41 @@ impl Notes {
         self.outstanding
     }
 
-    /// How many fingerprints are kept.
-    pub fn len(&self) -> usize {
-        self.issued.values().map(Table::len).chain(self.spent.values().map(Table::len)).sum()
-    }
-
-    /// The size that was paid for with this blinded note.
-    pub fn issued(&self, blinded: &Blinded) -> Option<Denomination> {
-        let fingerprint = Fingerprint::of("issued", blinded);
-        self.issued.values().find_map(|table| Some(table.get(&fingerprint)?.denomination))
-    }
-
-    /// Whether a note of a live generation has been spent.
-    pub fn is_spent(&self, generation: Generation, key: PublicKey) -> bool {
-        self.has(generation, &Fingerprint::of("spent", &key))
+    /// Whether a note has been spent. Nothing is known of one that is void.
+    pub fn is_spent(&self, now: Now, generation: Generation, key: PublicKey) -> bool {
+        generation.is_redeemable_in(now.generation(), now.params)
+            && self.marks.has(now.params, &Lookup::spent(generation, key))
     }
 
     /// What these notes cost. A blinded note is issued once, or it could be had in two sizes.
-    pub fn quote(&self, requests: &[NoteRequest]) -> Result<Amount, Refusal> {
+    pub fn quote(&self, now: Now, requests: &[NoteRequest]) -> Result<Amount, Refusal> {
         let blinded = requests.iter().map(|request| request.blinded);
-        if repeats(blinded.clone()) || blinded.clone().any(|note| self.issued(&note).is_some()) {
+        let issued = |note| self.marks.has(now.params, &Lookup::issued_lately(now, &note));
+        if repeats(blinded.clone()) || blinded.clone().any(issued) {
             return Err(Refusal::IssuedNote);
         }
         Ok(requests.iter().map(|request| request.denomination.value()).sum())
     }
 
     /// Records notes that were quoted and paid for.
-    pub fn issue(&mut self, now: Generation, requests: &[NoteRequest]) {
-        let table = self.issued.entry(now).or_default();
+    pub fn issue(&mut self, now: Now, requests: &[NoteRequest]) {
         for &NoteRequest { denomination, blinded } in requests {
-            let blinded = Fingerprint::of("issued", &blinded);
-            table.insert(Deadline::NEVER, Issued { blinded, denomination });
+            self.add(now, Lookup::issued_lately(now, &blinded), denomination);
             self.outstanding += denomination.value();
         }
     }
 
-    /// What these notes are worth, if they can be spent together now.
-    pub fn appraise(&self, now: Generation, notes: &[Note]) -> Result<Amount, Refusal> {
-        if !notes.iter().all(|note| note.generation.is_live_in(now)) {
+    /// What these notes are worth, if they can be spent together on this now.
+    pub fn appraise(&self, now: Now, notes: &[Note], on: Purpose) -> Result<Amount, Refusal> {
+        let is_good = |note: &Note| match on {
+            Purpose::Deposit(_) => note.generation.is_redeemable_in(now.generation(), now.params),
+            Purpose::Channel(_) | Purpose::Pass => note.generation.is_live_in(now.generation()),
+        };
+        if !notes.iter().all(is_good) {
             return Err(Refusal::ExpiredNote);
         }
         let serials = notes.iter().map(|note| (note.generation, note.key));
-        if repeats(serials) || notes.iter().any(|note| self.is_spent(note.generation, note.key)) {
+        if repeats(serials) || notes.iter().any(|it| self.is_spent(now, it.generation, it.key)) {
             return Err(Refusal::SpentNote);
         }
         let worth = notes.iter().map(|note| note.denomination.value()).sum();
@@ -93,29 +73,43 @@ impl Notes {
     }
 
     /// Takes back notes that were appraised.
-    pub fn spend(&mut self, notes: &[Note], purpose: Purpose) {
+    pub fn spend(&mut self, now: Now, notes: &[Note], purpose: Purpose) {
         for note in notes {
-            self.add(note.generation, Fingerprint::of("spent", &note.key));
+            self.add(now, Lookup::spent(note.generation, note.key), note.denomination);
             self.outstanding -= note.denomination.value();
         }
-        if !is_its_own_record(notes, purpose) {
-            self.add(notes[0].generation, Fingerprint::of("bought", &(notes, purpose)));
+        if let Some(purchase) = Lookup::purchase(notes, purpose) {
+            self.add(now, purchase, notes[0].denomination);
         }
     }
 
     /// Whether exactly these notes were spent on this. For a channel of one note, that holds only if
     /// the channel is there.
-    pub fn have_bought(&self, notes: &[Note], purpose: Purpose) -> bool {
-        if is_its_own_record(notes, purpose) {
-            return self.is_spent(notes[0].generation, notes[0].key);
-        }
-        self.has(notes[0].generation, &Fingerprint::of("bought", &(notes, purpose)))
+    pub fn have_bought(&self, now: Now, notes: &[Note], purpose: Purpose) -> bool {
+        self.is_spent(now, notes[0].generation, notes[0].key)
+            && Lookup::purchase(notes, purpose).is_none_or(|it| self.marks.has(now.params, &it))
     }
 
-    /// Drops the generations that are over.
-    pub fn expire(&mut self, now: Generation) {
-        self.issued.retain(|generation, _| generation.is_live_in(now));
-        self.spent.retain(|generation, _| generation.is_live_in(now));
+    /// The filed marks that a transaction could ask about, now or in any later epoch.
+    pub fn lookups(&self, now: Now, body: &Body) -> Vec<Lookup> {
+        let mut lookups: Vec<_> = match body {
+            Body::Spend { notes, purpose } => (notes.iter())
+                .map(|note| Lookup::spent(note.generation, note.key))
+                .chain(Lookup::purchase(notes, *purpose))
+                .collect(),
+            Body::Order { order: Order { action: Action::Withdraw(requests), .. }, .. } => {
+                requests.iter().map(|it| Lookup::issued_lately(now, &it.blinded)).collect()
+            }
+            Body::Query(Query::Notes(serials)) => {
+                serials.iter().map(|&(generation, key)| Lookup::spent(generation, key)).collect()
+            }
+            _ => Vec::new(),
+        };
+        lookups.retain(|it| {
+            it.made_in.start().is_redeemable_in(now.generation(), now.params)
+                && self.marks.may_be_filed(now.params, it)
+        });
+        lookups
     }
 
     /// Counts notes that were signed before the log began.
@@ -123,52 +117,41 @@ impl Notes {
         self.outstanding += worth;
     }
 
-    /// Builds the indexes.
-    pub fn warm(&self) {
-        self.issued.values().for_each(Table::warm);
-        self.spent.values().for_each(Table::warm);
-    }
-
-    fn has(&self, generation: Generation, fingerprint: &Fingerprint) -> bool {
-        self.spent.get(&generation).is_some_and(|table| table.find(fingerprint).is_some())
-    }
-
-    fn add(&mut self, generation: Generation, fingerprint: Fingerprint) {
-        self.spent.entry(generation).or_default().insert(Deadline::NEVER, fingerprint);
+    fn add(&mut self, now: Now, Lookup { fingerprint, .. }: Lookup, denomination: Denomination) {
+        self.marks.add(now.epoch, Mark { fingerprint, denomination });
     }
 }
 
-/// A channel of one note has that note's key for its name, and such channels are most of what notes
-/// buy. Leaving them out saves a third of the fingerprints.
-fn is_its_own_record(notes: &[Note], purpose: Purpose) -> bool {
-    notes.len() == 1 && matches!(purpose, Purpose::Channel(_))
+impl Lookup {
+    /// Finds the size that was paid for a blinded note of this generation.
+    ///
+    /// Its withdrawal ran in that generation or just after. Blinded notes are public, and once those
+    /// two are over anyone can pay for the same again in a smaller size, which must not count.
+    pub fn issued(generation: Generation, blinded: &Blinded) -> Self {
+        let made_in = generation..=Generation(generation.0.saturating_add(1));
+        Self { fingerprint: Fingerprint::of("issued", blinded), made_in }
+    }
+
+    fn issued_lately(now: Now, blinded: &Blinded) -> Self {
+        let before = Generation(now.generation().0.saturating_sub(1));
+        Self::since(before, Fingerprint::of("issued", blinded))
+    }
+
+    fn spent(generation: Generation, key: PublicKey) -> Self {
+        Self::since(generation, Fingerprint::of("spent", &(generation, key)))
+    }
+
+    /// A channel of one note has that note's key for its name, and such channels are most of what
+    /// notes buy. Leaving them out saves a third of the marks.
+    fn purchase(notes: &[Note], purpose: Purpose) -> Option<Self> {
+        let is_its_own_record = notes.len() == 1 && matches!(purpose, Purpose::Channel(_));
+        (!is_its_own_record)
+            .then(|| Self::since(notes[0].generation, Fingerprint::of("bought", &(notes, purpose))))
+    }
 }
 
 fn repeats<T: Ord>(items: impl Iterator<Item = T>) -> bool {
     let mut items: Vec<_> = items.collect();
     items.sort_unstable();
     items.windows(2).any(|pair| pair[0] == pair[1])
-}
-
-impl Fingerprint {
-    fn of(domain: &str, value: &impl BorshSerialize) -> Self {
-        let digest = Digest::of(domain, value);
-        Self(std::array::from_fn(|place| digest.0[place]))
-    }
-}
-
-impl Record for Fingerprint {
-    type Key = Self;
-
-    fn key(&self) -> &Self {
-        self
-    }
-}
-
-impl Record for Issued {
-    type Key = Fingerprint;
-
-    fn key(&self) -> &Fingerprint {
-        &self.blinded
-    }
 }

@@ -30,8 +30,8 @@ impl Run<'_> {
                 Ok(())
             }
             Action::Withdraw(ref requests) => {
-                state.accounts.debit(now, id, state.notes.quote(requests)?)?;
-                state.notes.issue(now.params.generation(now.epoch), requests);
+                state.accounts.debit(now, id, state.notes.quote(now, requests)?)?;
+                state.notes.issue(now, requests);
                 Ok(())
             }
             Action::Relay { stake, claim, tag } => {

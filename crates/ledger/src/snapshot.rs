@@ -9,8 +9,8 @@ use std::io::{self, BufReader, BufWriter, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Checkpoint, Digest, Network};
 
-use crate::Ledger;
 use crate::ledger::State;
+use crate::{Filing, Ledger};
 
 /// The ledger as it was after one block.
 #[derive(Clone, Debug)]
@@ -30,13 +30,19 @@ pub enum BadSnapshot {
     NotTheGenesis,
 }
 
-const HEADER: [u8; 16] = *b"tollgate/state/1";
+const HEADER: [u8; 16] = *b"tollgate/state/2";
 const BUFFER_BYTES: usize = 256 << 10;
 
 impl Snapshot {
     /// The last block that it includes.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         self.0.checkpoint
+    }
+
+    /// Gives up the marks of past epochs. What is left is then the same on every validator, however
+    /// many of them its ledger had forgotten before.
+    pub fn file_marks(&mut self) -> Filing {
+        self.0.notes.marks.file(self.0.clock.running().epoch)
     }
 
     /// Writes it out, and returns its digest. Syncing is the caller's to do.
@@ -65,7 +71,7 @@ impl Ledger {
             return Err(BadSnapshot::Unbalanced);
         }
         state.accounts.warm();
-        state.notes.warm();
+        state.notes.marks.warm();
         state.channels.warm();
         Ok((Self { network: network.clone(), state }, from.get_ref().digest()))
     }

@@ -4,8 +4,9 @@
 //! validators sign the product with the mint key of its denomination, the wallet divides the secret
 //! out, and what is left is a plain BLS signature that they have never seen (Boldyreva, 2003).
 //!
-//! The signed message names a [`Generation`], and a note can be spent in that one and the next. So
-//! the ledger forgets a generation's spent notes for good, and the mint's keys never change.
+//! The signed message names a [`Generation`], and a note can be spent in that one and the next.
+//! For much longer it can still be paid into an account. After that the ledger forgets a generation's
+//! spent notes for good, and so the mint's keys never have to change.
 
 use std::io;
 
@@ -17,7 +18,8 @@ use commonware_math::algebra::{Field, Space};
 use commonware_parallel::Sequential;
 
 use crate::{
-    Amount, BadCertificate, Network, NetworkId, PublicKey, SecretKey, Statement, ThresholdSignature,
+    Amount, BadCertificate, Network, NetworkId, Params, PublicKey, SecretKey, Statement,
+    ThresholdSignature,
 };
 
 integer! {
@@ -29,6 +31,11 @@ impl Generation {
     /// Whether a note of this generation can be spent while `current` lasts.
     pub fn is_live_in(self, current: Generation) -> bool {
         current.0.checked_sub(self.0).is_some_and(|age| age <= 1)
+    }
+
+    /// Whether one can still be paid into an account. After that it is void.
+    pub fn is_redeemable_in(self, current: Generation, params: &Params) -> bool {
+        current.0.checked_sub(self.0).is_some_and(|age| age <= params.redeem_generations)
     }
 }
 
@@ -145,6 +152,11 @@ impl Blank {
     pub fn new(key: &SecretKey, generation: Generation) -> Self {
         let factor = Scalar::map(b"tollgate/blinding/1", &key.derive("blinding", &generation));
         Self { serial: Serial { key: key.public(), generation }, factor }
+    }
+
+    /// The generation that its note is of.
+    pub fn generation(&self) -> Generation {
+        self.serial.generation
     }
 
     /// What to show the mint.

@@ -36,8 +36,10 @@ document! {
         pub validator_stake: Amount,
         /// How long stake stays at risk after its owner leaves.
         pub unbond_epochs: u64,
-        /// The length of a generation of notes. A note lasts for its own and the next.
+        /// The length of a generation of notes. A note buys things in its own and the next.
         pub generation_epochs: u64,
+        /// For how many generations after its own a note can still be paid into an account.
+        pub redeem_generations: u64,
         /// The size of a probe committee.
         pub committee_seats: u32,
         /// How much of a relay's link one seat's turn takes, on average.
@@ -60,7 +62,8 @@ impl Params {
             max_grace_ms: (epoch_ms / 3).clamp(grace_ms, 25_000),
             channel_epochs: DAY,
             claim_epochs: DAY,
-            closed_epochs: DAY / 6,
+            // An hour. With the short epochs of tests, people still get minutes to look.
+            closed_epochs: (180_000 / epoch_ms.max(1)).clamp(6, 24),
             cap_epochs: 6,
             hold_epochs: 7 * DAY,
             fee_ppm: 20_000,
@@ -71,6 +74,7 @@ impl Params {
             validator_stake: Amount(1_000_000_000_000),
             unbond_epochs: DAY,
             generation_epochs: 7 * DAY,
+            redeem_generations: 52,
             committee_seats: 9,
             // Short epochs are for tests, and must still have room for every seat's turn.
             turn_ms: (epoch_ms / 40).min(700),
@@ -93,6 +97,7 @@ impl Params {
             self.cap_epochs,
             self.hold_epochs,
             self.generation_epochs,
+            self.redeem_generations,
         ];
         let rules = [
             (self.epoch_ms >= 1_000, "epoch_ms must be at least 1000"),

@@ -8,14 +8,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::codec::{self, DecodeError};
 use crate::{
     BlindSignature, Blinded, Certified, Checkpoint, Descriptor, Discover, DrawProof, Epoch,
-    EpochSummary, Line, Listing, Locate, Measurement, Meet, NetworkFile, Payout, Proof, Refusal,
-    RelayId, RowProof, Signed, Transaction,
+    EpochSummary, Generation, Line, Listing, Locate, Measurement, Meet, NetworkFile, Payout, Proof,
+    Refusal, RelayId, RowProof, Signed, Transaction,
 };
 
 /// Where requests are posted.
 pub const PATH: &str = "/v1/rpc";
 /// The first byte of every request and response.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 /// The longest request.
 pub const MAX_REQUEST_BYTES: usize = Transaction::MAX_BYTES + 64;
 /// The longest response: a whole epoch's measurements.
@@ -34,7 +34,8 @@ message! {
         /// Logs a transaction, and waits for the proof of its outcome.
         Submit(Transaction),
         /// The signatures of notes that have been paid for. They are of no use to anyone else.
-        Mint(Vec<Blinded>),
+        /// The generation says only where to look for the payment, which is on the log anyway.
+        Mint(Vec<(Generation, Blinded)>),
         /// A settled epoch. It waits for the next to settle.
         Epoch(Epoch),
         /// One relay's payout. It waits likewise.

@@ -256,7 +256,8 @@ impl Uplink {
     }
 
     fn mint_request(&self, blanks: &[Blank]) -> Request {
-        Request::Mint(blanks.iter().map(|blank| blank.blind(self.network().id())).collect())
+        let ask = |blank: &Blank| (blank.generation(), blank.blind(self.network().id()));
+        Request::Mint(blanks.iter().map(ask).collect())
     }
 
     /// One entry for each blank: its note, if a genuine one came.

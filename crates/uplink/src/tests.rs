@@ -50,7 +50,7 @@ impl Route for Validator {
             Request::Mint(notes) => {
                 let sizes: Vec<_> = Denomination::all().collect();
                 let mint =
-                    |blinded| authority.mint(NoteRequest { denomination: sizes[0], blinded });
+                    |(_, blinded)| authority.mint(NoteRequest { denomination: sizes[0], blinded });
                 let mut signed: Vec<_> = notes.into_iter().map(mint).map(Some).collect();
                 if let Self::Evasive = self {
                     signed[0] = signed[0].map(|it| BlindSignature { denomination: sizes[1], ..it });

@@ -9,13 +9,15 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{BlindSignature, Blinded, NoteRequest, codec};
+use tollgate_protocol::{BlindSignature, Blinded, Generation, NoteRequest, Transaction, codec};
 
 use crate::context::Context;
 
 /// To make the validators sign a note twice, one must have paid for this many others.
 const REMEMBERED: usize = 1 << 16;
 const SIGNINGS_AT_ONCE: usize = 64;
+/// A height, and a generation for each note.
+const MAX_EVIDENCE_BYTES: usize = 16 + size_of::<Generation>() * Transaction::MAX_ITEMS;
 
 pub struct Mint {
     context: Arc<Context>,
@@ -30,28 +32,34 @@ impl Mint {
     }
 
     /// What was paid for each of these notes, as far as the ledger here knows.
-    pub async fn paid(&self, notes: &[Blinded]) -> Vec<Option<NoteRequest>> {
+    pub async fn paid(&self, notes: &[(Generation, Blinded)]) -> Vec<Option<NoteRequest>> {
         let ledger = self.context.ledger.read().await;
-        let paid =
-            |&blinded| Some(NoteRequest { denomination: ledger.issued_note(&blinded)?, blinded });
+        let paid = |&(generation, blinded)| {
+            Some(NoteRequest { denomination: ledger.issued_note(generation, &blinded)?, blinded })
+        };
         notes.iter().map(paid).collect()
     }
 
-    /// Signs notes that [`Self::paid`] found.
+    /// Signs those of the notes asked for that [`Self::paid`] found.
     pub async fn sign(
         &self,
+        asked: &[(Generation, Blinded)],
         notes: &[Option<NoteRequest>],
     ) -> Result<Vec<Option<BlindSignature>>, RpcError> {
         let _turn = self.signings.acquire().await;
         let mut signatures: Vec<_> = notes.iter().map(|note| self.recall(note.as_ref()?)).collect();
-        let unsigned = notes.iter().zip(&signatures).filter(|(_, signature)| signature.is_none());
-        let wanted: BTreeMap<_, _> =
-            unsigned.filter_map(|(note, _)| note.map(|note| (note.blinded, note))).collect();
+        let wanted: BTreeMap<_, _> = (asked.iter().zip(notes).zip(&signatures))
+            .filter(|(_, signature)| signature.is_none())
+            .filter_map(|((&(generation, blinded), note), _)| {
+                Some((blinded, (generation, (*note)?)))
+            })
+            .collect();
         if wanted.is_empty() {
             return Ok(signatures);
         }
-        let evidence = codec::encode(&self.context.tip().height);
-        let minted = self.context.engine.mint(wanted.values().copied().collect(), evidence).await;
+        let (generations, requests): (Vec<_>, _) = wanted.values().copied().unzip();
+        let evidence = codec::encode(&(self.context.tip().height, generations));
+        let minted = self.context.engine.mint(requests, evidence).await;
         let minted = minted.map_err(|error| RpcError::Malformed(error.to_string()))?;
         self.context.metrics.minted.inc_by(minted.len() as u64);
         let minted: BTreeMap<_, _> = wanted.into_keys().zip(minted).collect();
@@ -68,10 +76,12 @@ impl Mint {
 
     /// Whether every one of these was paid for, in that size, by the height that the asker names.
     pub async fn endorses(&self, notes: &[NoteRequest], evidence: &[u8]) -> bool {
-        let Ok(height) = codec::decode(evidence, size_of::<u64>()) else { return false };
+        let evidence = codec::decode::<(u64, Vec<Generation>)>(evidence, MAX_EVIDENCE_BYTES);
+        let Ok((height, generations)) = evidence else { return false };
         self.context.reach(height).await;
-        let ledger = self.context.ledger.read().await;
-        notes.iter().all(|note| ledger.issued_note(&note.blinded) == Some(note.denomination))
+        let asked: Vec<_> =
+            generations.into_iter().zip(notes.iter().map(|it| it.blinded)).collect();
+        self.paid(&asked).await.into_iter().eq(notes.iter().copied().map(Some))
     }
 
     fn recall(&self, note: &NoteRequest) -> Option<BlindSignature> {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
-use tollgate_protocol::{Blinded, DrawProof, Epoch, Line, Measurement, NetworkFile, Transaction};
+use tollgate_protocol::{
+    Blinded, DrawProof, Epoch, Generation, Line, Measurement, NetworkFile, Transaction,
+};
 
 use crate::limit::Limit;
 use crate::settled::Listed;
@@ -134,7 +136,7 @@ impl Validator {
         Ok(NetworkFile { genesis: genesis.clone(), endpoints: endpoints.collect() })
     }
 
-    async fn mint(&self, notes: &[Blinded], from: Line) -> Reply {
+    async fn mint(&self, notes: &[(Generation, Blinded)], from: Line) -> Reply {
         if notes.len() > Transaction::MAX_ITEMS {
             return Err(RpcError::Malformed("too many notes at once".into()));
         }
@@ -145,7 +147,7 @@ impl Validator {
             self.barrier.pass().await?;
             paid = self.mint.paid(notes).await;
         }
-        self.mint.sign(&paid).await.map(Response::Minted)
+        self.mint.sign(notes, &paid).await.map(Response::Minted)
     }
 
     async fn settled(&self, epoch: Epoch) -> Result<Arc<Settled>, RpcError> {

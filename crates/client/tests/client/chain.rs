@@ -126,8 +126,9 @@ impl Chain {
                 Response::Proof(self.authority.prove(outcomes.remove(0), checkpoint))
             }
             Request::Mint(asked) => {
-                let mint = |blinded| {
-                    let denomination = self.ledger(|ledger| ledger.issued_note(&blinded))?;
+                let mint = |(generation, blinded)| {
+                    let denomination =
+                        self.ledger(|ledger| ledger.issued_note(generation, &blinded))?;
                     Some(self.authority.mint(NoteRequest { denomination, blinded }))
                 };
                 Response::Minted(asked.into_iter().map(mint).collect())

@@ -55,7 +55,8 @@ fn a_refused_opening_spends_nothing() {
     assert_eq!(unknown, Fact::Refused(Refusal::UnknownRelay));
     let all_fee = world.submit(world.spend(&note, Purpose::Channel(relay(0).id())));
     assert!(matches!(all_fee, Fact::Refused(Refusal::InsufficientFunds { .. })));
-    assert!(!world.ledger.is_spent(Generation(0), note[0].0.key));
+    let asked = Transaction::query(Query::Notes(vec![(Generation(0), note[0].0.key)]));
+    assert_eq!(world.submit(asked), Fact::Notes(vec![false]));
 }
 
 #[test]
@@ -66,7 +67,35 @@ fn a_blinded_note_is_issued_in_one_size_only() {
     assert_eq!(world.act(&user(0), Action::Withdraw(vec![request(0), request(6)])), refused);
     world.act(&user(0), Action::Withdraw(vec![request(0)]));
     assert_eq!(world.act(&user(1), Action::Withdraw(vec![request(6)])), refused);
-    assert_eq!(world.ledger.issued_note(&Blinded([1; 48])), Some(size(0)));
+    assert_eq!(world.ledger.issued_note(Generation(0), &Blinded([1; 48])), Some(size(0)));
+}
+
+#[test]
+fn paying_for_an_old_blinded_note_again_does_not_shrink_it() {
+    let mut world = World::new();
+    let request = |power| NoteRequest { denomination: size(power), blinded: Blinded([1; 48]) };
+    world.act(&user(0), Action::Withdraw(vec![request(6)]));
+    world.skip(2 * params().generation_epochs);
+    world.act(&user(1), Action::Withdraw(vec![request(0)]));
+    assert_eq!(world.ledger.issued_note(Generation(0), &Blinded([1; 48])), Some(size(6)));
+}
+
+#[test]
+fn a_note_that_has_expired_buys_nothing_and_can_be_paid_into_an_account_once() {
+    let mut world = World::new();
+    let [spent, kept] = [(); 2].map(|()| [world.note(size(3))]);
+    world.submit(world.spend(&spent, Purpose::Pass));
+    world.skip(2 * params().generation_epochs);
+    for purpose in [Purpose::Pass, Purpose::Channel(relay(0).id())] {
+        assert_eq!(world.submit(world.spend(&kept, purpose)), Fact::Refused(Refusal::ExpiredNote));
+    }
+    let [mine, rival] = [9, 8].map(|owner| Purpose::Deposit(user(owner).id()));
+    assert_eq!(world.submit(world.spend(&spent, mine)), Fact::Refused(Refusal::SpentNote));
+    let fact = world.submit(world.spend(&kept, mine));
+    world.skip(params().generation_epochs);
+    assert_eq!(world.submit(world.spend(&kept, mine)), fact);
+    assert_eq!(world.submit(world.spend(&kept, rival)), Fact::Refused(Refusal::SpentNote));
+    assert_eq!(world.balance(&user(9)), size(3).value());
 }
 
 #[test]
@@ -75,11 +104,17 @@ fn a_generation_is_dropped_whole_and_its_spent_notes_do_not_come_back_to_life() 
     let [early, late] = [(); 2].map(|()| [world.note(size(2))]);
     let deposit = Purpose::Deposit(user(9).id());
     world.submit(world.spend(&early, deposit));
-    world.skip(2 * params().generation_epochs - 1);
+    let life_epochs = (params().redeem_generations + 1) * params().generation_epochs;
+    world.skip(life_epochs - 1);
     world.submit(world.spend(&late, deposit));
-    world.skip(1);
-    assert_eq!(world.ledger.census().notes, 0);
-    assert_eq!(world.submit(world.spend(&early, deposit)), Fact::Refused(Refusal::ExpiredNote));
+    for (epochs, marks) in [(1, 2), (life_epochs, 0)] {
+        world.skip(epochs);
+        assert_eq!(world.ledger.census().marks, marks);
+        for note in [&early, &late] {
+            let again = world.submit(world.spend(note, deposit));
+            assert_eq!(again, Fact::Refused(Refusal::ExpiredNote));
+        }
+    }
     assert_eq!(world.balance(&user(9)), size(2).value() + size(2).value());
 }
 

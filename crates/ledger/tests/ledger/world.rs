@@ -44,6 +44,7 @@ pub fn params() -> Params {
         hold_epochs: 4,
         unbond_epochs: 2,
         generation_epochs: 5,
+        redeem_generations: 3,
         ..Params::for_epoch_ms(EPOCH_MS)
     }
 }
@@ -217,7 +218,10 @@ impl World {
         let blank = Blank::new(&key, self.params().generation(self.epoch()));
         let request = NoteRequest { denomination, blinded: blank.blind(self.id()) };
         self.act(&user(0), Action::Withdraw(vec![request]));
-        assert_eq!(self.ledger.issued_note(&request.blinded), Some(denomination));
+        assert_eq!(
+            self.ledger.issued_note(blank.generation(), &request.blinded),
+            Some(denomination)
+        );
         (blank.unblind(&self.authority.mint(request)).unwrap(), key)
     }
 

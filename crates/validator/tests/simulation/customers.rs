@@ -69,10 +69,15 @@ impl<'a> Customers<'a> {
         let blank = Blank::new(&channel, Generation(0));
         let blinded = blank.blind(network.id());
         self.order(&key(USER), Action::Withdraw(vec![NoteRequest { denomination, blinded }])).await;
-        let minted = self.town.insist(Request::Mint(vec![blinded]), |response| match response {
-            Response::Minted(signed) => Some(signed[0].expect("a paid note was called unpaid")),
-            _ => None,
-        });
+        let minted =
+            self.town.insist(Request::Mint(vec![(blank.generation(), blinded)]), |response| {
+                match response {
+                    Response::Minted(signed) => {
+                        Some(signed[0].expect("a paid note was called unpaid"))
+                    }
+                    _ => None,
+                }
+            });
         let note = blank.unblind(&minted.await).unwrap();
         assert_eq!(Note::verify_all(network, &[note]), [true]);
         let spend =
