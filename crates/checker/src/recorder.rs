@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 
 use parking_lot::Mutex;
 use tollgate_protocol::rpc::{Reply, Request};
@@ -18,6 +19,9 @@ use crate::history::History;
 use crate::{Entry, Violation, exchange, promises, system_time};
 
 const EXTENSION: &str = "record";
+const WAITING_AT_MOST: usize = 1 << 15;
+/// How much of others' one caller adds to the history before it gets on with its own work.
+const ADDED_AT_ONCE: usize = 256;
 
 /// One process's pen. Clones share it.
 #[derive(Clone)]
@@ -26,8 +30,13 @@ pub struct Recorder(Arc<Inner>);
 struct Inner {
     clock: fn() -> Timestamp,
     disk: Option<Disk>,
-    history: Mutex<History>,
+    /// Callers leave their entries here, and whoever finds the history free adds them. If they all
+    /// queued for it, one that lost its processor while holding it would stop a whole run.
+    waiting: SyncSender<Heard>,
+    history: Mutex<(History, Receiver<Heard>)>,
 }
+
+type Heard = (Timestamp, Vec<Entry>);
 
 struct Disk {
     folder: PathBuf,
@@ -39,7 +48,7 @@ struct Disk {
 impl Recorder {
     /// A record that only this process writes.
     pub fn in_memory() -> Self {
-        Self(Arc::new(Inner { clock: system_time, disk: None, history: Mutex::default() }))
+        Self::new(system_time, None)
     }
 
     /// A new file in the run's folder. `name` is for people, and need not be unique. `clock`
@@ -49,13 +58,13 @@ impl Recorder {
         let name = format!("{name}-{:016x}.{EXTENSION}", rand::random::<u64>());
         let own = Mutex::new(File::create_new(folder.join(name))?);
         let disk = Some(Disk { folder: folder.into(), own, read: Mutex::default() });
-        Ok(Self(Arc::new(Inner { clock, disk, history: Mutex::default() })))
+        Ok(Self::new(clock, disk))
     }
 
     /// Makes room for so many more channels. Growing a table of millions holds up every caller for
     /// seconds.
     pub fn reserve(&self, channels: usize) {
-        let mut history = self.0.history.lock();
+        let (history, _) = &mut *self.0.history.lock();
         history.channels.reserve(channels);
         history.notes.reserve(channels);
     }
@@ -104,8 +113,16 @@ impl Recorder {
                 disk.own.lock().write_all(&frame).expect("the record should be writable");
             }
             None => {
-                let mut history = self.0.history.lock();
-                entries.into_iter().for_each(|entry| history.add(heard, entry));
+                let (mut held, own) = match self.0.waiting.try_send((heard, entries)) {
+                    Ok(()) => (self.0.history.try_lock(), None),
+                    Err(TrySendError::Full(own) | TrySendError::Disconnected(own)) => {
+                        (Some(self.0.history.lock()), Some(own))
+                    }
+                };
+                if let Some((history, waiting)) = held.as_deref_mut() {
+                    let count = if own.is_some() { WAITING_AT_MOST } else { ADDED_AT_ONCE };
+                    add(history, waiting.try_iter().take(count).chain(own));
+                }
             }
         }
     }
@@ -116,11 +133,28 @@ impl Recorder {
     }
 
     pub(crate) fn study<T>(&self, look: impl FnOnce(&History) -> T) -> io::Result<T> {
-        let mut history = self.0.history.lock();
+        let (history, waiting) = &mut *self.0.history.lock();
+        add(history, waiting.try_iter().take(WAITING_AT_MOST));
         if let Some(disk) = &self.0.disk {
-            disk.catch_up(&mut history)?;
+            disk.catch_up(history)?;
         }
-        Ok(look(&history))
+        Ok(look(history))
+    }
+
+    fn new(clock: fn() -> Timestamp, disk: Option<Disk>) -> Self {
+        let (waiting, left) = mpsc::sync_channel(if disk.is_some() { 0 } else { WAITING_AT_MOST });
+        Self(Arc::new(Inner {
+            clock,
+            disk,
+            waiting,
+            history: Mutex::new((History::default(), left)),
+        }))
+    }
+}
+
+fn add(history: &mut History, all: impl Iterator<Item = Heard>) {
+    for (heard, entries) in all {
+        entries.into_iter().for_each(|entry| history.add(heard, entry));
     }
 }
 

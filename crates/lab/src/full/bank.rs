@@ -3,9 +3,11 @@
 //! They are bought in bulk, as a reseller would, and kept in stock. Validators sign and check every
 //! note as they would for separate wallets, but see fewer orders.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tokio::sync::{Mutex, mpsc};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tollgate_client::ChannelSize;
 use tollgate_protocol::{
     AccountId, Action, Allocation, Amount, Blank, Denomination, Note, NoteRequest, Order,
@@ -24,9 +26,12 @@ pub struct Bank {
     drawers: Vec<Drawer>,
 }
 
+/// Takers never queue while there is stock. In a queue each would wait for the one before to be
+/// scheduled, and a busy generator would open a few hundred channels a second.
 struct Drawer {
-    put: mpsc::Sender<Cash>,
-    take: Mutex<mpsc::Receiver<Cash>>,
+    notes: Mutex<VecDeque<Cash>>,
+    stock: Semaphore,
+    room: Semaphore,
 }
 
 impl Bank {
@@ -42,8 +47,8 @@ impl Bank {
                 large if large > ChannelSize::FIRST.value() => channels / 8,
                 _ => 0,
             };
-            let (put, take) = mpsc::channel(stock.max(Self::TELLERS * Self::NOTES_AT_ONCE / 4));
-            Drawer { put, take: Mutex::new(take) }
+            let room = Semaphore::new(stock.max(Self::TELLERS * Self::NOTES_AT_ONCE / 4));
+            Drawer { notes: Mutex::default(), stock: Semaphore::new(0), room }
         };
         Self {
             account: keys.of("teller", 0).id(),
@@ -71,10 +76,12 @@ impl Bank {
     pub async fn take(&self, world: &World, size: ChannelSize) -> Option<Vec<Cash>> {
         let mut notes = Vec::new();
         for size in size.notes() {
-            let mut drawer = self.drawers[size.index()].take.lock().await;
+            let drawer = &self.drawers[size.index()];
             let soon = world.cast.params.generation(world.ledger_time().epoch.next());
             notes.push(loop {
-                let cash = drawer.recv().await?;
+                drawer.stock.acquire().await.ok()?.forget();
+                let cash = drawer.notes.lock().pop_front()?;
+                drawer.room.add_permits(1);
                 if cash.0.generation.0 + 1 >= soon.0 {
                     break cash;
                 }
@@ -87,11 +94,11 @@ impl Bank {
 async fn restock(world: Arc<World>, denomination: Denomination, teller: usize) {
     let (key, uplink) = (world.cast.keys.of("teller", teller), world.lines.uplink(teller));
     let (network, mut nonce) = (world.network.id(), 0);
-    let drawer = &world.bank.drawers[denomination.index()].put;
-    while let Ok(room) = drawer.reserve_many(Bank::NOTES_AT_ONCE).await {
+    let drawer = &world.bank.drawers[denomination.index()];
+    while let Ok(room) = drawer.room.acquire_many(Bank::NOTES_AT_ONCE as u32).await {
         let epoch = world.ledger_time().epoch;
         let generation = world.cast.params.generation(epoch);
-        let keys: Vec<_> = (0..room.len()).map(|_| SecretKey::generate()).collect();
+        let keys: Vec<_> = (0..Bank::NOTES_AT_ONCE).map(|_| SecretKey::generate()).collect();
         let blanks: Vec<_> = keys.iter().map(|key| Blank::new(key, generation)).collect();
         let request = |blank: &Blank| NoteRequest { denomination, blinded: blank.blind(network) };
         let action =
@@ -102,7 +109,10 @@ async fn restock(world: Arc<World>, denomination: Denomination, teller: usize) {
             return tracing::error!(%refusal, "a withdrawal was refused");
         }
         nonce += 1;
-        let notes = persist(|| uplink.notes(&blanks)).await.unwrap_or_default();
-        room.zip(notes.into_iter().zip(keys)).for_each(|(slot, cash)| slot.send(cash));
+        if let Ok(notes) = persist(|| uplink.notes(&blanks)).await {
+            room.forget();
+            drawer.notes.lock().extend(notes.into_iter().zip(keys));
+            drawer.stock.add_permits(Bank::NOTES_AT_ONCE);
+        }
     }
 }

@@ -19,7 +19,7 @@ use super::rogues;
 use super::seat::{Round, Seat};
 use super::user::{self, Heirloom};
 use super::weather::Weather;
-use super::world::{Cast, Tally, World};
+use super::world::{Cast, Tally, World, read_clock};
 use crate::measures::{Histories, quantile};
 use crate::report::Report;
 use crate::rig::{Lines, Rig, persist};
@@ -98,6 +98,7 @@ async fn create(
         links: all.relays.iter().map(|_| Mutex::default()).collect(),
         odds: RwLock::new(cast.odds(|it| cast.first_score_bps(it))),
         identities: RwLock::default(),
+        clock: RwLock::new(read_clock(&observer)),
         ended: watch::Sender::new(0),
         tally: Tally::default(),
         network: rig.network.clone(),
@@ -146,6 +147,7 @@ async fn keep_time(world: Arc<World>) {
     };
     let announce = async {
         loop {
+            *world.clock.write() = read_clock(&world.observer);
             let Epoch(ended) = world.ledger_time().current_epoch();
             world.ended.send_if_modified(|known| std::mem::replace(known, ended) != ended);
             sleep(Duration::from_millis(20)).await;

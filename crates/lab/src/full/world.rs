@@ -53,6 +53,8 @@ pub struct World {
     pub odds: RwLock<Option<WeightedIndex<f64>>>,
     /// Keeps the ledger's time for everyone.
     pub observer: Uplink,
+    /// Its last reading. Every receipt needs the time, and they must not queue for one lock.
+    pub clock: RwLock<(LedgerTime, Instant)>,
     /// How many epochs have ended.
     pub ended: watch::Sender<u64>,
     pub tally: Tally,
@@ -231,9 +233,8 @@ impl World {
     }
 
     pub fn ledger_time(&self) -> LedgerTime {
-        let heard = self.observer.now().zip(self.observer.latest());
-        let (now, latest) = heard.expect("members start only once the ledger has been heard");
-        LedgerTime::new(now, &latest)
+        let (time, read) = *self.clock.read();
+        LedgerTime { now: time.now.plus_ms(read.elapsed().as_millis() as u64), ..time }
     }
 
     /// A member's own way to the validators, through whatever weather it has.
@@ -261,6 +262,13 @@ impl Counter {
     pub fn get(&self) -> u64 {
         self.0.load(Relaxed)
     }
+}
+
+/// The ledger's time as an uplink has heard it, and when that was.
+pub fn read_clock(observer: &Uplink) -> (LedgerTime, Instant) {
+    let heard = observer.now().zip(observer.latest());
+    let (now, latest) = heard.expect("members start only once the ledger has been heard");
+    (LedgerTime::new(now, &latest), Instant::now())
 }
 
 pub fn rate(bps: f64) -> Rate {
