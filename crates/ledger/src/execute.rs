@@ -14,25 +14,15 @@ use crate::accounts::Now;
 use crate::channels::{Change, Claimed};
 use crate::ledger::State;
 use crate::notes::SMALLEST_NOTE;
-use crate::{Block, Event, Executed, Ledger, Lookup, Recalled};
+use crate::{Block, Event, Executed, Ledger, Recalled};
 
 impl Ledger {
-    /// What must be looked up among the filed marks before these transactions run, in the next block.
-    pub fn lookups<'a>(
-        &self,
-        block: impl IntoIterator<Item = &'a Verified<Checked>>,
-    ) -> Vec<Lookup> {
-        let now = Now { params: self.network.params(), epoch: self.state.clock.running().epoch };
-        let bodies = block.into_iter().flat_map(|checked| &checked.body);
-        bodies.flat_map(|body| self.state.notes.lookups(now, body)).collect()
-    }
-
     /// Runs the next block of the log, for a ledger that has filed no marks.
     pub fn execute(&mut self, block: &Block) -> Executed {
         self.execute_with(block, Recalled::new())
     }
 
-    /// Runs the next block of the log, given the answers to its [`Self::lookups`].
+    /// Runs the next block of the log, given the answers to its [`Lookup::all`](crate::Lookup::all).
     ///
     /// # Panics
     ///

@@ -2,8 +2,8 @@
 //!
 //! Each is a 16-byte [`Mark`], written once and read about once. A busy network writes billions in a
 //! note's life, so a snapshot can *file* those of past epochs: hand them to whoever runs the ledger,
-//! to keep on disk. Before each block the ledger then says which marks it may need, and is given the
-//! answers along with the block. So it still does no I/O, and what it decides does not depend on how
+//! to keep on disk. Which marks a block may need follows from its transactions, and the ledger is given
+//! the answers along with it. So it still does no I/O, and what it decides does not depend on how
 //! much was filed. A ledger that nobody files keeps them all.
 
 use std::collections::BTreeMap;
@@ -41,7 +41,7 @@ state! {
 }
 
 /// A question about the filed marks.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Lookup {
     /// Which mark.
     pub fingerprint: Fingerprint,
@@ -103,7 +103,7 @@ impl Marks {
             .find_map(|(_, table)| Some(table.get(&lookup.fingerprint)?.denomination))
     }
 
-    pub fn may_be_filed(&self, params: &Params, lookup: &Lookup) -> bool {
+    fn may_be_filed(&self, params: &Params, lookup: &Lookup) -> bool {
         let last = self.filed_before.previous();
         last.is_some_and(|last| params.generation(last) >= *lookup.made_in.start())
     }

@@ -5,8 +5,8 @@
 //! that everything about its generation is dropped.
 
 use tollgate_protocol::{
-    Action, Amount, Blinded, Body, Denomination, Generation, Note, NoteRequest, Order, PublicKey,
-    Purpose, Query, Refusal,
+    Action, Amount, Blinded, Body, Checked, Denomination, Epoch, Generation, Note, NoteRequest,
+    Order, Params, PublicKey, Purpose, Query, Refusal, Verified,
 };
 
 use crate::accounts::Now;
@@ -90,28 +90,6 @@ impl Notes {
             && Lookup::purchase(notes, purpose).is_none_or(|it| self.marks.has(now.params, &it))
     }
 
-    /// The filed marks that a transaction could ask about, now or in any later epoch.
-    pub fn lookups(&self, now: Now, body: &Body) -> Vec<Lookup> {
-        let mut lookups: Vec<_> = match body {
-            Body::Spend { notes, purpose } => (notes.iter())
-                .map(|note| Lookup::spent(note.generation, note.key))
-                .chain(Lookup::purchase(notes, *purpose))
-                .collect(),
-            Body::Order { order: Order { action: Action::Withdraw(requests), .. }, .. } => {
-                requests.iter().map(|it| Lookup::issued_lately(now, &it.blinded)).collect()
-            }
-            Body::Query(Query::Notes(serials)) => {
-                serials.iter().map(|&(generation, key)| Lookup::spent(generation, key)).collect()
-            }
-            _ => Vec::new(),
-        };
-        lookups.retain(|it| {
-            it.made_in.start().is_redeemable_in(now.generation(), now.params)
-                && self.marks.may_be_filed(now.params, it)
-        });
-        lookups
-    }
-
     /// Counts notes that were signed before the log began.
     pub fn inherit(&mut self, worth: Amount) {
         self.outstanding += worth;
@@ -123,6 +101,30 @@ impl Notes {
 }
 
 impl Lookup {
+    /// All that these transactions could ask about, if they run after a block of this epoch.
+    pub fn all(params: &Params, epoch: Epoch, transactions: &[Verified<Checked>]) -> Vec<Self> {
+        let (now, mut all) = (Now { params, epoch }, Vec::new());
+        for body in transactions.iter().flat_map(|checked| &checked.body) {
+            match body {
+                Body::Spend { notes, purpose } => {
+                    all.extend(notes.iter().map(|note| Self::spent(note.generation, note.key)));
+                    all.extend(Self::purchase(notes, *purpose));
+                }
+                Body::Order { order: Order { action: Action::Withdraw(requests), .. }, .. } => {
+                    all.extend(requests.iter().map(|it| Self::issued_lately(now, &it.blinded)));
+                }
+                Body::Query(Query::Notes(serials)) => {
+                    all.extend(
+                        serials.iter().map(|&(generation, key)| Self::spent(generation, key)),
+                    );
+                }
+                _ => {}
+            }
+        }
+        all.retain(|it| it.made_in.start().is_redeemable_in(now.generation(), params));
+        all
+    }
+
     /// Finds the size that was paid for a blinded note of this generation.
     ///
     /// Its withdrawal ran in that generation or just after. Blinded notes are public, and once those

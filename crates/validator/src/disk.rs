@@ -27,6 +27,9 @@ pub trait Disk: Send + Sync + 'static {
     /// The names on a shelf, without the shelf's own, in any order.
     fn list(&self, shelf: &str) -> Vec<String>;
 
+    /// Puts a file in the place of another on the same shelf, durably and all at once.
+    fn rename(&self, from: &str, to: &str);
+
     /// Deletes a file if it is there. A power cut may bring it back.
     fn remove(&self, name: &str);
 }
@@ -90,6 +93,13 @@ impl Disk for Folder {
         entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
     }
 
+    fn rename(&self, from: &str, to: &str) {
+        self.change(to, |shelf, path| {
+            let renamed = fs::rename(self.0.join(from), path);
+            renamed.and_then(|()| File::open(shelf)?.sync_all()).map_err(FileError::at(path))
+        });
+    }
+
     fn remove(&self, name: &str) {
         if let Err(error) = fs::remove_file(self.0.join(name))
             && error.kind() != io::ErrorKind::NotFound
@@ -124,6 +134,12 @@ impl Disk for MemoryDisk {
     fn list(&self, shelf: &str) -> Vec<String> {
         let within = |name: &String| Some(name.strip_prefix(shelf)?.strip_prefix('/')?.to_owned());
         self.0.lock().keys().filter_map(within).collect()
+    }
+
+    fn rename(&self, from: &str, to: &str) {
+        let mut files = self.0.lock();
+        let content = files.remove(from).unwrap_or_default();
+        files.insert(to.to_owned(), content);
     }
 
     fn remove(&self, name: &str) {

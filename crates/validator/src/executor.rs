@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tollgate_engine::{Block, Log, Stop};
-use tollgate_ledger::{Candidate, Event, Executed, Ledger};
+use tollgate_ledger::{Candidate, Event, Executed, Ledger, Lookup, Recalled};
 use tollgate_protocol::{Body, Checkpoint, Digest, Epoch, Timestamp, Transaction};
 
 use crate::Validator;
 use crate::batch::Payload;
 use crate::context::{self, Progress};
-use crate::snapshot::{Manifest, Position};
+use crate::snapshot::{Loaded, Manifest, Position};
 use crate::snapshots;
 use crate::spread::Transactions;
 
@@ -53,20 +53,26 @@ impl Executor {
                 let block = self.log.next().await?;
                 let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
                 let batches = validator.spread.gather(&block, &payload).await;
-                Ok((block, payload, batches))
+                let recalled = recall(&validator, &batches).await;
+                Ok((block, payload, (batches, recalled)))
             };
             tokio::select! {
                 biased;
                 next = next => match next {
-                    Ok((block, payload, batches)) => self.execute(block, payload, batches).await,
+                    Ok((block, payload, input)) => self.execute(block, payload, input).await,
                     Err(stop) => return stop,
                 },
-                (manifest, position) = rescue(&validator) => self.jump(manifest, position).await,
+                (manifest, loaded) = rescue(&validator) => self.jump(manifest, loaded).await,
             }
         }
     }
 
-    async fn execute(&mut self, block: Block, payload: Payload, batches: Vec<Transactions>) {
+    async fn execute(
+        &mut self,
+        block: Block,
+        payload: Payload,
+        (batches, recalled): (Vec<Transactions>, Recalled),
+    ) {
         let Validator { context, spread, intake, certifier, snapshots, .. } = &*self.validator;
         let (before, committee) = (context.tip(), context.committee().members().len());
         let backlog = payload.drained.is_none() || payload.drained != context::closing(&before);
@@ -74,12 +80,15 @@ impl Executor {
         let Block { height, time, proposer, .. } = block;
         let is_full = |it: &Body| matches!(it, Body::Claims { receipts, .. } if receipts.len() == Transaction::MAX_ITEMS);
         let had_full = batches.iter().flat_map(|it| it.iter()).flat_map(|it| &it.body).any(is_full);
+        let filed = self.validator.register.filed();
         let execute = move || {
             let transactions: Vec<_> = batches.iter().flat_map(|it| it.iter()).cloned().collect();
             let transactions = &*transactions;
             let block =
                 tollgate_ledger::Block { height, time, proposer, committee, backlog, transactions };
-            (ledger.execute(&block), ledger.downgrade())
+            let executed = ledger.execute_with(&block, recalled);
+            ledger.forget_marks(filed);
+            (executed, ledger.downgrade())
         };
         let (executed, ledger) = context.host.compute(execute).await;
         let Executed { outcomes, tree, checkpoint, events } = executed;
@@ -125,11 +134,11 @@ impl Executor {
         }
     }
 
-    async fn jump(&mut self, manifest: Manifest, position: Position<Ledger>) {
+    async fn jump(&mut self, manifest: Manifest, (position, catalogue): Loaded) {
         let Validator { context, snapshots, draws, .. } = &*self.validator;
         let Position { bookmark, draw, ledger } = position;
         tracing::info!(height = bookmark.height(), "going on from a peer's snapshot");
-        snapshots.adopt(manifest).await;
+        snapshots.adopt(manifest, catalogue).await;
         draws.set(draw, ledger.awaited_beacon());
         *context.ledger.write().await = ledger;
         assert!(self.log.jump(bookmark), "a certified snapshot is of this network, and was later");
@@ -162,8 +171,16 @@ impl Executor {
     }
 }
 
+/// The filed marks that the next block may need.
+async fn recall(validator: &Validator, batches: &[Transactions]) -> Recalled {
+    let (params, epoch) = (validator.context.network.params(), validator.context.tip().epoch);
+    let lookups: Vec<_> = batches.iter().flat_map(|it| Lookup::all(params, epoch, it)).collect();
+    let found = validator.register.look_up(&lookups).await;
+    lookups.iter().map(|lookup| lookup.fingerprint).zip(found).collect()
+}
+
 /// Ends with a peer's snapshot, if the log alone cannot take this validator further.
-async fn rescue(validator: &Validator) -> (Manifest, Position<Ledger>) {
+async fn rescue(validator: &Validator) -> (Manifest, Loaded) {
     let (context, began) = (&validator.context, validator.context.now());
     loop {
         context.host.sleep(WATCH_EVERY).await;

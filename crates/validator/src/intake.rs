@@ -240,7 +240,7 @@ impl Intake {
         let seal = move || seal::seal(&network, (me, height), taken, wary);
         let Sealed { batch, admitted, offences } = self.context.host.compute(seal).await;
         if !admitted.is_empty() {
-            self.spread.publish(batch, admitted);
+            self.spread.publish(batch, admitted).await;
         }
         let now = self.context.now();
         self.context.metrics.forgeries.inc_by(offences.len() as u64);

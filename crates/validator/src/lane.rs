@@ -179,6 +179,8 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
     const SIGNATURE: usize = 7;
     const NOTE: usize = 200;
     const ITEM: usize = 4;
+    /// A few reads of the register.
+    const MARK: usize = 30;
     const PAIRING: usize = 1200;
     let cost = match transaction {
         Transaction::Claims(claims) => {
@@ -186,7 +188,7 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
         }
         Transaction::Spend(spend) => NOTE * spend.notes.len(),
         Transaction::Order(order) => match &order.unverified().action {
-            Action::Withdraw(notes) => ITEM * notes.len(),
+            Action::Withdraw(notes) => MARK * notes.len(),
             _ => 0,
         },
         Transaction::Reports(reports) => {
@@ -196,7 +198,7 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
         Transaction::Beacon(_) => PAIRING,
         Transaction::Query { query: Query::Accounts(ids), .. } => ITEM * ids.len(),
         Transaction::Query { query: Query::Channels(ids), .. } => ITEM * ids.len(),
-        Transaction::Query { query: Query::Notes(ids), .. } => ITEM * ids.len(),
+        Transaction::Query { query: Query::Notes(ids), .. } => MARK * ids.len(),
     };
     (2 * SIGNATURE + cost) as u64
 }

@@ -6,7 +6,9 @@ use tollgate_engine::MAX_LETTER_BYTES;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{Digest, Epoch};
 
-const VERSION: u8 = 1;
+use crate::volume::Span;
+
+const VERSION: u8 = 2;
 
 /// Snapshots and epochs travel in pieces of this size, between which votes can pass.
 pub const CHUNK_BYTES: usize = 256 << 10;
@@ -45,6 +47,8 @@ pub enum Want {
     Snapshot { height: u64, chunk: u32 },
     /// A piece of a settled epoch's file. The last is short.
     Epoch { epoch: Epoch, chunk: u32 },
+    /// A piece of the file of the notes' marks that were made in a span of epochs.
+    Notes { span: Span, chunk: u64 },
 }
 
 impl Letter {

@@ -8,6 +8,7 @@
 //!    │                              ├─▶ certifier ─┐   proofs of outcomes
 //!    │                              ├─▶ archive  ──┤   settled epochs, for ever
 //!    │                              ├─▶ draws      │
+//!    │                              ├─◀ register   │   old notes' marks, on disk
 //!    │                              └─▶ snapshots  │   and pruning behind them
 //!    └─────────────────────────────────────────────┘
 //! ```
@@ -45,6 +46,7 @@ mod peers;
 mod pool;
 mod post;
 mod queue;
+mod register;
 mod rpc;
 mod screen;
 mod seal;
@@ -55,6 +57,7 @@ mod snapshots;
 mod spread;
 mod store;
 mod validator;
+mod volume;
 
 pub use config::{Config, Handle, Hooks, StartError, Wrapper, start};
 pub use disk::{Disk, Folder, MemoryDisk};
@@ -66,4 +69,5 @@ pub use validator::{Setup, Status, Validator};
 pub mod wire {
     pub use crate::batch::{Batch, Entry, Payload};
     pub use crate::letter::{Letter, Want};
+    pub use crate::volume::Span;
 }

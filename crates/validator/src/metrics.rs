@@ -41,6 +41,8 @@ metrics! {
     settled_epochs: Gauge = "How many epochs have settled",
     channels: Gauge = "Channels in the ledger",
     accounts: Gauge = "Accounts in the ledger",
+    marks: Gauge = "Marks of notes issued and spent that are in memory",
+    filed_marks: Gauge = "Those that are on disk",
     transactions: Counter = "Transactions executed",
     queued: Gauge = "Transactions that wait to be checked",
     pooled_bytes: Gauge = "Batches that wait to be ordered",
@@ -60,6 +62,7 @@ impl Metrics {
         self.settled_epochs.set(tip.settled.map_or(0, |epoch| epoch.next().0 as i64));
         self.channels.set(census.channels as i64);
         self.accounts.set(census.accounts as i64);
+        self.marks.set(census.marks as i64);
         self.transactions.inc_by(transactions as u64);
         self.block_seconds.observe(took.as_secs_f64());
     }

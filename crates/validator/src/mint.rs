@@ -8,10 +8,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tollgate_ledger::Lookup;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{BlindSignature, Blinded, Generation, NoteRequest, Transaction, codec};
 
 use crate::context::Context;
+use crate::register::Register;
 
 /// To make the validators sign a note twice, one must have paid for this many others.
 const REMEMBERED: usize = 1 << 16;
@@ -21,23 +23,32 @@ const MAX_EVIDENCE_BYTES: usize = 16 + size_of::<Generation>() * Transaction::MA
 
 pub struct Mint {
     context: Arc<Context>,
+    register: Arc<Register>,
     signings: Semaphore,
     /// The newer generation, and the older.
     signed: Mutex<[BTreeMap<Blinded, BlindSignature>; 2]>,
 }
 
 impl Mint {
-    pub fn new(context: Arc<Context>) -> Self {
-        Self { context, signings: Semaphore::new(SIGNINGS_AT_ONCE), signed: Mutex::default() }
+    pub fn new(context: Arc<Context>, register: Arc<Register>) -> Self {
+        let (signings, signed) = (Semaphore::new(SIGNINGS_AT_ONCE), Mutex::default());
+        Self { context, register, signings, signed }
     }
 
     /// What was paid for each of these notes, as far as the ledger here knows.
     pub async fn paid(&self, notes: &[(Generation, Blinded)]) -> Vec<Option<NoteRequest>> {
         let ledger = self.context.ledger.read().await;
-        let paid = |&(generation, blinded)| {
-            Some(NoteRequest { denomination: ledger.issued_note(generation, &blinded)?, blinded })
+        let recent: Vec<_> = notes.iter().map(|(era, it)| ledger.issued_note(*era, it)).collect();
+        drop(ledger);
+        // In this order, a mark that is being filed is in one place or the other.
+        let others = notes.iter().zip(&recent).filter(|(_, size)| size.is_none());
+        let lookups: Vec<_> = others.map(|((era, it), _)| Lookup::issued(*era, it)).collect();
+        let mut filed = self.register.look_up(&lookups).await.into_iter();
+        let paid = |(&(_, blinded), recent): (_, Option<_>)| {
+            let denomination = recent.or_else(|| Some(filed.next()??.1))?;
+            Some(NoteRequest { denomination, blinded })
         };
-        notes.iter().map(paid).collect()
+        notes.iter().zip(recent).map(paid).collect()
     }
 
     /// Signs those of the notes asked for that [`Self::paid`] found.

@@ -75,5 +75,6 @@ async fn serve(validator: &Validator, want: Want) -> Option<Vec<u8>> {
         Want::Manifest => validator.snapshots.serve_manifest(),
         Want::Snapshot { height, chunk } => validator.snapshots.serve_chunk(height, chunk).await,
         Want::Epoch { epoch, chunk } => validator.archive.serve(epoch, chunk).await,
+        Want::Notes { span, chunk } => validator.register.serve(span, chunk).await,
     }
 }

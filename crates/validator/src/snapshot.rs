@@ -1,4 +1,5 @@
-//! A snapshot on disk: the ledger, the engine's bookmark and the current draw, after one block.
+//! A snapshot on disk: the ledger, the engine's bookmark and the current draw, after one block,
+//! and the catalogue of the marks that the ledger has filed.
 //!
 //! `HEIGHT.state` holds the same bytes on every validator. `HEIGHT.manifest` lists the hash of each
 //! chunk under the validators' certificate, and is written last. So a chunk is checked before it is
@@ -14,9 +15,10 @@ use tollgate_protocol::{Certified, Digest, DrawProof, Network, Statement, codec}
 
 use crate::Disk;
 use crate::letter::CHUNK_BYTES;
+use crate::register::Catalogue;
 
 const SHELF: &str = "snapshots";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// Small syncs along the way keep one huge one from stalling the log's own.
 pub const SYNC_BYTES: usize = 32 * CHUNK_BYTES;
 
@@ -26,6 +28,9 @@ pub struct Position<L> {
     pub draw: Option<Arc<DrawProof>>,
     pub ledger: L,
 }
+
+/// A snapshot as it is read back.
+pub type Loaded = (Position<Ledger>, Catalogue);
 
 /// What validators certify of a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,11 +81,12 @@ impl Manifest {
     }
 
     /// The state that it describes, unless that is damaged.
-    pub fn load(&self, network: &Network, disk: &dyn Disk) -> Option<Position<Ledger>> {
+    pub fn load(&self, network: &Network, disk: &dyn Disk) -> Option<Loaded> {
         let mut from = Chunks { disk, manifest: self, next: 0, rest: io::Cursor::default() };
-        let (bookmark, draw) = <(_, Option<DrawProof>)>::deserialize_reader(&mut from).ok()?;
+        let (bookmark, draw, catalogue) =
+            <(_, Option<DrawProof>, _)>::deserialize_reader(&mut from).ok()?;
         let (ledger, _) = Ledger::restore(network, from).ok()?;
-        Some(Position { bookmark, draw: draw.map(Arc::new), ledger })
+        Some((Position { bookmark, draw: draw.map(Arc::new), ledger }, catalogue))
     }
 }
 
@@ -102,10 +108,14 @@ pub fn survey(network: &Network, disk: &dyn Disk) -> Vec<Manifest> {
 }
 
 /// Writes a state, and returns the hashes of its chunks.
-pub fn write(disk: &dyn Disk, position: Position<tollgate_ledger::Snapshot>) -> Vec<Digest> {
+pub fn write(
+    disk: &dyn Disk,
+    position: Position<tollgate_ledger::Snapshot>,
+    catalogue: &Catalogue,
+) -> Vec<Digest> {
     let name = state_name(position.bookmark.height());
     let mut to = Chunker { disk, name, unsynced: Vec::new(), chunks: Vec::new() };
-    let head = (&position.bookmark, position.draw.as_deref()).serialize(&mut to);
+    let head = (&position.bookmark, position.draw.as_deref(), catalogue).serialize(&mut to);
     head.and_then(|()| position.ledger.write(&mut to)).expect("a failed write stops the process");
     to.sync();
     to.chunks

@@ -11,14 +11,15 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tollgate_engine::Watch;
-use tollgate_ledger::{Ledger, Snapshot};
+use tollgate_ledger::Snapshot;
 use tollgate_protocol::{Checkpoint, Epoch, Params, ValidatorId};
 
 use crate::archive::Archive;
 use crate::context::{self, Context};
 use crate::letter::Want;
 use crate::peers::Peers;
-use crate::snapshot::{self, Manifest, Position, Seal};
+use crate::register::{Catalogue, Register};
+use crate::snapshot::{self, Loaded, Manifest, Position, Seal};
 use crate::spread::Spread;
 
 const KEPT: usize = 2;
@@ -33,6 +34,7 @@ const CHUNKS_AT_ONCE: usize = 8;
 pub struct Snapshots {
     context: Arc<Context>,
     peers: Arc<Peers>,
+    register: Arc<Register>,
     /// The next to write. If the disk is slower than they come, some are skipped.
     due: Watch<Option<(Position<Snapshot>, Option<Epoch>)>>,
     /// Oldest first.
@@ -52,9 +54,10 @@ impl Snapshots {
     pub fn start(
         context: Arc<Context>,
         (peers, archive, spread): (Arc<Peers>, Arc<Archive>, Arc<Spread>),
-        kept: Vec<Manifest>,
+        (kept, register): (Vec<Manifest>, Arc<Register>),
     ) -> Arc<Self> {
-        let this = Arc::new(Self { context, peers, due: Watch::new(None), kept: Mutex::new(kept) });
+        let (due, kept) = (Watch::new(None), Mutex::new(kept));
+        let this = Arc::new(Self { context, peers, register, due, kept });
         this.context.spawn(this.clone().keep(archive, spread));
         this
     }
@@ -83,7 +86,7 @@ impl Snapshots {
 
     /// The newest certified snapshot that peers have above this height, once it is durable here.
     /// It is safe to cancel.
-    pub async fn fetch(&self, above: u64) -> Option<(Manifest, Position<Ledger>)> {
+    pub async fn fetch(&self, above: u64) -> Option<(Manifest, Loaded)> {
         let (context, peers) = (&self.context, self.peers.shuffled());
         let offers = join_all(peers.iter().map(|peer| self.peers.ask(*peer, Want::Manifest))).await;
         let offers = offers.iter().flatten().filter_map(|it| Manifest::check(&context.network, it));
@@ -94,15 +97,18 @@ impl Snapshots {
         self.download(&manifest, &peers).await?;
         let (disk, network) = (context.disk.clone(), context.network.clone());
         let load = move || Some((manifest.load(&network, &*disk)?, manifest));
-        let (position, manifest) = context.host.compute(load).await?;
+        let (loaded, manifest) = context.host.compute(load).await?;
+        self.register.fetch(&loaded.1).await?;
         unfinished.1 = None;
-        Some((manifest, position))
+        Some((manifest, loaded))
     }
 
     /// Makes a fetched snapshot the one that a restart goes on from.
-    pub async fn adopt(&self, manifest: Manifest) {
+    pub async fn adopt(&self, manifest: Manifest, catalogue: Catalogue) {
         self.due.set(None);
-        self.finish(manifest).await;
+        let filed = catalogue.filed;
+        self.register.adopt(catalogue);
+        self.finish(manifest, filed).await;
     }
 
     async fn download(&self, manifest: &Manifest, peers: &[ValidatorId]) -> Option<()> {
@@ -139,12 +145,16 @@ impl Snapshots {
         let (context, host) = (&self.context, &self.context.host);
         loop {
             self.due.until(Option::is_some).await;
-            let Some((position, settled)) = self.due.update(Option::take) else { continue };
+            let Some((mut position, settled)) = self.due.update(Option::take) else { continue };
             let (height, disk, began) =
                 (position.bookmark.height(), context.disk.clone(), context.now());
+            let file = move || (position.ledger.file_marks(), position);
+            let (filing, position) = host.compute(file).await;
+            let Some(catalogue) = self.register.file(filing).await else { continue };
+            let filed = catalogue.filed;
             let write = move || {
                 snapshot::delete(&*disk, height);
-                snapshot::write(&*disk, position)
+                snapshot::write(&*disk, position, &catalogue)
             };
             let chunks = host.compute(write).await;
             let mut unfinished = Unfinished(context, Some(height));
@@ -160,7 +170,7 @@ impl Snapshots {
                 _ = async { futures::join!(self.due.until(Option::is_some), host.sleep(LAST_CALL)) } => continue,
             };
             unfinished.1 = None;
-            if let Some(oldest) = self.finish(Manifest { seal, chunks }).await {
+            if let Some(oldest) = self.finish(Manifest { seal, chunks }, filed).await {
                 context.engine.prune(oldest);
                 spread.prune(oldest).await;
             }
@@ -168,7 +178,7 @@ impl Snapshots {
     }
 
     /// Returns the height before which the log is no longer needed.
-    async fn finish(&self, manifest: Manifest) -> Option<u64> {
+    async fn finish(&self, manifest: Manifest, filed: Epoch) -> Option<u64> {
         let (disk, saved) = (self.context.disk.clone(), manifest.clone());
         self.context.host.compute(move || saved.save(&*disk)).await;
         self.context.metrics.snapshots.inc();
@@ -184,6 +194,7 @@ impl Snapshots {
         let disk = self.context.disk.clone();
         let delete = move || dropped.into_iter().for_each(|it| snapshot::delete(&*disk, it));
         self.context.host.compute(delete).await;
+        self.register.prune(filed).await;
         oldest
     }
 }

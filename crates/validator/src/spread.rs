@@ -24,6 +24,7 @@ use crate::letter::Letter;
 use crate::limit::Limit;
 use crate::peers::Peers;
 use crate::pool::{Pool, Step};
+use crate::register::Register;
 use crate::seal;
 use crate::store::{Store, Stored};
 
@@ -46,6 +47,7 @@ pub struct Spread {
     context: Arc<Context>,
     fetcher: Fetcher,
     store: Arc<Store>,
+    register: Arc<Register>,
     pool: Mutex<Pool<Checks>>,
     /// Batches that a block named before their origin's letter came.
     strays: Mutex<BTreeMap<Digest, Checks>>,
@@ -67,7 +69,12 @@ struct Origin {
 }
 
 impl Spread {
-    pub fn start(context: Arc<Context>, peers: Arc<Peers>, store: Store) -> Arc<Self> {
+    pub fn start(
+        context: Arc<Context>,
+        peers: Arc<Peers>,
+        store: Store,
+        register: Arc<Register>,
+    ) -> Arc<Self> {
         let spread = Arc::new(Self {
             fetcher: Fetcher::new(context.clone(), peers),
             store: Arc::new(store),
@@ -79,6 +86,7 @@ impl Spread {
             room: Notify::new(),
             unwritten: Watch::default(),
             context,
+            register,
         });
         spread.context.spawn(spread.clone().write());
         spread
@@ -102,7 +110,8 @@ impl Spread {
     }
 
     /// Spreads this validator's own batch.
-    pub fn publish(&self, batch: Batch, checked: Vec<Verified<Checked>>) {
+    pub async fn publish(&self, batch: Batch, checked: Vec<Verified<Checked>>) {
+        self.register.read_ahead(&checked).await;
         let (committee, now) = (self.context.committee(), self.context.now());
         let mut pool = self.pool.lock();
         if pool.companion(batch.digest).is_some() {
@@ -334,7 +343,9 @@ impl Spread {
     async fn check(&self, batch: Batch) -> Option<Transactions> {
         let (_worker, network) =
             (self.context.workers.acquire().await, self.context.network.clone());
-        self.context.host.compute(move || seal::open(&network, &batch).map(Arc::new)).await
+        let checked = self.context.host.compute(move || seal::open(&network, &batch)).await?;
+        self.register.read_ahead(&checked).await;
+        Some(Arc::new(checked))
     }
 
     async fn durable(&self, digest: Digest, proposer: ValidatorId) -> Stored {

@@ -22,8 +22,9 @@ use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::mint::Mint;
 use crate::peers::Peers;
+use crate::register::{Catalogue, Register};
 use crate::rpc::Limits;
-use crate::snapshot::{self, Manifest, Position};
+use crate::snapshot::{self, Loaded, Manifest, Position};
 use crate::snapshots::Snapshots;
 use crate::spread::Spread;
 use crate::store::Store;
@@ -59,6 +60,7 @@ pub struct Validator {
     pub(crate) intake: Arc<Intake>,
     pub(crate) certifier: Arc<Certifier>,
     pub(crate) archive: Arc<Archive>,
+    pub(crate) register: Arc<Register>,
     pub(crate) snapshots: Arc<Snapshots>,
     pub(crate) draws: Arc<Draws>,
     pub(crate) addresses: Arc<Addresses>,
@@ -106,9 +108,11 @@ impl Validator {
     ) -> Result<Arc<Self>, E> {
         let Setup { network, id, endpoints, host, disk, workers, allowance } = setup;
         let (kept, position) = newest_sound(&network, &*disk);
-        let (resume, draw, ledger) = match position {
-            Some(Position { bookmark, draw, ledger }) => (Some(bookmark), draw, ledger),
-            None => (None, None, genesis()?),
+        let (resume, draw, ledger, catalogue) = match position {
+            Some((Position { bookmark, draw, ledger }, filed)) => {
+                (Some(bookmark), draw, ledger, filed)
+            }
+            None => (None, None, genesis()?, Catalogue::default()),
         };
         let (store, deputy) = (Store::open(disk.clone()), Arc::new(Deputy::default()));
         let (engine, log, inbox) = launch(deputy.clone(), resume)?;
@@ -128,16 +132,17 @@ impl Validator {
             engine,
         });
         let peers = Arc::new(Peers::new(context.clone()));
-        let spread = Spread::start(context.clone(), peers.clone(), store);
+        let register = Register::start(context.clone(), peers.clone(), catalogue);
+        let spread = Spread::start(context.clone(), peers.clone(), store, register.clone());
         let certifier = Certifier::new(context.clone());
         let intake = Intake::start(context.clone(), spread.clone(), certifier.clone(), workers);
         let archive = Archive::start(context.clone(), peers.clone());
         let pruned = (peers.clone(), archive.clone(), spread.clone());
         let validator = Arc::new(Self {
-            snapshots: Snapshots::start(context.clone(), pruned, kept),
+            snapshots: Snapshots::start(context.clone(), pruned, (kept, register.clone())),
             draws: Draws::start(&context, intake.clone()),
             addresses: Addresses::start(context.clone(), archive.clone()),
-            mint: Mint::new(context.clone()),
+            mint: Mint::new(context.clone(), register.clone()),
             barrier: Barrier::new(context.clone(), intake.clone()),
             limits: Limits::new(allowance),
             context: context.clone(),
@@ -147,6 +152,7 @@ impl Validator {
             intake,
             certifier,
             archive,
+            register,
         });
         validator.draws.set(draw, awaited);
         deputy.stand_for(&validator);
@@ -193,7 +199,7 @@ impl Validator {
 }
 
 /// The snapshots worth keeping, and the last one's state.
-fn newest_sound(network: &Network, disk: &dyn Disk) -> (Vec<Manifest>, Option<Position<Ledger>>) {
+fn newest_sound(network: &Network, disk: &dyn Disk) -> (Vec<Manifest>, Option<Loaded>) {
     let mut kept = snapshot::survey(network, disk);
     while let Some(newest) = kept.last() {
         if let Some(position) = newest.load(network, disk) {

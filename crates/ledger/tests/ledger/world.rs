@@ -1,6 +1,8 @@
 //! A ledger with a few relays and seats, on a clock that the test turns.
 
-use tollgate_ledger::{Block, Event, Executed, Ledger, Settlement};
+use std::collections::BTreeMap;
+
+use tollgate_ledger::{Block, Event, Executed, Fingerprint, Ledger, Lookup, Settlement};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::*;
 
@@ -57,6 +59,9 @@ pub struct World {
     pub events: Vec<Event>,
     /// Runs every block too, once a test has set it, and must agree on each.
     pub twin: Option<Ledger>,
+    /// Runs every block with no marks in memory but those of the present epoch, and must agree too.
+    filer: Ledger,
+    filed: BTreeMap<(Fingerprint, Generation), Denomination>,
     height: u64,
     keys_made: u32,
 }
@@ -73,6 +78,8 @@ impl World {
         let authority = Authority::new(params.clone(), accounts);
         let mut world = Self {
             ledger: Ledger::new(authority.network()),
+            filer: Ledger::new(authority.network()),
+            filed: BTreeMap::new(),
             authority,
             time: Timestamp(1_000_000),
             settled: Vec::new(),
@@ -121,7 +128,9 @@ impl World {
             backlog,
             transactions: &Transaction::check_all(self.authority.network(), txs),
         };
+        let filer_came_to = self.execute_filed(&block);
         let executed = self.ledger.execute(&block);
+        assert_eq!(filer_came_to, executed.checkpoint);
         if let Some(twin) = &mut self.twin {
             assert_eq!(twin.execute(&block).checkpoint, executed.checkpoint);
             assert_eq!(twin.supply(), self.ledger.supply());
@@ -133,6 +142,26 @@ impl World {
             }
         }
         executed
+    }
+
+    fn execute_filed(&mut self, block: &Block) -> Checkpoint {
+        let (params, epoch) = (self.authority.network().params(), self.epoch());
+        let recall = |Lookup { fingerprint, made_in }| {
+            let (first, last) = made_in.into_inner();
+            let newest = self.filed.range((fingerprint, first)..=(fingerprint, last)).next_back();
+            (fingerprint, newest.map(|(&(_, made), &size)| (made, size)))
+        };
+        let recalled = Lookup::all(params, epoch, block.transactions).into_iter().map(recall);
+        let checkpoint = self.filer.execute_with(block, recalled.collect()).checkpoint;
+        if checkpoint.epoch != epoch {
+            let filing = self.filer.snapshot().file_marks();
+            for (epoch, marks) in filing.marks {
+                let made = params.generation(epoch);
+                self.filed.extend(marks.iter().map(|it| ((it.fingerprint, made), it.denomination)));
+            }
+            self.filer.forget_marks(filing.before);
+        }
+        checkpoint
     }
 
     pub fn block(&mut self, transactions: Vec<Transaction>) -> Executed {

@@ -8,9 +8,10 @@ use bytes::Bytes;
 use tollgate_engine::{Application, Block, Subject};
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::{
-    Action, Claims, Contact, Descriptor, Digest, Discover, Epoch, Knock, NetworkId, Purpose, Role,
-    Signed, Transaction, codec,
+    Action, Blank, Claims, Contact, Descriptor, Digest, Discover, Epoch, Generation, Knock,
+    NetworkId, Purpose, Refusal, Role, Signed, Spend, Transaction, codec,
 };
+use tollgate_uplink::CallError;
 use tollgate_validator::Hooks;
 use tollgate_validator::wire::{Batch, Letter};
 
@@ -94,6 +95,44 @@ async fn garbled_epochs_snapshots_and_batches_are_fetched_again() {
     assert_eq!(rig.saved(1, &channel).await, Some(200));
     let payouts = format!("/v1/epochs/{epoch}/payouts");
     assert_eq!(rig.get(1, &payouts).await.unwrap()[0]["signed_bytes"], 100);
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_spent_note_stays_spent_on_validators_that_lost_or_garbled_its_filed_mark() {
+    let mut rig = Rig::started(2_000).await;
+    let (key, _) = rig.buy(Purpose::Pass).await;
+    let filed = async |rig: &Rig, validator| {
+        let forgotten = rig.metric(validator, "marks").await == 0;
+        (forgotten && rig.metric(validator, "filed_marks").await == 3).then_some(())
+    };
+    for validator in 0..4 {
+        eventually("the marks to be filed", async || filed(&rig, validator).await).await;
+    }
+    let snapshots = rig.metric(0, "snapshots_total").await;
+    rig.stop(3).await;
+    fs::remove_dir_all(rig.data(3)).unwrap();
+    let pruned = async || (rig.metric(0, "snapshots_total").await >= snapshots + 2).then_some(());
+    eventually("the log to be pruned", pruned).await;
+    rig.stop(2).await;
+    for file in fs::read_dir(rig.data(2).join("notes")).unwrap() {
+        let path = file.unwrap().path();
+        fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
+    }
+    rig.start(2);
+    rig.start(3);
+    for validator in [2, 3] {
+        let (uplink, blank) = (rig.through(validator), [Blank::new(&key, Generation(0))]);
+        let note = eventually("the note", async || uplink.notes(&blank).await.ok()).await[0];
+        let purpose = Purpose::Deposit(rig.keys[validator].id());
+        let again =
+            Transaction::Spend(Spend::new(rig.network.id(), &[(note, key.clone())], purpose));
+        let refusal = eventually("a refusal", async || match uplink.submit(again.clone()).await {
+            Err(CallError::Unanswered(_)) => None,
+            answer => Some(answer.err()),
+        });
+        assert!(matches!(refusal.await, Some(CallError::Refused(Refusal::SpentNote))));
+    }
     rig.finish().await;
 }
 

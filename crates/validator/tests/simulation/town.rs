@@ -168,6 +168,11 @@ impl Disk for Files {
         self.0.list().iter().filter_map(on_shelf).collect()
     }
 
+    fn rename(&self, from: &str, to: &str) {
+        self.0.write(to, self.0.read(from).unwrap_or_default());
+        self.0.remove(from);
+    }
+
     fn remove(&self, name: &str) {
         self.0.remove(name);
     }
