@@ -10,7 +10,7 @@ use tollgate_protocol::{
     ValidatorId,
 };
 
-use crate::Part;
+use crate::{Part, Question};
 
 /// Something that was done, sent or heard. Certified things are recorded only once verified.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,13 +32,17 @@ pub enum Entry {
     CutOff { channel: ChannelId, why: String },
     /// The log acknowledged this total at `height`, to count in `epoch`.
     Saved { channel: ChannelId, total: ByteCount, epoch: Epoch, height: u64 },
-    /// A read, begun at `asked` and answered in `epoch`, of what is saved on a channel.
+    /// A read of channels left for the log, whether or not it arrived.
+    Asked(Question),
+    /// A read, sent at `asked` and answered in `epoch`, of what is saved on a channel. One that
+    /// went through the log names its question.
     Read {
         channel: ChannelId,
         saved: Option<ByteCount>,
         epoch: Epoch,
         asked: Timestamp,
         by: Source,
+        question: Option<Question>,
     },
     /// The ledger took this note for the spend with this digest.
     Spent { note: PublicKey, on: Digest },

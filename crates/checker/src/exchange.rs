@@ -5,7 +5,7 @@ use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{Action, Checkpoint, Digest, Fact, Network, Query, Timestamp, Transaction};
 
-use crate::{Entry, Source};
+use crate::{Entry, Question, Source};
 
 /// What a request says, whether or not it arrives.
 pub(crate) fn sent(request: &Request) -> Vec<Entry> {
@@ -21,6 +21,9 @@ pub(crate) fn sent(request: &Request) -> Vec<Entry> {
             Action::Unbond(role) => vec![Entry::Unbonded { account: order.signer(), role }],
             _ => Vec::new(),
         },
+        Request::Submit(read @ Transaction::Query { query: Query::Channels(_), .. }) => {
+            vec![Entry::Asked(Question::of(read))]
+        }
         _ => Vec::new(),
     }
 }
@@ -84,12 +87,12 @@ fn outcomes(sent: &Transaction, fact: &Fact, block: &Checkpoint, asked: Timestam
             entries
         }
         (Transaction::Query { query: Query::Channels(ids), .. }, Fact::Channels(channels)) => {
-            let (epoch, by) = (block.epoch, Source::Log(height));
+            let (epoch, by, question) = (block.epoch, Source::Log(height), Some(Question::of(sent)));
             let mut entries = Vec::new();
             for (&channel, state) in ids.iter().zip(channels) {
                 let saved = state.map(|it| it.saved);
                 entries.extend(state.map(|it| Entry::Opened(it.terms)));
-                entries.push(Entry::Read { channel, saved, epoch, asked, by });
+                entries.push(Entry::Read { channel, saved, epoch, asked, by, question });
             }
             entries
         }

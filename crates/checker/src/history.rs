@@ -8,7 +8,8 @@ use tollgate_protocol::{
     Measurement, Payout, PublicKey, Rate, RelayId, Role, SeatId, Terms, Timestamp, ValidatorId,
 };
 
-use crate::{Entry, Part, Source, Span};
+use crate::question::{Pen, Sightings};
+use crate::{Entry, Part, Question, Source, Span};
 
 #[derive(Default)]
 pub(crate) struct History {
@@ -18,6 +19,7 @@ pub(crate) struct History {
     pub channels: HashMap<ChannelId, Channel>,
     /// The channels most recently acknowledged, which are the likeliest to be lost in a crash.
     pub fresh: VecDeque<ChannelId>,
+    pub questions: HashMap<Question, Sightings>,
     /// The seconds in which some receipt was signed.
     pub busy_seconds: BTreeSet<u64>,
     pub cut_offs: Vec<(Timestamp, ChannelId, String)>,
@@ -55,6 +57,8 @@ pub(crate) struct Read {
     pub asked: Timestamp,
     pub heard: Timestamp,
     pub by: Source,
+    pub question: Option<Question>,
+    pub pen: Pen,
 }
 
 /// All that was heard of one epoch. Each list should hold one thing.
@@ -71,7 +75,7 @@ pub(crate) struct Settlement {
 impl History {
     const FRESH_CHANNELS: usize = 256;
 
-    pub fn add(&mut self, heard: Timestamp, entry: Entry) {
+    pub fn add(&mut self, pen: Pen, heard: Timestamp, entry: Entry) {
         match entry {
             Entry::Dishonest(key) => _ = self.dishonest.insert(key),
             Entry::Partition(span) => self.partitions.push(span),
@@ -93,8 +97,14 @@ impl History {
                 self.fresh.truncate(Self::FRESH_CHANNELS - 1);
                 self.fresh.push_front(channel);
             }
-            Entry::Read { channel, saved, epoch, asked, by } => {
-                push(&mut self.channel(channel).reads, Read { saved, epoch, asked, heard, by });
+            Entry::Asked(question) => self.questions.entry(question).or_default().sent(pen, heard),
+            Entry::Read { channel, saved, epoch, asked, by, question } => {
+                if let Some(seen) = question.map(|it| self.questions.entry(it).or_default()) {
+                    seen.sent(pen, asked);
+                    seen.answered(pen, heard);
+                }
+                let read = Read { saved, epoch, asked, heard, by, question, pen };
+                push(&mut self.channel(channel).reads, read);
             }
             Entry::Spent { note, on } => {
                 if *self.notes.entry(note).or_insert(on) != on {
@@ -127,6 +137,12 @@ impl History {
             Source::Log(_) => true,
             Source::Validator(id) => !self.dishonest.contains(&id.key()),
         }
+    }
+
+    /// The moment that a read's answer has to be newer than.
+    pub fn began(&self, read: &Read) -> Timestamp {
+        let seen = read.question.and_then(|it| self.questions.get(&it));
+        seen.map_or(read.asked, |it| it.began(read.pen, read.asked))
     }
 
     /// The epochs whose payouts are known, from the first until one is missing.

@@ -12,6 +12,7 @@ mod entry;
 mod exchange;
 mod history;
 mod promises;
+mod question;
 mod reader;
 mod recorder;
 mod shown;
@@ -19,6 +20,7 @@ mod tap;
 mod violation;
 
 pub use entry::{Entry, Source, Span, system_time};
+pub use question::Question;
 pub use reader::Reader;
 pub use recorder::Recorder;
 pub use shown::Part;

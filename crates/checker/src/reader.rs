@@ -145,7 +145,7 @@ impl Reader {
         if let Some(shown) = self.json::<Shown>(validator, &format!("/v1/channels/{channel}")).await
         {
             let saved = shown.map(|shown| shown.saved_bytes);
-            self.recorder.note(Entry::Read { channel, saved, epoch, asked, by });
+            self.recorder.note(Entry::Read { channel, saved, epoch, asked, by, question: None });
         }
     }
 
@@ -195,6 +195,7 @@ impl Reader {
     /// Whether the validator answered.
     async fn call(&self, validator: &Endpoint, request: &Request) -> bool {
         let (asked, body) = (self.recorder.now(), rpc::encode(request));
+        self.recorder.request(request);
         let answer = self.fetch(validator, Method::POST, rpc::PATH, body).await;
         let Some(reply) = answer.and_then(|(_, body)| rpc::decode_reply(&body).ok()) else {
             return false;

@@ -16,6 +16,7 @@ use tollgate_protocol::rpc::{Reply, Request};
 use tollgate_protocol::{ByteCount, ChannelId, Network, Timestamp, codec};
 
 use crate::history::History;
+use crate::question::Pen;
 use crate::{Entry, Violation, exchange, promises, system_time};
 
 const EXTENSION: &str = "record";
@@ -41,8 +42,8 @@ type Heard = (Timestamp, Vec<Entry>);
 struct Disk {
     folder: PathBuf,
     own: Mutex<File>,
-    /// How much of each file is in the history.
-    read: Mutex<HashMap<PathBuf, u64>>,
+    /// Whose each file is, and how much of it is in the history.
+    read: Mutex<HashMap<PathBuf, (Pen, u64)>>,
 }
 
 impl Recorder {
@@ -154,7 +155,7 @@ impl Recorder {
 
 fn add(history: &mut History, all: impl Iterator<Item = Heard>) {
     for (heard, entries) in all {
-        entries.into_iter().for_each(|entry| history.add(heard, entry));
+        entries.into_iter().for_each(|entry| history.add(Pen::default(), heard, entry));
     }
 }
 
@@ -164,8 +165,9 @@ impl Disk {
         for file in fs::read_dir(&self.folder)? {
             let path = file?.path();
             if path.extension().is_some_and(|extension| extension == EXTENSION) {
-                let file = File::open(&path)?;
-                read_frames(file, read.entry(path).or_default(), history)?;
+                let (file, next) = (File::open(&path)?, Pen(read.len() as u32));
+                let (pen, offset) = read.entry(path).or_insert((next, 0));
+                read_frames(file, *pen, offset, history)?;
             }
         }
         Ok(())
@@ -173,7 +175,7 @@ impl Disk {
 }
 
 /// Stops before a frame that is still being written, or whose writer was killed.
-fn read_frames(mut file: File, offset: &mut u64, history: &mut History) -> io::Result<()> {
+fn read_frames(mut file: File, pen: Pen, offset: &mut u64, history: &mut History) -> io::Result<()> {
     let end = file.metadata()?.len();
     file.seek(SeekFrom::Start(*offset))?;
     let mut file = BufReader::new(file);
@@ -188,7 +190,7 @@ fn read_frames(mut file: File, offset: &mut u64, history: &mut History) -> io::R
         let mut frame = vec![0; length as usize];
         file.read_exact(&mut frame)?;
         let (heard, entries): (Timestamp, Vec<Entry>) = borsh::from_slice(&frame)?;
-        entries.into_iter().for_each(|entry| history.add(heard, entry));
+        entries.into_iter().for_each(|entry| history.add(pen, heard, entry));
         *offset = next;
     }
     Ok(())

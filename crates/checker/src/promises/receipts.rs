@@ -2,7 +2,7 @@
 //! signed or deposited.
 //!
 //! A read must show every total that was certified at an earlier height, and every total that had
-//! been heard before the read was asked. The second rule is what catches a validator that answers
+//! been heard before the read began. The second rule is what catches a validator that answers
 //! from an old disk, or a whole network that forgot its last blocks.
 
 use tollgate_protocol::{ByteCount, ChannelId, Params, Timestamp};
@@ -31,7 +31,7 @@ pub(super) fn check(history: &History, params: &Params, findings: &mut Findings)
         let kept_until = channel.acks.iter().map(|ack| ack.epoch.plus(kept_epochs)).min();
         for read in reads {
             if read.saved.is_some() || kept_until.is_some_and(|until| read.epoch < until) {
-                check_read(id, read, &floors, findings);
+                check_read(id, read, history.began(read), &floors, findings);
             }
         }
     }
@@ -65,9 +65,9 @@ fn check_ceilings(id: ChannelId, channel: &Channel, saved: ByteCount, findings: 
     }
 }
 
-fn check_read(id: ChannelId, read: &Read, floors: &[Floor], findings: &mut Findings) {
+fn check_read(id: ChannelId, read: &Read, began: Timestamp, floors: &[Floor], findings: &mut Findings) {
     let precedes = |floor: &&Floor| {
-        let waited = read.asked.ms_since(floor.heard);
+        let waited = began.ms_since(floor.heard);
         match (floor.by, read.by) {
             (Source::Log(earlier), Source::Log(later)) => earlier < later || waited > SKEW_MS,
             (_, Source::Log(_)) => waited > SKEW_MS,
@@ -81,8 +81,8 @@ fn check_read(id: ChannelId, read: &Read, floors: &[Floor], findings: &mut Findi
             "channel {id:.12} had {} saved by {:?}; {} ms later, at {}, {:?} showed {:?}",
             floor.total.0,
             floor.by,
-            read.asked.ms_since(floor.heard),
-            read.asked.0,
+            began.ms_since(floor.heard),
+            began.0,
             read.by,
             read.saved.map(|saved| saved.0),
         );

@@ -1,0 +1,112 @@
+//! A read and an acknowledgement land in one block, the read first. Whether a later sight of that
+//! answer is stale depends on when, and by whom, the question was made up.
+
+use std::cell::Cell;
+
+use tempfile::TempDir;
+use tollgate_checker::{Breach, Entry, Recorder};
+use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::testing::Authority;
+use tollgate_protocol::*;
+
+#[test]
+fn a_read_that_a_relay_forwards_late_dates_from_when_its_user_asked() {
+    let (run, question) = (Run::new(), question());
+    send(&run.user, &question, ACKNOWLEDGED_MS - 2_500);
+    run.read(&run.relay, &question, ACKNOWLEDGED_MS + 600);
+    run.read(&run.relay, &question, ACKNOWLEDGED_MS + 1_000);
+    run.read(&run.user, &question, ACKNOWLEDGED_MS + 1_500);
+    assert!(!run.lost_a_receipt());
+}
+
+#[test]
+fn a_new_question_that_gets_the_old_answer_has_lost_a_receipt() {
+    let run = Run::new();
+    send(&run.user, &question(), ACKNOWLEDGED_MS - 2_500);
+    run.read(&run.relay, &question(), ACKNOWLEDGED_MS + 600);
+    assert!(run.lost_a_receipt());
+}
+
+#[test]
+fn a_node_that_reuses_an_answered_question_has_lost_a_receipt() {
+    let (run, question) = (Run::new(), question());
+    run.read(&run.user, &question, ACKNOWLEDGED_MS - 100);
+    assert!(!run.lost_a_receipt());
+    run.read(&run.user, &question, ACKNOWLEDGED_MS + 600);
+    assert!(run.lost_a_receipt());
+}
+
+#[test]
+fn an_early_question_answered_low_from_a_later_block_has_lost_a_receipt() {
+    let (mut run, question) = (Run::new(), question());
+    send(&run.user, &question, ACKNOWLEDGED_MS - 2_500);
+    run.answers_at += 1;
+    run.read(&run.relay, &question, ACKNOWLEDGED_MS + 600);
+    assert!(run.lost_a_receipt());
+}
+
+const CHANNEL: ChannelId = ChannelId([1; 32]);
+const ACKNOWLEDGED_MS: u64 = 10_000;
+
+thread_local! {
+    static NOW_MS: Cell<u64> = const { Cell::new(0) };
+}
+
+struct Run {
+    authority: Authority,
+    user: Recorder,
+    relay: Recorder,
+    answers_at: u64,
+    _folder: TempDir,
+}
+
+impl Run {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().expect("there is room");
+        let pen = |name| Recorder::create(folder.path(), name, || Timestamp(NOW_MS.get()));
+        let [user, relay] = ["user", "relay"].map(|name| pen(name).expect("there is room"));
+        let (channel, total, height) = (CHANNEL, ByteCount(2_000), 831);
+        user.signed(channel, total);
+        let saved = Entry::Saved { channel, total, epoch: Epoch(0), height };
+        relay.note_at(Timestamp(ACKNOWLEDGED_MS), vec![saved]);
+        let authority = Authority::new(Params::for_epoch_ms(60_000), Vec::new());
+        Self { authority, user, relay, answers_at: height, _folder: folder }
+    }
+
+    /// Sends the question, and is told the total from before the acknowledgement.
+    fn read(&self, by: &Recorder, question: &Transaction, at_ms: u64) {
+        let (id, relay) = (CHANNEL, RelayId([2; 32]));
+        let terms = Terms { id, relay, deposit: ByteCount(5_000), expires: Epoch(144) };
+        let state = ChannelState { terms, saved: ByteCount(1_000), closed: false };
+        let fact = Fact::Channels(vec![Some(state)]);
+        let checkpoint = Checkpoint {
+            height: self.answers_at,
+            time: Timestamp(ACKNOWLEDGED_MS),
+            epoch: Epoch(0),
+            epoch_ends: Timestamp(60_000),
+            settled: None,
+            outcomes: Digest::ZERO,
+        };
+        let outcome = Outcome { transaction: question.digest(), fact };
+        let reply = Ok(Response::Proof(self.authority.prove(outcome, checkpoint)));
+        let request = send(by, question, at_ms);
+        NOW_MS.set(at_ms + 200);
+        by.reply(self.authority.network(), Timestamp(at_ms), &request, &reply);
+    }
+
+    fn lost_a_receipt(&self) -> bool {
+        let violations = self.user.check(self.authority.network()).expect("it was just written");
+        violations.iter().any(|it| it.breach == Breach::LostReceipt)
+    }
+}
+
+fn question() -> Transaction {
+    Transaction::query(Query::Channels(vec![CHANNEL]))
+}
+
+fn send(by: &Recorder, question: &Transaction, at_ms: u64) -> Request {
+    let request = Request::Submit(question.clone());
+    NOW_MS.set(at_ms);
+    by.request(&request);
+    request
+}
