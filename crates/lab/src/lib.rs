@@ -5,6 +5,7 @@
 //! alone, and end in a [`report`]. `docs/lab.md` is the guide.
 
 pub mod attack;
+mod child;
 pub mod dice;
 pub mod flood;
 pub mod full;

@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -28,8 +28,7 @@ impl Process {
     /// Starts a member.
     pub fn start(stage: &Arc<Stage>, member: Member, now: &Circumstances) -> anyhow::Result<Self> {
         let log = stage.cast.out.join(format!("logs/{member}.log"));
-        // By this name it is still the same program if someone has rebuilt the file meanwhile.
-        let mut command = Command::new("/proc/self/exe");
+        let mut command = crate::child::node();
         command.arg("member").arg(serde_json::to_string(&member)?).arg(&stage.cast.out);
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
         command.stderr(File::options().create(true).append(true).open(&log)?);
