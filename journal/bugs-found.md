@@ -46,8 +46,9 @@ that the certificate picks the relays, and the code already did otherwise.
   [attackers.md](attackers.md) has both.
 - The first `bait_and_switch` slowed down at its exit, which also took the probes' bursts away. In one run it scored 0.03 of
   what it offered. It now uses the relay's own limit.
-- The checker times a retried read from the retry, and once took that for a lost receipt. It is
-  [not fixed](final-check.md#a-false-alarm).
+- The checker times a retried read from the retry, and once took that for a lost receipt. It now
+  [times it from the question](checker.md#when-a-read-begins).
+- A paused node [could be hung up on](checker.md#a-pause-that-was-not-one), and catch-up [was miscounted](checker.md#what-catch-up-is-counted-from) in both forms.
 - The lying validator picked its victims by hash, and in one run none of them ever used it. It now picks among those who do.
 - The full form once listed a relay twice, so `double_spend` sent one spend twice and took the repeated answer for a win.
 

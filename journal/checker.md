@@ -38,6 +38,38 @@ count that is smaller than the receipts lost with vanished relays; the test
 **A thin record is a violation.** A run in which no epoch was read, or in which channels took receipts
 that nobody saw opened, fails as `Unproven`. Otherwise a forgotten tap would pass for ever.
 
+## When a read begins
+
+One siege reported a lost receipt. A user had asked 2.5 s before an acknowledgement, a relay forwarded the question 0.6 s after it, and
+the relay's tap took the answer that the log already had for a stale one. Was the checker wrong, or the system? A query carries 128 random
+bits, its certified outcome names its digest, and every caller makes a new one for each call. So the answer is newer than the call's start, which
+is all that a linearizable read promises, and no client can be passed an older one. A relay that forwards acts on nothing that it forwards. The
+checker was wrong.
+
+Timing every read from the first sight of its digest would have been looser in one way: a node that reused a nonce would get old answers for ever, and
+the checker would approve. So a question that its own author sends again *after* hearing an answer is timed from that sending. The rule by heights is
+untouched. `crates/checker/tests/slow_reads.rs` has the false alarm and three bugs that must still be caught.
+
+## What catch-up is counted from
+
+The live form at first timed catch-up only after partitions and halts, and was then extended to every fault. Read again, that had two faults of its own,
+and the full form's measure a third.
+
+- A fault that healed *inside* a partition was charged for the rest of the partition. In `siege`, users' disks are rolled back at 9.3 and the partition
+  lasts until 10.7, so an epoch that settled at 11.0 read as 1.7 epochs of catching up. Now the count stops while another fault keeps that relay from a
+  quorum. That fault's own healing is still measured, with a backlog that includes the first one's.
+- Two faults that halted the log only together were each taken for harmless, and what was carried meanwhile was no backlog. A healing in the quiet
+  epoch was not measured at all. Both now count.
+- The full form timed the first epoch to settle after a partition, whether or not it covered anybody's receipts, and nothing after other faults. It also left out of
+  `node_rejoin_epochs` a validator that never came back. Both forms now share `crates/lab/src/outages.rs`.
+
+## A pause that was not one
+
+In one `bad-night` a paused validator died of SIGHUP. The lab had been started in the background, and the shell that started it exited during the pause. That orphans
+the lab's process group, and the kernel hangs up on, and wakes, an orphaned group's stopped members. Exiting a shell during a pause repeats it at will.
+Under `nohup` it is worse, since the pause just ends early and nothing says so. Each node now has a process group of its own: side by side under one
+exiting shell, the old build's validator died and the new one's stayed stopped.
+
 ## That it catches what it should
 
 `crates/checker/tests/planted_bugs.rs` plants one bug at a time in a small ledger, shows the checker only

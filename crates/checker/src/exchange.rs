@@ -87,7 +87,8 @@ fn outcomes(sent: &Transaction, fact: &Fact, block: &Checkpoint, asked: Timestam
             entries
         }
         (Transaction::Query { query: Query::Channels(ids), .. }, Fact::Channels(channels)) => {
-            let (epoch, by, question) = (block.epoch, Source::Log(height), Some(Question::of(sent)));
+            let (epoch, by, question) =
+                (block.epoch, Source::Log(height), Some(Question::of(sent)));
             let mut entries = Vec::new();
             for (&channel, state) in ids.iter().zip(channels) {
                 let saved = state.map(|it| it.saved);

@@ -175,7 +175,12 @@ impl Disk {
 }
 
 /// Stops before a frame that is still being written, or whose writer was killed.
-fn read_frames(mut file: File, pen: Pen, offset: &mut u64, history: &mut History) -> io::Result<()> {
+fn read_frames(
+    mut file: File,
+    pen: Pen,
+    offset: &mut u64,
+    history: &mut History,
+) -> io::Result<()> {
     let end = file.metadata()?.len();
     file.seek(SeekFrom::Start(*offset))?;
     let mut file = BufReader::new(file);

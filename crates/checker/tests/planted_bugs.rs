@@ -138,7 +138,10 @@ impl World {
         let saved = Some(ByteCount(self.saved - u64::from(self.bug == Bug::AnswersStale)));
         let (asked, by) = (self.recorder.now().plus_ms(10_000), Source::Validator(VALIDATOR));
         if epoch == Epoch(2) {
-            self.recorder.note_at(asked, vec![Entry::Read { channel, saved, epoch, asked, by, question: None }]);
+            self.recorder.note_at(
+                asked,
+                vec![Entry::Read { channel, saved, epoch, asked, by, question: None }],
+            );
         }
 
         let stake = Amount(if self.bug == Bug::Slashes { 1000 - epoch.0 } else { 1000 });

@@ -12,6 +12,7 @@ pub mod full;
 pub mod html;
 pub mod live;
 pub mod measures;
+pub mod outages;
 pub mod population;
 pub mod report;
 pub mod rig;

@@ -189,6 +189,12 @@ impl Population {
         }
     }
 
+    /// The ledger keeps the time of its fastest validator, so an epoch truly ends this much sooner.
+    pub fn lead_ms(&self) -> u64 {
+        let clocks = self.validators.iter().map(|validator| validator.clock_error_s);
+        (clocks.fold(0.0, f64::max) * 1e3).ceil() as u64
+    }
+
     /// Everyone that a target can pick from.
     pub fn pool(&self, target: Target) -> Vec<Member> {
         use Target::*;

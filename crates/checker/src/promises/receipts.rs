@@ -65,7 +65,13 @@ fn check_ceilings(id: ChannelId, channel: &Channel, saved: ByteCount, findings: 
     }
 }
 
-fn check_read(id: ChannelId, read: &Read, began: Timestamp, floors: &[Floor], findings: &mut Findings) {
+fn check_read(
+    id: ChannelId,
+    read: &Read,
+    began: Timestamp,
+    floors: &[Floor],
+    findings: &mut Findings,
+) {
     let precedes = |floor: &&Floor| {
         let waited = began.ms_since(floor.heard);
         match (floor.by, read.by) {

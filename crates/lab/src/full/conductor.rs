@@ -20,7 +20,7 @@ use super::seat::{Round, Seat};
 use super::user::{self, Heirloom};
 use super::weather::Weather;
 use super::world::{Cast, Tally, World, read_clock};
-use crate::measures::{Histories, quantile};
+use crate::measures::Histories;
 use crate::report::Report;
 use crate::rig::{Lines, Rig, persist};
 
@@ -65,7 +65,7 @@ pub async fn conduct(
         world.tally.deeds.lock().extend(deeds);
     }
     let seen = judge.conclude(&rig.usage().await, report);
-    report.measures.set("node_rejoin_epochs", quantile(&faults.rejoins, 1.0));
+    report.measures.set("node_rejoin_epochs", faults.longest_rejoin(world.now()));
     auditor.sweep().await?;
     report.violations.extend(world.recorder.check(&rig.network)?.iter().map(ToString::to_string));
     rig.check().map(|()| seen)

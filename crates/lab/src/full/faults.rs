@@ -1,10 +1,14 @@
-//! What the scenario does to the validators: to their processes, and to the paths between them.
+//! What the scenario does to the validators: to their processes, disks and clocks, and to the paths
+//! between them.
 //!
 //! When validators are on other hosts, every host works through the same list by its own clock, and
-//! does what falls to the validator that it runs.
+//! does what falls to the validator that it runs. Faults can overlap, so each takes a hold on a
+//! validator and gives it back, and the validator runs when none is left.
 
+use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
+use anyhow::ensure;
 use tollgate_checker::system_time;
 use tollgate_protocol::{Endpoint, Timestamp};
 
@@ -18,13 +22,34 @@ use crate::scenario::{Attack, Event, Happening, Target};
 pub const TICK: Duration = Duration::from_millis(100);
 
 pub struct Faults {
-    /// Places in the scenario's events, each with whom it hit once it has begun.
-    pending: Vec<(usize, Option<Vec<usize>>)>,
-    paths: Vec<Paths>,
-    /// Validators that are back and do not answer yet, and since when.
-    rejoining: Vec<(usize, f64)>,
+    /// What is still to be done and when, each for the event in some place.
+    agenda: VecDeque<(f64, Step, usize)>,
+    /// Whom each event hit, once it has begun.
+    victims: HashMap<usize, Vec<usize>>,
+    machines: Vec<Machine>,
     /// How many epochs each that came back took to answer again.
-    pub rejoins: Vec<f64>,
+    rejoins: Vec<f64>,
+    began: Timestamp,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    BackUp,
+    Begin,
+    Undo,
+    LearnTheTime,
+}
+
+#[derive(Clone, Default)]
+struct Machine {
+    paths: Paths,
+    holds: usize,
+    freezes: usize,
+    fillings: usize,
+    /// Until then it has a good reason to stop by itself.
+    excused_until: f64,
+    /// Since when it has been back, if it does not answer yet.
+    rejoining: Option<f64>,
 }
 
 /// Runs this host's validator through the scenario, until it is stopped.
@@ -40,11 +65,18 @@ pub async fn serve(cast: &Cast, rig: &mut Rig) -> anyhow::Result<()> {
 /// Starts this host's validators, waits for all, and returns the time of the first block.
 pub async fn begin(cast: &Cast, rig: &mut Rig) -> anyhow::Result<Timestamp> {
     liars(cast).try_for_each(|(place, lies)| rig.corrupt(place, &lies))?;
-    (0..rig.endpoints.len()).try_for_each(|place| rig.start(place, &Paths::default()))?;
+    let harsh = |it: &Event| hits_validators(it.target) && it.kind.needs_a_file_system();
+    if cast.scenario.events.iter().any(harsh) {
+        rig.make_fragile()?;
+    }
+    for (place, validator) in cast.all.validators.iter().enumerate().take(rig.endpoints.len()) {
+        rig.afflict(place, |it| it.clock_ahead_s = validator.clock_error_s);
+        rig.start(place, &Paths::default())?;
+    }
     let status = rig.ready().await?;
     let first = Timestamp(status.epoch_ends_ms.0 - cast.params.epoch_ms);
     let late = status.epoch.0 > 0 || system_time().ms_since(first) > cast.params.epoch_ms / 2;
-    anyhow::ensure!(!late, "the validators began half an epoch before the load was ready");
+    ensure!(!late, "the validators began half an epoch before the load was ready");
     Ok(first)
 }
 
@@ -64,75 +96,186 @@ pub fn liars(Cast { scenario, all, .. }: &Cast) -> impl Iterator<Item = (usize, 
     lying.flatten()
 }
 
+/// Whether an event is done here, to validators' machines, and not by the weather.
+pub fn is_hands_on(event: &Event) -> bool {
+    use Happening::*;
+    let afflicts = matches!(event.kind, SlowDisk { .. } | ClockStep { .. });
+    let stops = event.kind.interrupts() && !matches!(event.kind, Disconnect { .. });
+    hits_validators(event.target) && (afflicts || stops)
+}
+
 impl Faults {
-    pub fn new(cast: &Cast, rig: &Rig) -> Self {
-        let hits = |(_, event): &(usize, &Event)| {
-            hits_validators(event.target)
-                && matches!(event.kind, Happening::Kill | Happening::Pause | Happening::WipeDisk)
-        };
-        let events = cast.scenario.events.iter().enumerate().filter(hits);
-        Self {
-            pending: events.map(|(place, _)| (place, None)).collect(),
-            paths: vec![Paths::default(); rig.endpoints.len()],
-            rejoining: Vec::new(),
-            rejoins: Vec::new(),
+    pub fn new(Cast { scenario, .. }: &Cast, rig: &Rig) -> Self {
+        let (epoch_s, mut agenda) = (scenario.size.epoch_s, Vec::new());
+        for (place, event) in scenario.events.iter().enumerate().filter(|it| is_hands_on(it.1)) {
+            let (starts, undone) = (event.starts(epoch_s), event.undone(epoch_s));
+            agenda.extend([(starts, Step::Begin, place), (undone, Step::Undo, place)]);
+            agenda.extend(match event.kind {
+                Happening::RollbackDisk { back_epochs } if starts > back_epochs => {
+                    Some((starts - back_epochs, Step::BackUp, place))
+                }
+                Happening::PowerLoss { .. } => {
+                    Some((undone + Happening::BOOT_CLOCK_S / epoch_s, Step::LearnTheTime, place))
+                }
+                _ => None,
+            });
         }
+        agenda.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
+        let machines = vec![Machine::default(); rig.endpoints.len()];
+        let (victims, rejoins) = Default::default();
+        Self { agenda: agenda.into(), victims, machines, rejoins, began: system_time() }
     }
 
-    /// Does what has fallen due. It fails if a validator has died by itself.
+    /// Does what has fallen due. It fails if a validator has died by itself, for no good reason.
     pub async fn act(
         &mut self,
         cast: &Cast,
         weather: &Weather,
         rig: &mut Rig,
     ) -> anyhow::Result<()> {
-        let (now, epoch_s) = (weather.now(), cast.scenario.size.epoch_s);
-        for (place, hit) in std::mem::take(&mut self.pending) {
-            let event = &cast.scenario.events[place];
-            match hit {
-                None if now >= event.starts(epoch_s) => {
-                    let victims = victims(cast, rig, place).await;
-                    for &victim in &victims {
-                        eprintln!("{now:6.2}  {:?}: validator {victim}", event.kind);
-                        match event.kind {
-                            Happening::Pause => rig.freeze(victim, true),
-                            Happening::WipeDisk => rig.wipe(victim)?,
-                            _ => rig.kill(victim),
-                        }
-                    }
-                    self.pending.push((place, Some(victims)));
-                }
-                Some(victims) if event.ends(epoch_s).is_none_or(|ends| now >= ends) => {
-                    for victim in victims {
-                        rig.freeze(victim, false);
-                        rig.start(victim, &self.paths[victim])?;
-                        self.rejoining.push((victim, now));
-                    }
-                }
-                _ => self.pending.push((place, hit)),
-            }
-        }
-        for (victim, since) in std::mem::take(&mut self.rejoining) {
-            match rig.status(victim).await {
-                Some(status) if status.caught_up => self.rejoins.push(weather.now() - since),
-                _ => self.rejoining.push((victim, since)),
+        let now = weather.now();
+        while let Some((_, step, place)) = self.agenda.pop_front_if(|it| it.0 <= now) {
+            match step {
+                Step::BackUp => self.back_up(rig, place)?,
+                Step::Begin => self.strike(cast, rig, place, now).await?,
+                Step::Undo | Step::LearnTheTime => self.undo(cast, rig, (step, place), now)?,
             }
         }
         self.shape(weather, rig);
-        rig.check()
+        for (place, machine) in self.machines.iter_mut().enumerate() {
+            if machine.fillings > 0 {
+                machine.excused_until = now + 2.0 / cast.scenario.size.epoch_s;
+                rig.on_disk(place, |disk| disk.fill())?;
+            }
+            if let Some(last_words) = rig.ended(place) {
+                ensure!(now < machine.excused_until, "validator {place} ended {last_words}");
+            }
+            if machine.holds == 0 && !rig.is_running(place) {
+                rig.start(place, &machine.paths)?;
+                rig.freeze(place, machine.freezes > 0);
+            }
+            if let Some(since) = machine.rejoining
+                && rig.status_within(place, 10 * TICK).await.is_some_and(|it| it.caught_up)
+            {
+                machine.rejoining = None;
+                self.rejoins.push(weather.now() - since);
+            }
+        }
+        Ok(())
+    }
+
+    /// The longest that a validator took to answer again. One that never did has taken until now.
+    pub fn longest_rejoin(&self, now: f64) -> Option<f64> {
+        let waiting = self.machines.iter().filter_map(|it| Some(now - it.rejoining?));
+        self.rejoins.iter().copied().chain(waiting).reduce(f64::max)
+    }
+
+    /// Who will be leading is not known yet, so everyone's disk is copied.
+    fn back_up(&self, rig: &Rig, event: usize) -> anyhow::Result<()> {
+        for (place, machine) in self.machines.iter().enumerate() {
+            rig.freeze(place, true);
+            let copied = rig.on_disk(place, |disk| disk.back_up(event));
+            rig.freeze(place, machine.freezes > 0);
+            copied?;
+        }
+        Ok(())
+    }
+
+    async fn strike(
+        &mut self,
+        cast: &Cast,
+        rig: &mut Rig,
+        place: usize,
+        now: f64,
+    ) -> anyhow::Result<()> {
+        let (scenario, victims) = (&cast.scenario, victims(cast, rig, place).await);
+        let event = &scenario.events[place];
+        eprintln!("{now:6.2}  {}: validators {victims:?}", event.name);
+        if matches!(event.kind, Happening::PowerLoss { .. }) {
+            // They lose power in the same instant, though their disks are cut one after another.
+            victims.iter().for_each(|&victim| rig.freeze(victim, true));
+        }
+        for &victim in &victims {
+            let machine = &mut self.machines[victim];
+            match event.kind {
+                Happening::Pause => {
+                    machine.freezes += 1;
+                    rig.freeze(victim, true);
+                }
+                Happening::DiskFull => machine.fillings += 1,
+                Happening::SlowDisk { sync_ms } => rig.afflict(victim, |it| it.sync_ms += sync_ms),
+                Happening::ClockStep { step_epochs } => rig
+                    .afflict(victim, |it| it.clock_ahead_s += step_epochs * scenario.size.epoch_s),
+                _ => {
+                    machine.holds += 1;
+                    rig.kill(victim);
+                }
+            }
+            rig.on_disk(victim, |disk| match event.kind {
+                Happening::PowerLoss { .. } => disk.power_off().and_then(|()| disk.power_on()),
+                Happening::RollbackDisk { .. } => disk.restore(place),
+                Happening::WipeDisk => disk.wipe(),
+                Happening::CorruptDisk { blocks } => {
+                    machine.excused_until = event.undone(scenario.size.epoch_s) + 1.0;
+                    let luck = &mut scenario.dice.stream(&format!("rot of {victim}"), place);
+                    disk.corrupt(blocks.unwrap_or(1), luck)
+                }
+                _ => Ok(()),
+            })?;
+        }
+        self.victims.insert(place, victims);
+        Ok(())
+    }
+
+    fn undo(
+        &mut self,
+        Cast { scenario, .. }: &Cast,
+        rig: &mut Rig,
+        (step, place): (Step, usize),
+        now: f64,
+    ) -> anyhow::Result<()> {
+        let kind = &scenario.events[place].kind;
+        let wrong_s = kind.boot_clock_error_s(self.began);
+        for &victim in &self.victims[&place] {
+            let machine = &mut self.machines[victim];
+            match *kind {
+                _ if step == Step::LearnTheTime => {
+                    rig.afflict(victim, |it| it.clock_ahead_s -= wrong_s)
+                }
+                Happening::SlowDisk { sync_ms } => rig.afflict(victim, |it| it.sync_ms -= sync_ms),
+                Happening::ClockStep { step_epochs } => rig
+                    .afflict(victim, |it| it.clock_ahead_s -= step_epochs * scenario.size.epoch_s),
+                Happening::Pause => {
+                    machine.freezes -= 1;
+                    rig.freeze(victim, machine.freezes > 0);
+                }
+                Happening::DiskFull => {
+                    machine.fillings -= 1;
+                    rig.on_disk(victim, |disk| disk.free())?;
+                }
+                _ => {
+                    machine.holds -= 1;
+                    rig.afflict(victim, |it| it.clock_ahead_s += wrong_s);
+                }
+            }
+            if step == Step::Undo && kind.interrupts() {
+                machine.rejoining.get_or_insert(now);
+            }
+        }
+        Ok(())
     }
 
     fn shape(&mut self, weather: &Weather, rig: &mut Rig) {
-        for (place, known) in self.paths.iter_mut().enumerate() {
+        for (place, machine) in self.machines.iter_mut().enumerate() {
             let path = |(to, endpoint): (usize, &Endpoint)| {
                 let from = Member::Validator(place);
                 let open = weather.carries(from, Member::Validator(to), weather.now());
                 (endpoint.id, open.then(|| weather.distance(from, to) / 2))
             };
             let paths = Paths(rig.endpoints.iter().enumerate().map(path).collect());
-            if paths != *known {
+            if paths != machine.paths {
                 rig.shape(place, &paths);
-                *known = paths;
+                machine.paths = paths;
             }
         }
     }
@@ -141,12 +284,14 @@ impl Faults {
 /// Hosts could not agree on who leads at some moment, since that changes with every block. So there
 /// the leader is the validator that the scenario's dice pick, whose turn is at most a second away.
 async fn victims(Cast { scenario, all, .. }: &Cast, rig: &Rig, event: usize) -> Vec<usize> {
+    let mut victims: Vec<_> =
+        all.victims(scenario, event).into_iter().map(weather::index).collect();
     if rig.local
         && scenario.events[event].target == Some(Target::Leader)
-        && let Some(leader) = rig.status(0).await.and_then(|status| status.leader)
-        && let Some(place) = rig.endpoints.iter().position(|it| it.id == leader)
+        && let Some(leader) = rig.leader().await
+        && !victims.contains(&leader)
     {
-        return vec![place];
+        victims[0] = leader;
     }
-    all.victims(scenario, event).into_iter().map(weather::index).collect()
+    victims
 }

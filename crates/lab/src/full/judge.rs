@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use tollgate_protocol::{Epoch, EpochSummary, Payout};
+use tollgate_protocol::{Epoch, EpochSummary, Payout, Timestamp};
 
-use super::world::World;
+use super::identity::Identity;
+use super::world::{Cast, World};
 use crate::attack;
 use crate::measures::{Histories, RelayEpoch, RelayHistory, quantile, ratio};
+use crate::outages::{Healing, Outages};
 use crate::population::Member;
 use crate::report::{Measures, Report};
 use crate::usage::Usage;
@@ -92,10 +94,7 @@ impl Judge {
         measures.set("channels_opened", tally.opened.get() as f64);
         measures.set("new_user_first_byte_p95_s", self.first_byte_p95_s());
 
-        let healed = self.world.weather.partitions().map(|(_, until)| until);
-        let catch_up =
-            |healed: f64| Some(self.epochs.iter().find(|it| it.at > healed)?.at - healed);
-        measures.set("catch_up_epochs", healed.filter_map(catch_up).reduce(f64::max));
+        measures.set("catch_up_epochs", self.catch_up_epochs());
 
         let late = ratio(tally.late_wakings.get() as f64, tally.wakings.get() as f64);
         measures.set("generator_late_share", late);
@@ -117,6 +116,33 @@ impl Judge {
         let last = self.footprints.len().min(self.world.cast.scenario.epochs as usize) - 1;
         let earlier = last.checked_sub(4).and_then(|epoch| self.footprints[epoch]);
         measures.set("footprint_growth", earlier.and_then(|it| ratio(self.footprints[last]?, it)));
+    }
+
+    /// A relay whose backlog was never covered has waited until the end.
+    fn catch_up_epochs(&self) -> Option<f64> {
+        let (world, Cast { scenario, all, .. }) = (&*self.world, &self.world.cast);
+        let (outages, now, clock) = (Outages::of(scenario, all), world.now(), world.recorder.now());
+        let at =
+            |time: Timestamp| now + (time.0 as f64 - clock.0 as f64) / 1e3 / scenario.size.epoch_s;
+        let identities = world.identities.read();
+        let slowest = |healing: Healing| {
+            let edge =
+                |it: &EpochSummary| if healing.had_blocked { it.start_ms } else { it.end_ms };
+            let summaries = self.epochs.iter().map(|it| &it.summary);
+            let backlog: Vec<_> = summaries.take_while(|it| at(edge(it)) <= healing.at).collect();
+            let catch_up = |identity: &Arc<Identity>| {
+                let covered = identity.covered_at(backlog.last()?.epoch)?;
+                let waited = at(covered.unwrap_or(clock)) - healing.at;
+                Some(outages.catch_up(identity.index, &healing, waited))
+            };
+            let counts = |it: &&Arc<Identity>| {
+                let relay = &all.relays[it.index];
+                let left = relay.departure.is_some_and(|it| it.at < healing.at + 2.0);
+                relay.traits.honest() && !left && world.relays[it.index].is_running(world)
+            };
+            healing.slowest(identities.values().filter(counts).filter_map(catch_up))
+        };
+        outages.healings().filter_map(slowest).reduce(f64::max)
     }
 
     /// One who never got a byte has waited until the end.
@@ -164,7 +190,8 @@ impl Judge {
                 let covered = identity.covered_at(Epoch(epoch as u64));
                 let until = covered.map(|at| at.unwrap_or_else(|| world.recorder.now()));
                 let it = &mut history.epochs[epoch];
-                let wait_s = until.map(|until| until.ms_since(settled.summary.end_ms) as f64 / 1e3);
+                let ended = Timestamp(settled.summary.end_ms.0 - world.cast.all.lead_ms());
+                let wait_s = until.map(|until| until.ms_since(ended) as f64 / 1e3);
                 it.payout_wait_s = wait_s.filter(|_| it.up && connected);
             }
         }

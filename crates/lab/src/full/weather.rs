@@ -56,9 +56,7 @@ impl Weather {
             let effect = match &event.kind {
                 Happening::Join if !on_validators => continue,
                 Happening::AuditFromScratch => continue,
-                Happening::Kill | Happening::Pause | Happening::WipeDisk if on_validators => {
-                    continue;
-                }
+                _ if super::faults::is_hands_on(event) => continue,
                 Happening::Kill | Happening::Pause => {
                     until = event.ends(epoch_s).unwrap_or(from);
                     Effect::Down { who: who(), stagger: 0.0 }

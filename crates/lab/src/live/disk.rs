@@ -94,7 +94,16 @@ impl Disk {
 
     /// Gives the space back.
     pub fn free(&self) -> anyhow::Result<()> {
-        Ok(fs::remove_file(self.ballast())?)
+        match fs::remove_file(self.ballast()) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Removes every copy of the data. A file system's room is free once it is no longer mounted.
+    pub fn discard(&self) {
+        let _ = fs::remove_file(self.image());
+        let _ = fs::remove_dir_all(&self.home);
     }
 
     /// Keeps a copy of the data under a name. The member should be frozen meanwhile.

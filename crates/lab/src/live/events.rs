@@ -3,7 +3,7 @@
 //! Every host runs every event, on a thread of its own, and works out the same victims. It changes
 //! its own internet for all of them, and lays hands on those whose machines it has.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,11 +17,9 @@ use super::net::{Cause, Cut};
 use super::quirks::true_time;
 use super::user::Device;
 use super::{Note, Stage, disk};
+use crate::outages::deal;
 use crate::population::{Departure, Member, Population};
 use crate::scenario::{Event, Happening, Party, Scenario, Target};
-
-/// How long a machine that has lost its clock takes to hear of the right time.
-const BOOT_CLOCK_S: f64 = 30.0;
 
 /// The founding users stand for people who have long been there, so their start is no test.
 const FOUNDERS_A_SECOND: f64 = 100.0;
@@ -71,10 +69,7 @@ pub fn at_risk(scenario: &Scenario, all: &Population, place: usize) -> Vec<Membe
 
 /// The members that need a file system of their own.
 pub fn fragile(scenario: &Scenario, all: &Population) -> HashSet<Member> {
-    let harsh = |(_, event): &(usize, &Event)| {
-        matches!(event.kind, Happening::PowerLoss { .. } | Happening::DiskFull)
-    };
-    let events = scenario.events.iter().enumerate().filter(harsh);
+    let events = scenario.events.iter().enumerate().filter(|it| it.1.kind.needs_a_file_system());
     events.flat_map(|(place, _)| at_risk(scenario, all, place)).collect()
 }
 
@@ -118,7 +113,7 @@ impl Act<'_> {
         match &event.kind {
             Happening::Kill => self.while_down(victims, |_| Ok(())),
             Happening::Pause => self.toggle(victims, |machine, on| machine.freeze(on)),
-            Happening::PowerLoss { boot_clock } => self.power_loss(victims, boot_clock.as_ref()),
+            Happening::PowerLoss { .. } => self.power_loss(victims),
             Happening::SlowDisk { sync_ms } => self.toggle(victims, |machine, on| {
                 machine.change(|it| it.condition.sync_ms += if on { *sync_ms } else { -sync_ms });
             }),
@@ -230,11 +225,7 @@ impl Act<'_> {
         self.each(victims, |machine| machine.restart(self.stage))
     }
 
-    fn power_loss(
-        &self,
-        victims: &[Member],
-        boot_clock: Option<&toml::Value>,
-    ) -> anyhow::Result<()> {
+    fn power_loss(&self, victims: &[Member]) -> anyhow::Result<()> {
         let (stage, cause) = (self.stage, Cause::Event(self.place));
         // A machine without power says no goodbyes, and its node never learns that its disk is gone.
         stage.net.internet.cut(cause, Some(Cut::Offline(victims.iter().copied().collect())));
@@ -247,11 +238,12 @@ impl Act<'_> {
             machine.disk.power_on()
         })?;
         self.until_undone()?;
-        let wrong_s = boot_clock.map_or(0.0, boot_clock_error_s);
+        let wrong_s = self.event.kind.boot_clock_error_s(true_time());
         machines().for_each(|machine| machine.change(|it| it.condition.clock_ahead_s += wrong_s));
         stage.net.internet.cut(cause, None);
         self.each(victims, |machine| machine.restart(stage))?;
-        stage.reach(stage.timetable().now() + BOOT_CLOCK_S / stage.timetable().epoch_s)?;
+        stage
+            .reach(stage.timetable().now() + Happening::BOOT_CLOCK_S / stage.timetable().epoch_s)?;
         machines().for_each(|machine| machine.change(|it| it.condition.clock_ahead_s -= wrong_s));
         Ok(())
     }
@@ -301,7 +293,11 @@ impl Act<'_> {
         flap_s: Option<f64>,
     ) -> anyhow::Result<()> {
         let (stage, timetable) = (self.stage, self.stage.timetable());
-        let cut = Cut::Partition { sides: self.deal(sides)?, one_way };
+        let names_leader = sides.iter().flatten().any(|it| *it == Party::Target(Target::Leader));
+        let leader = names_leader.then(|| stage.leader(&format!("sides {}", self.place)));
+        let (scenario, all) = (&stage.cast.scenario, &stage.cast.all);
+        let sides = deal(scenario, all, self.place, sides, leader.transpose()?);
+        let cut = Cut::Partition { sides, one_way };
         let ends = self.event.undone(timetable.epoch_s);
         let step = flap_s.map_or(f64::MAX, |flap_s| flap_s.max(0.01) / timetable.epoch_s);
         let (mut now, mut apart) = (self.event.starts(timetable.epoch_s), true);
@@ -313,40 +309,6 @@ impl Act<'_> {
         stage.net.internet.cut(Cause::Event(self.place), None);
         stage.say("the partition heals".to_owned());
         Ok(())
-    }
-
-    /// Who is on which side. A target says more than a region, and a region more than `rest`.
-    fn deal(&self, sides: &[Vec<Party>]) -> anyhow::Result<HashMap<Member, usize>> {
-        let (scenario, all) = (&self.stage.cast.scenario, &self.stage.cast.all);
-        let parties = sides.iter().enumerate();
-        let mut parties: Vec<_> =
-            parties.flat_map(|(side, it)| it.iter().map(move |it| (side, it))).collect();
-        parties.sort_by_key(|(_, party)| match party {
-            Party::Target(_) => 0,
-            Party::Region(name) => 1 + u8::from(name == Party::REST),
-        });
-        let mut dealt = HashMap::new();
-        for (side, party) in parties {
-            let members = match party {
-                Party::Target(Target::Leader) => {
-                    vec![self.stage.leader(&format!("sides {}", self.place))?]
-                }
-                Party::Target(target) => {
-                    let mut pool = all.choose(scenario, self.place, *target, Some(1.0));
-                    let count = crate::population::headcount(*target, self.event.share, pool.len());
-                    pool.retain(|member| !dealt.contains_key(member));
-                    pool.into_iter().take(count).collect()
-                }
-                Party::Region(name) => {
-                    let region = scenario.network.regions.iter().position(|it| it == name);
-                    all.members()
-                        .filter(|&it| region.is_none_or(|at| all.traits(it).region == at))
-                        .collect()
-                }
-            };
-            members.into_iter().for_each(|member| _ = dealt.entry(member).or_insert(side));
-        }
-        Ok(dealt)
     }
 
     fn disconnect(&self, victims: &[Member], return_within_s: Option<f64>) -> anyhow::Result<()> {
@@ -367,16 +329,6 @@ impl Act<'_> {
         }
         stage.net.internet.cut(cause, None);
         Ok(())
-    }
-}
-
-/// A number is seconds ahead. Anything else is a dead battery, which puts the clock back to 1970.
-fn boot_clock_error_s(boot_clock: &toml::Value) -> f64 {
-    match boot_clock {
-        toml::Value::Boolean(false) => 0.0,
-        toml::Value::Integer(seconds) if *seconds != 0 => *seconds as f64,
-        toml::Value::Float(seconds) if *seconds != 0.0 => *seconds,
-        _ => 60.0 - (true_time().0 / 1_000) as f64,
     }
 }
 

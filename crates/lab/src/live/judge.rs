@@ -11,6 +11,7 @@ use super::host::Seen;
 use super::{Cast, Note};
 use crate::attack::{self, Deed, Posture, Sight};
 use crate::measures::{self, Histories, RelayEpoch, RelayHistory, quantile, ratio};
+use crate::outages::Outages;
 use crate::population::Member;
 use crate::report::Report;
 use crate::scenario::{Form, Happening};
@@ -276,14 +277,8 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// The ledger keeps the time of its fastest validator, so an epoch truly ends that much sooner.
-    fn lead_ms(&self) -> u64 {
-        let clocks = self.cast.all.validators.iter().map(|validator| validator.clock_error_s);
-        (clocks.fold(0.0, f64::max) * 1e3).ceil() as u64
-    }
-
     fn apply_waits(&self, histories: &mut Histories) {
-        let lead_ms = self.lead_ms();
+        let lead_ms = self.cast.all.lead_ms();
         let relays = self.cast.relays_by_id();
         for settled in &self.seen.settled {
             let (summary, epoch) = (&settled.summary, self.epoch_of(settled.summary.end_ms));
@@ -344,39 +339,25 @@ impl<'a> Judge<'a> {
     fn recoveries(&self, histories: &Histories, report: &mut Report) {
         let (Cast { scenario, all, .. }, timetable) = (self.cast, self.seen.timetable);
         let epoch_s = scenario.size.epoch_s;
-        let mut catch_ups = Vec::new();
-        for (place, event) in scenario.events.iter().enumerate() {
-            let validators = all
-                .victims(scenario, place)
-                .iter()
-                .filter(|it| matches!(it, Member::Validator(_)))
-                .count();
-            let halts = event.kind.interrupts() && 3 * validators >= scenario.size.settlement_nodes;
-            let healed = event.undone(epoch_s) + event.kind.linger_s() / epoch_s;
-            let hurts = event.kind.interrupts() || event.kind.cuts_settlement();
-            if !hurts || healed > scenario.epochs as f64 {
-                continue;
-            }
+        let (outages, mut catch_ups) = (Outages::of(scenario, all), Vec::new());
+        for healing in outages.healings() {
             let there = |index: usize| {
-                let next = histories[index]
-                    .epochs
-                    .iter()
-                    .skip(healed as usize + 1)
-                    .find(|it| it.score_bps.is_some() || it.up);
-                all.relays[index].present_at(healed) && next.is_some_and(|it| it.up)
+                let mut later = histories[index].epochs.iter().skip(healing.at as usize + 1);
+                let next = later.find(|it| it.score_bps.is_some() || it.up);
+                all.relays[index].present_at(healing.at) && next.is_some_and(|it| it.up)
             };
             let relays =
                 (0..all.relays.len()).filter(|&it| all.relays[it].traits.honest() && there(it));
-            let moment = timetable.moment(healed);
-            // Where settlement went on, only the epochs that had ended can have left a backlog.
+            let moment = timetable.moment(healing.at);
             let ends = self.seen.settled.iter().map(|it| it.summary.end_ms);
             let last_end = ends.take_while(|&end| end <= moment).last().unwrap_or(timetable.zero);
-            let cutoff = if halts || event.kind.cuts_settlement() { moment } else { last_end };
+            let cutoff = if healing.had_blocked { moment } else { last_end };
             let head_start_s = moment.ms_since(cutoff) as f64 / 1e3;
-            let wait_s = |relay| {
-                self.wait_s(relay, Epoch(0), Timestamp(cutoff.0 - self.lead_ms())) - head_start_s
+            let catch_up = |relay| {
+                let wait_s = self.wait_s(relay, Epoch(0), Timestamp(cutoff.0 - all.lead_ms()));
+                outages.catch_up(relay, &healing, (wait_s - head_start_s) / epoch_s)
             };
-            catch_ups.extend(relays.map(|relay| wait_s(relay).max(0.0) / epoch_s));
+            catch_ups.extend(healing.slowest(relays.map(catch_up)));
         }
         report.measures.set("catch_up_epochs", quantile(&catch_ups, 1.0));
 

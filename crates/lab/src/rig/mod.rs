@@ -13,10 +13,12 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use nix::mount::{MsFlags, mount};
+use nix::sched::{CloneFlags, unshare};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde::de::DeserializeOwned;
@@ -30,9 +32,12 @@ use tollgate_protocol::{
 
 pub use self::liar::Lies;
 pub use self::lines::{Lines, Reach, persist};
+use self::node::News;
 pub use self::node::serve;
 pub use self::wan::Paths;
 use crate::attack::Deed;
+use crate::live::disk::Disk;
+use crate::live::quirks::Condition;
 use crate::usage::Usage;
 
 /// Where the validators run.
@@ -79,6 +84,8 @@ pub struct Rig {
     served: Option<usize>,
     folder: PathBuf,
     processes: Vec<Option<Child>>,
+    disks: Vec<Disk>,
+    conditions: Vec<Condition>,
 }
 
 /// What a validator says of itself.
@@ -164,7 +171,10 @@ impl Rig {
         }
         let (local, processes) =
             (placement.validators_at.is_empty(), founders.iter().map(|_| None).collect());
+        let disks = (0..founders.len()).map(|place| Disk::new(node::home(&folder, place), None));
         Ok(Self {
+            disks: disks.collect::<Result<_, _>>()?,
+            conditions: vec![Condition::default(); founders.len()],
             network: Network::new(file.genesis)?,
             endpoints,
             local,
@@ -182,13 +192,13 @@ impl Rig {
 
     /// Starts a validator, unless it is running or on another host.
     pub fn start(&mut self, place: usize, paths: &Paths) -> anyhow::Result<()> {
-        if (self.local || self.served == Some(place)) && self.processes[place].is_none() {
+        if self.is_here(place) && !self.is_running(place) {
             let log = File::options().create(true).append(true).open(self.log(place))?;
-            // By this name it is still the same program if someone has rebuilt the file meanwhile.
-            let mut command = Command::new("/proc/self/exe");
+            let mut command = crate::child::node();
             command.arg("rig-validator").arg(&self.folder).arg(place.to_string());
             let process = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).spawn();
             self.processes[place] = Some(process.context("cannot start a validator")?);
+            self.afflict(place, |_| ());
             self.shape(place, paths);
         }
         Ok(())
@@ -206,10 +216,7 @@ impl Rig {
 
     /// Changes what becomes of a validator's messages to the others.
     pub fn shape(&mut self, place: usize, paths: &Paths) {
-        if let Some(input) = self.processes[place].as_mut().and_then(|it| it.stdin.as_mut()) {
-            // One that has died is found out by `check`.
-            let _ = writeln!(input, "{}", json(paths));
-        }
+        self.tell(place, &News::Paths(paths.clone()));
     }
 
     /// Kills a validator, as a crash would.
@@ -227,24 +234,53 @@ impl Rig {
         }
     }
 
-    /// Kills a validator, and deletes its data.
-    pub fn wipe(&mut self, place: usize) -> anyhow::Result<()> {
-        self.kill(place);
-        let data = node::data(&self.folder, place);
-        if data.exists() {
-            fs::remove_dir_all(data)?;
+    /// Changes a validator's clock or the speed of its disk, now and for later starts.
+    pub fn afflict(&mut self, place: usize, change: impl FnOnce(&mut Condition)) {
+        change(&mut self.conditions[place]);
+        self.tell(place, &News::Condition(self.conditions[place]));
+    }
+
+    /// Gives each validator here a file system of its own, which can lose power or fill up. Only the
+    /// calling thread and the processes that it starts see them, and they go when those have.
+    pub fn make_fragile(&mut self) -> anyhow::Result<()> {
+        const NONE: Option<&str> = None;
+        unshare(CloneFlags::CLONE_NEWNS).context("power_loss and disk_full need root")?;
+        mount(NONE, "/", NONE, MsFlags::MS_REC | MsFlags::MS_PRIVATE, NONE)?;
+        for place in 0..self.disks.len() {
+            if self.is_here(place) {
+                self.disks[place] = Disk::new(node::home(&self.folder, place), Some(64 << 30))?;
+            }
         }
         Ok(())
+    }
+
+    /// Does something to a validator's disk, unless that is on another host.
+    pub fn on_disk(
+        &self,
+        place: usize,
+        act: impl FnOnce(&Disk) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        if self.is_here(place) { act(&self.disks[place]) } else { Ok(()) }
+    }
+
+    /// Whether a validator was started here, and is not known to have ended.
+    pub fn is_running(&self, place: usize) -> bool {
+        self.processes[place].is_some()
+    }
+
+    /// How a validator ended, if it has stopped by itself. It can then be started again.
+    pub fn ended(&mut self, place: usize) -> Option<String> {
+        let status = self.processes[place].as_mut()?.try_wait().ok()??;
+        self.processes[place] = None;
+        let log = fs::read_to_string(self.log(place)).unwrap_or_default();
+        Some(format!("({status}): {}", log.lines().last().unwrap_or("")))
     }
 
     /// Fails if a validator has stopped by itself.
     pub fn check(&mut self) -> anyhow::Result<()> {
         for place in 0..self.processes.len() {
-            if let Some(status) =
-                self.processes[place].as_mut().and_then(|it| it.try_wait().ok()?)
-            {
-                let log = fs::read_to_string(self.log(place)).unwrap_or_default();
-                bail!("validator {place} ended ({status}): {}", log.lines().last().unwrap_or(""));
+            if let Some(last_words) = self.ended(place) {
+                bail!("validator {place} ended {last_words}");
             }
         }
         Ok(())
@@ -269,6 +305,22 @@ impl Rig {
         self.get(place, "/v1/status").await
     }
 
+    /// The same, if it answers in this time.
+    pub async fn status_within(&self, place: usize, time: Duration) -> Option<Status> {
+        tokio::time::timeout(time, self.status(place)).await.ok()?
+    }
+
+    /// The place of the validator that is leading, by the first one to say.
+    pub async fn leader(&self) -> Option<usize> {
+        let ask = |place| {
+            Box::pin(async move {
+                let leader = self.status(place).await.filter(|it| it.caught_up).ok_or(())?.leader;
+                self.endpoints.iter().position(|it| Some(it.id) == leader).ok_or(())
+            })
+        };
+        Some(futures::future::select_ok((0..self.endpoints.len()).map(ask)).await.ok()?.0)
+    }
+
     /// What each validator that is running has used.
     pub async fn usage(&self) -> Vec<Option<Usage>> {
         let each = self.processes.iter().enumerate().map(async |(place, process)| match process {
@@ -282,6 +334,17 @@ impl Rig {
         serde_json::from_slice(&lines::get(&self.endpoints[place].api, path).await?).ok()
     }
 
+    fn is_here(&self, place: usize) -> bool {
+        self.local || self.served == Some(place)
+    }
+
+    fn tell(&mut self, place: usize, news: &News) {
+        if let Some(input) = self.processes[place].as_mut().and_then(|it| it.stdin.as_mut()) {
+            // One that has died is found out by `check`.
+            let _ = writeln!(input, "{}", json(news));
+        }
+    }
+
     fn log(&self, place: usize) -> PathBuf {
         self.folder.join(format!("validator-{place}.log"))
     }
@@ -291,7 +354,8 @@ impl Drop for Rig {
     /// Only the logs and the network file stay: the rest runs to gigabytes.
     fn drop(&mut self) {
         for place in 0..self.processes.len() {
-            let _ = self.wipe(place);
+            self.kill(place);
+            self.disks[place].discard();
         }
         let _ = fs::remove_file(self.folder.join(Self::GENESIS));
     }

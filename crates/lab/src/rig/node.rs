@@ -11,14 +11,23 @@ use tollgate_node::files;
 use tollgate_validator::{Config, Hooks};
 
 use super::wan::Wan;
-use super::{Lies, Rig};
+use super::{Lies, Paths, Rig};
+use crate::live::disk::Disk;
+use crate::live::quirks::{self, Condition};
 use crate::usage::Usage;
 
 /// Where a validator on another host says what it has used.
 pub(super) const USAGE: &str = "/lab/usage";
 
-/// Runs a validator of the rig in this folder. One that is `attended` reads its
-/// [`Paths`](super::Paths) from its input, a line of JSON each, and ends with that input.
+/// What the rig tells a validator's process.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(super) enum News {
+    Paths(Paths),
+    Condition(Condition),
+}
+
+/// Runs a validator of the rig in this folder. One that is `attended` reads news of its
+/// paths and its condition from its input, a line of JSON each, and ends with that input.
 pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> {
     tollgate_node::process::stop_on_panic();
     let (network, endpoints) = tollgate_node::config::load_network(&folder.join(Rig::NETWORK))?;
@@ -32,7 +41,7 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
         network: folder.join(Rig::NETWORK),
         founding: folder.join(Rig::FOUNDING),
         key: identity(folder, place),
-        data: data(folder, place),
+        data: Disk::data_under(&home(folder, place)),
         genesis_snapshot: Some(folder.join(Rig::GENESIS)),
         ..Config::new(folder, listen(&endpoint.peers)?, listen(&endpoint.api)?)
     };
@@ -40,12 +49,16 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
     let wan = Arc::new(Wan::new(runtime.handle().clone()));
     if attended {
         let wan = wan.clone();
-        std::thread::spawn(move || {
-            let lines = std::io::stdin().lines().map_while(Result::ok);
-            let paths = lines.filter_map(|line| serde_json::from_str(&line).ok());
-            paths.for_each(|paths| *wan.paths.write() = paths);
-            std::process::exit(0)
-        });
+        let hear = move || match std::io::stdin().lines().next() {
+            Some(Ok(line)) => match serde_json::from_str(&line).expect("the rig wrote it") {
+                News::Paths(paths) => *wan.paths.write() = paths,
+                News::Condition(condition) => quirks::PROCESS.set(condition),
+            },
+            _ => std::process::exit(0),
+        };
+        // The first news is of its clock, which the validator must never see right.
+        hear();
+        std::thread::spawn(move || std::iter::repeat_with(hear).for_each(drop));
     }
     let usage = get(async || Json(Usage::of(std::process::id())));
     let api = Box::new(|routes: Router| routes.route(USAGE, usage));
@@ -72,6 +85,6 @@ pub(super) fn lies(folder: &Path, place: usize) -> PathBuf {
     folder.join(format!("validator-{place}.lies"))
 }
 
-pub(super) fn data(folder: &Path, place: usize) -> PathBuf {
+pub(super) fn home(folder: &Path, place: usize) -> PathBuf {
     folder.join(format!("validator-{place}"))
 }

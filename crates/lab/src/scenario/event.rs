@@ -1,6 +1,7 @@
 //! Things that happen to the world.
 
 use serde::Deserialize;
+use tollgate_protocol::Timestamp;
 
 use super::{Party, Target};
 
@@ -73,6 +74,26 @@ pub enum Happening {
 }
 
 impl Happening {
+    /// How long a machine that has lost its clock takes to hear of the right time.
+    pub const BOOT_CLOCK_S: f64 = 30.0;
+
+    /// How far ahead its victims' clocks are for that long. In `boot_clock` a number is seconds, and
+    /// anything else a dead battery, which puts the clock back from `now` to 1970.
+    pub fn boot_clock_error_s(&self, now: Timestamp) -> f64 {
+        let Self::PowerLoss { boot_clock: Some(boot_clock) } = self else { return 0.0 };
+        match *boot_clock {
+            toml::Value::Boolean(false) => 0.0,
+            toml::Value::Integer(seconds) if seconds != 0 => seconds as f64,
+            toml::Value::Float(seconds) if seconds != 0.0 => seconds,
+            _ => 60.0 - (now.0 / 1_000) as f64,
+        }
+    }
+
+    /// Whether it can only be done to a file system of the victim's own.
+    pub fn needs_a_file_system(&self) -> bool {
+        matches!(self, Self::PowerLoss { .. } | Self::DiskFull)
+    }
+
     /// Whether, without `for_epochs`, it goes on for good. Otherwise it is over at once.
     pub fn lasts(&self) -> bool {
         use Happening::*;

@@ -1,0 +1,205 @@
+//! When a scenario keeps relays from a quorum, and so what `catch_up_epochs` is counted from.
+//!
+//! Every fault that stops nodes or cuts links has a healing. A relay has caught up once it holds a
+//! payout that covers its backlog: all that it had been given by the healing if the fault was in
+//! the way of settlement, and otherwise all of the epochs that had ended by then. Faults overlap,
+//! so time in which *another* one still keeps that relay from a quorum is not counted. That fault's
+//! own healing answers for it.
+
+use std::collections::{HashMap, HashSet};
+
+use crate::population::{Member, Population, headcount};
+use crate::scenario::{Event, Happening, Party, Scenario, Target};
+
+/// A scenario's faults, as they bear on settlement. Times are in epochs.
+pub struct Outages<'a> {
+    scenario: &'a Scenario,
+    faults: Vec<Fault<'a>>,
+}
+
+/// The end of one fault.
+pub struct Healing<'a> {
+    /// The fault.
+    pub event: &'a Event,
+    /// When its last victim is back.
+    pub at: f64,
+    /// Whether it had kept receipts from being saved, so that all given by now are backlog.
+    pub had_blocked: bool,
+}
+
+struct Fault<'a> {
+    event: &'a Event,
+    from: f64,
+    until: f64,
+    effect: Effect,
+}
+
+enum Effect {
+    Down(HashSet<Member>),
+    Unsettled(HashSet<Member>),
+    Parted(HashMap<Member, usize>),
+}
+
+impl<'a> Outages<'a> {
+    /// Works them out beforehand. Any validator stands in for the leader.
+    pub fn of(scenario: &'a Scenario, all: &Population) -> Self {
+        let epoch_s = scenario.size.epoch_s;
+        let settles = |it: &Member| matches!(it, Member::Validator(_) | Member::Relay(_));
+        let fault = |(place, event): (usize, &'a Event)| {
+            let victims = || all.victims(scenario, place).into_iter().filter(settles).collect();
+            let effect = match &event.kind {
+                Happening::Partition { sides, .. } => {
+                    let mut sides = deal(scenario, all, place, sides, None);
+                    sides.retain(|member, _| settles(member));
+                    Effect::Parted(sides)
+                }
+                Happening::DisconnectFromSettlement => Effect::Unsettled(victims()),
+                kind if kind.interrupts() => Effect::Down(victims()),
+                _ => return None,
+            };
+            let until = event.undone(epoch_s) + event.kind.linger_s() / epoch_s;
+            Some(Fault { event, from: event.starts(epoch_s), until, effect })
+        };
+        Self { scenario, faults: scenario.events.iter().enumerate().filter_map(fault).collect() }
+    }
+
+    /// Those that come before the quiet epoch is over.
+    pub fn healings(&self) -> impl Iterator<Item = Healing<'a>> {
+        let in_time = |it: &&Fault| it.until < self.scenario.epochs as f64 + 1.0;
+        self.faults.iter().filter(in_time).map(|&Fault { event, until, .. }| {
+            let halted = self.with_a_quorum(&self.in_force(until)).is_empty();
+            Healing { event, at: until, had_blocked: halted || event.kind.cuts_settlement() }
+        })
+    }
+
+    /// How long a relay took to catch up, if it held the payout that much after a healing.
+    pub fn catch_up(&self, relay: usize, healing: &Healing, waited: f64) -> f64 {
+        let paid = healing.at + waited.max(0.0);
+        let edges = self.faults.iter().flat_map(|it| [it.from, it.until]);
+        let mut edges: Vec<_> = edges.map(|edge| edge.clamp(healing.at, paid)).collect();
+        edges.extend([healing.at, paid]);
+        edges.sort_by(f64::total_cmp);
+        edges.dedup();
+        let counts = |span: &&[f64]| self.can_settle(relay, span[0].midpoint(span[1]));
+        edges.windows(2).filter(counts).map(|span| span[1] - span[0]).sum()
+    }
+
+    fn can_settle(&self, relay: usize, at: f64) -> bool {
+        let faults = self.in_force(at);
+        self.with_a_quorum(&faults).into_iter().any(|it| linked(&faults, Member::Relay(relay), it))
+    }
+
+    /// The validators that can reach a quorum, themselves included.
+    fn with_a_quorum(&self, faults: &[&Effect]) -> Vec<Member> {
+        let count = self.scenario.size.settlement_nodes;
+        let quorum = count - count.saturating_sub(1) / 3;
+        let all = || (0..count).map(Member::Validator);
+        all().filter(|&one| all().filter(|&it| linked(faults, one, it)).count() >= quorum).collect()
+    }
+
+    fn in_force(&self, at: f64) -> Vec<&Effect> {
+        let holds = |it: &&Fault| (it.from..=it.until).contains(&at);
+        self.faults.iter().filter(holds).map(|it| &it.effect).collect()
+    }
+}
+
+impl Healing<'_> {
+    /// The longest of the relays' catch-ups. It is printed, since the report has only a run's worst.
+    pub fn slowest(&self, catch_ups: impl Iterator<Item = f64>) -> Option<f64> {
+        let (name, at) = (&self.event.name, self.at);
+        let say = |slowest: &f64| eprintln!("{at:6.2}  {name} healed; caught up in {slowest:.2}");
+        catch_ups.reduce(f64::max).inspect(say)
+    }
+}
+
+/// Who is on which side of the partition in this place. A target says more than a region, and a
+/// region more than `rest`. Where the leader is not known, the dice pick a validator.
+pub fn deal(
+    scenario: &Scenario,
+    all: &Population,
+    place: usize,
+    sides: &[Vec<Party>],
+    leader: Option<Member>,
+) -> HashMap<Member, usize> {
+    let parties = sides.iter().enumerate();
+    let mut parties: Vec<_> =
+        parties.flat_map(|(side, it)| it.iter().map(move |it| (side, it))).collect();
+    parties.sort_by_key(|(_, party)| match party {
+        Party::Target(target) => u8::from(*target != Target::Leader),
+        Party::Region(name) => 2 + u8::from(name == Party::REST),
+    });
+    let mut dealt = HashMap::new();
+    for (side, party) in parties {
+        let members = match (party, leader) {
+            (Party::Target(Target::Leader), Some(leader)) => vec![leader],
+            (&Party::Target(target), _) => {
+                let mut pool = all.choose(scenario, place, target, Some(1.0));
+                let share = scenario.events[place].share.filter(|_| target != Target::Leader);
+                let count = headcount(target, share, pool.len());
+                pool.retain(|member| !dealt.contains_key(member));
+                pool.into_iter().take(count).collect()
+            }
+            (Party::Region(name), _) => {
+                let region = scenario.network.regions.iter().position(|it| it == name);
+                let lives_there =
+                    |&it: &Member| region.is_none_or(|at| all.traits(it).region == at);
+                all.members().filter(lives_there).collect()
+            }
+        };
+        members.into_iter().for_each(|member| _ = dealt.entry(member).or_insert(side));
+    }
+    dealt
+}
+
+/// Whether two members can exchange a request and its answer.
+fn linked(faults: &[&Effect], one: Member, other: Member) -> bool {
+    !faults.iter().any(|effect| match effect {
+        Effect::Down(who) => who.contains(&one) || who.contains(&other),
+        Effect::Unsettled(who) => one != other && (who.contains(&one) || who.contains(&other)),
+        Effect::Parted(sides) => {
+            sides.get(&one).zip(sides.get(&other)).is_some_and(|(a, b)| a != b)
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::tests::live;
+
+    /// For each healing, whether it had blocked settlement, and the catch-up in tenths of an epoch
+    /// of the first relay, were it paid at this time.
+    fn catch_ups(events: &[&str], paid: f64) -> Vec<(bool, f64)> {
+        let events: String = events.iter().map(|it| format!("[[events]]\n{it}\n")).collect();
+        let scenario = live(&format!(
+            "settlement_nodes = 4\n[network]\nregions = ['a', 'b']\n{}",
+            events.replace("; ", "\n")
+        ));
+        let outages = Outages::of(&scenario, &Population::of(&scenario));
+        let tenths = |it: &Healing| (10.0 * outages.catch_up(0, it, paid - it.at)).round();
+        outages.healings().map(|it| (it.had_blocked, tenths(&it))).collect()
+    }
+
+    const RESTART: &str = "kind = 'kill'; at = 1.5; target = 'users'";
+
+    #[test]
+    fn a_fault_that_heals_inside_a_partition_is_not_charged_for_the_partition() {
+        let split = "kind = 'partition'; at = 1; for_epochs = 2; sides = ['a', 'b']";
+        assert_eq!(catch_ups(&[split, RESTART], 3.3), [(true, 3.0), (true, 3.0)]);
+    }
+
+    #[test]
+    fn a_partition_that_leaves_a_relay_its_quorum_excuses_nothing() {
+        let split = "kind = 'partition'; at = 1; for_epochs = 2; sides = ['settlement:busiest']";
+        assert_eq!(catch_ups(&[split, RESTART], 3.3), [(true, 3.0), (false, 18.0)]);
+    }
+
+    #[test]
+    fn only_a_halt_leaves_a_backlog_and_a_later_halt_stops_the_count() {
+        let split = "kind = 'partition'; at = 1; for_epochs = 2; sides = ['settlement:busiest']";
+        let half = "kind = 'pause'; at = 4; for_epochs = 1; target = 'settlement:all'; share = 0.5";
+        let one = "kind = 'pause'; at = 4; for_epochs = 1; target = 'settlement:random'";
+        assert_eq!(catch_ups(&[one], 5.5), [(false, 5.0)]);
+        assert_eq!(catch_ups(&[split, half], 5.5), [(true, 15.0), (true, 5.0)]);
+    }
+}
