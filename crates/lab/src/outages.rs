@@ -81,7 +81,7 @@ impl<'a> Outages<'a> {
         edges.sort_by(f64::total_cmp);
         edges.dedup();
         let counts = |span: &&[f64]| self.can_settle(relay, span[0].midpoint(span[1]));
-        edges.windows(2).filter(counts).map(|span| span[1] - span[0]).sum()
+        edges.windows(2).filter(counts).fold(0.0, |sum, span| sum + span[1] - span[0])
     }
 
     fn can_settle(&self, relay: usize, at: f64) -> bool {
