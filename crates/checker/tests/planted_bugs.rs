@@ -157,7 +157,8 @@ impl World {
         for (seat, figure) in self.seats.iter().zip(1..) {
             let bps = Rate(unit.0 * figure);
             let report = Report { bps, ..Report::failed(relay, Finding::Measured, 0) };
-            let reports = Reports { epoch, revealed: None, reports: vec![report] };
+            let reports =
+                Reports { epoch, revealed: None, reports: vec![report], channels: vec![] };
             let reports = Transaction::Reports(Signed::new(self.network(), seat, reports));
             self.recorder.request(&Request::Submit(reports));
             let bps = if self.bug == Bug::InventsVotes { Rate::mbps(9) } else { bps };
@@ -177,7 +178,8 @@ impl World {
         let dropped = if self.bug == Bug::ShrinksCommittee { 8 } else { 0 };
         let committee = self.seats.iter().skip(dropped).map(SecretKey::id).collect();
         let (reason, claim_bps, before) = (Reason::Majority, Rate::mbps(50), Track::default());
-        Measurement { relay, committee, reports: votes, capacity_bps, reason, claim_bps, before }
+        let (reports, unclosed) = (votes, Vec::new());
+        Measurement { relay, committee, reports, capacity_bps, reason, claim_bps, before, unclosed }
     }
 
     fn settle(&mut self, epoch: Epoch) {
@@ -193,6 +195,7 @@ impl World {
             relay: self.relay.id(),
             signed_bytes: ByteCount(new),
             probe_bytes: ByteCount::ZERO,
+            returned_bytes: ByteCount::ZERO,
             paid_bytes: ByteCount(new),
             burned_bytes: ByteCount::ZERO,
             held_bytes: ByteCount::ZERO,

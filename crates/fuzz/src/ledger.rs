@@ -163,20 +163,21 @@ impl Driver {
 
     fn reports(&self, seat: u8, rates: [Rate; 3], receipts: Vec<Receipt>) -> Transaction {
         let (id, epoch) = (network().id(), self.epoch());
+        let probe = Probe { seat: key(seat).id(), epoch };
+        let own = |&receipt: &Receipt| {
+            let owner =
+                (0..KEYS + NOTES).find(|&it| key(it).id::<ChannelId>() == receipt.channel)?;
+            Some(ProbeChannel { receipt, signature: key(owner).sign(id, &probe) })
+        };
         let report = |(relay, bps): (u8, Rate)| {
-            let probe = Probe { seat: key(seat).id(), relay: key(relay).id(), epoch };
-            let own = |&receipt: &Receipt| {
-                let owner =
-                    (0..KEYS + NOTES).find(|&it| key(it).id::<ChannelId>() == receipt.channel)?;
-                Some(ProbeChannel { receipt, signature: key(owner).sign(id, &probe) })
-            };
             let finding = if bps.0 % 4 == 1 { Finding::Corrupt } else { Finding::Measured };
-            let (channels, at_ms) = (receipts.iter().filter_map(own).collect(), bps.0 as u32);
-            Report { relay: probe.relay, bps, finding, audit_bps: Some(rates[2]), at_ms, channels }
+            let (relay, at_ms) = (key(relay).id(), bps.0 as u32);
+            Report { relay, bps, finding, audit_bps: Some(rates[2]), at_ms }
         };
         let revealed = epoch.previous().map(|before| TurnSecret::of(id, key(seat), before));
         let reports = (0..).zip(rates).map(report).collect();
-        Transaction::Reports(signed(seat, Reports { epoch, revealed, reports }))
+        let channels = receipts.iter().filter_map(own).collect();
+        Transaction::Reports(signed(seat, Reports { epoch, revealed, reports, channels }))
     }
 
     fn end_epoch(&mut self) {

@@ -164,6 +164,7 @@ impl Book {
             relay: self.relay,
             signed_bytes,
             probe_bytes,
+            returned_bytes: ByteCount::ZERO,
             paid_bytes,
             burned_bytes,
             held_bytes: self.held.total(),

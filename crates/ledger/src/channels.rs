@@ -30,6 +30,8 @@ state! {
         /// The epoch's lowest bits, which repeat only long after any channel is gone.
         touched: u16,
         closed: bool,
+        /// A seat has owned up to it.
+        named: bool,
     }
 }
 
@@ -43,6 +45,17 @@ pub struct Change {
     pub channel: ChannelId,
     /// How much.
     pub amount: Amount,
+}
+
+/// What naming a channel took from its relay.
+#[derive(Default)]
+pub struct Named {
+    /// Saved in the epoch that is taking claims, and now out of the relay's book.
+    pub fresh: ByteCount,
+    /// Counted in epochs that have settled.
+    pub counted: ByteCount,
+    /// Whether it had not been named before.
+    pub first: bool,
 }
 
 /// What a good receipt did.
@@ -89,6 +102,7 @@ impl Channels {
             expires: terms.expires.into(),
             touched: 0,
             closed: false,
+            named: false,
         };
         self.escrow += terms.deposit.price();
         self.table.insert(terms.expires.plus(params.claim_epochs - 1).into(), channel);
@@ -148,20 +162,25 @@ impl Channels {
         })
     }
 
-    /// Takes what was saved on a channel in `epoch`, up to `most`, out of its relay's earnings.
+    /// Takes up to `most` of what was saved on a channel out of its relay's earnings. No byte is
+    /// taken twice.
     pub fn name_as_probe(
         &mut self,
         books: &mut Books,
         epoch: Epoch,
         id: ChannelId,
         most: ByteCount,
-    ) -> ByteCount {
-        let Some(place) = self.table.find(&id) else { return ByteCount::ZERO };
+    ) -> Named {
+        let Some(place) = self.table.find(&id) else { return Named::default() };
         let channel = self.table.at_mut(place);
+        let first = !std::mem::replace(&mut channel.named, true);
+        let earlier = channel.saved - ByteCount(channel.fresh_in(epoch).into());
         let named = channel.fresh_in(epoch).min(u32::try_from(most.0).unwrap_or(u32::MAX));
         channel.fresh -= named;
-        books.add_probe(channel.relay, ByteCount(named.into()));
-        ByteCount(named.into())
+        let fresh = ByteCount(named.into());
+        books.add_probe(channel.relay, fresh);
+        let counted = if first { earlier.min(most - fresh) } else { ByteCount::ZERO };
+        Named { fresh, counted, first }
     }
 
     /// Forgets one channel whose time ran out with this epoch, while there is one.

@@ -6,8 +6,8 @@
 
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
-    Amount, Body, ByteCount, ChannelId, Checked, Checkpoint, Fact, Note, Outcome, Params, Purpose,
-    Query, Receipt, Refusal, RelayId, Report, Reports, Role, SeatId, Terms, Verified,
+    Amount, Body, ChannelId, Checked, Checkpoint, Fact, Note, Outcome, Params, Purpose, Query,
+    Receipt, Refusal, RelayId, Reports, Role, SeatId, Terms, Verified,
 };
 
 use crate::accounts::Now;
@@ -112,7 +112,7 @@ impl Run<'_> {
         Fact::Saved { epoch, refused }
     }
 
-    fn save(&mut self, receipt: &Receipt) -> Result<(), Refusal> {
+    pub fn save(&mut self, receipt: &Receipt) -> Result<(), Refusal> {
         let State { channels, books, clock, .. } = self.state;
         let claimed = channels.claim(self.params, books, clock.claiming(), receipt)?;
         self.saved += usize::from(claimed == Claimed::Anew);
@@ -127,32 +127,15 @@ impl Run<'_> {
         self.state.accounts.credit(self.now, channel.account(), amount - odd);
     }
 
-    fn reports(&mut self, seat: SeatId, Reports { epoch, revealed, reports }: &Reports) -> Fact {
-        if let Err(refusal) = self.state.measurer.reveal(seat, *epoch, *revealed) {
+    fn reports(&mut self, seat: SeatId, said: &Reports) -> Fact {
+        let Reports { epoch, revealed, ref reports, ref channels } = *said;
+        if let Err(refusal) = self.state.measurer.reveal(seat, epoch, revealed) {
             return Fact::Refused(refusal);
         }
-        let refused = refusals(reports, |report| {
-            let most = self.state.measurer.report(self.params, seat, *epoch, report)?;
-            self.net_probes(seat, report, most);
-            Ok(())
-        });
-        Fact::Saved { epoch: *epoch, refused }
-    }
-
-    /// Saves a report's receipts, and gives the seat back up to `most` of this epoch's bytes on them.
-    fn net_probes(&mut self, seat: SeatId, report: &Report, mut most: ByteCount) {
-        let epoch = self.state.clock.claiming();
-        for receipt in report.channels.iter().map(|channel| &channel.receipt) {
-            let channel = self.state.channel(receipt.channel);
-            if channel.is_some_and(|channel| channel.terms.relay == report.relay) {
-                // If the relay closed it early, what the relay did save is a probe's all the same.
-                self.save(receipt).ok();
-                let State { channels, books, accounts, .. } = self.state;
-                let named = channels.name_as_probe(books, epoch, receipt.channel, most);
-                accounts.credit(self.now, seat.account(), named.price());
-                most -= named;
-            }
-        }
+        let measurer = &mut self.state.measurer;
+        let refused = refusals(reports, |report| measurer.report(self.params, seat, epoch, report));
+        channels.iter().for_each(|channel| self.name(seat, channel));
+        Fact::Saved { epoch, refused }
     }
 
     fn spend(&mut self, notes: &[Note], purpose: Purpose) -> Result<Fact, Refusal> {

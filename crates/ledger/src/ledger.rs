@@ -13,6 +13,7 @@ use crate::channels::Channels;
 use crate::clock::Clock;
 use crate::measurement::Measurer;
 use crate::notes::Notes;
+use crate::probes::Probes;
 use crate::stakes::{Entry, Stakes};
 use crate::{Candidate, Lookup};
 
@@ -47,6 +48,7 @@ state! {
         pub validators: Vec<Candidate>,
         pub stakes: Stakes,
         pub measurer: Measurer,
+        pub probes: Probes,
         pub books: Books,
         pub accounts: Accounts,
         pub notes: Notes,

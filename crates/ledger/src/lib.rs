@@ -39,6 +39,7 @@ mod measurement;
 mod notes;
 mod orders;
 mod preload;
+mod probes;
 mod settle;
 mod snapshot;
 mod stakes;

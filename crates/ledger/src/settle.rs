@@ -1,7 +1,7 @@
 //! The end of an epoch's grace: scores, pay, everything that falls due, and the next roster.
 //!
 //! The next roster is frozen only now, and no seat can probe before its draw. So no byte of a probe
-//! can be saved in an earlier epoch than its report, where the relay would get to keep the pay.
+//! can be saved in an earlier epoch than its report, unless the report is late.
 
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{Digest, Epoch, EpochSummary, Payout, Role};
@@ -13,7 +13,8 @@ use crate::{Event, Settlement};
 
 impl Run<'_> {
     pub fn settle(&mut self, span: Span) {
-        let State { measurer, books, stakes, accounts, fees, burned, .. } = self.state;
+        let State { measurer, books, probes, stakes, accounts, fees, burned, .. } = self.state;
+        probes.end_epoch(self.params, span.epoch, measurer.committees().map(|draw| &**draw));
         let scored = measurer.settle(self.params, *fees);
         for (seat, pay) in scored.seat_pay {
             *fees -= pay;
@@ -22,7 +23,7 @@ impl Run<'_> {
         for seat in scored.slashed {
             *burned += stakes.slash(Role::Seat, seat.account());
         }
-        let payouts =
+        let mut payouts =
             books.settle(self.params, span.end.ms_since(span.start), &scored.scores, |id| {
                 stakes.bond(Role::Relay, id.account()).is_some()
             });
@@ -33,8 +34,10 @@ impl Run<'_> {
             *burned += burned_bytes.price();
         }
         self.expire(span.epoch);
+        self.collect_debts(&mut payouts);
 
-        let measurements = scored.measurements;
+        let mut measurements = scored.measurements;
+        self.list_unclosed(span.epoch, &mut measurements);
         let (payout_tree, measurement_tree) = (Tree::new(&payouts), Tree::new(&measurements));
         let summary = EpochSummary {
             epoch: span.epoch,
@@ -58,7 +61,8 @@ impl Run<'_> {
     }
 
     pub fn freeze(&mut self) {
-        let roster = self.state.stakes.roster(self.now.epoch);
+        let mut roster = self.state.stakes.roster(self.now.epoch);
+        self.state.probes.bar(&mut roster);
         self.events.push(Event::Frozen(self.state.measurer.freeze(self.params, roster)));
     }
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Duration, Instant};
-use tollgate_protocol::{Rate, Report};
+use tollgate_protocol::{Rate, Reports};
 
 use crate::measurer::Measurer;
 
@@ -57,7 +57,7 @@ impl Fleet {
         places.shuffle(&mut rand::rng());
         places.sort_by_key(|&place| std::cmp::Reverse(self.0[place].link.min(room)));
         let mut together = Rate::ZERO;
-        places.truncate(Report::MAX_CHANNELS);
+        places.truncate(Reports::CHANNELS_A_VISIT);
         places.retain(|&place| {
             let needed = together < room;
             together =

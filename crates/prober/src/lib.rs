@@ -16,6 +16,7 @@ mod config;
 mod fleet;
 mod host;
 mod measurer;
+mod naming;
 mod origin;
 mod page;
 mod plan;
@@ -28,6 +29,7 @@ mod visit;
 
 pub use config::{Config, HostConfig, MeasurerConfig, RemoteMeasurer};
 pub use host::{Host, host_key};
+pub use naming::{Names, Unnamed};
 pub use origin::Origin;
 pub use plan::{Fetch, Plan, Visit};
 pub use seat::{Conduct, Hooks, Notice, Prober, StartError, start};

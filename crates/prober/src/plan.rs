@@ -72,7 +72,8 @@ impl Plan {
         let mut duties: Vec<_> = draw
             .duties(seat)
             .map(|(group, audit)| {
-                let relays: Vec<_> = draw.members(group).copied().filter(&wanted).collect();
+                let relays: Vec<_> =
+                    draw.members(group).copied().filter(|it| !it.barred && wanted(it)).collect();
                 (relays.iter().map(|relay| relay.priority).max(), group.tag, relays, audit)
             })
             .filter(|(priority, ..)| priority.is_some())

@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, mpsc};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
-use tollgate_client::{ChannelSize, WalletError};
+use tollgate_client::{Change, ChannelSize, WalletError};
 use tollgate_protocol::{
     Checkpoint, Descriptor, Draw, Epoch, Fact, Locate, Rate, RelayId, Report, Reports, RosterRelay,
     Signed, Timestamp, Transaction, TurnSecret,
@@ -19,7 +19,7 @@ use tollgate_tunnel::Funding;
 use tollgate_uplink::{Backoff, CallError};
 
 use crate::seat::Seat;
-use crate::{Plan, visit};
+use crate::{Names, Plan, visit};
 
 /// One pass over a seat's duties. An epoch that an outage stretches gets another, for what is left.
 pub struct Round {
@@ -36,6 +36,9 @@ pub struct Round {
 
 /// Does a seat's part in the epoch of this draw.
 pub async fn work(seat: Arc<Seat>, draw: Arc<Draw>) {
+    let (epoch, first_hops) = (draw.roster().epoch, seat.first_hops.iter().map(|it| it.relay));
+    seat.unnamed.adopt(&seat.wallet, epoch, &first_hops.collect());
+    seat.send(epoch, &[]);
     let (mut done, mut planned_for) = (BTreeSet::new(), Timestamp(0));
     loop {
         match seat.uplink.tip().await {
@@ -92,9 +95,7 @@ async fn pass(seat: &Arc<Seat>, draw: &Arc<Draw>, tip: Checkpoint, done: &mut BT
         let reports: Vec<_> =
             reports.filter_map(|it| round.seat.conduct.report(tip.epoch, it)).collect();
         done.extend(reports.iter().map(|report| report.relay));
-        for batch in reports.chunks(Round::REPORTS_AT_ONCE) {
-            round.seat.spawn(round.clone().submit(batch.to_vec()));
-        }
+        round.seat.send(tip.epoch, &reports);
         sleep_until((Instant::now() + epoch / 40).min(ends)).await;
     }
 }
@@ -122,9 +123,6 @@ impl Gathered {
 }
 
 impl Round {
-    /// With every channel that they may name, these still fit in a transaction.
-    const REPORTS_AT_ONCE: usize = 512;
-
     pub fn epoch(&self) -> Epoch {
         self.draw.roster().epoch
     }
@@ -178,24 +176,42 @@ impl Round {
         }
         Ok(found)
     }
+}
 
-    /// Sends reports until the ledger has them, or their epoch has settled.
-    async fn submit(self: Arc<Self>, reports: Vec<Report>) {
-        let (Seat { uplink, key, status, .. }, epoch) = (&*self.seat, self.epoch());
+impl Seat {
+    /// Sends these reports, and the names of all the channels that are waiting.
+    fn send(self: &Arc<Self>, epoch: Epoch, reports: &[Report]) {
+        let mut batches = reports.chunks(Transaction::MAX_ITEMS);
+        loop {
+            let (reports, names) = (batches.next().unwrap_or_default(), self.unnamed.take());
+            if reports.is_empty() && names.is_empty() {
+                return;
+            }
+            self.spawn(self.clone().submit(epoch, reports.to_vec(), names));
+        }
+    }
+
+    /// Keeps sending until the ledger has them, or their epoch has settled.
+    async fn submit(self: Arc<Self>, epoch: Epoch, reports: Vec<Report>, names: Names) {
+        let Self { uplink, key, status, wallet, .. } = &*self;
         let (network, count) = (uplink.network().id(), reports.len());
         let revealed = epoch.previous().map(|before| TurnSecret::of(network, key, before));
-        let signed =
-            Transaction::Reports(Signed::new(network, key, Reports { epoch, revealed, reports }));
+        let channels = names.sign(network, self.id, epoch);
+        let reports = Reports { epoch, revealed, reports, channels };
+        let signed = Transaction::Reports(Signed::new(network, key, reports));
         let mut backoff = Backoff::default();
         while uplink.latest().is_none_or(|tip| tip.settled < Some(epoch)) {
             match uplink.submit(signed.clone()).await.map(|answer| answer.fact) {
                 Ok(Fact::Saved { refused, .. }) => {
+                    // They are linked to the seat now anyway, so their change needs no blinding.
+                    names.ids().for_each(|id| wallet.give_back(id, Change::Account));
                     return status.acknowledged(epoch, count.saturating_sub(refused.len()));
                 }
                 Ok(_) | Err(CallError::Refused(_)) => break,
                 Err(_) => backoff.pause().await,
             }
         }
+        self.unnamed.put_back(names);
         tracing::warn!(%epoch, count, "reports did not reach the ledger in time");
     }
 }

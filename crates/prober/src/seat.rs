@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tokio_util::sync::{CancellationToken, DropGuard};
-use tollgate_client::{Change, Wallet, WalletError};
+use tollgate_client::{Wallet, WalletError};
 use tollgate_node::web::{self, ListenError};
 use tollgate_protocol::{
     Action, Amount, ChannelId, Contact, Epoch, Rate, RelayId, Report, Role, SeatId, SecretKey,
@@ -19,7 +19,7 @@ use crate::host::{Badge, address_of};
 use crate::measurer::Local;
 use crate::measurer::remote::Remote;
 use crate::status::Status;
-use crate::{Config, Host, Origin, host_key, page, round};
+use crate::{Config, Host, Origin, Unnamed, host_key, page, round};
 
 /// Starts a seat on the current runtime. It bonds itself if it has to.
 pub fn start(
@@ -51,20 +51,20 @@ pub fn start(
         return Err(StartError::NoLink);
     }
 
+    let first_hops: Vec<_> =
+        config.first_hops.iter().flat_map(|it| &it.relays).map(|it| it.contact.clone()).collect();
     let wallet = Wallet::open(key.clone(), &config.data, uplink.clone())?;
     // A channel serves one visit. Any that a crash left open is of no more use.
-    for channel in wallet.channels().iter().filter(|channel| channel.open) {
-        wallet.give_back(channel.id, Change::Notes);
-    }
+    let unnamed = Unnamed::default();
+    unnamed.adopt(&wallet, Epoch(u64::MAX), &first_hops.iter().map(|it| it.relay).collect());
     let (stop, status) = (CancellationToken::new(), Status::default());
     let conduct = hooks.conduct.unwrap_or(Arc::new(Plain));
-    let first_hops =
-        config.first_hops.iter().flat_map(|it| &it.relays).map(|it| it.contact.clone()).collect();
     let seat = Arc::new(Seat {
         id: key.id(),
         key,
         uplink,
         wallet,
+        unnamed,
         fleet,
         first_hops,
         conduct,
@@ -174,6 +174,7 @@ pub(crate) struct Seat {
     pub key: SecretKey,
     pub uplink: Uplink,
     pub wallet: Wallet,
+    pub unnamed: Unnamed,
     pub fleet: Fleet,
     pub first_hops: Vec<Contact>,
     pub conduct: Arc<dyn Conduct>,

@@ -10,8 +10,7 @@ use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tollgate_client::{Change, ChannelSize};
 use tollgate_protocol::{
-    ByteCount, ChannelId, Contact, Descriptor, Finding, Line, Probe, ProbeChannel, Rate, Receipt,
-    Report, RosterRelay, SecretKey,
+    ByteCount, ChannelId, Contact, Descriptor, Finding, Line, Rate, Report, RosterRelay, SecretKey,
 };
 use tollgate_tunnel::Funding;
 
@@ -29,21 +28,15 @@ pub async fn make(round: &Round, visit: &Visit, deliver: impl FnOnce(Vec<Report>
     let reports =
         timeout_at(round.ends + Duration::from_secs(1), measure(round, visit, &mut parties));
     let reports = reports.await.unwrap_or_default();
-    let reported: Vec<_> = reports.iter().map(|report| report.relay).collect();
+    let mut legs: Vec<_> = parties.into_iter().flat_map(|party: Party| party.legs).collect();
+    for paid in &legs {
+        round.seat.unnamed.add(paid.key.clone(), paid.signed);
+        paid.hop_channel.inspect(|&id| round.seat.wallet.give_back(id, Change::Notes));
+    }
     deliver(reports);
 
     sleep(Duration::from_millis(visit.linger_ms)).await;
-    let leave = parties.iter_mut().flat_map(|party: &mut Party| {
-        // A report has linked the channel to the seat anyway, so its change needs no blinding.
-        let change =
-            if reported.contains(&party.relay.id) { Change::Account } else { Change::Notes };
-        party.legs.iter_mut().map(move |paid| async move {
-            paid.leg.leave().await;
-            round.seat.wallet.give_back(paid.key.id(), change);
-            paid.hop_channel.inspect(|&id| round.seat.wallet.give_back(id, Change::Notes));
-        })
-    });
-    join_all(leave).await;
+    join_all(legs.iter_mut().map(|paid| paid.leg.leave())).await;
 }
 
 /// One relay of a visit.
@@ -61,7 +54,7 @@ struct PaidLeg<'a> {
     speed: Rate,
     key: SecretKey,
     hop_channel: Option<ChannelId>,
-    receipt: Option<Receipt>,
+    signed: ByteCount,
     /// The shortest round trip so far, or why it is not connected.
     round_trip: Result<Duration, Finding>,
 }
@@ -103,9 +96,8 @@ async fn measure<'a>(round: &'a Round, visit: &Visit, parties: &mut Vec<Party<'a
     }
     for ((party, Figure { bps, finding }), audit_bps) in parties.iter().zip(figures).zip(audits) {
         if finding != Finding::SeatLimited || bps > Rate::ZERO {
-            let (relay, channels) = (party.relay.id, party.own_up(round));
             let at_ms = at.duration_since(round.at(0)).as_millis() as u32;
-            reports.push(Report { relay, bps, finding, audit_bps, at_ms, channels });
+            reports.push(Report { relay: party.relay.id, bps, finding, audit_bps, at_ms });
         }
     }
     reports
@@ -187,10 +179,8 @@ impl<'a> Party<'a> {
             let errand = Errand { relay: fare, exit, first_hop };
             let Ok(leg) = machine.measurer.begin(errand).await else {
                 machine.note_lost();
-                hop_channel
-                    .into_iter()
-                    .chain([channel])
-                    .for_each(|it| seat.wallet.give_back(it, Change::Notes));
+                hop_channel.inspect(|&id| seat.wallet.give_back(id, Change::Notes));
+                seat.unnamed.add(key, ByteCount::ZERO);
                 return None;
             };
             Some(PaidLeg {
@@ -199,7 +189,7 @@ impl<'a> Party<'a> {
                 speed,
                 key,
                 hop_channel,
-                receipt: None,
+                signed: ByteCount::ZERO,
                 round_trip: Err(Finding::Unreachable),
             })
         };
@@ -233,24 +223,12 @@ impl<'a> Party<'a> {
         for (paid, fetched) in self.legs.iter().zip(&mut fetched) {
             self.budget = self.budget.saturating_sub(fetched.trace.bytes());
             round.seat.status.fetched(round.epoch(), fetched.trace.bytes());
-            if let Some(receipt) = paid.receipt {
-                round.seat.wallet.resume(receipt.channel, receipt.total);
-            }
+            round.seat.wallet.resume(paid.key.id(), paid.signed);
             if planned.0 < self.relay.expected.0 / 2 && fetched.finding == Finding::Measured {
                 fetched.finding = Finding::SeatLimited;
             }
         }
         (self.relay, fetched)
-    }
-
-    /// Names its channels, so that the relay earns nothing from being measured.
-    fn own_up(&self, round: &Round) -> Vec<ProbeChannel> {
-        let probe = Probe { seat: round.seat.id, relay: self.relay.id, epoch: round.epoch() };
-        let sign = |key: &SecretKey| key.sign(round.seat.uplink.network().id(), &probe);
-        let name = |paid: &PaidLeg| {
-            Some(ProbeChannel { receipt: paid.receipt?, signature: sign(&paid.key) })
-        };
-        self.legs.iter().filter_map(name).collect()
     }
 }
 
@@ -277,7 +255,7 @@ impl PaidLeg<'_> {
         let limits = Limits { size, patience_ms: limits.patience_ms + ramp_ms, ..limits };
         let fetched =
             self.leg.fetch(limits).await.unwrap_or_else(|Lost| Fetched::nothing(self.lose()));
-        self.receipt = fetched.receipt.or(self.receipt);
+        self.signed = fetched.receipt.map_or(self.signed, |receipt| receipt.total);
         fetched
     }
 

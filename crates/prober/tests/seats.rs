@@ -13,11 +13,12 @@ use tollgate_client::{Introduction, Invitation};
 use tollgate_engine::Founding;
 use tollgate_node::{config, files};
 use tollgate_prober::{
-    Conduct, Config, Hooks, Host, HostConfig, MeasurerConfig, Prober, RemoteMeasurer, StartError,
-    host_key,
+    Conduct, Config, Hooks, Host, HostConfig, MeasurerConfig, Notice, Prober, RemoteMeasurer,
+    StartError, host_key,
 };
 use tollgate_protocol::*;
 use tollgate_relay::{ExitPolicy, Parts, Relay};
+use tollgate_tunnel::Observer;
 use tollgate_uplink::Uplink;
 
 const RELAY: Rate = Rate::mbps(8);
@@ -65,7 +66,7 @@ async fn two_slow_hosts_pull_together_and_one_carries_on_when_the_other_dies() {
 
     for legs in [2, 1] {
         said.0.lock().clear();
-        let found = |it: &Report| it.channels.len() == legs && it.bps > Rate::ZERO;
+        let found = |it: &(usize, Report)| it.0 == legs && it.1.bps > Rate::ZERO;
         let scored = |rows: &[Measurement]| rows.iter().any(|row| row.capacity_bps.is_some());
         world.epoch_when(|rows, _| said.0.lock().iter().any(found) && scored(rows)).await;
         hosts.pop();
@@ -92,6 +93,45 @@ async fn a_visit_by_way_of_a_first_hop_is_measured_and_pays_the_hop() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_seat_that_is_killed_before_it_reports_gets_its_probes_back_when_it_returns() {
+    let world = World::new();
+    let _relay = world.relay(10, true).await;
+    let _others = [21, 22].map(|seat| world.seat(seat, alone(), Hooks::default()).unwrap());
+    world.epoch_when(|rows, _| rows.iter().any(|row| row.capacity_bps.is_some())).await;
+    let (paid, mut paying) = tokio::sync::watch::channel(());
+    let signed: Observer = Arc::new(move |_, total| {
+        paid.send_if_modified(|()| total > ByteCount(50_000));
+    });
+    let hooks = Hooks { signed: Some(signed), ..Hooks::default() };
+    let seat = world.seat(20, alone(), hooks).unwrap();
+    paying.changed().await.unwrap();
+    let channels = seat.wallet().channels().iter().map(|it| it.id).collect::<Vec<_>>();
+    drop(seat);
+
+    // The relay has no users, so whatever it is paid is the lost visit's.
+    let balance = Mutex::new((ByteCount::ZERO, ByteCount::ZERO));
+    let tally = |payouts: &[Payout]| {
+        let (paid, returned) = &mut *balance.lock();
+        *paid += payouts.iter().map(|row| row.paid_bytes).sum();
+        *returned += payouts.iter().map(|row| row.returned_bytes).sum();
+        (*paid, *returned)
+    };
+    world.epoch_when(|_, payouts| tally(payouts).0 > ByteCount::ZERO).await;
+    let _seat = world.seat(20, alone(), Hooks::default()).unwrap();
+    let even = |(paid, returned)| paid == returned;
+    world.epoch_when(|_, payouts| even(tally(payouts))).await;
+
+    // Nobody asked the relay to close the lost channel, but its row did.
+    let closed = async {
+        let is_open = |it: &Option<ChannelState>| it.is_some_and(|it| !it.closed);
+        while world.uplink().channels(channels.clone()).await.unwrap().iter().any(is_open) {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(150), closed).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_seat_with_no_link_or_no_origin_says_so() {
     let world = World::new();
     let start = |config| world.seat(20, config, Hooks::default()).err().unwrap();
@@ -99,12 +139,18 @@ async fn a_seat_with_no_link_or_no_origin_says_so() {
     assert!(matches!(start(Config { listen: None, ..alone() }), StartError::NoOrigin));
 }
 
+/// Each report, with how many channels its epoch had used.
 #[derive(Default)]
-struct Said(Mutex<Vec<Report>>);
+struct Said(Mutex<Vec<(usize, Report)>>, Mutex<Vec<Epoch>>);
 
 impl Conduct for Said {
-    fn report(&self, _: Epoch, report: Report) -> Option<Report> {
-        self.0.lock().push(report.clone());
+    fn before_visit(&self, notice: &Notice) {
+        self.1.lock().push(notice.epoch);
+    }
+
+    fn report(&self, epoch: Epoch, report: Report) -> Option<Report> {
+        let legs = self.1.lock().iter().filter(|it| **it == epoch).count();
+        self.0.lock().push((legs, report));
         Some(report)
     }
 }

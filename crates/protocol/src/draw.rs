@@ -44,6 +44,8 @@ document! {
         pub auditors: u8,
         /// A seat that cannot fit in all its turns leaves out the lowest.
         pub priority: u32,
+        /// It has kept seats' channels open for too long, so no seat visits it.
+        pub barred: bool,
     }
 
     /// A seat that can be drawn.
@@ -124,7 +126,8 @@ impl Roster {
 impl RosterRelay {
     /// A relay that nothing is known about yet.
     pub fn new(id: RelayId, claim: Rate, tag: AddressTag) -> Self {
-        Self { id, claim, tag, expected: claim, newcomer: true, auditors: 0, priority: 0 }
+        let (auditors, priority, barred) = Default::default();
+        Self { id, claim, tag, expected: claim, newcomer: true, auditors, priority, barred }
     }
 
     /// The most that one seat's visit may carry and have refunded: room for the longest turn on the

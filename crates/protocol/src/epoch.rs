@@ -37,6 +37,9 @@ document! {
         pub signed_bytes: ByteCount,
         /// The part that reports named as probes, which goes back to the seats.
         pub probe_bytes: ByteCount,
+        /// Counted in earlier epochs, and named as probes since. What they earned has now been taken
+        /// from the relay's account.
+        pub returned_bytes: ByteCount,
         /// Paid now, under the cap.
         pub paid_bytes: ByteCount,
         /// Held for so long that it is given up.

@@ -1,7 +1,8 @@
 //! What seats measured, and what the ledger made of it.
 
 use crate::{
-    Epoch, Rate, Receipt, RelayId, SeatId, Signature, SignatureBatch, Statement, TurnSecret,
+    ChannelId, Epoch, Rate, Receipt, RelayId, SeatId, Signature, SignatureBatch, Statement,
+    TurnSecret,
 };
 
 message! {
@@ -13,9 +14,12 @@ message! {
         pub revealed: Option<TurnSecret>,
         /// At most one for each relay.
         pub reports: Vec<Report>,
+        /// Channels that it has finished with, in this epoch or a recent one.
+        pub channels: Vec<ProbeChannel>,
     }
 
     /// One seat's turn at one relay.
+    #[derive(Copy)]
     pub struct Report {
         /// Who was measured.
         pub relay: RelayId,
@@ -27,8 +31,6 @@ message! {
         pub audit_bps: Option<Rate>,
         /// How far into the epoch the turn began.
         pub at_ms: u32,
-        /// The channels that paid for the turn.
-        pub channels: Vec<ProbeChannel>,
     }
 
     /// A channel, owned up to after its turn so that the relay does not earn from it.
@@ -43,9 +45,7 @@ message! {
     pub struct Probe {
         /// Whose.
         pub seat: SeatId,
-        /// Of whom.
-        pub relay: RelayId,
-        /// When.
+        /// The epoch of the reports that name it.
         pub epoch: Epoch,
     }
 }
@@ -67,6 +67,8 @@ document! {
         pub claim_bps: Rate,
         /// What earlier epochs had found.
         pub before: Track,
+        /// Channels that seats named in earlier epochs, and that the relay has still to close.
+        pub unclosed: Vec<ChannelId>,
     }
 
     /// One seat's figure.
@@ -141,6 +143,8 @@ document! {
         NoQuorum,
         /// Withheld: too many turns failed. The votes say how.
         Failed,
+        /// Withheld: it is not measured while it keeps seats' channels open.
+        Unclosed,
     }
 }
 
@@ -187,6 +191,7 @@ impl Measurement {
             Reason::NoCommittee => "The network has too few probers to draw a committee.",
             Reason::NoQuorum => "Too few of the committee's seats reported.",
             Reason::Failed => "Too many of the committee's seats got nothing through the relay.",
+            Reason::Unclosed => "Seats stay away until the relay has closed their old channels.",
         }
     }
 
@@ -202,6 +207,9 @@ impl Measurement {
             Reason::NoCommittee | Reason::NoQuorum => {
                 "Nothing: your pay is held, not lost, until the next score."
             }
+            Reason::Unclosed => {
+                "Let the relay run and reach the validators: it closes them itself."
+            }
             Reason::Failed => {
                 let failed = || self.reports.iter().filter(|vote| vote.bps == Rate::ZERO);
                 let count = |vote: &&Vote| failed().filter(|it| it.finding == vote.finding).count();
@@ -212,31 +220,33 @@ impl Measurement {
 }
 
 impl Statement for Reports {
-    const DOMAIN: &'static str = "tollgate/reports/1";
+    const DOMAIN: &'static str = "tollgate/reports/2";
 }
 
 impl Statement for Probe {
-    const DOMAIN: &'static str = "tollgate/probe/1";
+    const DOMAIN: &'static str = "tollgate/probe/2";
 }
 
-impl Report {
-    /// The most channels that one report may name.
-    pub const MAX_CHANNELS: usize = 4;
+impl Reports {
+    /// The most channels that one visit may use at one relay.
+    pub const CHANNELS_A_VISIT: usize = 4;
 
-    /// A turn that got nowhere.
-    pub fn failed(relay: RelayId, finding: Finding, at_ms: u32) -> Self {
-        Self { relay, bps: Rate::ZERO, finding, audit_bps: None, at_ms, channels: Vec::new() }
-    }
-
-    pub(crate) fn gather(&self, seat: SeatId, epoch: Epoch, batch: &mut SignatureBatch) {
+    pub(crate) fn gather(&self, seat: SeatId, batch: &mut SignatureBatch) {
         for ProbeChannel { receipt, signature } in &self.channels {
             receipt.verify_in(batch);
-            batch.push(receipt.channel.key(), &Probe { seat, relay: self.relay, epoch }, signature);
+            batch.push(receipt.channel.key(), &Probe { seat, epoch: self.epoch }, signature);
         }
     }
 
     /// How many signatures [`Self::gather`] adds.
     pub(crate) fn signature_count(&self) -> usize {
         2 * self.channels.len()
+    }
+}
+
+impl Report {
+    /// A turn that got nowhere.
+    pub fn failed(relay: RelayId, finding: Finding, at_ms: u32) -> Self {
+        Self { relay, bps: Rate::ZERO, finding, audit_bps: None, at_ms }
     }
 }

@@ -223,7 +223,9 @@ impl Transaction {
                 Action::Validator { endpoint, .. } => endpoint.peers.len() + endpoint.api.len(),
                 _ => 0,
             },
-            Self::Reports(reports) => reports.unverified().reports.len(),
+            Self::Reports(reports) => {
+                reports.unverified().reports.len().max(reports.unverified().channels.len())
+            }
             Self::Beacon(_) => 0,
             Self::Query { query: Query::Accounts(ids), .. } => ids.len(),
             Self::Query { query: Query::Channels(ids), .. } => ids.len(),
@@ -275,9 +277,7 @@ impl Transaction {
             }
             Self::Reports(reports) => {
                 reports.verify_in(batch);
-                for report in &reports.unverified().reports {
-                    report.gather(reports.signer(), reports.unverified().epoch, batch);
-                }
+                reports.unverified().gather(reports.signer(), batch);
             }
             Self::Beacon(_) | Self::Query { .. } => {}
         }
@@ -312,8 +312,7 @@ impl Transaction {
             }
             Self::Reports(reports) => {
                 let (seat, reports) = (reports.signer(), reports.unverified().clone());
-                let count: usize = reports.reports.iter().map(|it| it.signature_count()).sum();
-                (signed(1 + count), Body::Reports { seat, reports })
+                (signed(1 + reports.signature_count()), Body::Reports { seat, reports })
             }
             Self::Beacon(beacon) => (beacon.verify(network).is_ok(), Body::Beacon(beacon)),
             Self::Query { query, .. } => (true, Body::Query(query)),

@@ -192,8 +192,8 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
             _ => 0,
         },
         Transaction::Reports(reports) => {
-            let reports = reports.unverified().reports.iter();
-            reports.map(|report| ITEM + 2 * SIGNATURE * report.channels.len()).sum()
+            let reports = reports.unverified();
+            ITEM * reports.reports.len() + 2 * SIGNATURE * reports.channels.len()
         }
         Transaction::Beacon(_) => PAIRING,
         Transaction::Query { query: Query::Accounts(ids), .. } => ITEM * ids.len(),

@@ -152,26 +152,17 @@ fn directory(authority: &Authority, scores: &[Rate]) -> anyhow::Result<(Director
         };
         let descriptor = Descriptor { contact, exit: place % 5 < 2, line: line.clone(), serial: 1 };
         directory.announce(Signed::new(network.id(), &key, descriptor), |_| true, Timestamp(0))?;
-        let (
-            signed_bytes,
-            probe_bytes,
-            paid_bytes,
-            burned_bytes,
-            held_bytes,
-            spare_cap_bytes,
-            amount,
-            fee,
-        ) = Default::default();
         rows.push(Payout {
             relay: key.id(),
-            signed_bytes,
-            probe_bytes,
-            paid_bytes,
-            burned_bytes,
-            held_bytes,
-            spare_cap_bytes,
-            amount,
-            fee,
+            signed_bytes: ByteCount::ZERO,
+            probe_bytes: ByteCount::ZERO,
+            returned_bytes: ByteCount::ZERO,
+            paid_bytes: ByteCount::ZERO,
+            burned_bytes: ByteCount::ZERO,
+            held_bytes: ByteCount::ZERO,
+            spare_cap_bytes: ByteCount::ZERO,
+            amount: Amount::ZERO,
+            fee: Amount::ZERO,
             capacity_bps: Some(score),
             measured_epoch: Some(Epoch(0)),
         });

@@ -193,7 +193,10 @@ impl Identity {
             }
         }
         self.desk.lock().paid_at.insert(epoch, world.recorder.now());
-        timeout(Duration::from_secs(5), uplink.measurement(epoch, self.id)).await.ok();
+        let measured = timeout(Duration::from_secs(5), uplink.measurement(epoch, self.id)).await;
+        for channel in measured.into_iter().flatten().flat_map(|(row, _)| row.unclosed) {
+            self.desk.lock().book.handle_close(channel, world.ledger_time());
+        }
     }
 }
 

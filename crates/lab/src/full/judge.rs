@@ -172,8 +172,9 @@ impl Judge {
         for (epoch, settled) in self.epochs.iter().enumerate() {
             for (index, row) in &settled.rows {
                 let history = &mut seen[*index];
-                history.unnamed_probe_bytes =
-                    history.unnamed_probe_bytes.saturating_sub(row.probe_bytes.0);
+                history.unnamed_probe_bytes = history
+                    .unnamed_probe_bytes
+                    .saturating_sub((row.probe_bytes + row.returned_bytes).0);
                 let it = &mut history.epochs[epoch];
                 it.earned_bytes += (row.signed_bytes - row.probe_bytes).0;
                 it.paid_bytes += row.paid_bytes.0;

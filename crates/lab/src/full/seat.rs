@@ -9,10 +9,10 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 use tollgate_client::ChannelSize;
-use tollgate_prober::{Plan, Visit};
+use tollgate_prober::{Names, Plan, Unnamed, Visit};
 use tollgate_protocol::{
-    Action, Draw, Epoch, Finding, Probe, ProbeChannel, Rate, Report, Reports, RosterRelay, SeatId,
-    SecretKey, Signed, Transaction, TurnSecret,
+    Action, ByteCount, Draw, Epoch, Finding, Rate, Report, Reports, RosterRelay, SeatId, SecretKey,
+    Signed, Transaction, TurnSecret,
 };
 use tollgate_uplink::Uplink;
 
@@ -28,6 +28,7 @@ pub struct Seat {
     key: SecretKey,
     uplink: Uplink,
     bias: Bias,
+    unnamed: Unnamed,
 }
 
 /// What all seats know of an epoch.
@@ -41,13 +42,11 @@ pub struct Round {
 }
 
 impl Seat {
-    /// The most reports that the real seat puts in one transaction.
-    const REPORTS_AT_ONCE: usize = 512;
-
     pub fn new(world: &World, index: usize) -> Self {
         let key = world.cast.key(Member::Prober(index));
         let bias = Bias::of(&world.cast.scenario, &world.cast.all, index);
-        Self { index, id: key.id(), key, uplink: world.uplink(Member::Prober(index)), bias }
+        let (uplink, unnamed) = (world.uplink(Member::Prober(index)), Unnamed::default());
+        Self { index, id: key.id(), key, uplink, bias, unnamed }
     }
 
     /// Bonds a seat that is not a founder, when its time comes.
@@ -64,6 +63,7 @@ impl Seat {
     pub async fn work(self: Arc<Self>, world: Arc<World>, round: Arc<Round>) {
         let (params, epoch) = (&world.cast.params, round.epoch());
         let secret = TurnSecret::of(world.network.id(), &self.key, epoch);
+        self.send(&world, epoch, &[]);
         let turn = round.planners.acquire().await;
         let mut span = Plan::span(params);
         span.start = span.start.max(round.start.elapsed().as_millis() as u64);
@@ -85,9 +85,7 @@ impl Seat {
         loop {
             world.sleep_until(next.min(ends)).await;
             let reports = std::mem::take(&mut *gathered.lock());
-            for reports in reports.chunks(Self::REPORTS_AT_ONCE) {
-                tokio::spawn(self.clone().submit(world.clone(), epoch, reports.to_vec()));
-            }
+            self.send(&world, epoch, &reports);
             if next >= ends {
                 return;
             }
@@ -114,13 +112,12 @@ impl Seat {
         let last = visit.fetches.last()?;
         world.sleep_until(round.at(last.at_ms + last.link_ms)).await;
         if world.weather.is_down(Member::Prober(self.index), world.now()) {
+            self.unnamed.add(channel?.key, ByteCount::ZERO);
             return None;
         }
 
         let at_ms = visit.fetches[0].at_ms as u32;
-        let (finding, channels) = (Finding::Unreachable, Vec::new());
-        let mut report =
-            Report { relay: listed.id, bps: Rate::ZERO, finding, audit_bps: None, at_ms, channels };
+        let mut report = Report::failed(listed.id, Finding::Unreachable, at_ms);
         let mut channel = channel.filter(|_| relay.is_running(world));
         if listed.tag != world.cast.tag(index) {
             report.finding = Finding::WrongAddress;
@@ -137,16 +134,13 @@ impl Seat {
                 };
                 (report.bps, report.finding) = time(Visitor::Turn);
                 report.audit_bps = visit.is_audit().then(|| time(Visitor::Audit).0);
-                let probe = Probe { seat: self.id, relay: listed.id, epoch };
-                let signature = channel.key.sign(world.network.id(), &probe);
-                report.channels.extend(
-                    channel.pay(world, bytes).map(|receipt| ProbeChannel { receipt, signature }),
-                );
+                channel.pay(world, bytes);
                 let probed = &mut relay.state.lock().probed_bytes;
                 probed.resize(probed.len().max(epoch.0 as usize + 1), 0);
                 probed[epoch.0 as usize] += bytes.0;
             }
         }
+        channel.as_ref().inspect(|it| self.unnamed.add(it.key.clone(), it.account.paid));
         let report = self.bend(round, index, listed, report);
         gathered.lock().extend(report);
         world.sleep_until(Instant::now() + Duration::from_millis(visit.linger_ms)).await;
@@ -197,12 +191,33 @@ impl Seat {
         Some(Report { bps, finding, audit_bps: found.audit_bps.and_then(say), ..found })
     }
 
-    async fn submit(self: Arc<Self>, world: Arc<World>, epoch: Epoch, reports: Vec<Report>) {
+    /// Sends these reports, and the names of all the channels that are waiting.
+    fn send(self: &Arc<Self>, world: &Arc<World>, epoch: Epoch, reports: &[Report]) {
+        let mut batches = reports.chunks(Transaction::MAX_ITEMS);
+        loop {
+            let (reports, names) = (batches.next().unwrap_or_default(), self.unnamed.take());
+            if reports.is_empty() && names.is_empty() {
+                return;
+            }
+            tokio::spawn(self.clone().submit(world.clone(), epoch, reports.to_vec(), names));
+        }
+    }
+
+    async fn submit(
+        self: Arc<Self>,
+        world: Arc<World>,
+        epoch: Epoch,
+        reports: Vec<Report>,
+        names: Names,
+    ) {
         let (network, count) = (world.network.id(), reports.len() as u64);
         let revealed = epoch.previous().map(|before| TurnSecret::of(network, &self.key, before));
-        let signed = Signed::new(network, &self.key, Reports { epoch, revealed, reports });
-        if persist(|| self.uplink.submit(Transaction::Reports(signed.clone()))).await.is_ok() {
-            world.tally.reports.add(count);
+        let channels = names.sign(network, self.id, epoch);
+        let signed =
+            Signed::new(network, &self.key, Reports { epoch, revealed, reports, channels });
+        match persist(|| self.uplink.submit(Transaction::Reports(signed.clone()))).await {
+            Ok(_) => world.tally.reports.add(count),
+            Err(_) => self.unnamed.put_back(names),
         }
     }
 }

@@ -256,8 +256,9 @@ impl<'a> Judge<'a> {
         let relays = self.cast.relays_by_id();
         for row in self.seen.settled.iter().flat_map(|settled| &settled.payouts) {
             if let Some(history) = relays.get(&row.relay).map(|&index| &mut histories[index]) {
-                history.unnamed_probe_bytes =
-                    history.unnamed_probe_bytes.saturating_sub(row.probe_bytes.0);
+                history.unnamed_probe_bytes = history
+                    .unnamed_probe_bytes
+                    .saturating_sub((row.probe_bytes + row.returned_bytes).0);
             }
         }
     }

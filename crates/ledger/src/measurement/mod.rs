@@ -130,32 +130,28 @@ impl Measurer {
         if self.faulty.contains(&seat) { Err(Refusal::FalseSecret) } else { Ok(()) }
     }
 
-    /// Counts a report, and returns the most bytes that it may name as a probe's. A seat's first
-    /// word on a relay stands, and a second may name nothing.
+    /// Counts a report. A seat's first word on a relay stands.
     pub fn report(
         &mut self,
         params: &Params,
         seat: SeatId,
         epoch: Epoch,
         report: &Report,
-    ) -> Result<ByteCount, Refusal> {
+    ) -> Result<(), Refusal> {
         let Round::Drawn(draw, ballots) = &mut self.round else { return Err(Refusal::WrongEpoch) };
         if draw.roster().epoch != epoch {
             return Err(Refusal::WrongEpoch);
-        }
-        if report.channels.len() > Report::MAX_CHANNELS {
-            return Err(Refusal::Oversized);
         }
         let relay = draw.roster().relay_place(report.relay).ok_or(Refusal::NotDrawn)?;
         let place = draw.place(seat, report.relay).ok_or(Refusal::NotDrawn)?;
         let ballot = &mut ballots[relay * params.committee_seats as usize + place];
         if ballot.is_some() {
-            return Ok(ByteCount::ZERO);
+            return Ok(());
         }
         let audits = draw.group_of(report.relay).is_some_and(|it| place < it.auditors.into());
         let Report { bps, finding, audit_bps, at_ms, .. } = *report;
         *ballot = Some(Ballot { bps, finding, audit_bps: audit_bps.filter(|_| audits), at_ms });
-        Ok(draw.roster().relays[relay].allowance(params, audits))
+        Ok(())
     }
 
     /// Ends the epoch: scores every relay on its roster, and shares out `fees` among the seats.

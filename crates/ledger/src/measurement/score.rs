@@ -55,10 +55,13 @@ pub fn replay_scores(
         let vote = |seat: &SeatId| reports.iter().find(|vote| vote.seat == *seat).copied();
         Evidence { votes: committee.iter().filter_map(vote).collect(), before: before.clone() }
     });
-    let check = |((due, track), row): ((Measurement, Track), &Measurement)| match due {
-        due if due.committee != row.committee => Err(Discrepancy::Committee(row.relay)),
-        due if due != *row => Err(Discrepancy::Score(row.relay)),
-        _ => Ok(track),
+    let check = |((due, track), row): ((Measurement, Track), &Measurement)| {
+        // Which channels are open is no part of the score.
+        match (Measurement { unclosed: row.unclosed.clone(), ..due }) {
+            due if due.committee != row.committee => Err(Discrepancy::Committee(row.relay)),
+            due if due != *row => Err(Discrepancy::Score(row.relay)),
+            _ => Ok(track),
+        }
     };
     verdicts.into_iter().zip(rows).map(check).collect()
 }
@@ -98,9 +101,10 @@ fn blank(relay: &RosterRelay, committee: &[SeatId], evidence: Evidence) -> Measu
         committee: committee.to_vec(),
         reports: evidence.votes,
         capacity_bps: None,
-        reason: Reason::NoCommittee,
+        reason: if relay.barred { Reason::Unclosed } else { Reason::NoCommittee },
         claim_bps: relay.claim,
         before: evidence.before,
+        unclosed: Vec::new(),
     }
 }
 
@@ -111,7 +115,7 @@ fn count_votes(row: &mut Measurement) {
     let figure = reached.min(row.claim_bps);
     if figure == Rate::ZERO {
         row.reason = match row.reports.len() {
-            _ if seats == 0 => Reason::NoCommittee,
+            _ if seats == 0 || row.reason == Reason::Unclosed => row.reason,
             few if few <= seats / 2 => Reason::NoQuorum,
             _ => Reason::Failed,
         };

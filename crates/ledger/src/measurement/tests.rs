@@ -76,7 +76,6 @@ fn report(mbps: u64) -> Report {
         finding: if mbps == 0 { Finding::Unreachable } else { Finding::Measured },
         audit_bps: None,
         at_ms: 0,
-        channels: Vec::new(),
     }
 }
 
@@ -125,7 +124,7 @@ fn one_liar_and_three_slow_seats_cost_an_honest_relay_nothing() {
     let slow = Report { finding: Finding::SeatLimited, ..report(25) };
     let scored = World::established().epoch(|_, place| match place {
         0 => Some(report(0)),
-        1..=3 => Some(slow.clone()),
+        1..=3 => Some(slow),
         _ => Some(report(100)),
     });
     assert_eq!(verdict(&scored.measurements[0]).0, Some(100));
@@ -188,8 +187,8 @@ fn only_a_drawn_seat_s_first_word_in_the_right_epoch_counts() {
     };
     assert_eq!(say(outside[0], 1, 5), Err(Refusal::NotDrawn));
     assert_eq!(say(inside[0], 2, 5), Err(Refusal::WrongEpoch));
-    assert!(say(inside[0], 1, 5).unwrap() > ByteCount::ZERO);
-    assert_eq!(say(inside[0], 1, 6), Ok(ByteCount::ZERO));
+    assert_eq!(say(inside[0], 1, 5), Ok(()));
+    assert_eq!(say(inside[0], 1, 6), Ok(()));
     let scored = world.measurer.settle(&params, Amount(9));
     assert_eq!(scored.measurements[0].reports[0].bps, Rate::mbps(5));
     assert_eq!(scored.seat_pay, [(inside[0].id, Amount(9))]);

@@ -78,36 +78,3 @@ fn a_halt_of_any_length_refunds_nothing_that_is_still_owed() {
     assert_eq!(world.claim(&key, 5_000), Ok(Epoch(0)));
     assert_eq!(world.balance(&key), Amount::ZERO);
 }
-
-#[test]
-fn a_probe_earns_the_relay_nothing_but_what_was_saved_in_earlier_epochs_is_kept() {
-    let mut world = World::new();
-    let (key, _) = world.open();
-    world.claim(&key, 1_000).unwrap();
-    world.skip(1);
-    world.draw();
-    world.claim(&key, 3_000).unwrap();
-    let report = world.report(0, 0, SPEED, &[(&key, 5_000), (&key, 5_000)]);
-    let rival = world.report(1, 0, SPEED, &[(&key, 5_000)]);
-    let before = world.balance(&seat(0));
-    world.block(vec![report.clone(), report, rival]);
-    assert!(world.balance(&seat(0)) >= before + Amount(4_000));
-    let row = world.row(false).unwrap();
-    let figures = [row.signed_bytes, row.probe_bytes, row.held_bytes];
-    assert_eq!(figures, [4_000, 4_000, 1_000].map(ByteCount));
-}
-
-#[test]
-fn a_seat_gets_back_no_more_than_a_turn_and_nothing_from_another_relays_channel() {
-    let mut world = World::new();
-    let (key, Terms { deposit, .. }) = world.open();
-    world.draw();
-    world.claim(&key, 1_000).unwrap();
-    let before = world.balance(&seat(1));
-    world.submit(world.report(1, 1, SPEED, &[(&key, 1_000)]));
-    assert_eq!(world.balance(&seat(1)), before);
-    world.submit(world.report(0, 0, SPEED, &[(&key, deposit.0)]));
-    let row = world.row(false).unwrap();
-    assert_eq!(row.signed_bytes, deposit);
-    assert!(row.probe_bytes < deposit && row.probe_bytes > ByteCount::ZERO, "{row:?}");
-}

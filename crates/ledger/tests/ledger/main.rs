@@ -8,6 +8,7 @@ mod channels;
 mod epochs;
 mod model;
 mod notes;
+mod probes;
 mod random;
 mod snapshots;
 mod world;

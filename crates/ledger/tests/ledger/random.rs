@@ -217,15 +217,13 @@ impl Trial {
                 close.iter().for_each(|&id| model.close(params, claims.signer(), id));
             }
             Transaction::Reports(reports) => {
-                let Report { relay, bps, channels, .. } = &reports.unverified().reports[0];
-                if *fact == (Fact::Saved { epoch: model.epoch(), refused: Vec::new() }) {
-                    model.vote(*relay, reports.signer(), *bps);
-                    for ProbeChannel { receipt, .. } in channels {
-                        let known = model.channels.get(&receipt.channel);
-                        if known.is_some_and(|channel| channel.state.terms.relay == *relay) {
-                            model.claim(params, receipt).ok();
-                        }
-                    }
+                let Report { relay, bps, .. } = reports.unverified().reports[0];
+                let Fact::Saved { refused, .. } = fact else { return };
+                if refused.is_empty() {
+                    model.vote(relay, reports.signer(), bps);
+                }
+                for ProbeChannel { receipt, .. } in &reports.unverified().channels {
+                    model.claim(params, receipt).ok();
                 }
             }
             _ => {}

@@ -218,15 +218,15 @@ impl World {
     /// A seat's report on a relay, naming these channels and their totals as its probes.
     pub fn report(&self, by: u32, on: u32, bps: Rate, paid: &[(&SecretKey, u64)]) -> Transaction {
         let (epoch, relay) = (Epoch(self.settled.len() as u64), relay(on).id());
-        let probe = Probe { seat: seat(by).id(), relay, epoch };
+        let probe = Probe { seat: seat(by).id(), epoch };
         let name = |&(key, total): &(&SecretKey, u64)| ProbeChannel {
             receipt: self.receipt(key, total),
             signature: key.sign(self.id(), &probe),
         };
         let (channels, finding) = (paid.iter().map(name).collect(), Finding::Measured);
-        let report = Report { relay, bps, finding, audit_bps: None, at_ms: 0, channels };
+        let report = Report { relay, bps, finding, audit_bps: None, at_ms: 0 };
         let revealed = epoch.previous().map(|epoch| TurnSecret::of(self.id(), &seat(by), epoch));
-        let reports = Reports { epoch, revealed, reports: vec![report] };
+        let reports = Reports { epoch, revealed, reports: vec![report], channels };
         Transaction::Reports(Signed::new(self.id(), &seat(by), reports))
     }
 

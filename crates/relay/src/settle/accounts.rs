@@ -61,6 +61,8 @@ pub struct Statement {
     pub earned: Amount,
     /// The network's share.
     pub fee: Amount,
+    /// Paid, and named as probes afterwards. What they earned has gone back from its account.
+    pub returned_bytes: ByteCount,
 }
 
 /// One line of a [`Statement`], as people read it.
@@ -103,6 +105,7 @@ impl Statement {
             ('=', "paid_bytes", "Paid", self.paid_bytes.0, always),
             ('-', "fee", "The network's fee", self.fee.0, always),
             ('=', "earned", "Earned", self.earned.0, always),
+            ('-', "returned_bytes", "Named as probes later", self.returned_bytes.0, rare),
         ];
         let shown = lines.into_iter().filter(|&(.., value, always)| always || value > 0);
         shown
@@ -130,6 +133,7 @@ struct Settled {
     paid: ByteCount,
     held: ByteCount,
     burned: ByteCount,
+    returned: ByteCount,
     earned: Amount,
     fee: Amount,
 }
@@ -170,6 +174,7 @@ impl Accounts {
             settled.paid += row.paid_bytes;
             settled.held = row.held_bytes;
             settled.burned += row.burned_bytes;
+            settled.returned += row.returned_bytes;
             settled.earned += row.amount;
             settled.fee += row.fee;
         }
@@ -212,7 +217,7 @@ impl Accounts {
     }
 
     pub fn statement(&self, unsaved: ByteCount) -> Statement {
-        let Settled { signed, probes, paid, held, burned, earned, fee } = self.settled;
+        let Settled { signed, probes, paid, held, burned, returned, earned, fee } = self.settled;
         let settling = self.settling.values().map(|(saved, _)| *saved).sum();
         let saved = signed + settling;
         let all_signed = unsaved + self.refused + saved;
@@ -232,6 +237,7 @@ impl Accounts {
             burned_bytes: burned,
             earned,
             fee,
+            returned_bytes: returned,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Epoch, EpochSummary, Payout};
+use tollgate_protocol::{ChannelId, Epoch, EpochSummary, Payout};
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
 use super::EpochRecord;
@@ -46,10 +46,22 @@ pub(crate) async fn run(relay: &Shared) {
         let measurement =
             timeout(Duration::from_secs(5), uplink.measurement(epoch, relay.id)).await;
         let measurement = measurement.ok().and_then(Result::ok).map(|(row, _)| row);
+        if let Some(row) = measurement.as_ref().filter(|row| !row.unclosed.is_empty()) {
+            // If this fails, the next row lists them again.
+            timeout(Duration::from_secs(5), close_named(relay, row.unclosed.clone())).await.ok();
+        }
         let record = EpochRecord { epoch, end_ms: summary.end_ms, payout, measurement };
         relay.accounts.lock().handle_settled(record);
         relay.update_pace();
         relay.archive_soon();
+    }
+}
+
+async fn close_named(relay: &Shared, channels: Vec<ChannelId>) {
+    let states = relay.uplink.channels(channels).await.into_iter().flatten().flatten();
+    for state in states.filter(|state| !state.closed) {
+        let time = relay.ledger_time();
+        relay.desk.lock().handle_named(state.terms, time);
     }
 }
 

@@ -43,7 +43,7 @@ pub async fn statement(config: &Config, csv: bool, output: Output) -> anyhow::Re
     let epochs: Vec<EpochRecord> = ask(config, "/v1/epochs").await?;
     if csv {
         output::line(
-            "epoch,end_ms,capacity_bps,signed_bytes,probe_bytes,paid_bytes,burned_bytes,held_bytes,fee,amount",
+            "epoch,end_ms,capacity_bps,signed_bytes,probe_bytes,paid_bytes,burned_bytes,held_bytes,fee,amount,returned_bytes",
         );
         for (record, row) in epochs.iter().filter_map(|record| Some((record, record.payout?))) {
             let score = row.capacity_bps.map_or(String::new(), |score| score.0.to_string());
@@ -56,7 +56,8 @@ pub async fn statement(config: &Config, csv: bool, output: Output) -> anyhow::Re
             ];
             let bytes = bytes.map(|bytes| bytes.0.to_string()).join(",");
             let (epoch, end) = (record.epoch, record.end_ms.0);
-            output::line(format!("{epoch},{end},{score},{bytes},{},{}", row.fee.0, row.amount.0));
+            let (fee, amount, returned) = (row.fee.0, row.amount.0, row.returned_bytes.0);
+            output::line(format!("{epoch},{end},{score},{bytes},{fee},{amount},{returned}"));
         }
         return Ok(());
     }

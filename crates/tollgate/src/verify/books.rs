@@ -182,6 +182,7 @@ mod tests {
             relay: RELAY,
             signed_bytes: ByteCount(900),
             probe_bytes: ByteCount(100),
+            returned_bytes: ByteCount::ZERO,
             paid_bytes: ByteCount(1_000),
             burned_bytes: ByteCount::ZERO,
             held_bytes: ByteCount(200),

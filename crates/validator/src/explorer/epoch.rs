@@ -131,6 +131,7 @@ fn statement(it: &Payout) -> Markup {
         ("paid_bytes", "= Paid", it.paid_bytes.0),
         ("fee", "− The network's fee", it.fee.0),
         ("amount", "= Earned", it.amount.0),
+        ("returned_bytes", "Earlier bytes taken back as probes", it.returned_bytes.0),
     ];
     let lines = lines.map(|(name, label, value)| [text(label), exact(name, value)]);
     let hint = format!("One byte earns one unit. {} of cap is left over.", it.spare_cap_bytes);

@@ -233,6 +233,15 @@ impl Desk {
         }
     }
 
+    /// A seat has owned up to this channel, and wants its change. It may never have been shown here,
+    /// and its record makes sure that it cannot be afterwards.
+    pub fn handle_named(&mut self, terms: Terms, time: LedgerTime) {
+        Self::record(&mut self.records, &self.book, terms);
+        self.handle_dead(terms.id);
+        self.book.handle_close(terms.id, time);
+        self.revision += 1;
+    }
+
     /// Closes and forgets the channels that have expired by this epoch.
     pub fn expire(&mut self, epoch: Epoch, time: LedgerTime) {
         let expired = self.records.values().filter(|it| it.account.terms.expires <= epoch);

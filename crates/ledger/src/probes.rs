@@ -1,0 +1,177 @@
+//! The money side of probing: a relay earns nothing from a seat's channel, and must close it.
+//!
+//! Each place on a committee gives its seat an *allowance* at that relay: so many bytes, on so many
+//! channels. Naming a channel draws on it. What was saved in the epoch that is taking claims goes
+//! straight back to the seat. What an earlier epoch counted cannot be taken out of that epoch, so it
+//! becomes a *debt*, which each settlement collects from the relay's account, once the relay has been
+//! paid for those bytes. A seat that names nothing in an epoch keeps its allowance for a few more.
+//!
+//! Only a relay can close a channel early. So its row lists the named channels that are still open,
+//! and a relay that leaves them open is not measured, and so locks up no more of the seats' money.
+
+use std::collections::BTreeMap;
+
+use tollgate_protocol::{
+    Amount, ByteCount, ChannelId, Draw, Epoch, Measurement, Params, Payout, ProbeChannel, RelayId,
+    Reports, Role, Roster, SeatId,
+};
+
+use crate::execute::Run;
+use crate::ledger::State;
+
+state! {
+    /// What seats may still name, and what relays owe for what they have named.
+    #[derive(Default)]
+    pub struct Probes {
+        /// For each place of this epoch's committees, end to end, once its seat has named something.
+        drawn: Vec<Option<Allowance>>,
+        /// Of earlier epochs, under the last in which each can be used.
+        kept: BTreeMap<(RelayId, SeatId, Epoch), Allowance>,
+        debts: BTreeMap<RelayId, BTreeMap<SeatId, ByteCount>>,
+        /// Named while they were open, and when. Oldest first.
+        unclosed: Vec<(Epoch, RelayId, ChannelId)>,
+    }
+
+    #[derive(Copy)]
+    struct Allowance {
+        bytes: ByteCount,
+        channels: u8,
+    }
+}
+
+impl Probes {
+    /// For how many more epochs an unused allowance keeps.
+    const KEPT_EPOCHS: u64 = 12;
+    /// Long enough for an honest relay to sit out a partition.
+    const CLOSING_EPOCHS: u64 = 6;
+    /// More than a relay's seats can name in an epoch.
+    const MOST_LISTED: usize = 256;
+
+    /// Keeps the allowances that named nothing, and forgets those that have run out.
+    pub fn end_epoch(&mut self, params: &Params, epoch: Epoch, draw: Option<&Draw>) {
+        let drawn = std::mem::take(&mut self.drawn);
+        self.kept.retain(|&(.., last), _| last > epoch);
+        let Some(draw) = draw else { return };
+        for group in draw.groups() {
+            for (&index, relay) in group.members.iter().zip(draw.members(group)) {
+                let first = index as usize * params.committee_seats as usize;
+                for (place, seat) in draw.committee(group).enumerate() {
+                    if !relay.barred && drawn.get(first + place).is_none_or(Option::is_none) {
+                        let bytes = relay.allowance(params, place < group.auditors.into());
+                        let key = (relay.id, seat, epoch.plus(Self::KEPT_EPOCHS));
+                        self.kept.insert(key, Allowance::of(bytes));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Marks the relays that have left a named channel open for too long.
+    pub fn bar(&self, roster: &mut Roster) {
+        let epoch = roster.epoch;
+        let overdue = |it: &&(Epoch, _, _)| it.0.plus(Self::CLOSING_EPOCHS) < epoch;
+        for &(_, relay, _) in self.unclosed.iter().take_while(overdue) {
+            if let Some(place) = roster.relay_place(relay) {
+                roster.relays[place].barred = true;
+            }
+        }
+    }
+
+    /// What a channel draws on. One that is `older` than the epoch prefers what was kept for it.
+    fn allowance(
+        &mut self,
+        (params, draw): (&Params, &Draw),
+        (relay, seat): (RelayId, SeatId),
+        older: bool,
+    ) -> Option<&mut Allowance> {
+        let kept = self.kept.range_mut((relay, seat, Epoch(0))..=(relay, seat, Epoch(u64::MAX)));
+        let kept = kept.map(|(_, it)| it).filter(|it| it.channels > 0).max_by_key(|it| it.bytes);
+        let (roster, seats) = (draw.roster(), params.committee_seats as usize);
+        let drawn = roster.relay_place(relay).zip(draw.place(seat, relay));
+        let Some((index, place)) = drawn.filter(|_| !older || kept.is_none()) else { return kept };
+        let audits = draw.group_of(relay).is_some_and(|group| place < group.auditors.into());
+        self.drawn.resize(roster.relays.len() * seats, None);
+        let whole = Allowance::of(roster.relays[index].allowance(params, audits));
+        Some(self.drawn[index * seats + place].get_or_insert(whole))
+    }
+}
+
+impl Allowance {
+    fn of(bytes: ByteCount) -> Self {
+        // A seat that restarts makes its visit again.
+        Self { bytes, channels: 2 * Reports::CHANNELS_A_VISIT as u8 }
+    }
+}
+
+impl Run<'_> {
+    /// Saves a channel's receipt, and takes its bytes from the relay, as far as `seat` may.
+    pub fn name(&mut self, seat: SeatId, ProbeChannel { receipt, .. }: &ProbeChannel) {
+        let Some(channel) = self.state.channel(receipt.channel) else { return };
+        // If the relay closed it early, what the relay did save is a probe's all the same.
+        self.save(receipt).ok();
+        let State { measurer, probes, channels, books, accounts, clock, .. } = self.state;
+        let Some(draw) = measurer.committees() else { return };
+        let (id, relay, epoch) = (receipt.channel, channel.terms.relay, clock.claiming());
+        let older = channel.terms.expires < epoch.plus(self.params.channel_epochs);
+        let allowance = probes.allowance((self.params, draw), (relay, seat), older);
+        let Some(allowance) = allowance.filter(|it| it.channels > 0) else { return };
+        let named = channels.name_as_probe(books, epoch, id, allowance.bytes);
+        allowance.bytes -= named.fresh + named.counted;
+        allowance.channels -= u8::from(named.first);
+        accounts.credit(self.now, seat.account(), named.fresh.price());
+        if named.counted > ByteCount::ZERO {
+            *probes.debts.entry(relay).or_default().entry(seat).or_default() += named.counted;
+        }
+        if named.first && !channel.closed {
+            probes.unclosed.push((epoch, relay, id));
+        }
+    }
+
+    /// Takes what relays owe from their accounts. It comes after pay and stake have gone into them,
+    /// and before any order can take them out.
+    pub fn collect_debts(&mut self, payouts: &mut [Payout]) {
+        let State { probes, accounts, stakes, .. } = self.state;
+        let (now, kept_ppm) = (self.now, u128::from(1_000_000 - self.params.fee_ppm));
+        probes.debts.retain(|&relay, debts| {
+            let row = payouts.binary_search_by_key(&relay, |row| row.relay).ok();
+            let row = row.map(|place| &mut payouts[place]);
+            // Bytes that are held or burned have earned it nothing, and may be these.
+            let (held, mut burned) =
+                row.as_ref().map(|row| (row.held_bytes, row.burned_bytes)).unwrap_or_default();
+            let mut due = debts.values().copied().sum::<ByteCount>().saturating_sub(held + burned);
+            due = due.min(accounts.balance(relay.account()).buys());
+            if let Some(row) = row {
+                row.returned_bytes = due;
+            }
+            debts.retain(|seat, debt| {
+                let bytes = due.min(*debt);
+                let earned = Amount((u128::from(bytes.price().0) * kept_ppm / 1_000_000) as u64);
+                accounts.debit(now, relay.account(), earned).expect("no more than it has is due");
+                accounts.credit(now, seat.account(), earned);
+                let forgiven = burned.min(*debt - bytes);
+                (due, burned, *debt) = (due - bytes, burned - forgiven, *debt - bytes - forgiven);
+                *debt > ByteCount::ZERO
+            });
+            let may_earn = held.0 > 0 || stakes.bond(Role::Relay, relay.account()).is_some();
+            may_earn && !debts.is_empty()
+        });
+    }
+
+    /// Tells each relay of the channels that were named before this epoch, and are still open.
+    pub fn list_unclosed(&mut self, epoch: Epoch, rows: &mut [Measurement]) {
+        let State { probes, channels, books, .. } = self.state;
+        probes.unclosed.retain(|&(named, relay, id)| {
+            if named == epoch {
+                return true;
+            }
+            let open = channels.state(books, id).is_some_and(|channel| !channel.closed);
+            if open
+                && let Ok(place) = rows.binary_search_by_key(&relay, |row| row.relay)
+                && rows[place].unclosed.len() < Probes::MOST_LISTED
+            {
+                rows[place].unclosed.push(id);
+            }
+            open
+        });
+    }
+}

@@ -1,0 +1,108 @@
+//! A relay earns nothing from a probe, however late it is named, and cannot sit on its change.
+
+use tollgate_protocol::*;
+
+use crate::world::*;
+
+/// A channel on which so much was saved in an epoch that has settled, and no seat reported in.
+fn unnamed(world: &mut World, bytes: u64) -> SecretKey {
+    let (key, _) = world.open();
+    world.draw();
+    world.claim(&key, bytes).unwrap();
+    let others = (1..SEATS).map(|index| world.report(index, 0, SPEED, &[])).collect();
+    world.block(others);
+    assert_eq!(world.row(false).unwrap().paid_bytes, ByteCount(bytes));
+    key
+}
+
+#[test]
+fn a_probe_that_is_named_twice_and_by_two_seats_goes_back_once() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    world.draw();
+    world.claim(&key, 3_000).unwrap();
+    let report = world.report(0, 0, SPEED, &[(&key, 5_000), (&key, 5_000)]);
+    let rival = world.report(1, 0, SPEED, &[(&key, 5_000)]);
+    let before = [0, 1].map(|index| world.balance(&seat(index)));
+    world.block(vec![report.clone(), report, rival]);
+    let after = [0, 1].map(|index| world.balance(&seat(index)));
+    assert_eq!(after, [before[0] + Amount(5_000), before[1]]);
+    let row = world.row(false).unwrap();
+    let figures = [row.signed_bytes, row.probe_bytes, row.held_bytes, row.returned_bytes];
+    assert_eq!(figures, [5_000, 5_000, 0, 0].map(ByteCount));
+}
+
+#[test]
+fn a_seat_gets_back_no_more_than_its_allowance() {
+    let mut world = World::new();
+    let (key, Terms { deposit, .. }) = world.open();
+    world.draw();
+    world.submit(world.report(0, 0, SPEED, &[(&key, deposit.0)]));
+    let row = world.row(false).unwrap();
+    assert_eq!(row.signed_bytes, deposit);
+    assert!(row.probe_bytes < deposit && row.probe_bytes > ByteCount::ZERO, "{row:?}");
+}
+
+#[test]
+fn a_probe_that_is_named_late_is_taken_back_once_at_the_price_that_was_paid() {
+    let mut world = World::new();
+    let before = world.balance(&relay(0));
+    let key = unnamed(&mut world, 100_000);
+    assert_eq!(world.balance(&relay(0)), before + Amount(98_000));
+    for returned in [100_000, 0] {
+        world.draw();
+        world.submit(world.report(0, 0, SPEED, &[(&key, 100_000)]));
+        assert_eq!(world.row(true).unwrap().returned_bytes, ByteCount(returned));
+        assert_eq!(world.balance(&relay(0)), before);
+    }
+}
+
+#[test]
+fn a_relay_that_empties_its_account_pays_when_its_stake_comes_back() {
+    let mut world = World::new();
+    let key = unnamed(&mut world, 100_000);
+    let amount = world.balance(&relay(0));
+    world.act(&relay(0), Action::Transfer { to: user(0).id(), amount });
+    world.draw();
+    world.submit(world.report(0, 0, SPEED, &[(&key, 100_000)]));
+    world.act(&relay(0), Action::Unbond(Role::Relay));
+    world.skip(params().unbond_epochs + 2);
+    assert_eq!(world.balance(&relay(0)), params().relay_stake - Amount(98_000));
+}
+
+#[test]
+fn a_relay_that_was_never_paid_for_a_probe_loses_nothing_by_it() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    let before = world.balance(&relay(0));
+    world.draw();
+    world.claim(&key, 100_000).unwrap();
+    world.skip(1);
+    world.draw();
+    world.submit(world.report(0, 0, SPEED, &[(&key, 100_000)]));
+    world.act(&relay(0), Action::Unbond(Role::Relay));
+    world.skip(params().unbond_epochs + params().hold_epochs + 4);
+    assert_eq!(world.balance(&relay(0)), before + params().relay_stake);
+}
+
+#[test]
+fn a_relay_that_keeps_a_named_channel_open_is_told_and_then_barred_until_it_closes_it() {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    world.draw();
+    world.submit(world.report(0, 0, SPEED, &[(&key, 0)]));
+    let epoch = |world: &mut World| {
+        let mut rows = world.settle().measurements.into_iter();
+        let row = rows.find(|row| row.relay == relay(0).id()).unwrap();
+        world.draw();
+        (row.unclosed, row.reason == Reason::Unclosed)
+    };
+    assert_eq!(epoch(&mut world), (vec![], false));
+    for _ in 0..6 {
+        assert_eq!(epoch(&mut world), (vec![key.id()], false));
+    }
+    assert_eq!(epoch(&mut world), (vec![key.id()], true));
+    world.submit(world.claims(&relay(0), vec![], &[key.id()]));
+    assert_eq!(epoch(&mut world), (vec![], true));
+    assert_eq!(epoch(&mut world), (vec![], false));
+}

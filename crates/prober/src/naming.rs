@@ -1,0 +1,78 @@
+//! Channels that a seat has finished with, until the ledger has taken their names.
+//!
+//! A channel that is never named pays its relay like a user's. So a seat's wallet keeps a channel open
+//! until its name is acknowledged, which makes the wallet the record that outlasts a crash: whatever is
+//! open there and belongs to no visit is still to be named.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::Mutex;
+use tollgate_client::{Change, Wallet};
+use tollgate_protocol::{
+    ByteCount, ChannelId, Epoch, NetworkId, Probe, ProbeChannel, Receipt, RelayId, SeatId,
+    SecretKey, Transaction,
+};
+
+/// The channels that are waiting to be named.
+#[derive(Default)]
+pub struct Unnamed(Mutex<BTreeMap<ChannelId, (SecretKey, ByteCount)>>);
+
+/// Some of them, on their way to the ledger.
+pub struct Names(Vec<(SecretKey, ByteCount)>);
+
+impl Unnamed {
+    /// Adds a channel on which nothing beyond `total` will be signed.
+    pub fn add(&self, key: SecretKey, total: ByteCount) {
+        let mut waiting = self.0.lock();
+        let (_, highest) = waiting.entry(key.id()).or_insert((key, total));
+        *highest = total.max(*highest);
+    }
+
+    /// Takes as many as fit in one transaction.
+    pub fn take(&self) -> Names {
+        let mut waiting = self.0.lock();
+        let all = std::iter::from_fn(|| waiting.pop_first()).map(|(_, channel)| channel);
+        Names(all.take(Transaction::MAX_ITEMS).collect())
+    }
+
+    /// Keeps for another epoch those that the ledger has not acknowledged.
+    pub fn put_back(&self, names: Names) {
+        names.0.into_iter().for_each(|(key, total)| self.add(key, total));
+    }
+
+    /// Adds the wallet's open channels that were opened `before` an epoch. Those to `first_hops` have
+    /// paid for a service, and are only given back.
+    pub(crate) fn adopt(&self, wallet: &Wallet, before: Epoch, first_hops: &BTreeSet<RelayId>) {
+        let limit = before.0.saturating_add(wallet.network().params().channel_epochs);
+        for channel in wallet.channels().iter().filter(|it| it.expires.0 < limit) {
+            match wallet.funding(channel.id) {
+                Some(_) if first_hops.contains(&channel.relay) => {
+                    wallet.give_back(channel.id, Change::Notes);
+                }
+                Some(funding) => self.add(funding.key, funding.signed),
+                None => {}
+            }
+        }
+    }
+}
+
+impl Names {
+    /// Which channels they are.
+    pub fn ids(&self) -> impl Iterator<Item = ChannelId> {
+        self.0.iter().map(|(key, _)| key.id())
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Each one's word that it is this seat's.
+    pub fn sign(&self, network: NetworkId, seat: SeatId, epoch: Epoch) -> Vec<ProbeChannel> {
+        let name = |(key, total): &(SecretKey, ByteCount)| ProbeChannel {
+            receipt: *Receipt::sign(network, key, *total),
+            signature: key.sign(network, &Probe { seat, epoch }),
+        };
+        self.0.iter().map(name).collect()
+    }
+}
