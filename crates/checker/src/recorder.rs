@@ -49,7 +49,12 @@ struct Disk {
 impl Recorder {
     /// A record that only this process writes.
     pub fn in_memory() -> Self {
-        Self::new(system_time, None)
+        Self::in_memory_by(system_time)
+    }
+
+    /// The same, in a process whose nodes have wrong clocks. `clock` tells the true time.
+    pub fn in_memory_by(clock: fn() -> Timestamp) -> Self {
+        Self::new(clock, None)
     }
 
     /// A new file in the run's folder. `name` is for people, and need not be unique. `clock`

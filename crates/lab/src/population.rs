@@ -11,7 +11,9 @@ use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::dice::{Stream, portion};
-use crate::scenario::{Attack, Distribution, Event, Happening, Nat, Scenario, Target, lognormal};
+use crate::scenario::{
+    Attack, Distribution, Event, Happening, Nat, Role, Scenario, Target, lognormal,
+};
 
 /// The cast of one run.
 #[derive(Clone, Debug, Default)]
@@ -197,20 +199,11 @@ impl Population {
 
     /// Everyone that a target can pick from.
     pub fn pool(&self, target: Target) -> Vec<Member> {
-        use Target::*;
         let belongs = |&member: &Member| {
             let traits = self.traits(member);
-            match (target, member) {
-                (Ring, _) | (RingRelays, Member::Relay(_)) | (RingProbers, Member::Prober(_)) => {
-                    traits.ring
-                }
-                (NewRelays, Member::Relay(_)) => traits.arrives > 0.0,
-                (Users, Member::User(_))
-                | (Relays | BusiestRelays, Member::Relay(_))
-                | (Probers, Member::Prober(_))
-                | (AllValidators | RandomValidator | Leader, Member::Validator(_)) => true,
-                _ => false,
-            }
+            target.role().is_none_or(|role| role == member.role())
+                && (traits.ring || !target.is_ring())
+                && (traits.arrives > 0.0 || target != Target::NewRelays)
         };
         self.members().filter(belongs).collect()
     }
@@ -237,10 +230,19 @@ impl Population {
             Member::Relay(index) => self.relays[index].present_at(event.at),
             _ => self.traits(member).arrives <= event.at,
         });
+        pool.retain(|member| event.kind.befalls(member.role()));
         let count = headcount(target, share, pool.len());
         let mut pool = scenario.dice.pick("victims", place, pool, usize::MAX);
         self.rank(target, &mut pool);
         pool.truncate(count);
+        pool
+    }
+
+    /// The relays or validators that an adversary goes for, the likeliest first.
+    pub fn aim(&self, target: Target) -> Vec<Member> {
+        let mut pool = self.pool(target);
+        self.rank(target, &mut pool);
+        pool.truncate(headcount(target, None, pool.len()));
         pool
     }
 
@@ -313,7 +315,7 @@ impl Population {
         let mut founders =
             self.pool(if target == Target::NewRelays { Target::Relays } else { target });
         founders.retain(|&member| self.traits(member).arrives == 0.0);
-        let ring = matches!(target, Target::Ring | Target::RingRelays | Target::RingProbers);
+        let ring = target.is_ring();
         let count = portion(event.share.unwrap_or(1.0), founders.len());
         let models = scenario.dice.pick("joiners", place, founders, usize::MAX);
         let stream = &mut scenario.dice.stream("arrivals", place);
@@ -429,6 +431,11 @@ impl Traits {
 }
 
 impl Relay {
+    /// What it can forward, since every byte comes in before it goes out.
+    pub fn mbps(&self) -> f64 {
+        self.up_mbps.min(self.down_mbps)
+    }
+
     /// Whether it has arrived and is not away.
     pub fn present_at(&self, epoch: f64) -> bool {
         let away = |it: Departure| it.at <= epoch && it.returns.is_none_or(|back| epoch < back);
@@ -503,6 +510,18 @@ impl Origin {
 
 fn speed(mbps: Option<&Distribution>, stream: &mut Stream) -> f64 {
     mbps.map_or(f64::INFINITY, |it| it.sample(stream).max(0.001))
+}
+
+impl Member {
+    /// What it is.
+    pub fn role(self) -> Role {
+        match self {
+            Self::Validator(_) => Role::Validator,
+            Self::Relay(_) => Role::Relay,
+            Self::Prober(_) => Role::Prober,
+            Self::User(_) => Role::User,
+        }
+    }
 }
 
 impl fmt::Display for Member {

@@ -109,7 +109,7 @@ pub fn judge<'a>(
     for (&(kind, name), &count) in &counts {
         report.by_adversary.entry(kind.into()).or_default().set(name, Some(count));
     }
-    for adversary in &scenario.adversaries {
+    for (adversary, group) in scenario.adversaries.iter().zip(&all.groups) {
         let name = &adversary.name;
         let counted = counts.keys().any(|(kind, _)| kind == name);
         let acted = match &adversary.kind {
@@ -118,7 +118,9 @@ pub fn judge<'a>(
             Attack::LyingSettlementNode { .. } => counted,
             kind => !kind.is_scheme() || counted,
         };
-        if !acted {
+        if group.is_empty() {
+            report.not_run.push(format!("{name}: its target has nobody left to do it"));
+        } else if !acted {
             report.not_run.push(format!("{name}: it never got to try"));
         }
     }

@@ -1,20 +1,61 @@
-//! Opens many of the smallest channels, all to one relay, with ids that begin alike in case a table
-//! or a shard is keyed by them. Each gets a one-byte receipt, so that each has to be claimed.
+//! Opens many of the smallest channels, with ids that begin alike in case a table or a shard is keyed
+//! by them. Each gets a one-byte receipt, so that each has to be claimed. Each epoch's all go to one
+//! relay, and through one validator if that is its aim.
 
+use anyhow::Context;
 use futures::StreamExt;
+use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep_until};
-use tollgate_protocol::{Amount, Denomination, SecretKey, Transaction};
+use tollgate_protocol::{Amount, Denomination, RelayId, SecretKey, Transaction};
+use tollgate_uplink::Uplink;
 
-use super::Rogue;
 use super::hand::Hand;
+use super::{Mark, Rogue};
+use crate::population::{Member, Population};
+use crate::scenario::{Adversary, Aim, Attack, Target};
+
+/// Whom an adversary aims at. Where it names nobody, any will do.
+#[derive(Clone, Debug, Default)]
+pub struct Quarry {
+    relays: Vec<RelayId>,
+    validators: Vec<usize>,
+}
+
+impl Quarry {
+    /// Works out an adversary's aim, given the name of the relay in each place.
+    pub fn of(adversary: &Adversary, all: &Population, name: impl Fn(usize) -> RelayId) -> Self {
+        let Attack::DustChannels { aim, .. } = adversary.kind else { return Self::default() };
+        let members = match aim {
+            None | Some(Aim::OneRelay) => Vec::new(),
+            Some(Aim::OneShard) => all.aim(Target::RandomValidator),
+            Some(Aim::At(target)) => all.aim(target),
+        };
+        let mut quarry = Self::default();
+        for member in members {
+            match member {
+                Member::Relay(index) => quarry.relays.push(name(index)),
+                Member::Validator(index) => quarry.validators.push(index),
+                Member::Prober(_) | Member::User(_) => {}
+            }
+        }
+        quarry
+    }
+}
 
 const AT_ONCE: usize = 32;
 
 /// `channels_each_epoch` is the whole group's.
 pub(super) async fn round(rogue: &Rogue, channels_each_epoch: Option<usize>) -> anyhow::Result<()> {
-    let (began, uplink) = (Instant::now(), rogue.uplink());
-    let marks = (rogue.marks)();
-    let mark = marks.iter().min_by_key(|mark| mark.id).cloned().map_or_else(|| rogue.mark(), Ok)?;
+    let (began, marks) = (Instant::now(), (rogue.marks)());
+    let (relays, validators) = (&rogue.quarry.relays, &rogue.quarry.validators);
+    let mark = match relays.choose(&mut rand::rng()) {
+        Some(&id) => marks.into_iter().find(|it| it.id == id).unwrap_or(Mark { id, way: None }),
+        None => marks.into_iter().min_by_key(|mark| mark.id).context("it knows no relay")?,
+    };
+    let routes: Vec<_> =
+        validators.iter().filter_map(|&it| rogue.routes.get(it).cloned()).collect();
+    let uplink =
+        if routes.is_empty() { rogue.uplink() } else { Uplink::new(rogue.network.clone(), routes) };
     let smallest = Denomination::all().map(Denomination::value).min().unwrap_or(Amount(1));
     let sizes: Vec<_> = Denomination::split(rogue.network.params().open_fee + smallest).collect();
     let mut left = channels_each_epoch.unwrap_or(1_000).div_ceil(rogue.accomplices);

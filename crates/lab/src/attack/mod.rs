@@ -50,6 +50,7 @@ pub use self::biased_reports::Bias;
 pub use self::censor::Censor;
 pub use self::classifier::Glimpse;
 pub use self::deed::{Deed, apply_offers, judge};
+pub use self::dust_channels::Quarry;
 pub use self::identity_cycling::life;
 pub use self::lying_settlement_node::Liar;
 pub use self::posture::{Posture, Sight, Visitor};

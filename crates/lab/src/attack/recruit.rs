@@ -7,7 +7,7 @@ use tollgate_checker::Recorder;
 use tollgate_protocol::{Contact, SeatId};
 use tollgate_uplink::Route;
 
-use super::{Deed, Mark, Rogue, Stash};
+use super::{Deed, Mark, Quarry, Rogue, Stash};
 use crate::live::member::Part;
 use crate::live::{Cast, Note, Stage, Timetable, origin};
 use crate::population::Member;
@@ -70,6 +70,7 @@ impl Rogue {
         Some(Self {
             member,
             accomplices: if adversary.target == Target::Ring { 1 } else { all.groups[place].len() },
+            quarry: Quarry::of(&adversary, all, |it| cast.key(Member::Relay(it)).id()),
             adversary,
             key: cast.key(member),
             until: scenario.epochs as f64,

@@ -46,6 +46,8 @@ pub struct Rogue {
     pub routes: Vec<Arc<dyn Route>>,
     /// The relays that it knows of now.
     pub marks: Arc<dyn Fn() -> Vec<Mark> + Send + Sync>,
+    /// Whom it is to go for.
+    pub quarry: super::Quarry,
     /// The scenario's time, in epochs.
     pub clock: Arc<dyn Fn() -> f64 + Send + Sync>,
     /// What it would have used as an honest user.

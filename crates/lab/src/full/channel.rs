@@ -19,6 +19,8 @@ pub struct Channel {
     pub account: Account,
     /// Whether it pays for a user's traffic, rather than for a probe or an attack.
     pub honest: bool,
+    /// The epoch in which it was opened.
+    pub opened: f32,
 }
 
 impl Channel {
@@ -36,11 +38,11 @@ impl Channel {
         let key = notes.swap_remove(0).1;
         let terms = answer.fact.channel(key.id())?.terms;
         world.tally.opened.add(1);
-        Some(Self::new(key, relay, terms, honest))
+        Some(Self { opened: world.now() as f32, ..Self::new(key, relay, terms, honest) })
     }
 
     pub fn new(key: SecretKey, relay: Arc<Identity>, terms: Terms, honest: bool) -> Self {
-        Self { key, relay, account: Account::new(terms, ByteCount::ZERO), honest }
+        Self { key, relay, account: Account::new(terms, ByteCount::ZERO), honest, opened: 0.0 }
     }
 
     /// Signs for as much of `bytes` as it can afford, and hands the receipt to its relay.

@@ -9,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep};
 use tollgate_checker::{Entry, Reader, Recorder, Span};
-use tollgate_protocol::{Draw, Epoch, SeatId, Timestamp};
+use tollgate_protocol::{Draw, Endpoint, Epoch, SeatId, Timestamp};
 
 use super::bank::Bank;
 use super::faults::{self, Faults};
@@ -20,9 +20,12 @@ use super::seat::{Round, Seat};
 use super::user::{self, Heirloom};
 use super::weather::Weather;
 use super::world::{Cast, Tally, World, read_clock};
+use crate::live::quirks::true_time;
 use crate::measures::Histories;
+use crate::population::Member;
 use crate::report::Report;
 use crate::rig::{Lines, Rig, persist};
+use crate::scenario::Happening;
 
 /// Runs the world to its end, and reports all but the measures that follow from the histories.
 pub async fn conduct(
@@ -31,7 +34,7 @@ pub async fn conduct(
     rig: &mut Rig,
     report: &mut Report,
 ) -> anyhow::Result<Histories> {
-    let recorder = Recorder::in_memory();
+    let recorder = Recorder::in_memory_by(true_time);
     let (size, epochs) = (&cast.scenario.size, cast.scenario.epochs as usize + 2);
     recorder.reserve(2 * cast.all.users.len() + epochs * (9 * size.relays + size.users / 4));
     recorder.note_all(founders.iter().flatten().map(Heirloom::entry).collect());
@@ -46,11 +49,15 @@ pub async fn conduct(
     let (settle, mut settlements) = mpsc::channel(4);
     tokio::spawn(keep_time(world.clone()));
     tokio::spawn(follow_payouts(world.clone(), settle));
+    let audits = tokio::spawn(audit(world.clone(), rig.endpoints.clone()));
     populate(&world, founders);
 
     let (mut judge, mut faults) = (Judge::new(world.clone()), Faults::new(&world.cast, rig));
     let mut ticks = tokio::time::interval(faults::TICK);
-    while !judge.is_over() {
+    let events = world.cast.scenario.events.iter();
+    let last_event =
+        events.map(|it| it.starts(world.cast.scenario.size.epoch_s)).fold(0.0, f64::max);
+    while !judge.is_over() || world.now() < last_event {
         tokio::select! {
             Some(settled) = settlements.recv() => judge.note_epoch(settled, &rig.usage().await),
             _ = ticks.tick() => faults.act(&world.cast, &world.weather, rig).await?,
@@ -66,6 +73,7 @@ pub async fn conduct(
     }
     let seen = judge.conclude(&rig.usage().await, report);
     report.measures.set("node_rejoin_epochs", faults.longest_rejoin(world.now()));
+    report.violations.extend(audits.await?);
     auditor.sweep().await?;
     report.violations.extend(world.recorder.check(&rig.network)?.iter().map(ToString::to_string));
     rig.check().map(|()| seen)
@@ -117,7 +125,7 @@ fn populate(world: &Arc<World>, founders: Vec<Vec<Heirloom>>) {
         world.relays[index].state.lock().identity = Some(relay::begin(world, index, 0));
     }
     for index in 0..all.relays.len() {
-        tokio::spawn(relay::live(world.clone(), index));
+        world.spawn(Member::Relay(index), relay::live(world.clone(), index));
     }
     let seats: Vec<_> = (0..all.probers.len()).map(|it| Arc::new(Seat::new(world, it))).collect();
     for (seat, prober) in seats.iter().zip(&all.probers) {
@@ -134,8 +142,25 @@ fn populate(world: &Arc<World>, founders: Vec<Vec<Heirloom>>) {
     tokio::spawn(follow_draws(world.clone(), seats, ring));
     let heirlooms = founders.into_iter().chain(std::iter::repeat_with(Vec::new));
     for (index, heirlooms) in (0..all.users.len()).zip(heirlooms) {
-        tokio::spawn(user::live(world.clone(), index, heirlooms));
+        world.spawn(Member::User(index), user::live(world.clone(), index, heirlooms));
     }
+}
+
+/// Has a new reader verify the settled epochs whenever the scenario says, and returns what they found.
+async fn audit(world: Arc<World>, endpoints: Vec<Endpoint>) -> Vec<String> {
+    let Cast { scenario, all, .. } = &world.cast;
+    let mut flaws = Vec::new();
+    for (place, event) in scenario.events.iter().enumerate() {
+        if matches!(event.kind, Happening::AuditFromScratch) {
+            world.until(event.starts(scenario.size.epoch_s)).await;
+            let settled = world.observer.latest().and_then(|it| it.settled);
+            let epochs = settled.map_or(0, |it| it.next().0);
+            let (ledger, asked) = ((&world.network, &endpoints[..]), all.victims(scenario, place));
+            let verdict = crate::live::audit(ledger, &asked, &world.recorder, epochs).await;
+            flaws.extend(verdict.err().map(|flaw| format!("a new reader found that {flaw}")));
+        }
+    }
+    flaws
 }
 
 async fn keep_time(world: Arc<World>) {
@@ -178,8 +203,8 @@ async fn follow_draws(world: Arc<World>, seats: Vec<Arc<Seat>>, ring: Arc<BTreeS
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let planners = Semaphore::new(cores.div_ceil(4));
         let round = Arc::new(Round { draw, start, ring: ring.clone(), planners });
-        for seat in &seats {
-            tokio::spawn(seat.clone().work(world.clone(), round.clone()));
+        for (index, seat) in seats.iter().enumerate() {
+            world.spawn(Member::Prober(index), seat.clone().work(world.clone(), round.clone()));
         }
     }
 }

@@ -14,9 +14,9 @@ use tollgate_protocol::{Endpoint, Timestamp};
 
 use super::weather::{self, Weather, hits_validators};
 use super::world::Cast;
-use crate::population::Member;
+use crate::population::{Member, Population};
 use crate::rig::{Lies, Paths, Rig};
-use crate::scenario::{Attack, Event, Happening, Target};
+use crate::scenario::{Attack, Event, Happening, Role, Scenario, Target};
 
 /// How often [`Faults::act`] should be called.
 pub const TICK: Duration = Duration::from_millis(100);
@@ -65,7 +65,7 @@ pub async fn serve(cast: &Cast, rig: &mut Rig) -> anyhow::Result<()> {
 /// Starts this host's validators, waits for all, and returns the time of the first block.
 pub async fn begin(cast: &Cast, rig: &mut Rig) -> anyhow::Result<Timestamp> {
     liars(cast).try_for_each(|(place, lies)| rig.corrupt(place, &lies))?;
-    let harsh = |it: &Event| hits_validators(it.target) && it.kind.needs_a_file_system();
+    let harsh = |it: &Event| is_hands_on(&cast.scenario, it) && it.kind.needs_a_file_system();
     if cast.scenario.events.iter().any(harsh) {
         rig.make_fragile()?;
     }
@@ -97,17 +97,20 @@ pub fn liars(Cast { scenario, all, .. }: &Cast) -> impl Iterator<Item = (usize, 
 }
 
 /// Whether an event is done here, to validators' machines, and not by the weather.
-pub fn is_hands_on(event: &Event) -> bool {
+pub fn is_hands_on(scenario: &Scenario, event: &Event) -> bool {
     use Happening::*;
     let afflicts = matches!(event.kind, SlowDisk { .. } | ClockStep { .. });
     let stops = event.kind.interrupts() && !matches!(event.kind, Disconnect { .. });
-    hits_validators(event.target) && (afflicts || stops)
+    let in_ring = event.target == Some(Target::Ring) && scenario.ring.settlement_nodes > 0;
+    (hits_validators(event.target) || in_ring) && (afflicts || stops)
 }
 
 impl Faults {
     pub fn new(Cast { scenario, .. }: &Cast, rig: &Rig) -> Self {
         let (epoch_s, mut agenda) = (scenario.size.epoch_s, Vec::new());
-        for (place, event) in scenario.events.iter().enumerate().filter(|it| is_hands_on(it.1)) {
+        for (place, event) in
+            scenario.events.iter().enumerate().filter(|it| is_hands_on(scenario, it.1))
+        {
             let (starts, undone) = (event.starts(epoch_s), event.undone(epoch_s));
             agenda.extend([(starts, Step::Begin, place), (undone, Step::Undo, place)]);
             agenda.extend(match event.kind {
@@ -272,7 +275,9 @@ impl Faults {
                 let open = weather.carries(from, Member::Validator(to), weather.now());
                 (endpoint.id, open.then(|| weather.distance(from, to) / 2))
             };
-            let paths = Paths(rig.endpoints.iter().enumerate().map(path).collect());
+            let factor = weather.throttle(Member::Validator(place), weather.now());
+            let mbps = (factor != 1.0).then(|| (factor * Population::VALIDATOR_MBPS).max(0.001));
+            let paths = Paths(rig.endpoints.iter().enumerate().map(path).collect(), mbps);
             if paths != machine.paths {
                 rig.shape(place, &paths);
                 machine.paths = paths;
@@ -284,8 +289,9 @@ impl Faults {
 /// Hosts could not agree on who leads at some moment, since that changes with every block. So there
 /// the leader is the validator that the scenario's dice pick, whose turn is at most a second away.
 async fn victims(Cast { scenario, all, .. }: &Cast, rig: &Rig, event: usize) -> Vec<usize> {
+    let victims = all.victims(scenario, event).into_iter();
     let mut victims: Vec<_> =
-        all.victims(scenario, event).into_iter().map(weather::index).collect();
+        victims.filter(|it| it.role() == Role::Validator).map(weather::index).collect();
     if rig.local
         && scenario.events[event].target == Some(Target::Leader)
         && let Some(leader) = rig.leader().await

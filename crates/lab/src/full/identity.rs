@@ -61,8 +61,11 @@ impl Identity {
         let uplink = Uplink::new(world.network.clone(), routes);
         let identity = Arc::new(Self { index, id, key, uplink, credit, desk });
         world.identities.write().insert(id, identity.clone());
-        tokio::spawn(identity.clone().claim(world.clone()));
-        tokio::spawn(identity.clone().collect(world.clone()));
+        world.spawn(member, identity.clone().claim(world.clone()));
+        world.spawn(member, identity.clone().collect(world.clone()));
+        for loss in world.weather.losses(member).filter(|(at, _)| *at > world.now()) {
+            tokio::spawn(identity.clone().forget(world.clone(), loss));
+        }
         identity
     }
 
@@ -116,6 +119,14 @@ impl Identity {
             return Some(None);
         }
         desk.saved_in.get(&epoch).map(|last| desk.paid_at.get(last).copied())
+    }
+
+    /// Starts again, `at` some time, with its receipts as they were at an earlier one.
+    async fn forget(self: Arc<Self>, world: Arc<World>, (at, since): (f64, f64)) {
+        world.until(since).await;
+        let on_disk = self.desk.lock().book.unsaved().copied().filter(|_| since > 0.0).collect();
+        world.until(at).await;
+        self.desk.lock().book = ClaimBook::new(self.id, &world.cast.params, on_disk);
     }
 
     async fn claim(self: Arc<Self>, world: Arc<World>) {

@@ -164,7 +164,7 @@ impl Judge {
                 unnamed_probe_bytes: epochs.iter().map(|epoch| epoch.probed_bytes).sum(),
                 epochs,
                 delivered_bytes,
-                direct_bytes: delivered_bytes,
+                direct_bytes: delivered_bytes.saturating_sub(world.relays[index].indirect.get()),
                 ..RelayHistory::default()
             }
         };

@@ -31,6 +31,18 @@ impl Link {
         self.booked_bps += more_bps;
     }
 
+    /// The share of it that its users ask for, at this speed.
+    pub fn load(&self, speed_bps: f64) -> f64 {
+        (self.booked_bps / speed_bps).clamp(0.0, 1.0)
+    }
+
+    /// How many times too fast the second half of a fetch seems, on a link that may send `burst_s` of
+    /// its bytes at once when it has been idle. The fetch is `fetch_s` of them.
+    pub fn flattery(&self, speed_bps: f64, burst_s: f64, fetch_s: f64) -> f64 {
+        let at_once_s = burst_s * (1.0 - self.load(speed_bps));
+        (fetch_s / 2.0 / (fetch_s - at_once_s).max(f64::MIN_POSITIVE)).max(1.0)
+    }
+
     /// How many of these bytes it carries at this speed.
     pub fn carry(&mut self, bytes: f64, speed_bps: f64, now: f64) -> f64 {
         self.busy_until = self.busy_until.max(now);
@@ -50,6 +62,12 @@ impl Link {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_burst_allowance_flatters_only_a_fetch_of_less_than_twice_its_size() {
+        let flattery = |fetch_s| Link::default().flattery(8e6, 0.5, fetch_s);
+        assert_eq!([0.75, 1.0, 3.0].map(flattery), [1.5, 1.0, 1.0]);
+    }
 
     #[test]
     fn a_link_carries_no_more_than_its_speed_however_much_is_asked() {

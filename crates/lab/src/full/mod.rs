@@ -23,7 +23,9 @@ mod link;
 mod relay;
 mod rogues;
 mod seat;
+mod twin;
 mod user;
+mod way;
 mod weather;
 mod world;
 

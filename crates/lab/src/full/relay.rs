@@ -16,6 +16,8 @@ pub struct Volunteer {
     pub state: Mutex<State>,
     /// Good bytes that honest users got through it.
     pub delivered: Counter,
+    /// The part of those for which it was their second hop.
+    pub indirect: Counter,
     /// What it has submitted, if it hoards or replays.
     pub stash: Arc<Stash>,
 }
@@ -32,7 +34,8 @@ pub struct State {
 impl Volunteer {
     pub fn new(index: usize, score_bps: Option<f64>) -> Self {
         let state = Mutex::new(State { score_bps, ..State::default() });
-        Self { index, state, delivered: Counter::default(), stash: Arc::default() }
+        let (delivered, indirect, stash) = Default::default();
+        Self { index, state, delivered, indirect, stash }
     }
 
     pub fn is_running(&self, world: &World) -> bool {
@@ -58,7 +61,7 @@ impl Volunteer {
     /// What the link that it is behind can truly carry at some time.
     pub fn link_bps(&self, world: &World, at: f64) -> f64 {
         let link = world.cast.all.relays[self.index].link;
-        world.cast.all.relays[link].up_mbps * 1e6 * world.weather.throttle(Member::Relay(link), at)
+        world.cast.all.relays[link].mbps() * 1e6 * world.weather.throttle(Member::Relay(link), at)
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tollgate_protocol::SeatId;
 
 use super::world::{Cast, World};
-use crate::attack::{Mark, Rogue, Stash};
+use crate::attack::{Mark, Quarry, Rogue, Stash};
 use crate::population::Member;
 use crate::scenario::{Attack, Target};
 
@@ -20,7 +20,9 @@ pub fn schemers(Cast { scenario, all, .. }: &Cast) -> Vec<(Member, usize)> {
             let idle = group.iter().filter(|&&it| all.traits(it).adversary.is_none());
             match adversary.target {
                 Target::Ring => {
-                    schemers.extend(idle.chain(group).nth(place).map(|&it| (it, place)))
+                    let able = |it: &&Member| adversary.kind.suits(it.role());
+                    let able: Vec<_> = idle.chain(group).filter(able).collect();
+                    schemers.extend(able.iter().cycle().nth(place).map(|&&it| (it, place)))
                 }
                 _ => schemers.extend(group.iter().map(|&member| (member, place))),
             }
@@ -43,6 +45,7 @@ pub fn start(world: &Arc<World>, ring_seats: &BTreeSet<SeatId>) {
         let rogue = Rogue {
             member,
             accomplices: if adversary.target == Target::Ring { 1 } else { all.groups[place].len() },
+            quarry: Quarry::of(&adversary, all, |it| world.cast.relay_key(it, 0).id()),
             adversary,
             key: world.cast.key(member),
             until: world.closing_time(),

@@ -160,7 +160,11 @@ impl Seat {
         let posture = world.relays[relay].posture(world);
         let tipped = if seat.traits.ring { posture.pace(Visitor::RingSeat) } else { 0.0 };
         let allowed = world.relays[relay].link_bps(world, now) * posture.pace(visitor).max(tipped);
-        let found = world.links[world.cast.all.relays[relay].link].lock().probe_bps(allowed);
+        let (it, params) = (&world.cast.all.relays[relay], &world.cast.params);
+        let fetch_ms = if visitor == Visitor::Turn { params.turn_ms } else { 2 * params.turn_ms };
+        let link = world.links[it.link].lock();
+        let found =
+            link.probe_bps(allowed) * link.flattery(allowed, it.burst_s, fetch_ms as f64 / 1e3);
         let own = seat.mbps * 1e6 * world.weather.throttle(Member::Prober(self.index), now);
         let finding = if found > own { Finding::SeatLimited } else { Finding::Measured };
         (rate(found.min(own) / together as f64), finding)

@@ -1,7 +1,8 @@
 //! A user: sessions of traffic through a relay or two, paid for as it goes.
 //!
 //! It signs once for each megabyte, at least once an epoch, and as a session ends. It takes a relay
-//! as clients do, by score, and leaves one that is gone, full or sends junk.
+//! as clients do, by score, and leaves one that is gone, full or sends junk. Where not all
+//! relays are exits, each of its paths has two places: for a first hop, and for an exit if that is none.
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use tollgate_protocol::{ByteCount, ChannelState, Epoch, RelayId, SecretKey, Term
 
 use super::channel::Channel;
 use super::link::Link;
+use super::way;
 use super::world::{Cast, World};
 use crate::attack::Deed;
 use crate::dice::Stream;
@@ -23,6 +25,8 @@ use crate::scenario::Attack;
 /// A channel that a founder has from the start.
 pub struct Heirloom {
     key: SecretKey,
+    /// Which of its user's places it is in.
+    place: usize,
     relay: usize,
     terms: Terms,
 }
@@ -32,8 +36,8 @@ const RECEIPT_BYTES: f64 = 1e6;
 const JUNK_BYTES: ByteCount = ByteCount(16 << 10);
 /// The longest that the real payer leaves bytes unsigned.
 const UNSIGNED_S: f64 = 0.25;
-/// To the relay and for its TLS, to the first relay for the opening, and to the destination.
-const ROUND_TRIPS_TO_FIRST_BYTE: f64 = 6.0;
+/// Those who take and run do not stay for longer than this.
+const RUNNERS_EPOCHS: f64 = 0.5;
 
 /// Every founding user's channels, in the population's order.
 pub fn founders(cast: &Cast) -> Vec<Vec<Heirloom>> {
@@ -47,26 +51,39 @@ pub fn founders(cast: &Cast) -> Vec<Vec<Heirloom>> {
         let stream = &mut cast.scenario.dice.stream("first relays", user);
         let count = relays_at_once(cast, stream);
         let demand_bps = cast.all.users[user].demand_bps / count as f64;
-        let mut admits =
-            |&it: &usize| links[relays[it].link].admit(demand_bps, relays[it].up_mbps * 1e6);
-        let pick = |_| (0..8).map(|_| odds.sample(stream)).find(&mut admits);
-        (0..count).filter_map(pick).collect::<Vec<_>>()
+        let mut pick = |exit: bool| {
+            let admits = |&it: &usize| {
+                (relays[it].exit || !exit)
+                    && links[relays[it].link].admit(demand_bps, relays[it].mbps() * 1e6)
+            };
+            (0..8 << u8::from(exit)).map(|_| odds.sample(stream)).find(admits)
+        };
+        let mut chosen = Vec::new();
+        for place in (0..count).map(|path| path * hops(cast)) {
+            let Some(first) = pick(false) else { continue };
+            chosen.push((place, first));
+            chosen.extend((!relays[first].exit).then(|| Some((place + 1, pick(true)?))).flatten());
+        }
+        chosen
     };
     let chosen: Vec<_> = (0..size.users).map(choose).collect();
-    let inherit = |(user, chosen): (usize, Vec<usize>)| {
+    let inherit = |(user, chosen): (usize, Vec<(usize, usize)>)| {
         let two_epochs = ByteCount((cast.all.users[user].demand_bps * size.epoch_s / 4.0) as u64);
-        let value = ChannelSize::covering(two_epochs).max(ChannelSize::FIRST).value();
-        let heirloom = |(nth, relay): (usize, usize)| {
-            let key = cast.keys.of(&format!("heirloom/{nth}"), user);
+        let stream = &mut cast.scenario.dice.stream("first deposit", user);
+        let usual = ChannelSize::covering(two_epochs).max(ChannelSize::FIRST);
+        let value = prepaid(cast, two_epochs.0 as f64 / 2.0, stream).unwrap_or(usual).value();
+        let heirloom = |(place, relay): (usize, usize)| {
+            let key = cast.keys.of(&format!("heirloom/{place}"), user);
             let (deposit, expires) =
                 ((value - cast.params.open_fee).buys(), Epoch(cast.params.channel_epochs));
             Heirloom {
                 terms: Terms { id: key.id(), relay: ids[relay], deposit, expires },
                 key,
+                place,
                 relay,
             }
         };
-        chosen.into_iter().enumerate().map(heirloom).collect()
+        chosen.into_iter().map(heirloom).collect()
     };
     chosen.into_par_iter().enumerate().map(inherit).collect()
 }
@@ -85,11 +102,13 @@ impl Heirloom {
 pub async fn live(world: Arc<World>, index: usize, heirlooms: Vec<Heirloom>) {
     let Cast { scenario, all, .. } = &world.cast;
     let (traits, habits) = (&all.users[index].traits, &scenario.sessions);
-    let inherit = |Heirloom { key, relay, terms }| {
-        let identity = world.relays[relay].state.lock().identity.clone()?;
-        Some(Channel::new(key, identity, terms, true))
-    };
-    let channels: Vec<_> = heirlooms.into_iter().map(inherit).collect();
+    let places =
+        heirlooms.last().map_or(0, |it| (it.place + 1).next_multiple_of(hops(&world.cast)));
+    let mut channels: Vec<_> = (0..places).map(|_| None).collect();
+    for Heirloom { key, place, relay, terms } in heirlooms {
+        let identity = world.relays[relay].state.lock().identity.clone();
+        channels[place] = identity.map(|identity| Channel::new(key, identity, terms, true));
+    }
     let (stream, online) = (scenario.dice.stream("sessions", index), scenario.traffic.online_share);
     let mut user = User { world: &world, index, stream, channels, is_new: traits.arrives > 0.0 };
     world.until(traits.arrives).await;
@@ -100,6 +119,9 @@ pub async fn live(world: Arc<World>, index: usize, heirlooms: Vec<Heirloom>) {
         let length =
             habits.length_epochs.as_ref().map_or(f64::MAX, |it| it.sample(&mut user.stream));
         let length = (length * under_way.take().unwrap_or(1.0)).min(world.closing_time());
+        let length = user
+            .runs_from()
+            .map_or(length, |from| length.min((from - world.now()).max(RUNNERS_EPOCHS)));
         if !std::mem::take(&mut offline) {
             user.session(world.now() + length).await;
         }
@@ -111,7 +133,7 @@ struct User<'a> {
     world: &'a World,
     index: usize,
     stream: Stream,
-    /// One place for each relay that it uses at once.
+    /// One place for each hop of each path that it uses at once.
     channels: Vec<Option<Channel>>,
     is_new: bool,
 }
@@ -121,19 +143,22 @@ impl User<'_> {
         let (world, member) = (self.world, Member::User(self.index));
         let scenario = &world.cast.scenario;
         if self.channels.is_empty() {
-            self.channels.resize_with(relays_at_once(&world.cast, &mut self.stream), || None);
+            let places = relays_at_once(&world.cast, &mut self.stream) * hops(&world.cast);
+            self.channels.resize_with(places, || None);
         }
         self.book_all(1.0);
-        let epoch_bytes =
-            self.demand_bps() * self.channels.len() as f64 * scenario.size.epoch_s / 8.0;
+        let epoch_bytes = self.demand_bps() * self.paths() as f64 * scenario.size.epoch_s / 8.0;
         let (mut last, mut spread) = (world.now(), 0.0..1.0);
         while last < ends {
             for place in 0..self.channels.len() {
-                if self.channels[place].is_none() && !world.weather.is_down(member, last) {
-                    Box::pin(self.connect(place)).await;
+                if !self.needs(place) {
+                    self.leave(place).into_iter().for_each(|channel| channel.release(world));
+                } else if self.channels[place].is_none() && !world.weather.is_down(member, last) {
+                    Box::pin(self.connect(place, ends)).await;
                 }
             }
-            let load = scenario.traffic.load_at(last);
+            let devices = 1.0 + f64::from(world.weather.is_cloned(member, last));
+            let load = scenario.traffic.load_at(last) * devices;
             let gap = (RECEIPT_BYTES / (epoch_bytes * load)).min(1.0);
             // The first gap is of any length, so that those who start together do not stay in step.
             let gap = gap * self.stream.random_range(std::mem::replace(&mut spread, 0.5..1.5));
@@ -143,10 +168,20 @@ impl User<'_> {
             if world.now() >= world.closing_time() {
                 return;
             }
-            if !world.weather.is_down(member, last) {
-                let place = self.stream.random_range(0..self.channels.len());
-                if let Some((size, rest)) = self.fetch(place, epoch_bytes * load * (last - from)) {
-                    Box::pin(self.top_up(place, size, rest)).await;
+            for (_, since) in world.weather.losses(member).filter(|it| (from..last).contains(&it.0))
+            {
+                self.forget(since);
+            }
+            let first = self.stream.random_range(0..self.paths()) * hops(&world.cast);
+            let path = first..first + hops(&world.cast);
+            let is_broken = path.clone().any(|it| self.needs(it) && self.channels[it].is_none());
+            if !is_broken && !world.weather.is_down(member, last) {
+                let most = way::most_bps(world, self.index) * scenario.size.epoch_s / 8.0;
+                let wanted = (epoch_bytes * load).min(most) * (last - from);
+                for place in path {
+                    if let Some((size, rest)) = self.fetch(place, wanted) {
+                        Box::pin(self.top_up(place, size, rest)).await;
+                    }
                 }
             }
         }
@@ -154,32 +189,35 @@ impl User<'_> {
     }
 
     /// Takes a relay and opens a channel to it, if any will have it.
-    async fn connect(&mut self, place: usize) {
-        let (world, demand_bps) = (self.world, self.demand_bps());
+    async fn connect(&mut self, place: usize, ends: f64) {
+        let (world, demand_bps, second) = (self.world, self.demand_bps(), self.is_second(place));
         let admits = |_| {
-            let relay = &world.relays[world.pick_relay()?];
+            let index = world.pick_relay().filter(|&it| !second || world.cast.all.relays[it].exit);
+            let relay = &world.relays[index?];
             let (identity, link_bps) =
                 (relay.open_to_users(world)?, relay.link_bps(world, world.now()));
             let claim_bps = world.cast.all.relays[identity.index].claim_mbps * 1e6;
             let limit_bps = link_bps.min(relay.state.lock().score_bps.unwrap_or(claim_bps));
             link(world, identity.index).admit(demand_bps, limit_bps).then_some(identity)
         };
-        let Some(relay) = (0..8).find_map(admits) else { return };
-        let (index, member) = (relay.index, Member::User(self.index));
-        let uplink = world.uplink(member);
-        self.channels[place] = Channel::open(world, &uplink, relay, ChannelSize::FIRST, true).await;
+        let Some(relay) = (0..8 << u8::from(second)).find_map(admits) else { return };
+        let (index, uplink) = (relay.index, world.uplink_by(self.index, relay.index));
+        let need = demand_bps / 8.0 * world.epochs(ends - world.now()).as_secs_f64();
+        let size = prepaid(&world.cast, need, &mut self.stream).unwrap_or(ChannelSize::FIRST);
+        self.channels[place] = Channel::open(world, &uplink, relay, size, true).await;
         if self.channels[place].is_none() {
             link(world, index).book(-demand_bps);
-        } else if std::mem::take(&mut self.is_new) {
+        } else if world.cast.all.relays[index].exit && std::mem::take(&mut self.is_new) {
             let user = &world.cast.all.users[self.index];
             let waited = world.epochs(world.now() - user.traits.arrives).as_secs_f64();
-            let first_byte_s = waited + ROUND_TRIPS_TO_FIRST_BYTE * user.rtt_ms / 1e3;
+            let first_byte_s = waited + way::first_byte_s(world, self.index, index);
             world.tally.first_byte_s.lock().push(first_byte_s);
         }
     }
 
     /// Moves bytes on a channel. If that spends it, returns its size and what is still wanted.
     fn fetch(&mut self, place: usize, wanted: f64) -> Option<(ChannelSize, f64)> {
+        let second = self.is_second(place);
         let (world, channel) = (self.world, self.channels[place].as_mut()?);
         let (relay, now) = (&world.relays[channel.relay.index], world.now());
         if !relay.open_to_users(world).is_some_and(|it| Arc::ptr_eq(&it, &channel.relay)) {
@@ -201,7 +239,7 @@ impl User<'_> {
         let now_s = world.epochs(now).as_secs_f64();
         let carried = link(world, channel.relay.index).carry(affordable, speed_bps, now_s) as u64;
         channel.pay(world, ByteCount(carried));
-        world.tally.carried_bytes.add(carried);
+        if second { &relay.indirect } else { &world.tally.carried_bytes }.add(carried);
         relay.delivered.add(carried);
         let size = ChannelSize::covering(channel.account.terms.deposit);
         (channel.account.left() == ByteCount::ZERO).then_some((size, wanted - affordable))
@@ -211,7 +249,8 @@ impl User<'_> {
     async fn top_up(&mut self, place: usize, size: ChannelSize, wanted: f64) {
         let (world, Some(spent)) = (self.world, self.leave(place)) else { return };
         if self.stream.random::<f64>() < world.cast.scenario.sessions.top_up_share {
-            let (index, uplink) = (spent.relay.index, world.uplink(Member::User(self.index)));
+            let index = spent.relay.index;
+            let uplink = world.uplink_by(self.index, index);
             let opening = Channel::open(world, &uplink, spent.relay, size.grown(), true);
             self.channels[place] = opening.await;
             if self.channels[place].is_some() {
@@ -223,9 +262,8 @@ impl User<'_> {
 
     fn end_session(&mut self) {
         let (world, habits) = (self.world, &self.world.cast.scenario.sessions);
-        let adversary = world.cast.adversary(Member::User(self.index));
-        let runs = adversary
-            .is_some_and(|it| matches!(it.kind, Attack::TakeAndRun) && it.from <= world.now());
+        let runs = self.runs_from().is_some_and(|from| from <= world.now());
+        let class = &world.cast.scenario.traffic.classes[world.cast.all.users[self.index].class];
         let silent = self.stream.random::<f64>() < habits.silent_end_share;
         self.book_all(-1.0);
         for channel in self.channels.iter().flatten() {
@@ -235,7 +273,7 @@ impl User<'_> {
                 let paid = signed.0 + world.cast.params.open_fee.0;
                 world.tally.deeds.lock().push(Deed::Took { taken, paid });
             } else if silent {
-                let unsigned = self.demand_bps() * UNSIGNED_S / 8.0;
+                let unsigned = (self.demand_bps() * UNSIGNED_S / 8.0).min(class.object_kb * 1e3);
                 world.relays[channel.relay.index].delivered.add(unsigned as u64);
             }
         }
@@ -243,6 +281,35 @@ impl User<'_> {
             let channels = self.channels.drain(..).flatten();
             channels.filter(|_| !silent && !runs).for_each(|channel| channel.release(world));
         }
+    }
+
+    /// From when it takes and runs, if it does.
+    fn runs_from(&self) -> Option<f64> {
+        let adversary = self.world.cast.adversary(Member::User(self.index))?;
+        matches!(adversary.kind, Attack::TakeAndRun).then_some(adversary.from)
+    }
+
+    /// Loses the keys of the channels that it has opened since some time.
+    fn forget(&mut self, since: f64) {
+        for place in 0..self.channels.len() {
+            if self.channels[place].as_ref().is_some_and(|it| f64::from(it.opened) > since) {
+                self.leave(place);
+            }
+        }
+    }
+
+    fn paths(&self) -> usize {
+        self.channels.len() / hops(&self.world.cast)
+    }
+
+    fn is_second(&self, place: usize) -> bool {
+        !place.is_multiple_of(hops(&self.world.cast))
+    }
+
+    /// Whether a place should have a channel.
+    fn needs(&self, place: usize) -> bool {
+        let is_no_exit = |first: &Channel| !self.world.cast.all.relays[first.relay.index].exit;
+        !self.is_second(place) || self.channels[place - 1].as_ref().is_some_and(is_no_exit)
     }
 
     fn leave(&mut self, place: usize) -> Option<Channel> {
@@ -260,14 +327,25 @@ impl User<'_> {
     /// What it asks of each of its relays during a session.
     fn demand_bps(&self) -> f64 {
         let Cast { scenario, all, .. } = &self.world.cast;
-        all.users[self.index].demand_bps
-            / scenario.traffic.online_share
-            / self.channels.len() as f64
+        all.users[self.index].demand_bps / scenario.traffic.online_share / self.paths() as f64
     }
 }
 
 fn link(world: &World, relay: usize) -> parking_lot::MutexGuard<'_, Link> {
     world.links[world.cast.all.relays[relay].link].lock()
+}
+
+/// How many places a path has.
+fn hops(cast: &Cast) -> usize {
+    1 + usize::from(cast.scenario.relays.exit_share < 1.0)
+}
+
+/// The channel for a session that will need so many bytes, if the scenario has a say.
+fn prepaid(cast: &Cast, need: f64, stream: &mut Stream) -> Option<ChannelSize> {
+    let bytes = need * cast.scenario.sessions.prepaid_over_need.as_ref()?.sample(stream);
+    Some(ChannelSize::covering(
+        ByteCount(bytes.max(1.0) as u64).saturating_add(cast.params.open_fee.buys()),
+    ))
 }
 
 fn relays_at_once(cast: &Cast, stream: &mut Stream) -> usize {

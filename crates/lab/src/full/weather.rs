@@ -9,7 +9,12 @@ use tollgate_protocol::Timestamp;
 
 use super::world::Cast;
 use crate::population::Member;
-use crate::scenario::{Happening, Party, Target};
+use crate::scenario::{Happening, Role, Target};
+
+/// The least that a restart takes.
+const RESTART_S: f64 = 1.0;
+/// A relay syncs its receipts this often.
+const UNSYNCED_S: f64 = 1.0;
 
 pub struct Weather {
     /// When the first epoch began.
@@ -33,11 +38,17 @@ enum Effect {
         stagger: f64,
     },
     Unsettled(HashSet<Member>),
+    /// Each has lost what it did since this time, as the spell began.
+    Forgetful(HashSet<Member>, f64),
+    /// Each writes before it speaks to the ledger, which takes so long, or cannot be done.
+    Syncing(HashSet<Member>, Option<Duration>),
+    /// Clocks are so many seconds ahead.
+    Skewed(HashSet<Member>, f64),
+    Cloned(HashSet<Member>),
     Blocked(HashSet<Member>),
     Throttled(HashSet<Member>, f64),
     Parted {
         sides: HashMap<Member, usize>,
-        rest: Option<usize>,
         one_way: bool,
         flap: Option<f64>,
     },
@@ -52,37 +63,60 @@ impl Weather {
         for (place, event) in scenario.events.iter().enumerate() {
             let who = || all.victims(scenario, place).into_iter().collect();
             let (from, on_validators) = (event.starts(epoch_s), hits_validators(event.target));
-            let mut until = event.ends(epoch_s).unwrap_or(f64::INFINITY);
+            let until = event.undone(epoch_s);
             let effect = match &event.kind {
-                Happening::Join if !on_validators => continue,
                 Happening::AuditFromScratch => continue,
-                _ if super::faults::is_hands_on(event) => continue,
-                Happening::Kill | Happening::Pause => {
-                    until = event.ends(epoch_s).unwrap_or(from);
-                    Effect::Down { who: who(), stagger: 0.0 }
+                _ if on_validators && super::faults::is_hands_on(scenario, event) => continue,
+                Happening::Join if on_validators => {
+                    not_run.push("join: the full form adds no validators".to_owned());
+                    continue;
                 }
+                Happening::Join => continue,
+                Happening::Kill
+                | Happening::PowerLoss { .. }
+                | Happening::RollbackDisk { .. }
+                | Happening::WipeDisk
+                | Happening::CorruptDisk { .. } => {
+                    let until = until.max(from + RESTART_S / epoch_s);
+                    let down = Effect::Down { who: who(), stagger: 0.0 };
+                    spells.push(Spell { from, until, effect: down });
+                    let effect = Effect::Skewed(who(), event.kind.boot_clock_error_s(first));
+                    let righted = until + Happening::BOOT_CLOCK_S / epoch_s;
+                    spells.push(Spell { from: until, until: righted, effect });
+                    let back = match event.kind {
+                        Happening::Kill | Happening::PowerLoss { .. } => UNSYNCED_S / epoch_s,
+                        Happening::RollbackDisk { back_epochs } => back_epochs,
+                        _ => f64::INFINITY,
+                    };
+                    Effect::Forgetful(who(), from - back)
+                }
+                Happening::Pause => Effect::Down { who: who(), stagger: 0.0 },
+                Happening::SlowDisk { sync_ms } => {
+                    Effect::Syncing(who(), Some(Duration::from_secs_f64(sync_ms.max(0.0) / 1e3)))
+                }
+                Happening::DiskFull => {
+                    // A relay that cannot write stops. The others go on with the channels they have.
+                    let mut relays: HashSet<Member> = who();
+                    relays.retain(|it| it.role() == Role::Relay);
+                    let effect = Effect::Down { who: relays, stagger: 0.0 };
+                    spells.push(Spell { from, until, effect });
+                    Effect::Syncing(who(), None)
+                }
+                Happening::ClockStep { step_epochs } => {
+                    Effect::Skewed(who(), step_epochs * epoch_s)
+                }
+                Happening::Clone => Effect::Cloned(who()),
                 Happening::Disconnect { return_within_s } => {
                     Effect::Down { who: who(), stagger: return_within_s.unwrap_or(0.0) / epoch_s }
                 }
                 Happening::DisconnectFromSettlement => Effect::Unsettled(who()),
                 Happening::BlockFromUsers => Effect::Blocked(who()),
-                Happening::ThrottleLinks { factor } if !on_validators => {
-                    Effect::Throttled(who(), *factor)
-                }
-                Happening::Partition { sides, one_way, flap_s } => {
-                    let is_rest =
-                        |it: &Party| matches!(it, Party::Region(name) if name == Party::REST);
-                    Effect::Parted {
-                        rest: sides.iter().position(|side| side.iter().any(is_rest)),
-                        sides: members_of(cast, place, sides),
-                        one_way: *one_way,
-                        flap: flap_s.map(|seconds| seconds / epoch_s),
-                    }
-                }
-                other => {
-                    not_run.push(format!("event {other:?}: the full form does not act it out"));
-                    continue;
-                }
+                Happening::ThrottleLinks { factor } => Effect::Throttled(who(), *factor),
+                Happening::Partition { sides, one_way, flap_s } => Effect::Parted {
+                    sides: crate::outages::deal(scenario, all, place, sides, None),
+                    one_way: *one_way,
+                    flap: flap_s.map(|seconds| seconds / epoch_s),
+                },
             };
             spells.push(Spell { from, until, effect });
         }
@@ -114,6 +148,48 @@ impl Weather {
             .any(|it| matches!(it, Effect::Blocked(who) if who.contains(&Member::Relay(relay))))
     }
 
+    /// Each time that a member loses what it has done, and since when.
+    pub fn losses(&self, member: Member) -> impl Iterator<Item = (f64, f64)> {
+        self.spells.iter().filter_map(move |spell| match &spell.effect {
+            Effect::Forgetful(who, since) if who.contains(&member) => Some((spell.from, *since)),
+            _ => None,
+        })
+    }
+
+    pub fn is_cloned(&self, member: Member, at: f64) -> bool {
+        self.at(at).any(|it| matches!(it, Effect::Cloned(who) if who.contains(&member)))
+    }
+
+    pub fn ever_clones(&self, member: Member) -> bool {
+        self.spells
+            .iter()
+            .any(|it| matches!(&it.effect, Effect::Cloned(who) if who.contains(&member)))
+    }
+
+    pub fn ever_skews(&self, member: Member) -> bool {
+        let skews =
+            |it: &Spell| matches!(&it.effect, Effect::Skewed(who, _) if who.contains(&member));
+        self.spells.iter().any(skews)
+    }
+
+    /// How far events have put a member's clock ahead just now, in seconds.
+    pub fn skew_s(&self, member: Member) -> f64 {
+        let skew = |effect: &Effect| match effect {
+            Effect::Skewed(who, seconds) if who.contains(&member) => *seconds,
+            _ => 0.0,
+        };
+        self.at(self.now()).map(skew).sum()
+    }
+
+    /// What a member's disk adds to each call on the ledger, unless it allows none.
+    pub fn sync(&self, member: Member) -> Option<Duration> {
+        let sync = |effect: &Effect| match effect {
+            Effect::Syncing(who, time) if who.contains(&member) => *time,
+            _ => Some(Duration::ZERO),
+        };
+        self.at(self.now()).map(sync).sum()
+    }
+
     /// The share of its link that a member has.
     pub fn throttle(&self, member: Member, at: f64) -> f64 {
         let factor = |effect: &Effect| match effect {
@@ -127,8 +203,11 @@ impl Weather {
     pub fn carries(&self, from: Member, to: Member, at: f64) -> bool {
         let cuts = |effect: &Effect| match effect {
             Effect::Unsettled(who) => who.contains(&from) || who.contains(&to),
-            Effect::Parted { sides, rest, one_way, .. } => {
-                let side = |member| sides.get(&member).copied().or(*rest);
+            Effect::Blocked(who) => [(from, to), (to, from)]
+                .iter()
+                .any(|(one, other)| one.role() == Role::User && who.contains(other)),
+            Effect::Parted { sides, one_way, .. } => {
+                let side = |member| sides.get(&member).copied();
                 side(from).zip(side(to)).is_some_and(|(a, b)| a < b || (a > b && !one_way))
             }
             _ => false,
@@ -166,32 +245,11 @@ impl Weather {
 }
 
 pub fn hits_validators(target: Option<Target>) -> bool {
-    matches!(target, Some(Target::AllValidators | Target::RandomValidator | Target::Leader))
+    target.and_then(Target::role) == Some(Role::Validator)
 }
 
 pub fn index(member: Member) -> usize {
     let (Member::Validator(it) | Member::Relay(it) | Member::Prober(it) | Member::User(it)) =
         member;
     it
-}
-
-/// The side of everyone who is named. Whoever is named twice is on the first.
-fn members_of(
-    Cast { scenario, all, .. }: &Cast,
-    event: usize,
-    sides: &[Vec<Party>],
-) -> HashMap<Member, usize> {
-    let members = |party: &Party| match party {
-        Party::Region(name) => {
-            let region = scenario.network.regions.iter().position(|it| it == name);
-            all.members().filter(|&it| Some(all.traits(it).region) == region).collect()
-        }
-        // The lead passes on with every block, so any validator is as good.
-        Party::Target(one @ (Target::RandomValidator | Target::Leader)) => {
-            scenario.dice.pick("side", event, all.pool(*one), 1)
-        }
-        Party::Target(target) => all.pool(*target),
-    };
-    let named = sides.iter().enumerate().rev();
-    named.flat_map(|(side, it)| it.iter().flat_map(members).map(move |it| (it, side))).collect()
 }

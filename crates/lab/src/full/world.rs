@@ -23,8 +23,10 @@ use super::bank::Bank;
 use super::identity::Identity;
 use super::link::Link;
 use super::relay::Volunteer;
+use super::twin::Twinned;
 use super::weather::Weather;
 use crate::attack::{self, Deed, Posture, Sight};
+use crate::live::quirks;
 use crate::population::{Member, Population};
 use crate::rig::{Charter, Keys, Lines, Reach};
 use crate::scenario::{Adversary, Scenario};
@@ -119,7 +121,7 @@ impl Cast {
     pub fn first_score_bps(&self, relay: usize) -> Option<f64> {
         let it = &self.all.relays[relay];
         let alone = it.link == relay;
-        (it.traits.arrives == 0.0 && alone).then(|| it.up_mbps.min(it.claim_mbps) * 1e6)
+        (it.traits.arrives == 0.0 && alone).then(|| it.mbps().min(it.claim_mbps) * 1e6)
     }
 
     /// Clients choose by score, and give a relay that has none a small share.
@@ -237,15 +239,46 @@ impl World {
         LedgerTime { now: time.now.plus_ms(read.elapsed().as_millis() as u64), ..time }
     }
 
+    /// Starts a member's task, which sees that member's clock.
+    pub fn spawn(
+        self: &Arc<Self>,
+        member: Member,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let error_s = self.cast.all.traits(member).clock_error_s;
+        if error_s == 0.0 && !self.weather.ever_skews(member) {
+            return drop(tokio::spawn(task));
+        }
+        let (weather, mut task) = (self.weather.clone(), Box::pin(task));
+        tokio::spawn(std::future::poll_fn(move |context| {
+            quirks::skewed(error_s + weather.skew_s(member), || task.as_mut().poll(context))
+        }));
+    }
+
     /// A member's own way to the validators, through whatever weather it has.
     pub fn uplink(&self, member: Member) -> Uplink {
         Uplink::new(self.network.clone(), self.routes(member))
     }
 
+    /// The same for a user, which behind a wall is by way of this relay.
+    pub fn uplink_by(&self, user: usize, relay: usize) -> Uplink {
+        let member = Member::User(user);
+        if !self.cast.scenario.network.users_reach_only_relays {
+            return self.uplink(member);
+        }
+        Uplink::new(self.network.clone(), self.routes_from(member, Member::Relay(relay)))
+    }
+
     pub fn routes(&self, member: Member) -> Vec<Arc<dyn Route>> {
+        self.routes_from(member, member)
+    }
+
+    fn routes_from(&self, member: Member, sender: Member) -> Vec<Arc<dyn Route>> {
         let weather = self.weather.clone();
-        let reach: Reach = Arc::new(move |place| weather.round_trip(member, place));
-        self.lines.routes(super::weather::index(member), &reach)
+        let reach: Reach =
+            Arc::new(move |place| Some(weather.round_trip(sender, place)? + weather.sync(member)?));
+        let routes = self.lines.routes(super::weather::index(member), &reach);
+        Twinned::fit(routes, member, &self.weather)
     }
 
     /// A relay, as a client would pick one.

@@ -46,6 +46,11 @@ impl Disk {
         home.join("disk/data")
     }
 
+    /// The data folder of the copy of it that the event in this place makes.
+    pub fn twin_under(home: &Path, event: usize) -> PathBuf {
+        home.join(format!("clone-{event}"))
+    }
+
     /// The member's data folder.
     pub fn data(&self) -> PathBuf {
         Self::data_under(&self.home)

@@ -7,15 +7,14 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use rand::RngExt;
 use rayon::prelude::*;
 use tollgate_checker::{Entry, Span};
 
-use super::machine::{Machine, Node};
+use super::machine::Machine;
 use super::net::{Cause, Cut};
 use super::quirks::true_time;
-use super::user::Device;
 use super::{Note, Stage, disk};
 use crate::outages::deal;
 use crate::population::{Departure, Member, Population};
@@ -149,7 +148,7 @@ impl Act<'_> {
                 let step_s = step_epochs * if on { epoch_s } else { -epoch_s };
                 machine.change(|it| it.condition.clock_ahead_s += step_s);
             }),
-            Happening::AuditFromScratch => stage.audit(),
+            Happening::AuditFromScratch => stage.audit(victims),
         }
     }
 
@@ -271,18 +270,15 @@ impl Act<'_> {
     fn clone_wallets(&self, victims: &[Member]) -> anyhow::Result<()> {
         let mut twins = Vec::new();
         for machine in victims.iter().filter_map(|member| self.stage.machine(*member)) {
-            let Member::User(index) = machine.member else {
-                bail!("only users' wallets are cloned")
-            };
-            let data = self.stage.cast.home(machine.member).join(format!("clone-{}", self.place));
+            let data = disk::Disk::twin_under(&self.stage.cast.home(machine.member), self.place);
             machine.freeze(true);
             let copied = disk::copy(&machine.disk.data(), &data);
             machine.freeze(false);
             copied?;
-            twins.push(Device::start(self.stage, index, data, &Default::default(), true)?);
+            twins.push(machine.twin(self.stage, self.place)?);
         }
         let undone = self.until_undone();
-        twins.iter_mut().for_each(Device::dismiss);
+        twins.iter_mut().for_each(|twin| twin.kill());
         undone
     }
 

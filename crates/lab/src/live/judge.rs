@@ -102,7 +102,7 @@ impl<'a> Judge<'a> {
         let filed = self.seen.settled.iter().map(|it| self.epoch_of(it.summary.end_ms));
         let epochs = filed.max().map_or(0, |last| last + 1).max(scenario.epochs as usize);
         let blank = |relay: &crate::population::Relay| {
-            let epoch = RelayEpoch { link_bps: relay.up_mbps * 1e6, ..RelayEpoch::default() };
+            let epoch = RelayEpoch { link_bps: relay.mbps() * 1e6, ..RelayEpoch::default() };
             RelayHistory { epochs: vec![epoch; epochs], ..RelayHistory::default() }
         };
         let mut histories: Histories = all.relays.iter().map(blank).collect();

@@ -2,6 +2,7 @@
 //! down. Faults can overlap, so each takes a hold and gives it back, and the node runs when none is
 //! left. A node that dies by itself is started again a moment later, as a service manager would.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -51,6 +52,8 @@ pub struct Circumstances {
     pub line: u8,
     /// The adversary that it has become, where that depended on who was leading.
     pub turned: Option<usize>,
+    /// The place of the event that made it, if it is a second copy of its member.
+    pub twin: Option<usize>,
 }
 
 #[derive(Debug)]
@@ -61,6 +64,13 @@ struct State {
     freezes: usize,
     /// Until then, the node has a good reason to die.
     excused_until: Option<Instant>,
+}
+
+impl Circumstances {
+    /// The node's data folder, on a machine whose disk is under `home`.
+    pub fn data(&self, home: &Path) -> PathBuf {
+        self.twin.map_or(Disk::data_under(home), |event| Disk::twin_under(home, event))
+    }
 }
 
 impl Machine {
@@ -144,18 +154,25 @@ impl Machine {
         self.state.lock().node.as_ref()?.pid()
     }
 
+    /// Starts a second copy of the member beside it, from the folder that this event has filled.
+    pub fn twin(&self, stage: &Arc<Stage>, event: usize) -> anyhow::Result<Box<dyn Node>> {
+        let circumstances = self.state.lock().circumstances.clone();
+        self.launch(stage, &Circumstances { twin: Some(event), ..circumstances })
+    }
+
+    fn launch(&self, stage: &Arc<Stage>, now: &Circumstances) -> anyhow::Result<Box<dyn Node>> {
+        Ok(match self.member {
+            Member::User(index) => {
+                let data = now.data(&stage.cast.home(self.member));
+                Box::new(Device::start(stage, index, data, now, now.twin.is_some())?)
+            }
+            member => Box::new(Process::start(stage, member, now)?),
+        })
+    }
+
     fn start(&self, state: &mut State, stage: &Arc<Stage>) -> anyhow::Result<()> {
         if state.holds == 0 && !stage.over() {
-            let mut node: Box<dyn Node> = match self.member {
-                Member::User(index) => Box::new(Device::start(
-                    stage,
-                    index,
-                    self.disk.data(),
-                    &state.circumstances,
-                    false,
-                )?),
-                member => Box::new(Process::start(stage, member, &state.circumstances)?),
-            };
+            let mut node = self.launch(stage, &state.circumstances)?;
             node.freeze(state.freezes > 0);
             state.node = Some(node);
         }

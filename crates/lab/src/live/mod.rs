@@ -44,6 +44,7 @@ use self::cast::{Control, Script};
 use self::host::Seen;
 use self::judge::Judge;
 pub use self::note::Note;
+pub use self::observer::audit;
 pub use self::stage::Stage;
 pub use self::timetable::Timetable;
 use crate::population::Population;

@@ -18,6 +18,7 @@ use tollgate_uplink::{CallError, Direct, Route, Uplink};
 
 use super::net::Namespace;
 use super::{Cast, api};
+use crate::population::Member;
 
 /// How long a question may go unanswered, outages included.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -142,28 +143,46 @@ impl Observer {
         })?
     }
 
-    /// Reads every settled epoch with nothing but the network file, and says how many there were or
-    /// what was wrong. The checker sees it all too, and holds it to the promises.
-    pub fn audit(&self, file: &Path) -> anyhow::Result<Result<u64, String>> {
+    /// Has a new reader, with nothing but the network file, ask these validators for every epoch.
+    pub fn audit(&self, file: &Path, asked: &[Member]) -> anyhow::Result<Result<u64, String>> {
         let (network, endpoints) = tollgate_node::config::load_network(file)?;
-        let uplink = recorded_uplink(&network, &endpoints, &self.recorder);
-        let epochs = self.settled().len() as u64;
-        self.run(async move {
-            let mut previous = Digest([0; 32]);
-            for epoch in (0..epochs).map(Epoch) {
-                let unproved = |error| format!("no validator proves epoch {epoch}: {error}");
-                let settled = persist(|| fetch(&uplink, epoch)).await.map_err(unproved)?;
-                if settled.summary.previous != previous {
-                    return Err(format!("epoch {epoch} does not follow from the one before"));
-                }
-                if settled.measurements.iter().any(|it| !it.committee.is_empty()) {
-                    persist(|| uplink.draw(epoch)).await.map_err(unproved)?;
-                }
-                previous = settled.summary.root();
-            }
-            Ok(epochs)
-        })
+        let (epochs, asked) = (self.settled().len() as u64, asked.to_vec());
+        let recorder = self.recorder.clone();
+        self.run(async move { audit((&network, &endpoints), &asked, &recorder, epochs).await })
     }
+}
+
+/// Reads so many epochs afresh, and says how many there were or what was wrong. It asks some validators,
+/// and the others only if those fail it. The checker sees it all too, and holds it to the promises.
+pub async fn audit(
+    (network, endpoints): (&Network, &[Endpoint]),
+    asked: &[Member],
+    recorder: &Recorder,
+    epochs: u64,
+) -> Result<u64, String> {
+    let places = (0..endpoints.len()).filter(|&place| asked.contains(&Member::Validator(place)));
+    let first: Vec<_> = places.map(|place| endpoints[place].clone()).collect();
+    let read = |endpoints| verify_epochs(recorded_uplink(network, endpoints, recorder), epochs);
+    match read(&first).await {
+        Err(_) if first.len() < endpoints.len() => read(endpoints).await,
+        verdict => verdict,
+    }
+}
+
+async fn verify_epochs(uplink: Uplink, epochs: u64) -> Result<u64, String> {
+    let mut previous = Digest([0; 32]);
+    for epoch in (0..epochs).map(Epoch) {
+        let unproved = |error| format!("no validator proves epoch {epoch}: {error}");
+        let settled = persist(|| fetch(&uplink, epoch)).await.map_err(unproved)?;
+        if settled.summary.previous != previous {
+            return Err(format!("epoch {epoch} does not follow from the one before"));
+        }
+        if settled.measurements.iter().any(|it| !it.committee.is_empty()) {
+            persist(|| uplink.draw(epoch)).await.map_err(unproved)?;
+        }
+        previous = settled.summary.root();
+    }
+    Ok(epochs)
 }
 
 /// Routes straight to the validators, on which all that passes is recorded.

@@ -23,6 +23,7 @@ pub static PROCESS: Quirks = Quirks::none();
 
 thread_local! {
     static ADOPTED: Cell<&'static Quirks> = const { Cell::new(&PROCESS) };
+    static SKEW_NS: Cell<i64> = const { Cell::new(0) };
 }
 
 /// What is wrong with one machine just now.
@@ -59,6 +60,14 @@ impl Quirks {
     }
 }
 
+/// Does something while the calling thread's clock is so much further ahead.
+pub fn skewed<T>(ahead_s: f64, act: impl FnOnce() -> T) -> T {
+    let before = SKEW_NS.replace((ahead_s * 1e9) as i64);
+    let outcome = act();
+    SKEW_NS.set(before);
+    outcome
+}
+
 /// The right time, whatever the caller's clock says.
 pub fn true_time() -> Timestamp {
     let mut time = timespec { tv_sec: 0, tv_nsec: 0 };
@@ -85,7 +94,7 @@ unsafe extern "C" fn clock_gettime(clock: clockid_t, time: *mut timespec) -> c_i
     if failed == 0 && matches!(clock, libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE) {
         // SAFETY: the real function has just written there.
         let time = unsafe { &mut *time };
-        let nanos = time.tv_nsec + ADOPTED.get().clock_ahead_ns.load(Relaxed);
+        let nanos = time.tv_nsec + ADOPTED.get().clock_ahead_ns.load(Relaxed) + SKEW_NS.get();
         time.tv_sec = (time.tv_sec + nanos.div_euclid(NANOS)).max(0);
         time.tv_nsec = nanos.rem_euclid(NANOS);
     }

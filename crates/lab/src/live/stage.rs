@@ -206,12 +206,9 @@ impl Stage {
 
     /// Sets the lines that the event in this place keeps users from.
     pub fn block(&self, place: usize, lines: HashSet<Member>) -> anyhow::Result<()> {
-        let link =
-            |member: &Member| if let Member::Relay(link) = *member { Some(link) } else { None };
-        ensure!(lines.iter().all(|it| link(it).is_some()), "only relays are blocked from users");
         let mut blocked = self.blocked.lock();
         blocked.insert(place, lines);
-        self.net.block(blocked.values().flatten().filter_map(link))?;
+        self.net.block(blocked.values().flatten().copied())?;
         drop(blocked);
         self.tally.strand(|relay| self.is_blocked(relay));
         Ok(())
@@ -237,10 +234,10 @@ impl Stage {
         })
     }
 
-    /// Has a new reader verify the settled epochs.
-    pub fn audit(&self) -> anyhow::Result<()> {
+    /// Has a new reader verify the settled epochs, as these validators serve them.
+    pub fn audit(&self, validators: &[Member]) -> anyhow::Result<()> {
         if self.layout.here == 0 {
-            match self.observer.audit(&self.cast.out.join(Cast::NETWORK))? {
+            match self.observer.audit(&self.cast.out.join(Cast::NETWORK), validators)? {
                 Ok(epochs) => self.say(format!("a new reader verified {epochs} epochs")),
                 Err(flaw) => self.note(Note::Violation(format!("a new reader found that {flaw}"))),
             }

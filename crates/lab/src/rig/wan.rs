@@ -14,14 +14,16 @@ use tollgate_engine::wire::{Courier, Lane, Transport};
 use tollgate_protocol::ValidatorId;
 
 /// How long one validator's messages take to each other one, or `None` if they are lost. Those not
-/// listed are next door.
+/// listed are next door. And the speed of its line in megabits a second, if that has a limit.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Paths(pub BTreeMap<ValidatorId, Option<Duration>>);
+pub struct Paths(pub BTreeMap<ValidatorId, Option<Duration>>, pub Option<f64>);
 
 /// Holds each message back for as long as its path takes, and keeps them in order.
 pub(super) struct Wan {
     pub paths: RwLock<Paths>,
     runtime: Handle,
+    /// When its line will have sent all that it has been given.
+    idle_at: Mutex<Instant>,
     pipes: Mutex<BTreeMap<ValidatorId, Pipe>>,
 }
 
@@ -30,7 +32,19 @@ type Pipe = mpsc::UnboundedSender<(Instant, Lane, Bytes)>;
 
 impl Wan {
     pub fn new(runtime: Handle) -> Self {
-        Self { paths: RwLock::default(), runtime, pipes: Mutex::default() }
+        let idle_at = Mutex::new(Instant::now());
+        Self { paths: RwLock::default(), runtime, idle_at, pipes: Mutex::default() }
+    }
+
+    /// How long a message takes to leave by a slow line, unless too much is waiting already.
+    fn queue(&self, bytes: usize, mbps: Option<f64>) -> Option<Duration> {
+        const LONGEST_QUEUE: Duration = Duration::from_secs(10);
+        let Some(mbps) = mbps else { return Some(Duration::ZERO) };
+        let (idle_at, now) = (&mut *self.idle_at.lock(), Instant::now());
+        (*idle_at < now + LONGEST_QUEUE).then(|| {
+            *idle_at = now.max(*idle_at) + Duration::from_secs_f64(bytes as f64 * 8e-6 / mbps);
+            *idle_at - now
+        })
     }
 
     /// It never holds more than one delay's worth of messages.
@@ -50,7 +64,8 @@ impl Courier for Wan {
     fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
         let (paths, mut near) = (self.paths.read(), Vec::new());
         for &peer in to {
-            match paths.0.get(&peer).copied().unwrap_or(Some(Duration::ZERO)) {
+            let path = paths.0.get(&peer).copied().unwrap_or(Some(Duration::ZERO));
+            match path.and_then(|path| Some(path + self.queue(body.len(), paths.1)?)) {
                 Some(Duration::ZERO) => near.push(peer),
                 Some(delay) => {
                     let mut pipes = self.pipes.lock();

@@ -66,7 +66,7 @@ pub enum Attack {
     /// Takes what it can without signing, and moves on.
     TakeAndRun,
     /// Opens many tiny channels, with clustered ids.
-    DustChannels { channels_each_epoch: Option<usize>, aim: Option<toml::Value> },
+    DustChannels { channels_each_epoch: Option<usize>, aim: Option<Aim> },
     /// Falling, overflowing, misdirected or edge-case signatures.
     OddReceipts,
     /// Old receipts again.
@@ -97,6 +97,21 @@ pub enum Claim {
     /// So many megabits a second.
     #[serde(untagged)]
     Mbps(f64),
+}
+
+/// Whom dust is meant to hurt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Aim {
+    /// Whichever relay.
+    #[serde(alias = "relay")]
+    OneRelay,
+    /// Whichever part of the ledger holds such ids. Every validator holds them all, so it is one of those.
+    #[serde(alias = "shard")]
+    OneShard,
+    /// The relays that the channels go to, or the validators that they go through.
+    #[serde(untagged)]
+    At(Target),
 }
 
 /// What a relay may tell a probe by.

@@ -21,7 +21,10 @@ pub enum Distribution {
 
 /// A log-normal law, clamped.
 #[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct LogNormal {
+    #[serde(rename = "dist")]
+    _law: Option<LogNormalLaw>,
     median: f64,
     sigma: f64,
     min: Option<f64>,
@@ -34,10 +37,28 @@ pub struct LogNormal {
 pub struct Choice<T>(Vec<(T, f64)>);
 
 #[derive(Deserialize)]
-#[serde(untagged)]
+#[serde(untagged, deny_unknown_fields)]
 enum Weighted<T> {
-    Many { values: Vec<T>, weights: Option<Vec<f64>> },
+    Many {
+        #[serde(rename = "dist")]
+        _law: Option<ChoiceLaw>,
+        values: Vec<T>,
+        weights: Option<Vec<f64>>,
+    },
     One(T),
+}
+
+/// Another law that happens to have the same keys must not pass for one of these.
+#[derive(Clone, Debug, Deserialize)]
+enum LogNormalLaw {
+    #[serde(rename = "lognormal")]
+    Named,
+}
+
+#[derive(Deserialize)]
+enum ChoiceLaw {
+    #[serde(rename = "choice")]
+    Named,
 }
 
 impl Distribution {
@@ -45,7 +66,7 @@ impl Distribution {
     pub fn sample(&self, stream: &mut Stream) -> f64 {
         match self {
             Self::Fixed(value) => *value,
-            Self::LogNormal(LogNormal { median, sigma, min, max }) => {
+            Self::LogNormal(LogNormal { median, sigma, min, max, .. }) => {
                 let value = median * lognormal(*sigma, stream);
                 value.max(min.unwrap_or(0.0)).min(max.unwrap_or(f64::MAX))
             }
@@ -71,7 +92,7 @@ impl<T> TryFrom<Weighted<T>> for Choice<T> {
 
     fn try_from(given: Weighted<T>) -> Result<Self, Self::Error> {
         let (values, weights) = match given {
-            Weighted::Many { values, weights } => (values, weights),
+            Weighted::Many { values, weights, .. } => (values, weights),
             Weighted::One(value) => (vec![value], None),
         };
         let weights = weights.unwrap_or_else(|| vec![1.0; values.len()]);

@@ -51,7 +51,7 @@ pub enum Happening {
     /// Sides cannot reach each other, though users still reach relays, and relays the internet. With
     /// `one_way`, only what a side sends to later sides is lost. With `flap_s`, it comes and goes.
     Partition {
-        #[serde(deserialize_with = "sides")]
+        #[serde(default, deserialize_with = "sides")]
         sides: Vec<Vec<Party>>,
         #[serde(default)]
         one_way: bool,
@@ -145,7 +145,7 @@ impl Event {
     }
 }
 
-/// A side of one party needs no brackets, and a lone side is cut from the rest.
+/// A side of one party needs no brackets.
 fn sides<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Vec<Party>>, D::Error> {
     #[derive(Deserialize)]
     #[serde(untagged)]
@@ -157,9 +157,5 @@ fn sides<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Vec<Party>>, D
         Side::Many(parties) => parties,
         Side::One(party) => vec![party],
     };
-    let mut sides: Vec<_> = Vec::deserialize(from)?.into_iter().map(parties).collect();
-    if sides.len() == 1 {
-        sides.push(vec![Party::Region(Party::REST.to_owned())]);
-    }
-    Ok(sides)
+    Ok(Vec::deserialize(from)?.into_iter().map(parties).collect())
 }

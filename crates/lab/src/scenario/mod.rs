@@ -7,6 +7,7 @@
 mod adversary;
 mod distribution;
 mod event;
+mod repertoire;
 mod tables;
 mod target;
 
@@ -190,7 +191,7 @@ impl Scenario {
         };
         scenario.check()?;
         scenario.scale(changes.scale.unwrap_or(1.0));
-        scenario.drop_what_cannot_happen(form == Form::Live && epochs == file.epochs);
+        scenario.drop_what_cannot_happen(epochs == file.epochs);
         Ok(scenario)
     }
 
@@ -221,33 +222,6 @@ impl Scenario {
         size.probers = portion(by, size.probers).max(size.probers.min(Self::FEWEST_PROBERS));
         size.idle_channels = portion(by, size.idle_channels);
         size.offered_mbps *= by;
-    }
-
-    /// The live form has a quiet epoch for events too, unless it is only quiet for being cut short.
-    fn drop_what_cannot_happen(&mut self, quiet_epoch: bool) {
-        let (end, regions, not_run) =
-            (self.epochs as f64, &self.network.regions, &mut self.not_run);
-        self.events.retain(|event| {
-            let stranger = |party: &&Party| {
-                matches!(party, Party::Region(name) if name != Party::REST && !regions.contains(name))
-            };
-            let flaw = match &event.kind {
-                _ if event.at > end + f64::from(quiet_epoch) => Some("it comes after the last epoch".to_owned()),
-                Happening::Partition { sides, .. } => {
-                    sides.iter().flatten().find(stranger).map(|it| format!("there is no {it:?}"))
-                }
-                Happening::AuditFromScratch => None,
-                _ => event.target.is_none().then(|| "it has no target".to_owned()),
-            };
-            not_run.extend(flaw.iter().map(|flaw| format!("the event at {}: {flaw}", event.at)));
-            flaw.is_none()
-        });
-        self.adversaries.retain(|adversary| {
-            if adversary.from >= end {
-                not_run.push(format!("{}: it starts after the last epoch", adversary.name));
-            }
-            adversary.from < end
-        });
     }
 }
 

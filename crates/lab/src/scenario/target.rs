@@ -20,6 +20,11 @@ pub enum Target {
     RingRelays,
     /// The ring's probers.
     RingProbers,
+    /// The ring's users.
+    RingUsers,
+    /// The ring's validators.
+    #[serde(rename = "settlement:ring")]
+    RingValidators,
     /// The relays that carry the most.
     #[serde(rename = "relays:busiest")]
     BusiestRelays,
@@ -34,6 +39,16 @@ pub enum Target {
     Leader,
 }
 
+/// What a member is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it all")]
+pub enum Role {
+    Validator,
+    Relay,
+    Prober,
+    User,
+}
+
 /// Part of one side of a partition.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(untagged)]
@@ -42,6 +57,26 @@ pub enum Party {
     Target(Target),
     /// Everyone in a region, or with [`Party::REST`], everyone on no other side.
     Region(String),
+}
+
+impl Target {
+    /// What all its members are, unless it has all sorts.
+    pub fn role(self) -> Option<Role> {
+        use Target::*;
+        match self {
+            Users | RingUsers => Some(Role::User),
+            Relays | NewRelays | RingRelays | BusiestRelays => Some(Role::Relay),
+            Probers | RingProbers => Some(Role::Prober),
+            AllValidators | RandomValidator | Leader | RingValidators => Some(Role::Validator),
+            Ring => None,
+        }
+    }
+
+    /// Whether it picks only what the ring owns.
+    pub fn is_ring(self) -> bool {
+        use Target::*;
+        matches!(self, Ring | RingRelays | RingProbers | RingUsers | RingValidators)
+    }
 }
 
 impl Party {

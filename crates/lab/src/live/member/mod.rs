@@ -21,7 +21,6 @@ use tollgate_protocol::SecretKey;
 use tollgate_uplink::{Route, Uplink};
 
 use super::address::Owner;
-use super::disk::Disk;
 use super::machine::Circumstances;
 use super::observer::recorded_routes;
 use super::quirks::{self, true_time};
@@ -84,7 +83,12 @@ impl Part {
 
     /// Its data folder.
     pub fn data(&self) -> PathBuf {
-        Disk::data_under(&self.cast.home(self.member))
+        self.circumstances.borrow().data(&self.cast.home(self.member))
+    }
+
+    /// The port on which to listen, which a second copy of it cannot share.
+    pub fn port(&self, usual: u16) -> u16 {
+        self.circumstances.borrow().twin.map_or(usual, |event| 31_000 + event as u16)
     }
 
     /// One of its addresses. A seat has 1 to 254.

@@ -65,7 +65,7 @@ fn config(part: &Part, index: usize) -> anyhow::Result<Config> {
     let config = Config {
         data: part.data(),
         stake: Some(Amount((part.cast.network.params().seat_stake.0 as f64 * seat.stake) as u64)),
-        listen: Some(SocketAddr::new(part.address(1), 443)),
+        listen: Some(SocketAddr::new(part.address(1), part.port(443))),
         measurer: MeasurerConfig { link_mbps, sources, ..MeasurerConfig::default() },
         ..Config::default()
     };

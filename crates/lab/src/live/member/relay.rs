@@ -50,7 +50,7 @@ fn config(part: &Part, index: usize) -> anyhow::Result<Config> {
     let port = if relay.link == index { 443 } else { 10_000 + (index % 20_000) as u16 };
     let mut config = Config {
         data: part.data(),
-        listen: (Ipv4Addr::UNSPECIFIED, port).into(),
+        listen: (Ipv4Addr::UNSPECIFIED, part.port(port)).into(),
         claim_mbps: relay.claim_mbps,
         ..Config::default()
     };

@@ -93,11 +93,11 @@ impl Net {
         &self.links[&wire].machine
     }
 
-    /// Keeps users from these relays' lines, and from no others.
-    pub fn block(&self, links: impl Iterator<Item = usize>) -> anyhow::Result<()> {
+    /// Keeps users from these members' lines, and from no others.
+    pub fn block(&self, lines: impl Iterator<Item = Member>) -> anyhow::Result<()> {
         let wall = self.links[&Wire::Users].router.as_ref().context("users have no wall")?;
-        let both = |link| [0, 1].map(|life| Owner::Member(Member::Relay(link), life).address());
-        router::block(wall, links.flat_map(both))
+        let both = |member| [0, 1].map(|which| Owner::Member(member, which).address());
+        router::block(wall, lines.flat_map(both))
     }
 }
 

@@ -93,7 +93,7 @@ fn a_walled_user_reaches_only_relays_and_then_only_those_not_blocked() {
     let [user, relay, prober] = [USER, RELAY, PROBER].map(|member| udp(&net, member, 5000));
     send(&user, at(PROBER, 5000), &prober, false);
     send(&user, at(RELAY, 5000), &relay, true);
-    net.block([0].into_iter()).unwrap();
+    net.block([RELAY].into_iter()).unwrap();
     send(&user, at(RELAY, 5000), &relay, false);
     send(&prober, at(RELAY, 5000), &relay, true);
 }
