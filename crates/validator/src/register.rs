@@ -61,6 +61,8 @@ pub struct Catalogue {
     volumes: Vec<Volume>,
 }
 
+type Pen = Arc<OwnedMutexGuard<()>>;
+
 /// The newest mark that a lookup found, and when it was made.
 pub type Found = Option<(Generation, Denomination)>;
 
@@ -216,24 +218,9 @@ impl Register {
 
     /// Whether the peer's file was the right one. Pages of a wrong one must never be read, since a
     /// liar can make their checksums, so it has another name until it is known to be right.
-    async fn download(
-        &self,
-        peer: ValidatorId,
-        volume: Volume,
-        pen: &Arc<OwnedMutexGuard<()>>,
-    ) -> Option<bool> {
-        let change = async |change: Box<dyn FnOnce(&dyn Disk) + Send>| {
-            let (disk, pen) = (self.context.disk.clone(), pen.clone());
-            self.context
-                .host
-                .compute(move || {
-                    let _pen = pen;
-                    change(&*disk);
-                })
-                .await;
-        };
+    async fn download(&self, peer: ValidatorId, volume: Volume, pen: &Pen) -> Option<bool> {
         let (span, mut hasher, mut unsynced) = (volume.span, blake3::Hasher::new(), Vec::new());
-        change(Box::new(|disk| disk.remove(volume::INCOMING))).await;
+        self.change(pen, |disk| disk.remove(volume::INCOMING)).await;
         let ask = |chunk| self.peers.ask(peer, Want::Notes { span, chunk });
         let mut chunks = stream::iter(0..volume.chunks()).map(ask).buffered(CHUNKS_AT_ONCE);
         for left in (0..volume.chunks()).rev() {
@@ -241,14 +228,23 @@ impl Register {
             if unsynced.len() >= SYNC_BYTES || left == 0 {
                 let bytes = std::mem::take(&mut unsynced);
                 hasher.update(&bytes);
-                change(Box::new(move |disk| disk.append(volume::INCOMING, &bytes))).await;
+                self.change(pen, move |disk| disk.append(volume::INCOMING, &bytes)).await;
             }
         }
         let is_right = *hasher.finalize().as_bytes() == volume.digest.0;
         if is_right {
-            change(Box::new(move |disk| disk.rename(volume::INCOMING, &span.file()))).await;
+            self.change(pen, move |disk| disk.rename(volume::INCOMING, &span.file())).await;
         }
         Some(is_right)
+    }
+
+    async fn change(&self, pen: &Pen, change: impl FnOnce(&dyn Disk) + Send + 'static) {
+        let (disk, pen) = (self.context.disk.clone(), pen.clone());
+        let change = move || {
+            let _pen = pen;
+            change(&*disk);
+        };
+        self.context.host.compute(change).await;
     }
 
     async fn is_whole(&self, volume: Volume) -> bool {
