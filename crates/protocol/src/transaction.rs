@@ -3,6 +3,8 @@
 //! Every transaction is safe to repeat: a second copy moves no money and is answered with the same
 //! kind of [`Fact`](crate::Fact). So a sender that hears nothing just sends again, to anyone.
 
+use std::iter::{once, repeat};
+
 use crate::{
     AccountId, AddressTag, Amount, Beacon, Certified, ChannelId, Digest, Endpoint, Epoch,
     Generation, Network, NetworkId, Note, NoteRequest, PublicKey, Rate, Receipt, Refusal, RelayId,
@@ -257,6 +259,28 @@ impl Transaction {
         transactions.into_iter().zip(shapes).map(check).collect()
     }
 
+    /// The same answer at a fraction of the cost, for transactions of which a quorum has found that
+    /// [`Self::check_all`] refuses none. Only receipts are checked, as claims may hold forged ones.
+    pub fn check_vouched(network: &Network, transactions: Vec<Self>) -> Vec<Verified<Checked>> {
+        let mut batch = SignatureBatch::new(network.id());
+        for receipt in transactions.iter().flat_map(Self::claimed) {
+            receipt.verify_in(&mut batch);
+        }
+        let mut receipts = batch.verify().into_iter();
+        let check = |transaction: Self| {
+            let (digest, claimed) = (transaction.digest(), transaction.claimed().len());
+            let mut signatures =
+                once(true).chain(receipts.by_ref().take(claimed)).chain(repeat(true));
+            let body = transaction.judge(network, &mut signatures, &mut repeat(true));
+            Verified(Checked { digest, body })
+        };
+        transactions.into_iter().map(check).collect()
+    }
+
+    fn claimed(&self) -> &[Receipt] {
+        if let Self::Claims(claims) = self { &claims.unverified().receipts } else { &[] }
+    }
+
     fn gather(&self, batch: &mut SignatureBatch, notes: &mut Vec<Note>) {
         match self {
             Self::Claims(claims) => {
@@ -394,5 +418,15 @@ mod tests {
         assert_eq!(refusals, [BadSignature, ForgedNote, Malformed, Oversized]);
         let Ok(Body::Claims { receipts, .. }) = &checked[5].body else { panic!("{checked:?}") };
         assert_eq!(*receipts, [None, Some(Verified(receipt))]);
+
+        let forged = Receipt { total: ByteCount(6), ..receipt };
+        let sound = vec![
+            claims(vec![receipt, forged]),
+            Transaction::Spend(spend(note)),
+            claims(vec![forged, receipt]),
+        ];
+        let [all, vouched] = [Transaction::check_all, Transaction::check_vouched]
+            .map(|check| format!("{:?}", check(authority.network(), sound.clone())));
+        assert_eq!(all, vouched);
     }
 }

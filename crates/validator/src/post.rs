@@ -71,7 +71,7 @@ pub async fn tick(validator: Arc<Validator>) {
 async fn serve(validator: &Validator, want: Want) -> Option<Vec<u8>> {
     match want {
         Want::Batches(digest) => validator.spread.serve(digest, CHUNK_BYTES / 8).await,
-        Want::Backlog(digest) => validator.spread.serve(digest, CHUNK_BYTES * 8).await,
+        Want::Backlog(digest) => validator.spread.serve(digest, CHUNK_BYTES * 12).await,
         Want::Manifest => validator.snapshots.serve_manifest(),
         Want::Snapshot { height, chunk } => validator.snapshots.serve_chunk(height, chunk).await,
         Want::Epoch { epoch, chunk } => validator.archive.serve(epoch, chunk).await,

@@ -3,7 +3,8 @@
 //! A batch's signatures are checked as soon as it arrives, so that executing its block is only
 //! bookkeeping. Its origin checked them before admitting them, and does not do so again. Nobody says
 //! that it holds a batch, names it or votes for it before finding it [sound](crate::seal::open). So
-//! a liar's forgeries never reach the log, where everyone would have to wait for them.
+//! a liar's forgeries never reach the log, where everyone would have to wait for them. And whoever meets
+//! a batch only in a final block, as in catching up, need not check again what a quorum has.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, Semaphore};
 use tollgate_engine::{Block, Watch};
-use tollgate_protocol::{Checked, Digest, ValidatorId, Verified, codec};
+use tollgate_protocol::{Checked, Digest, Transaction, ValidatorId, Verified, codec};
 
 use crate::batch::{Batch, Entry, Payload};
 use crate::context::Context;
@@ -45,7 +46,7 @@ type Checks = Arc<OnceCell<Option<Transactions>>>;
 
 pub struct Spread {
     context: Arc<Context>,
-    fetcher: Fetcher,
+    fetcher: Arc<Fetcher>,
     store: Arc<Store>,
     register: Arc<Register>,
     pool: Mutex<Pool<Checks>>,
@@ -59,6 +60,13 @@ pub struct Spread {
     room: Notify,
     /// Its watchers are also woken when a write is done.
     unwritten: Watch<Vec<Batch>>,
+}
+
+#[derive(Clone, Copy)]
+enum Standing {
+    Unproven,
+    /// A final block names it, so honest validators found it sound.
+    Final,
 }
 
 #[derive(Clone)]
@@ -150,7 +158,9 @@ impl Spread {
         self.context.spawn(async move {
             let _thread = threads.acquire().await;
             let shunned = this.origin(from, |origin| this.context.now() < origin.shunned_until);
-            if !shunned && checks.get_or_init(|| this.check(batch)).await.is_some() {
+            if !shunned
+                && checks.get_or_init(|| this.check(batch, Standing::Unproven)).await.is_some()
+            {
                 return this.advance(vec![digest], Step::Checked);
             }
             this.pool.lock().remove(digest);
@@ -238,7 +248,9 @@ impl Spread {
             let stored = self.durable(entry.digest, block.proposer).await;
             stored.size == entry.size && Batch::is_live(stored.expires, block.height)
         };
-        let sound = async |entry: Entry| self.open(entry.digest, block.proposer).await.is_some();
+        let sound = async |entry: Entry| {
+            self.open(entry.digest, block.proposer, Standing::Unproven).await.is_some()
+        };
         let verdicts = stream::iter(payload.batches.clone()).map(sound);
         join_all(payload.batches.iter().map(fits)).await.into_iter().all(|fits| fits)
             && verdicts.buffer_unordered(STRAYS_AT_ONCE).all(std::future::ready).await
@@ -246,7 +258,10 @@ impl Spread {
 
     /// The transactions of a final block's batches, which are durable here on return.
     pub async fn gather(&self, block: &Block, payload: &Payload) -> Vec<Transactions> {
-        let opened = payload.batches.iter().map(|entry| self.open(entry.digest, block.proposer));
+        let opened = payload
+            .batches
+            .iter()
+            .map(|entry| self.open(entry.digest, block.proposer, Standing::Final));
         join_all(opened).await.into_iter().flatten().collect()
     }
 
@@ -321,7 +336,12 @@ impl Spread {
     }
 
     /// A batch that a block names, once it is durable, unless it is unsound.
-    async fn open(&self, digest: Digest, proposer: ValidatorId) -> Option<Transactions> {
+    async fn open(
+        &self,
+        digest: Digest,
+        proposer: ValidatorId,
+        standing: Standing,
+    ) -> Option<Transactions> {
         self.durable(digest, proposer).await;
         let pooled = self.pool.lock().companion(digest).cloned();
         let checks = pooled.unwrap_or_else(|| {
@@ -333,17 +353,21 @@ impl Spread {
         });
         let check = async || loop {
             match self.read(digest, 0).await.pop() {
-                Some(batch) => return self.check(batch).await,
+                Some(batch) => return self.check(batch, standing).await,
                 None => self.durable(digest, proposer).await,
             };
         };
         checks.get_or_init(check).await.clone()
     }
 
-    async fn check(&self, batch: Batch) -> Option<Transactions> {
+    async fn check(&self, batch: Batch, standing: Standing) -> Option<Transactions> {
         let (_worker, network) =
             (self.context.workers.acquire().await, self.context.network.clone());
-        let checked = self.context.host.compute(move || seal::open(&network, &batch)).await?;
+        let check = move || match standing {
+            Standing::Unproven => seal::open(&network, &batch),
+            Standing::Final => Some(Transaction::check_vouched(&network, batch.transactions())),
+        };
+        let checked = self.context.host.compute(check).await?;
         self.register.read_ahead(&checked).await;
         Some(Arc::new(checked))
     }

@@ -99,8 +99,12 @@ impl Store {
         let Some(stored) = self.get(digest) else { return Vec::new() };
         let limit = limit.max(PREFIX_BYTES + stored.size as usize);
         let content = self.disk.read(&name(stored.segment), stored.offset, limit);
-        let run: Vec<_> = records(content.unwrap_or_default().into()).map(|(_, it)| it).collect();
+        let content = content.unwrap_or_default();
+        let left = limit - content.len();
+        let mut run: Vec<_> = records(content.into()).map(|(_, it)| it).collect();
         if run.first().is_some_and(|first| first.digest == digest) {
+            let more = (left > 0).then(|| self.disk.read(&name(stored.segment + 1), 0, left));
+            run.extend(records(more.flatten().unwrap_or_default().into()).map(|(_, it)| it));
             return run;
         }
         tracing::warn!(segment = stored.segment, "a stored batch is damaged");
@@ -184,6 +188,19 @@ mod tests {
         assert_eq!(kept(&store), [true, false, true, false]);
         store.put(&batches);
         assert_eq!(kept(&Store::open(disk)), [true; 4]);
+    }
+
+    #[test]
+    fn a_run_of_batches_goes_on_into_the_next_segment() {
+        let (disk, batches) = (Arc::new(MemoryDisk::default()), [0, 1, 2, 3].map(batch));
+        Store::open(disk.clone()).put(&batches[..2]);
+        let store = Store::open(disk);
+        store.put(&batches[2..]);
+        let run = store.read(batches[1].digest, 2 * (PREFIX_BYTES + batches[0].bytes.len()));
+        assert_eq!(
+            Vec::from_iter(run.iter().map(|it| it.digest)),
+            [1, 2].map(|it| batches[it].digest)
+        );
     }
 
     #[test]
