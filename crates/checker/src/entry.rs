@@ -5,7 +5,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AccountId, Amount, Bond, ByteCount, ChannelId, ChannelState, Checkpoint, Digest, Epoch,
+    AccountId, AccountState, Amount, ByteCount, ChannelId, ChannelState, Checkpoint, Digest, Epoch,
     EpochSummary, Measurement, Payout, PublicKey, Rate, RelayId, Role, SeatId, Terms, Timestamp,
     ValidatorId,
 };
@@ -50,8 +50,10 @@ pub enum Entry {
     Reported { epoch: Epoch, seat: SeatId, relay: RelayId, bps: Rate },
     /// An account asked to leave this role.
     Unbonded { account: AccountId, role: Role },
-    /// An account's stake at `height`.
-    Bonds { account: AccountId, bonds: Vec<Bond>, height: u64 },
+    /// Somebody sent money to this account, whether or not it arrived.
+    Credited(AccountId),
+    /// An account at `height`.
+    Account { account: AccountId, state: AccountState, height: u64 },
     /// A quorum certified this block.
     Checkpoint(Checkpoint),
     /// A quorum certified this epoch.

@@ -3,7 +3,9 @@
 
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{Request, Response};
-use tollgate_protocol::{Action, Checkpoint, Digest, Fact, Network, Query, Timestamp, Transaction};
+use tollgate_protocol::{
+    Action, Checkpoint, Digest, Fact, Network, Purpose, Query, Spend, Timestamp, Transaction,
+};
 
 use crate::{Entry, Question, Source};
 
@@ -19,8 +21,12 @@ pub(crate) fn sent(request: &Request) -> Vec<Entry> {
         }
         Request::Submit(Transaction::Order(order)) => match order.unverified().action {
             Action::Unbond(role) => vec![Entry::Unbonded { account: order.signer(), role }],
+            Action::Transfer { to, .. } => vec![Entry::Credited(to)],
             _ => Vec::new(),
         },
+        Request::Submit(Transaction::Spend(Spend { purpose: Purpose::Deposit(to), .. })) => {
+            vec![Entry::Credited(*to)]
+        }
         Request::Submit(read @ Transaction::Query { query: Query::Channels(_), .. }) => {
             vec![Entry::Asked(Question::of(read))]
         }
@@ -100,7 +106,7 @@ fn outcomes(sent: &Transaction, fact: &Fact, block: &Checkpoint, asked: Timestam
         (Transaction::Query { query: Query::Accounts(ids), .. }, Fact::Accounts(accounts)) => ids
             .iter()
             .zip(accounts)
-            .map(|(&account, state)| Entry::Bonds { account, bonds: state.bonds.clone(), height })
+            .map(|(&account, state)| Entry::Account { account, state: state.clone(), height })
             .collect(),
         _ => Vec::new(),
     }

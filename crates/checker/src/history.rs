@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use tollgate_protocol::{
-    AccountId, Amount, Bond, ByteCount, ChannelId, Checkpoint, Digest, Epoch, EpochSummary,
+    AccountId, AccountState, Amount, ByteCount, ChannelId, Checkpoint, Digest, Epoch, EpochSummary,
     Measurement, Payout, PublicKey, Rate, RelayId, Role, SeatId, Terms, Timestamp, ValidatorId,
 };
 
@@ -27,7 +27,8 @@ pub(crate) struct History {
     pub respent: BTreeSet<PublicKey>,
     pub reopened: BTreeSet<ChannelId>,
     pub unbonded: BTreeSet<(AccountId, Role)>,
-    pub bonds: HashMap<AccountId, BTreeMap<u64, Vec<Bond>>>,
+    pub credited: HashSet<AccountId>,
+    pub accounts: HashMap<AccountId, BTreeMap<u64, AccountState>>,
     pub checkpoints: BTreeMap<u64, Vec<Checkpoint>>,
     pub epochs: BTreeMap<Epoch, Settlement>,
     pub supplies: BTreeSet<(ValidatorId, Amount, Vec<Amount>)>,
@@ -116,8 +117,9 @@ impl History {
                 *highest = bps.max(*highest);
             }
             Entry::Unbonded { account, role } => _ = self.unbonded.insert((account, role)),
-            Entry::Bonds { account, bonds, height } => {
-                self.bonds.entry(account).or_default().insert(height, bonds);
+            Entry::Credited(account) => _ = self.credited.insert(account),
+            Entry::Account { account, state, height } => {
+                self.accounts.entry(account).or_default().insert(height, state);
             }
             Entry::Checkpoint(it) => distinct(self.checkpoints.entry(it.height).or_default(), it),
             Entry::Summary(summary) => distinct(&mut self.epoch(summary.epoch).summaries, summary),

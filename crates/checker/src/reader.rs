@@ -112,7 +112,7 @@ impl Reader {
 
     /// Every founder, relay and seat that the record has heard of.
     fn stakers(&self, history: &History) -> Vec<AccountId> {
-        let mut all: BTreeSet<_> = history.bonds.keys().copied().collect();
+        let mut all: BTreeSet<_> = history.accounts.keys().copied().collect();
         all.extend(self.network.genesis().validators.iter().map(|id| id.account()));
         for row in history
             .epochs

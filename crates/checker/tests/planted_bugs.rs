@@ -41,6 +41,8 @@ planted! {
     a_partition_with_no_traffic_cut_everyone_off: StallsInPartition => [CutOff];
     a_relay_that_was_down_is_excused: DownInPartition => [];
     a_missing_unit_is_unconserved: LeaksUnit => [Unconserved];
+    pay_that_never_reaches_the_account_is_unconserved: KeepsPay => [Unconserved];
+    pay_that_reaches_the_account_twice_is_unconserved: CreditsTwice => [Unconserved];
     a_note_taken_twice_is_unconserved: TakesNoteTwice => [Unconserved];
     slashing_an_honest_relay_loses_its_stake: Slashes => [LostStake];
     an_empty_record_proves_nothing: NeverSettles => [Unproven];
@@ -79,6 +81,7 @@ struct World {
     height: u64,
     saved: u64,
     counted: u64,
+    balance: Amount,
     previous: Digest,
 }
 
@@ -94,6 +97,7 @@ impl World {
             height: 0,
             saved: 0,
             counted: 0,
+            balance: Amount(0),
             previous: Digest::ZERO,
         }
     }
@@ -146,7 +150,8 @@ impl World {
 
         let stake = Amount(if self.bug == Bug::Slashes { 1000 - epoch.0 } else { 1000 });
         let bonds = vec![Bond { role: Role::Relay, stake, returns: None }];
-        let account = Fact::Accounts(vec![AccountState { bonds, ..AccountState::default() }]);
+        let state = AccountState { balance: self.balance, next_nonce: 1, bonds };
+        let account = Fact::Accounts(vec![state]);
         self.query(epoch, Query::Accounts(vec![self.relay.id()]), account);
     }
 
@@ -204,6 +209,11 @@ impl World {
             fee: Amount(new / 50),
             capacity_bps: measurement.capacity_bps.or(Some(Rate::mbps(5))),
             measured_epoch: measurement.capacity_bps.map_or(epoch.previous(), |_| Some(epoch)),
+        };
+        self.balance += match (self.bug, epoch.0) {
+            (Bug::KeepsPay, 1) => Amount(0),
+            (Bug::CreditsTwice, 1) => row.amount + row.amount,
+            _ => row.amount,
         };
         let staked = self.authority.network().params().validator_stake.0 * 4;
         let staked = Amount(staked - u64::from(self.bug == Bug::LeaksUnit));

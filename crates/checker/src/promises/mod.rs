@@ -1,6 +1,7 @@
 //! The checks, one file for each promise. Sums are kept in 128 bits, so that a wrong figure is
 //! reported and never wraps.
 
+mod accounts;
 mod conservation;
 mod finality;
 mod partition;
@@ -25,6 +26,7 @@ pub(crate) fn check(history: &History, network: &Network) -> Vec<Violation> {
     scores::check(history, network.params(), &mut findings);
     partition::check(history, &mut findings);
     conservation::check(history, network, &mut findings);
+    accounts::check(history, &mut findings);
     stake::check(history, &mut findings);
     findings.into_violations()
 }

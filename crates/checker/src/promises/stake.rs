@@ -8,14 +8,14 @@ use crate::Breach;
 use crate::history::History;
 
 pub(super) fn check(history: &History, findings: &mut Findings) {
-    for (&account, heights) in &history.bonds {
+    for (&account, heights) in &history.accounts {
         if history.dishonest.contains(&account.key()) {
             continue;
         }
         for (before, (height, after)) in heights.values().zip(heights.iter().skip(1)) {
-            for &Bond { role, stake, returns } in before {
+            for &Bond { role, stake, returns } in &before.bonds {
                 let left = returns.is_some() || history.unbonded.contains(&(account, role));
-                let now = after.iter().find(|bond| bond.role == role).map(|bond| bond.stake);
+                let now = after.bonds.iter().find(|bond| bond.role == role).map(|bond| bond.stake);
                 if now.map_or(!left, |now| now < stake) {
                     let (was, now) = (stake.0, now.unwrap_or_default().0);
                     let detail = format_args!(

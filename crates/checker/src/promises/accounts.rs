@@ -1,0 +1,55 @@
+//! A payout is money: what a relay's rows say that it was paid reaches its account, once.
+//!
+//! Between two reads of an honest relay's account, with no order of its own run in between, the
+//! balance must have moved by exactly the rows of the epochs that settled. It may have risen by more
+//! only if somebody was seen to send it money.
+
+use std::collections::HashMap;
+
+use tollgate_protocol::{AccountId, AccountState, Epoch, Role};
+
+use super::Findings;
+use crate::Breach;
+use crate::history::History;
+
+pub(super) fn check(history: &History, findings: &mut Findings) {
+    let mut rows = HashMap::<AccountId, Vec<_>>::new();
+    let mut known = Epoch(0);
+    for (summary, table) in history.paid_epochs() {
+        known = summary.epoch.next();
+        for row in table {
+            rows.entry(row.relay.account()).or_default().push((summary.epoch, row));
+        }
+    }
+    for (account, rows) in rows.iter().filter(|it| !history.dishonest.contains(&it.0.key())) {
+        let reads = history.accounts.get(account).into_iter().flatten();
+        let dated = reads.filter_map(|(&height, state)| Some((unsettled(history, height)?, state)));
+        let reads: Vec<_> = dated.filter(|(unsettled, _)| *unsettled <= known).collect();
+        for (&(from, before), &(until, after)) in reads.iter().zip(reads.iter().skip(1)) {
+            let between = rows.iter().filter(|(epoch, _)| (from..until).contains(epoch));
+            let due: i128 = between.map(|(_, row)| i128::from(row.amount.0)).sum();
+            let got = i128::from(after.balance.0) - i128::from(before.balance.0);
+            let is_right = got == due || got > due && history.credited.contains(account);
+            if !is_right && only_earned(before, after) {
+                let detail = format_args!(
+                    "{account:.12} was due {due} from epoch {from} until {until}, and got {got}"
+                );
+                findings.add(Breach::Unconserved, detail);
+            }
+        }
+    }
+}
+
+/// The first epoch that was not settled at a read in this block. A block that may itself have
+/// settled one does not say which came first.
+fn unsettled(history: &History, height: u64) -> Option<Epoch> {
+    let mut blocks = history.checkpoints.range(..=height).rev().filter_map(|(_, it)| it.first());
+    let (this, earlier) = (blocks.next()?, blocks.next()?);
+    (this.settled == earlier.settled).then(|| this.settled.map_or(Epoch(0), Epoch::next))
+}
+
+/// Whether nothing but a relay's pay can have moved the balance.
+fn only_earned(before: &AccountState, after: &AccountState) -> bool {
+    (before.next_nonce, &before.bonds) == (after.next_nonce, &after.bonds)
+        && before.bonds.iter().map(|bond| bond.role).eq([Role::Relay])
+}
