@@ -48,6 +48,8 @@ pub enum Entry {
     Spent { note: PublicKey, on: Digest },
     /// A seat signed this figure.
     Reported { epoch: Epoch, seat: SeatId, relay: RelayId, bps: Rate },
+    /// A seat named this channel as a probe.
+    Named(ChannelId),
     /// An account asked to leave this role.
     Unbonded { account: AccountId, role: Role },
     /// Somebody sent money to this account, whether or not it arrived.

@@ -14,9 +14,11 @@ pub(crate) fn sent(request: &Request) -> Vec<Entry> {
     match request {
         Request::Submit(Transaction::Reports(signed)) => {
             let (seat, epoch) = (signed.signer(), signed.unverified().epoch);
+            let named = signed.unverified().channels.iter();
             let reports = signed.unverified().reports.iter();
             reports
                 .map(|it| Entry::Reported { epoch, seat, relay: it.relay, bps: it.bps })
+                .chain(named.map(|it| Entry::Named(it.receipt.channel)))
                 .collect()
         }
         Request::Submit(Transaction::Order(order)) => match order.unverified().action {

@@ -41,6 +41,8 @@ pub(crate) struct Channel {
     /// Saved before the first epoch.
     pub preloaded: ByteCount,
     pub signed: ByteCount,
+    /// Whether some seat said that it was a probe.
+    pub named: bool,
     pub acks: Vec<Ack>,
     pub reads: Vec<Read>,
 }
@@ -116,6 +118,7 @@ impl History {
                 let highest = self.epoch(epoch).reported.entry((relay, seat)).or_default();
                 *highest = bps.max(*highest);
             }
+            Entry::Named(channel) => self.channel(channel).named = true,
             Entry::Unbonded { account, role } => _ = self.unbonded.insert((account, role)),
             Entry::Credited(account) => _ = self.credited.insert(account),
             Entry::Account { account, state, height } => {

@@ -24,6 +24,7 @@ planted! {
     a_receipt_missing_from_a_later_read_is_lost: RollsBack => [LostReceipt];
     a_validator_that_answers_from_an_old_disk_loses_a_receipt: AnswersStale => [LostReceipt];
     a_channel_forgotten_too_soon_loses_its_receipts: ForgetsChannel => [LostReceipt];
+    a_users_bytes_taken_back_as_a_probe_are_lost: NetsUser => [LostReceipt];
     a_replay_that_counts_again_is_a_double_count: CountsReplay => [DoubleCount];
     paying_the_whole_deposit_is_an_overpayment: PaysDeposit => [DoubleCount, Overpayment];
     saving_a_forged_receipt_is_an_overpayment: SavesForgery => [DoubleCount, Overpayment];
@@ -200,7 +201,7 @@ impl World {
             relay: self.relay.id(),
             signed_bytes: ByteCount(new),
             probe_bytes: ByteCount::ZERO,
-            returned_bytes: ByteCount::ZERO,
+            returned_bytes: ByteCount(u64::from(self.bug == Bug::NetsUser)),
             paid_bytes: ByteCount(new),
             burned_bytes: ByteCount::ZERO,
             held_bytes: ByteCount::ZERO,

@@ -6,13 +6,13 @@
 
 use std::collections::HashMap;
 
-use tollgate_protocol::{AccountId, AccountState, Epoch, Role};
+use tollgate_protocol::{AccountId, AccountState, Epoch, Params, Payout, Role};
 
 use super::Findings;
 use crate::Breach;
 use crate::history::History;
 
-pub(super) fn check(history: &History, findings: &mut Findings) {
+pub(super) fn check(history: &History, params: &Params, findings: &mut Findings) {
     let mut rows = HashMap::<AccountId, Vec<_>>::new();
     let mut known = Epoch(0);
     for (summary, table) in history.paid_epochs() {
@@ -27,9 +27,12 @@ pub(super) fn check(history: &History, findings: &mut Findings) {
         let reads: Vec<_> = dated.filter(|(unsettled, _)| *unsettled <= known).collect();
         for (&(from, before), &(until, after)) in reads.iter().zip(reads.iter().skip(1)) {
             let between = rows.iter().filter(|(epoch, _)| (from..until).contains(epoch));
-            let due: i128 = between.map(|(_, row)| i128::from(row.amount.0)).sum();
+            let (due, rounding) = between
+                .map(|(_, row)| net_pay(row, params))
+                .fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
             let got = i128::from(after.balance.0) - i128::from(before.balance.0);
-            let is_right = got == due || got > due && history.credited.contains(account);
+            let is_right =
+                got >= due && (got <= due + rounding || history.credited.contains(account));
             if !is_right && only_earned(before, after) {
                 let detail = format_args!(
                     "{account:.12} was due {due} from epoch {from} until {until}, and got {got}"
@@ -38,6 +41,15 @@ pub(super) fn check(history: &History, findings: &mut Findings) {
             }
         }
     }
+}
+
+/// A row's pay less what it takes back for probes, and how much less may really have been taken,
+/// since each seat's part is rounded in the relay's favour.
+fn net_pay(row: &Payout, params: &Params) -> (i128, i128) {
+    const MOST_SEATS: i128 = 256;
+    let price = i128::from(row.returned_bytes.price().0);
+    let taken = price * i128::from(1_000_000 - params.fee_ppm) / 1_000_000;
+    (i128::from(row.amount.0) - taken, taken.min(MOST_SEATS))
 }
 
 /// The first epoch that was not settled at a read in this block. A block that may itself have

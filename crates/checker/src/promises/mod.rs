@@ -26,7 +26,7 @@ pub(crate) fn check(history: &History, network: &Network) -> Vec<Violation> {
     scores::check(history, network.params(), &mut findings);
     partition::check(history, &mut findings);
     conservation::check(history, network, &mut findings);
-    accounts::check(history, &mut findings);
+    accounts::check(history, network.params(), &mut findings);
     stake::check(history, &mut findings);
     findings.into_violations()
 }

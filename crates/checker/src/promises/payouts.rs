@@ -2,7 +2,8 @@
 //!
 //! By the end of each epoch, a relay's rows must have counted at least what was acknowledged for
 //! that epoch or before. They may have counted no more than any later read shows to be saved, and
-//! may never have paid for more than clients signed.
+//! may never have paid for more than clients signed. Nor may they have taken more from it, as probes,
+//! than was signed on the channels that seats named.
 
 use std::collections::HashMap;
 
@@ -31,12 +32,17 @@ pub(super) fn check(history: &History, findings: &mut Findings) {
             let account = relays.entry(row.relay).or_default();
             account.counted += u128::from(row.signed_bytes.0);
             account.paid += u128::from(row.paid_bytes.0) + u128::from(row.probe_bytes.0);
+            account.netted += u128::from(row.probe_bytes.0) + u128::from(row.returned_bytes.0);
         }
         for (&relay, account) in &mut relays {
             account.compare(relay, summary.epoch, place, findings);
         }
     }
-    for (relay, Account { paid, signed, .. }) in relays {
+    for (relay, Account { paid, signed, netted, named, .. }) in relays {
+        if netted > named {
+            let detail = format_args!("relay {relay:.12} gave back {netted} for {named} of probes");
+            findings.add(Breach::LostReceipt, detail);
+        }
         if paid > signed {
             let detail = format_args!("relay {relay:.12} was paid for {paid} of {signed} signed");
             findings.add(Breach::Overpayment, detail);
@@ -51,6 +57,9 @@ struct Account {
     bounds: Vec<(u128, u128)>,
     counted: u128,
     paid: u128,
+    /// Signed on channels that were named as probes, and taken from the relay as such.
+    named: u128,
+    netted: u128,
     reported: bool,
 }
 
@@ -58,6 +67,7 @@ impl Account {
     fn add(&mut self, channel: &Channel, epochs: usize) {
         let new = |total: ByteCount| u128::from(total.saturating_sub(channel.preloaded).0);
         self.signed += new(channel.signed);
+        self.named += if channel.named { new(channel.signed) } else { 0 };
         self.bounds.resize(epochs, (0, 0));
         for (epoch, (least, most)) in (0..).map(Epoch).zip(&mut self.bounds) {
             let acked = channel.acks.iter().filter(|ack| ack.epoch <= epoch).map(|ack| ack.total);
