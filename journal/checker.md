@@ -63,6 +63,15 @@ and the full form's measure a third.
 - The full form timed the first epoch to settle after a partition, whether or not it covered anybody's receipts, and nothing after other faults. It also left out of
   `node_rejoin_epochs` a validator that never came back. Both forms now share `crates/lab/src/outages.rs`.
 
+`long-dark.toml`, with many faults inside one partition, then showed three more false alarms of the lab's.
+
+- A relay that had joined during the partition, and had no receipts, was timed until its first payout; another was timed across its own absence.
+- A validator that is restarted with no quorum in reach must not answer, and was charged 1.85 epochs for that. Its count now stops too. A relay's does not.
+- Users whose *own* line had been cut gave up on their relays just after it came back, and that was taken for 24 channels cut off. A silence is now excused for
+  ten seconds, a client's longest patience, after that user's own pause or disconnection. A refusal or a broken connection is not, and nor is any other user.
+
+With every validator's clock two epochs ahead, the lab also believed the ledger's timestamps, and ended the run before its last epochs had settled.
+
 ## A pause that was not one
 
 In one `bad-night` a paused validator died of SIGHUP. The lab had been started in the background, and the shell that started it exited during the pause. That orphans

@@ -4,7 +4,7 @@
 //! payout that covers its backlog: all that it had been given by the healing if the fault was in
 //! the way of settlement, and otherwise all of the epochs that had ended by then. Faults overlap,
 //! so time in which *another* one still keeps that relay from a quorum is not counted. That fault's
-//! own healing answers for it.
+//! own healing answers for it. The same goes for a validator's `node_rejoin_epochs`.
 
 use std::collections::{HashMap, HashSet};
 
@@ -14,6 +14,7 @@ use crate::scenario::{Event, Happening, Party, Scenario, Target};
 /// A scenario's faults, as they bear on settlement. Times are in epochs.
 pub struct Outages<'a> {
     scenario: &'a Scenario,
+    all: &'a Population,
     faults: Vec<Fault<'a>>,
 }
 
@@ -42,7 +43,7 @@ enum Effect {
 
 impl<'a> Outages<'a> {
     /// Works them out beforehand. Any validator stands in for the leader.
-    pub fn of(scenario: &'a Scenario, all: &Population) -> Self {
+    pub fn of(scenario: &'a Scenario, all: &'a Population) -> Self {
         let epoch_s = scenario.size.epoch_s;
         let settles = |it: &Member| matches!(it, Member::Validator(_) | Member::Relay(_));
         let fault = |(place, event): (usize, &'a Event)| {
@@ -60,7 +61,11 @@ impl<'a> Outages<'a> {
             let until = event.undone(epoch_s) + event.kind.linger_s() / epoch_s;
             Some(Fault { event, from: event.starts(epoch_s), until, effect })
         };
-        Self { scenario, faults: scenario.events.iter().enumerate().filter_map(fault).collect() }
+        Self {
+            scenario,
+            all,
+            faults: scenario.events.iter().enumerate().filter_map(fault).collect(),
+        }
     }
 
     /// Those that come before the quiet epoch is over.
@@ -74,19 +79,45 @@ impl<'a> Outages<'a> {
 
     /// How long a relay took to catch up, if it held the payout that much after a healing.
     pub fn catch_up(&self, relay: usize, healing: &Healing, waited: f64) -> f64 {
-        let paid = healing.at + waited.max(0.0);
-        let edges = self.faults.iter().flat_map(|it| [it.from, it.until]);
-        let mut edges: Vec<_> = edges.map(|edge| edge.clamp(healing.at, paid)).collect();
-        edges.extend([healing.at, paid]);
-        edges.sort_by(f64::total_cmp);
-        edges.dedup();
-        let counts = |span: &&[f64]| self.can_settle(relay, span[0].midpoint(span[1]));
-        edges.windows(2).filter(counts).fold(0.0, |sum, span| sum + span[1] - span[0])
+        let (member, traits) = (Member::Relay(relay), &self.all.relays[relay]);
+        let away = traits.departure.iter().flat_map(|it| [Some(it.at), it.returns]).flatten();
+        self.time_while(healing.at, waited, away, |faults, at| {
+            let mut validators = self.with_a_quorum(faults).into_iter();
+            traits.present_at(at) && validators.any(|it| linked(faults, member, it))
+        })
     }
 
-    fn can_settle(&self, relay: usize, at: f64) -> bool {
-        let faults = self.in_force(at);
-        self.with_a_quorum(&faults).into_iter().any(|it| linked(&faults, Member::Relay(relay), it))
+    /// How long a node took to rejoin, if it answered that much after it was started. Only a
+    /// validator has to hear from a quorum first.
+    pub fn rejoin(&self, member: Member, started: f64, waited: f64) -> f64 {
+        self.time_while(started, waited, [], |faults, _| {
+            // It may be standing in for a leader that is down, so only its links are looked at.
+            let cuts = faults.iter().copied().filter(|it| !matches!(it, Effect::Down(_)));
+            let cuts: Vec<_> = cuts.collect();
+            !matches!(member, Member::Validator(_))
+                || self.with_a_quorum(faults).into_iter().any(|it| linked(&cuts, member, it))
+        })
+    }
+
+    /// The part of a span for which something holds that changes only with faults, or at `edges`.
+    fn time_while(
+        &self,
+        from: f64,
+        length: f64,
+        edges: impl IntoIterator<Item = f64>,
+        holds: impl Fn(&[&Effect], f64) -> bool,
+    ) -> f64 {
+        let until = from + length.max(0.0);
+        let edges = self.faults.iter().flat_map(|it| [it.from, it.until]).chain(edges);
+        let mut edges: Vec<_> =
+            edges.chain([from, until]).map(|it| it.clamp(from, until)).collect();
+        edges.sort_by(f64::total_cmp);
+        edges.dedup();
+        let counts = |span: &&[f64]| {
+            let middle = span[0].midpoint(span[1]);
+            holds(&self.in_force(middle), middle)
+        };
+        edges.windows(2).filter(counts).fold(0.0, |sum, span| sum + span[1] - span[0])
     }
 
     /// The validators that can reach a quorum, themselves included.
@@ -175,7 +206,8 @@ mod tests {
             "settlement_nodes = 4\n[network]\nregions = ['a', 'b']\n{}",
             events.replace("; ", "\n")
         ));
-        let outages = Outages::of(&scenario, &Population::of(&scenario));
+        let all = Population::of(&scenario);
+        let outages = Outages::of(&scenario, &all);
         let tenths = |it: &Healing| (10.0 * outages.catch_up(0, it, paid - it.at)).round();
         outages.healings().map(|it| (it.had_blocked, tenths(&it))).collect()
     }
@@ -192,6 +224,17 @@ mod tests {
     fn a_partition_that_leaves_a_relay_its_quorum_excuses_nothing() {
         let split = "kind = 'partition'; at = 1; for_epochs = 2; sides = ['settlement:busiest']";
         assert_eq!(catch_ups(&[split, RESTART], 3.3), [(true, 3.0), (false, 18.0)]);
+    }
+
+    #[test]
+    fn a_validator_restarted_without_a_quorum_is_timed_from_the_healing_and_a_relay_is_not() {
+        let scenario = live(
+            "settlement_nodes = 4\n[network]\nregions = ['a', 'b']
+             [[events]]\nkind = 'partition'\nat = 1\nfor_epochs = 2\nsides = ['a', 'b']",
+        );
+        let all = Population::of(&scenario);
+        let rejoin = |member| Outages::of(&scenario, &all).rejoin(member, 2.0, 1.25);
+        assert_eq!([Member::Validator(0), Member::Relay(0)].map(rejoin), [0.25, 1.25]);
     }
 
     #[test]

@@ -72,7 +72,7 @@ pub async fn conduct(
         world.tally.deeds.lock().extend(deeds);
     }
     let seen = judge.conclude(&rig.usage().await, report);
-    report.measures.set("node_rejoin_epochs", faults.longest_rejoin(world.now()));
+    report.measures.set("node_rejoin_epochs", faults.longest_rejoin(&world.cast, world.now()));
     report.violations.extend(audits.await?);
     auditor.sweep().await?;
     report.violations.extend(world.recorder.check(&rig.network)?.iter().map(ToString::to_string));

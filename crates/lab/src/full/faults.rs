@@ -14,6 +14,7 @@ use tollgate_protocol::{Endpoint, Timestamp};
 
 use super::weather::{self, Weather, hits_validators};
 use super::world::Cast;
+use crate::outages::Outages;
 use crate::population::{Member, Population};
 use crate::rig::{Lies, Paths, Rig};
 use crate::scenario::{Attack, Event, Happening, Role, Scenario, Target};
@@ -27,8 +28,8 @@ pub struct Faults {
     /// Whom each event hit, once it has begun.
     victims: HashMap<usize, Vec<usize>>,
     machines: Vec<Machine>,
-    /// How many epochs each that came back took to answer again.
-    rejoins: Vec<f64>,
+    /// Each that came back, when it did, and when it answered again.
+    rejoins: Vec<(usize, f64, f64)>,
     began: Timestamp,
 }
 
@@ -161,16 +162,20 @@ impl Faults {
                 && rig.status_within(place, 10 * TICK).await.is_some_and(|it| it.caught_up)
             {
                 machine.rejoining = None;
-                self.rejoins.push(weather.now() - since);
+                self.rejoins.push((place, since, weather.now()));
             }
         }
         Ok(())
     }
 
     /// The longest that a validator took to answer again. One that never did has taken until now.
-    pub fn longest_rejoin(&self, now: f64) -> Option<f64> {
-        let waiting = self.machines.iter().filter_map(|it| Some(now - it.rejoining?));
-        self.rejoins.iter().copied().chain(waiting).reduce(f64::max)
+    pub fn longest_rejoin(&self, cast: &Cast, now: f64) -> Option<f64> {
+        let outages = Outages::of(&cast.scenario, &cast.all);
+        let machines = self.machines.iter().enumerate();
+        let waiting = machines.filter_map(|(place, it)| Some((place, it.rejoining?, now)));
+        let took =
+            |(place, since, until)| outages.rejoin(Member::Validator(place), since, until - since);
+        self.rejoins.iter().copied().chain(waiting).map(took).reduce(f64::max)
     }
 
     /// Who will be leading is not known yet, so everyone's disk is copied.

@@ -111,7 +111,12 @@ impl Act<'_> {
         let set = || victims.iter().copied().collect::<HashSet<_>>();
         match &event.kind {
             Happening::Kill => self.while_down(victims, |_| Ok(())),
-            Happening::Pause => self.toggle(victims, |machine, on| machine.freeze(on)),
+            Happening::Pause => self.toggle(victims, |machine, on| {
+                if !on {
+                    machine.comes_back();
+                }
+                machine.freeze(on);
+            }),
             Happening::PowerLoss { .. } => self.power_loss(victims),
             Happening::SlowDisk { sync_ms } => self.toggle(victims, |machine, on| {
                 machine.change(|it| it.condition.sync_ms += if on { *sync_ms } else { -sync_ms });
@@ -321,7 +326,12 @@ impl Act<'_> {
         let (began, spread) = (timetable.now(), return_within_s.unwrap_or(0.0) / timetable.epoch_s);
         for wave in 1..=WAVES {
             stage.reach(began + spread * wave as f64 / WAVES as f64)?;
-            stage.net.internet.cut(cause, offline(&victims[victims.len() * wave / WAVES..]));
+            let [first, next] = [wave - 1, wave].map(|it| victims.len() * it / WAVES);
+            victims[first..next]
+                .iter()
+                .filter_map(|&it| stage.machine(it))
+                .for_each(Machine::comes_back);
+            stage.net.internet.cut(cause, offline(&victims[next..]));
         }
         stage.net.internet.cut(cause, None);
         Ok(())

@@ -128,7 +128,7 @@ fn set_up(stage: &Arc<Stage>) -> anyhow::Result<Timetable> {
         stage
             .recorder
             .note_all(cheats.map(|it| Entry::Dishonest(stage.cast.key(it).public())).collect());
-        stage.observer.follow();
+        stage.observer.follow(all.lead_ms());
     }
     let (relays, probers, users) = (all.relays.len(), all.probers.len(), all.users.len());
     stage.say(format!("{}: {relays} relays, {probers} probers and {users} users", scenario.name));
@@ -154,7 +154,7 @@ fn drain(stage: &Stage) -> anyhow::Result<()> {
     };
     loop {
         let drained = stage.observer.settled().last().is_some_and(|epoch| {
-            let quiet = timetable.epoch_at(epoch.summary.end_ms) - last;
+            let quiet = timetable.epoch_at(epoch.ended) - last;
             quiet > 1.5 || quiet > 0.5 && !epoch.payouts.iter().any(to_be_paid)
         });
         // Relays get a moment to fetch their payouts.
@@ -197,7 +197,7 @@ fn watch(stage: &Arc<Stage>) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn describe(stage: &Stage, Settled { summary, payouts, measurements }: &Settled) -> String {
+fn describe(stage: &Stage, Settled { summary, payouts, measurements, .. }: &Settled) -> String {
     let link = |relay| Some(stage.cast.all.relays[*stage.relays.get(relay)?].up_mbps * 1e6);
     let shares =
         payouts.iter().filter_map(|row| Some(row.capacity_bps?.0 as f64 / link(&row.relay)?));

@@ -99,7 +99,7 @@ impl<'a> Judge<'a> {
     /// What became of each relay.
     pub fn histories(&self) -> Histories {
         let Cast { scenario, all, .. } = self.cast;
-        let filed = self.seen.settled.iter().map(|it| self.epoch_of(it.summary.end_ms));
+        let filed = self.seen.settled.iter().map(|it| self.epoch_of(it.ended));
         let epochs = filed.max().map_or(0, |last| last + 1).max(scenario.epochs as usize);
         let blank = |relay: &crate::population::Relay| {
             let epoch = RelayEpoch { link_bps: relay.mbps() * 1e6, ..RelayEpoch::default() };
@@ -108,8 +108,8 @@ impl<'a> Judge<'a> {
         let mut histories: Histories = all.relays.iter().map(blank).collect();
         let relays = self.cast.relays_by_id();
         for settled in &self.seen.settled {
-            let epoch = self.epoch_of(settled.summary.end_ms);
-            let began = self.seen.timetable.epoch_at(settled.summary.start_ms);
+            let epoch = self.epoch_of(settled.ended);
+            let began = self.seen.timetable.epoch_at(settled.began);
             for (relay, history) in all.relays.iter().zip(&mut histories) {
                 let gone =
                     relay.departure.is_some_and(|it| (began..epoch as f64 + 1.0).contains(&it.at));
@@ -282,13 +282,13 @@ impl<'a> Judge<'a> {
         let lead_ms = self.cast.all.lead_ms();
         let relays = self.cast.relays_by_id();
         for settled in &self.seen.settled {
-            let (summary, epoch) = (&settled.summary, self.epoch_of(settled.summary.end_ms));
+            let (summary, epoch) = (&settled.summary, self.epoch_of(settled.ended));
             for &index in settled.payouts.iter().filter_map(|row| relays.get(&row.relay)) {
                 // A relay that is down just after an epoch is not waiting for the ledger.
                 let epochs = &mut histories[index].epochs;
                 if epochs[epoch].up && epochs.get(epoch + 1).is_none_or(|next| next.up) {
                     let wait_s =
-                        self.wait_s(index, summary.epoch, Timestamp(summary.end_ms.0 - lead_ms));
+                        self.wait_s(index, summary.epoch, Timestamp(settled.ended.0 - lead_ms));
                     epochs[epoch].payout_wait_s =
                         Some(wait_s.max(epochs[epoch].payout_wait_s.unwrap_or(0.0)));
                 }
@@ -306,7 +306,7 @@ impl<'a> Judge<'a> {
             .fold(epoch, Epoch::max);
         let paid =
             self.paid.get(&relay).and_then(|paid| paid.range(covering..).map(|(_, at)| *at).min());
-        let last = self.seen.settled.last().map_or(moment, |it| it.summary.end_ms);
+        let last = self.seen.settled.last().map_or(moment, |it| it.ended);
         paid.unwrap_or(last).ms_since(moment) as f64 / 1e3
     }
 
@@ -347,18 +347,22 @@ impl<'a> Judge<'a> {
                 let next = later.find(|it| it.score_bps.is_some() || it.up);
                 all.relays[index].present_at(healing.at) && next.is_some_and(|it| it.up)
             };
-            let relays =
-                (0..all.relays.len()).filter(|&it| all.relays[it].traits.honest() && there(it));
             let moment = timetable.moment(healing.at);
-            let ends = self.seen.settled.iter().map(|it| it.summary.end_ms);
+            let ends = self.seen.settled.iter().map(|it| it.ended);
             let last_end = ends.take_while(|&end| end <= moment).last().unwrap_or(timetable.zero);
             let cutoff = if healing.had_blocked { moment } else { last_end };
             let head_start_s = moment.ms_since(cutoff) as f64 / 1e3;
+            let had_receipts = |relay| {
+                let mut given = self.claimed.get(&relay).into_iter().flat_map(BTreeMap::values);
+                given.any(|&given| given < cutoff)
+            };
+            let relays = (0..all.relays.len())
+                .filter(|&it| all.relays[it].traits.honest() && there(it) && had_receipts(it));
             let catch_up = |relay| {
                 let wait_s = self.wait_s(relay, Epoch(0), Timestamp(cutoff.0 - all.lead_ms()));
                 outages.catch_up(relay, &healing, (wait_s - head_start_s) / epoch_s)
             };
-            catch_ups.extend(healing.slowest(relays.map(catch_up)));
+            catch_ups.push(healing.slowest(relays.map(catch_up)).unwrap_or(0.0));
         }
         report.measures.set("catch_up_epochs", quantile(&catch_ups, 1.0));
 
@@ -374,7 +378,8 @@ impl<'a> Judge<'a> {
         let rejoins = self.seen.notes.iter().filter_map(|note| {
             let Note::Restarted { member, at } = *note else { return None };
             let answered = answers.get(&member)?.iter().filter(|&&answered| answered >= at).min();
-            Some(answered.unwrap_or(&end).ms_since(at) as f64 / 1e3 / epoch_s)
+            let waited = answered.unwrap_or(&end).ms_since(at) as f64 / 1e3 / epoch_s;
+            Some(outages.rejoin(member, timetable.epoch_at(at), waited))
         });
         report.measures.set("node_rejoin_epochs", rejoins.reduce(f64::max));
         report.measures.set("unexplained_deaths", deaths);

@@ -23,6 +23,8 @@ pub struct Machine {
     /// Where its files are.
     pub disk: Disk,
     state: Mutex<State>,
+    /// When it last woke from a pause, or got its line back.
+    returned: Mutex<Option<Instant>>,
 }
 
 /// A running node: a process, or for a user, a thread.
@@ -79,7 +81,7 @@ impl Machine {
         let condition = Condition { clock_ahead_s, sync_ms: 0.0 };
         let circumstances = Circumstances { condition, ..Circumstances::default() };
         let state = State { node: None, circumstances, holds: 1, freezes: 0, excused_until: None };
-        Self { member, disk, state: Mutex::new(state) }
+        Self { member, disk, state: Mutex::new(state), returned: Mutex::default() }
     }
 
     /// Kills the node, and holds it down.
@@ -130,6 +132,17 @@ impl Machine {
     /// Expects that the node may die in the next while.
     pub fn excuse(&self, time: Duration) {
         self.state.lock().excused_until = Some(Instant::now() + time);
+    }
+
+    /// Notes that it is waking from a pause, or getting its line back.
+    pub fn comes_back(&self) {
+        *self.returned.lock() = Some(Instant::now());
+    }
+
+    /// Whether a wait that ends now may have begun while it was itself away.
+    pub fn is_just_back(&self) -> bool {
+        const LONGEST_WAIT: Duration = Duration::from_secs(10);
+        self.returned.lock().is_some_and(|at| at.elapsed() < LONGEST_WAIT)
     }
 
     /// Starts the node again if it has died by itself.

@@ -17,6 +17,7 @@ use tollgate_protocol::{
 use tollgate_uplink::{CallError, Direct, Route, Uplink};
 
 use super::net::Namespace;
+use super::quirks::true_time;
 use super::{Cast, api};
 use crate::population::Member;
 
@@ -38,6 +39,10 @@ pub struct Observer {
 pub struct Settled {
     /// What was certified.
     pub summary: EpochSummary,
+    /// When it began. The lab can set the validators' clocks ahead, and this takes that out.
+    pub began: Timestamp,
+    /// When it ended, likewise.
+    pub ended: Timestamp,
     /// Who was paid what.
     pub payouts: Vec<Payout>,
     /// Who measured what.
@@ -84,7 +89,8 @@ impl Observer {
     }
 
     /// From now on, collects each epoch as it settles, and shows the checker what validators serve.
-    pub fn follow(&self) {
+    /// `lead_ms` is how far ahead the ledger's time is when no clock has jumped.
+    pub fn follow(&self, lead_ms: u64) {
         let (uplink, settled, reader) =
             (self.uplink.clone(), self.settled.clone(), self.reader.clone());
         self.runtime.spawn(async move { reader.watch().await });
@@ -92,7 +98,17 @@ impl Observer {
             loop {
                 let next = Epoch(settled.lock().len() as u64);
                 match fetch(&uplink, next).await {
-                    Ok(epoch) => settled.lock().push(epoch),
+                    Ok(mut epoch) => {
+                        let ahead_ms =
+                            uplink.tip().await.map_or(0, |it| it.time.ms_since(true_time()));
+                        if ahead_ms > lead_ms {
+                            epoch.ended = Timestamp(epoch.ended.0 + lead_ms - ahead_ms);
+                        }
+                        let mut settled = settled.lock();
+                        epoch.began = settled.last().map_or(epoch.began, |last| last.ended);
+                        epoch.ended = epoch.ended.max(epoch.began);
+                        settled.push(epoch);
+                    }
                     Err(_) => tokio::time::sleep(Duration::from_millis(200)).await,
                 }
             }
@@ -202,7 +218,7 @@ async fn fetch(uplink: &Uplink, epoch: Epoch) -> Result<Settled, CallError> {
     uplink.epoch(epoch).await?;
     let ((payouts, summary), (measurements, _)) =
         tokio::try_join!(uplink.payouts(epoch), uplink.measurements(epoch))?;
-    Ok(Settled { summary, payouts, measurements })
+    Ok(Settled { began: summary.start_ms, ended: summary.end_ms, summary, payouts, measurements })
 }
 
 async fn persist<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F) -> Result<T, E> {

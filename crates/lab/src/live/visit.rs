@@ -19,9 +19,11 @@ use tokio::time::{Instant, sleep, timeout};
 use tollgate_checker::Entry;
 use tollgate_client::{Client, Config, Departure, Hooks, Introduction, Invitation};
 use tollgate_protocol::{ByteCount, ChannelId, RelayId, Terms};
+use tollgate_tunnel::TunnelError;
 
 use super::cast::Control;
 use super::habits::{Session, Wish};
+use super::machine::Machine;
 use super::origin::{self, Route, Transfer};
 use super::{Note, Stage};
 use crate::population::Member;
@@ -145,7 +147,12 @@ impl<'a> Visit<'a> {
         let left = move |relay, why: &Departure| {
             tracing::debug!(user, relay = stage.relays.get(&relay), %why, "left a relay");
             stage.tally.left_relay(why);
-            let heard = stage.net.internet.weather().passes(Some(Member::User(user)), None);
+            // Silence is no fault of the relay's while it is the user who could not hear.
+            let me = Member::User(user);
+            let waited =
+                matches!(why, Departure::Failed(TunnelError::Silent) | Departure::Stalling);
+            let heard = stage.net.internet.weather().passes(Some(me), None)
+                && !(waited && stage.machine(me).is_some_and(Machine::is_just_back));
             if let Some(channel) = latest.lock().remove(&relay)
                 && heard
                 && matches!(why, Departure::Failed(_) | Departure::Stalling)
