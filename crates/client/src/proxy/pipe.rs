@@ -15,6 +15,14 @@ use crate::Connection;
 
 const UPLOAD_BUFFER: usize = 32 << 10;
 
+impl Connection {
+    /// Serves an application on a socket of its own, as the proxies do once it has named a destination.
+    pub async fn carry(self, application: impl AsyncRead + AsyncWrite) -> io::Result<()> {
+        let (reader, writer) = tokio::io::split(application);
+        carry(reader, writer, self, &[]).await
+    }
+}
+
 /// Runs until both directions have ended, or either fails. `said` has been sent already.
 pub(super) async fn carry(
     reader: impl AsyncRead + Unpin,

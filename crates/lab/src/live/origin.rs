@@ -182,7 +182,7 @@ where
     stream.flush().await
 }
 
-/// A client pays only for what is consumed, so each piece is checked first.
+/// Only what has proved right is consumed, and so paid for by whoever reads a tunnel directly.
 async fn receive<S>(
     stream: &mut S,
     seed: u64,

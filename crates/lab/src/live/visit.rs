@@ -1,7 +1,8 @@
 //! One session of an honest user: it starts the client, and fetches and sends what it wishes to.
 //!
-//! It behaves like a patient application. It has a few transfers under way at most, checks bytes
-//! before it takes them, and takes up a broken transfer where it broke off.
+//! It behaves like a patient browser behind the proxy. It has a few transfers under way at most, and
+//! takes up a broken one where it broke off. Bytes are paid for before it sees them. If they are wrong
+//! it hangs up and goes without, and has no way to tell the client why.
 
 use std::cell::Cell;
 use std::collections::HashMap;
@@ -11,9 +12,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use tokio::io::BufReader;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_checker::Entry;
@@ -34,6 +36,8 @@ pub const DONE: &str = "done";
 const TRANSFERS_AT_ONCE: usize = 6;
 /// A transfer that is silent for this long is tried again.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// What the socket between the proxy and an application holds.
+const SOCKET_BYTES: usize = 1 << 20;
 const RETRY: Duration = Duration::from_millis(250);
 
 /// One session.
@@ -211,7 +215,7 @@ impl<'a> Visit<'a> {
     /// Leaves in `wish` what is still wanted.
     async fn attempt(&self, client: &Client, wish: &mut Wish) -> Result<(), String> {
         let (stage, began, origin) = (self.stage, Instant::now(), origin::address(wish.origin));
-        let mut connection = client
+        let connection = client
             .connect(&origin.ip().to_string(), origin.port())
             .await
             .map_err(|it| it.to_string())?;
@@ -239,20 +243,27 @@ impl<'a> Visit<'a> {
                 tokio::time::sleep_until(heard.get() + patience).await;
             }
         };
+        let (socket, proxys_end) = tokio::io::duplex(SOCKET_BYTES);
+        let (mut socket, proxy) =
+            (BufReader::new(socket), tokio::spawn(connection.carry(proxys_end)));
         let outcome = tokio::select! {
-            outcome = transfer.ask(&mut connection, checked) => outcome,
+            outcome = transfer.ask(&mut socket, checked) => outcome,
             () = silence => Err(ErrorKind::TimedOut.into()),
         };
+        drop(socket);
         match outcome {
             Ok(()) => stage
                 .tally
                 .ended(DONE, (transfer.up <= transfer.down).then(|| stall.get().as_secs_f32())),
-            Err(ref error) if origin::is_wrong_bytes(error) => {
+            Err(error) if origin::is_wrong_bytes(&error) => {
                 stage.note(Note::WrongBytes { user: self.user, relays });
-                connection.reject();
+                stage.tally.ended(&error.to_string(), None);
             }
-            Err(_) => {}
+            Err(error) => {
+                let cause = proxy.now_or_never().and_then(|carried| carried.ok()?.err());
+                return Err(cause.unwrap_or(error).to_string());
+            }
         }
-        outcome.map_err(|error| error.to_string())
+        Ok(())
     }
 }
