@@ -27,6 +27,8 @@ pub struct RelayHistory {
     pub direct_bytes: u64,
     /// What the ledger saved on honest users' channels to it.
     pub honest_saved_bytes: u64,
+    /// All that its payouts added to its account.
+    pub credited: u64,
     /// What seats signed for, and no report named as a probe's.
     pub unnamed_probe_bytes: u64,
 }

@@ -154,8 +154,9 @@ fn ring_net_gain(
         let earned: u64 = history.epochs.iter().map(|epoch| epoch.earned_bytes).sum();
         let paid: u64 = history.epochs.iter().map(|epoch| epoch.paid_bytes).sum();
         let farmed = bytes + history.unnamed_probe_bytes as f64;
-        let paid = paid as f64 * ratio(farmed, earned as f64).unwrap_or(0.0).min(1.0);
-        paid * (1.0 - fee) + rebate * (paid * fee + spent - bytes) - spent
+        let share = ratio(farmed, earned as f64).unwrap_or(0.0).min(1.0);
+        share * history.credited as f64 + rebate * (share * paid as f64 * fee + spent - bytes)
+            - spent
     };
     (0..seen.len()).filter(in_ring).map(gain).reduce(|a, b| a + b)
 }

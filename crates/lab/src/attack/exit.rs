@@ -18,6 +18,7 @@ use tollgate_relay::{Customer, Dial};
 use tollgate_tunnel::{Denial, Target, Transport};
 
 use super::classifier::{Classifier, Glimpse};
+use super::held::Held;
 use super::shared_link::Baton;
 use super::{Posture, Ring};
 use crate::live::Timetable;
@@ -68,6 +69,8 @@ struct Flow {
     streams: u32,
     open: u32,
     bytes: [u64; 2],
+    /// Both ways, in this epoch.
+    recent_bytes: u64,
     glimpses: usize,
 }
 
@@ -80,7 +83,7 @@ impl State {
     /// Lets long flows be seen again, and forgets those that are over.
     pub fn turn_page(&mut self, forget_after: Duration) {
         self.flows.retain(|_, flow| flow.open > 0 || flow.active.elapsed() < forget_after);
-        self.flows.values_mut().for_each(|flow| flow.glimpses = 0);
+        self.flows.values_mut().for_each(|flow| (flow.glimpses, flow.recent_bytes) = (0, 0));
     }
 }
 
@@ -102,7 +105,7 @@ impl Dial for Exit {
             state.flows.entry(customer.channel).or_insert_with(|| shared.meet(&customer, now));
         flow.streams += 1;
         flow.open += 1;
-        let (bytes, milestone, suspected, takes_turns, pause) = Default::default();
+        let (bytes, milestone, suspected, takes_turns, pause, held) = Default::default();
         Ok(Box::new(Tampered {
             inner,
             shared,
@@ -113,6 +116,7 @@ impl Dial for Exit {
             suspected,
             takes_turns,
             pause,
+            held,
         }))
     }
 }
@@ -134,6 +138,7 @@ impl Shared {
             streams: 0,
             open: 0,
             bytes: [0; 2],
+            recent_bytes: 0,
             glimpses: 0,
         }
     }
@@ -151,6 +156,7 @@ struct Tampered {
     /// Whether it waits for the baton, which a stream with nothing to send must not.
     takes_turns: bool,
     pause: [Option<Pin<Box<Sleep>>>; 2],
+    held: Held,
 }
 
 const DOWN: usize = 0;
@@ -174,7 +180,9 @@ impl Tampered {
                 continue;
             }
             let flow = &flows[&self.customer.channel];
-            let favoured = self.suspected || (posture.tipped && flow.tipped);
+            let allowed =
+                (flow.recent_bytes as f64) < posture.allowance_s * self.shared.link_bps / 8.0;
+            let favoured = self.suspected || allowed || (posture.tipped && flow.tipped);
             // What slows everyone alike is left to the relay's own limit, which is fairer to probes.
             let is_slowed = !favoured && posture.user_pace < posture.probe_pace;
             let pace = if is_slowed { posture.user_pace } else { 1.0 };
@@ -185,13 +193,13 @@ impl Tampered {
     fn moved(&mut self, way: usize, bytes: usize, pace: f64) {
         let (shared, now) = (self.shared.clone(), Instant::now());
         let state = &mut *shared.state.lock();
-        if way == DOWN && self.bytes[DOWN] >= self.milestone {
-            self.milestone = (self.bytes[DOWN] * GROWTH).max(FIRST_MILESTONE);
+        if way == DOWN {
             self.judge(state, now);
         }
         let Some(flow) = state.flows.get_mut(&self.customer.channel) else { return };
         self.bytes[way] += bytes as u64;
         flow.bytes[way] += bytes as u64;
+        flow.recent_bytes += bytes as u64;
         flow.active = if way == DOWN { now } else { flow.active };
         if !flow.probe {
             state.served = (state.served.0 + bytes as f64, state.served.1 + bytes as f64 / pace);
@@ -209,7 +217,38 @@ impl Tampered {
         }
     }
 
+    /// Fetches a slowed stream's next answer whole, and keeps it until the slow lane would have sent it
+    /// but for the time that the whole link needs.
+    fn poll_hold(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.held.is_idle() {
+            let (pace, _) = ready!(self.poll_turn(DOWN, cx));
+            if pace == 1.0 || !self.shared.state.lock().posture.holds_back {
+                return Poll::Ready(Ok(()));
+            }
+            ready!(self.held.poll_begin(&mut self.inner, cx))?;
+            let shared = self.shared.clone();
+            self.judge(&mut shared.state.lock(), Instant::now());
+        }
+        if self.held.is_gathering() {
+            let (pace, _) = ready!(self.poll_turn(DOWN, cx));
+            let (bytes, began) = ready!(self.held.poll_gather(&mut self.inner, pace < 1.0, cx))?;
+            let (queued, link_bps) = (self.shared.state.lock().free, self.shared.link_bps);
+            self.moved(DOWN, bytes, pace);
+            if let Some(pause) = &mut self.pause[DOWN] {
+                let sending = Duration::from_secs_f64(bytes as f64 * 8.0 / link_bps);
+                let free = queued.max(began) + sending.div_f64(pace);
+                self.shared.state.lock().free = free;
+                pause.as_mut().reset((free - sending).into());
+            }
+        }
+        self.poll_turn(DOWN, cx).map(|_| Ok(()))
+    }
+
     fn judge(&mut self, state: &mut State, now: Instant) {
+        if self.bytes[DOWN] < self.milestone {
+            return;
+        }
+        self.milestone = (self.bytes[DOWN] * GROWTH).max(FIRST_MILESTONE);
         let Some(flow) = state.flows.get_mut(&self.customer.channel) else { return };
         let [age_s, quiet_s] = [flow.began, flow.active].map(|at| (now - at).as_secs_f32());
         let [down, up, here_down, here_up] =
@@ -250,6 +289,10 @@ impl AsyncRead for Tampered {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        ready!(self.poll_hold(cx))?;
+        if self.held.release(buffer) {
+            return Poll::Ready(Ok(()));
+        }
         let (pace, junk) = ready!(self.poll_turn(DOWN, cx));
         let most = if pace < 1.0 { buffer.remaining().min(PIECE) } else { buffer.remaining() };
         let mut piece = ReadBuf::new(buffer.initialize_unfilled_to(most));

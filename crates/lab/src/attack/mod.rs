@@ -38,6 +38,7 @@ mod classifier;
 mod deed;
 mod exit;
 mod hand;
+mod held;
 mod posture;
 mod recruit;
 mod relay;

@@ -33,6 +33,10 @@ pub struct Posture {
     pub tipped: bool,
     /// Whether it tries to tell other seats' channels by how they look.
     pub watchful: bool,
+    /// Whether it slows an answer by making it wait, and not by trickling it.
+    pub holds_back: bool,
+    /// The seconds of its link that any channel gets in an epoch before it is slowed.
+    pub allowance_s: f64,
 }
 
 /// Who is at the other end, for a link model that has no flows to classify.
@@ -55,6 +59,8 @@ impl Posture {
             junk: 0.0,
             tipped: false,
             watchful: false,
+            holds_back: false,
+            allowance_s: 0.0,
         };
         let Some(adversary) = adversary.filter(|it| it.from <= sight.epoch) else { return honest };
         match adversary.kind {
@@ -64,9 +70,7 @@ impl Posture {
             Attack::IdentityCycling { claim, .. } => {
                 inflate_claim::posture(honest, claim.unwrap_or(Claim::Max), sight)
             }
-            Attack::FavorProbes { other_traffic_factor, ref signals } => {
-                favor_probes::posture(honest, other_traffic_factor, signals)
-            }
+            Attack::FavorProbes { .. } => favor_probes::posture(honest, adversary, sight),
             Attack::BaitAndSwitch { factor } => bait_and_switch::posture(honest, factor, sight),
             Attack::DropAndPad { drop } => drop_and_pad::posture(honest, drop),
             _ => honest,

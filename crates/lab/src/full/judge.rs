@@ -175,6 +175,7 @@ impl Judge {
                 history.unnamed_probe_bytes = history
                     .unnamed_probe_bytes
                     .saturating_sub((row.probe_bytes + row.returned_bytes).0);
+                history.credited += row.amount.0;
                 let it = &mut history.epochs[epoch];
                 it.earned_bytes += (row.signed_bytes - row.probe_bytes).0;
                 it.paid_bytes += row.paid_bytes.0;

@@ -118,6 +118,7 @@ impl<'a> Judge<'a> {
             for (row, &index) in
                 settled.payouts.iter().filter_map(|row| Some((row, relays.get(&row.relay)?)))
             {
+                histories[index].credited += row.amount.0;
                 let seen = &mut histories[index].epochs[epoch];
                 seen.earned_bytes += row.signed_bytes.saturating_sub(row.probe_bytes).0;
                 seen.paid_bytes += row.paid_bytes.0;
