@@ -34,6 +34,18 @@ pub fn halt(reason: impl Display) -> ! {
     std::process::exit(1)
 }
 
+/// Gives the system back the pages that the allocator holds free. It may block for some milliseconds.
+///
+/// glibc keeps a heap for nearly every thread and never shrinks one from the middle, so a process whose
+/// large jobs land on any thread grows to the sum of all their peaks.
+#[allow(unsafe_code, reason = "the call is the C library's, and has no preconditions")]
+pub fn return_free_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 /// Starts catching SIGINT and SIGTERM at once, and resolves when one comes.
 pub fn stop_signal() -> io::Result<impl Future<Output = ()> + Send + use<>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
