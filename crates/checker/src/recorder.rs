@@ -20,7 +20,7 @@ use crate::question::Pen;
 use crate::{Entry, Violation, exchange, promises, system_time};
 
 const EXTENSION: &str = "record";
-const WAITING_AT_MOST: usize = 1 << 15;
+const WAITING_AT_MOST: usize = 1 << 18;
 /// How much of others' one caller adds to the history before it gets on with its own work.
 const ADDED_AT_ONCE: usize = 256;
 

@@ -117,6 +117,9 @@ impl ClaimBook {
 
     /// Takes a checked receipt, which is `more` above the highest that the relay knew of.
     pub fn handle_receipt(&mut self, receipt: Receipt, more: ByteCount, time: LedgerTime) {
+        // The caller may have read the time just before a sweep got in, and an epoch that has been
+        // swept for the last time would otherwise wait a whole epoch more for this receipt.
+        let time = LedgerTime { now: time.now.max(self.swept), ..time };
         let entry = self.entry(receipt.channel, time);
         if entry.unsaved.receipt.is_some_and(|held| held.total >= receipt.total) {
             return;
