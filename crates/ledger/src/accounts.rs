@@ -109,10 +109,11 @@ impl Accounts {
         self.executed.insert(now.epoch.plus(Order::LIFE_EPOCHS).into(), transaction);
     }
 
-    /// Forgets what is due once an epoch has settled, and returns the dust that was left in it.
-    pub fn expire(&mut self, settled: Epoch) -> Amount {
-        while self.executed.pop_due(settled).is_some() {}
-        let forgotten = std::iter::from_fn(|| self.accounts.pop_due(settled));
+    /// Forgets so many of the accounts and of the orders that are due once an epoch has settled, and
+    /// returns the dust that was left in them.
+    pub fn expire(&mut self, settled: Epoch, most: usize) -> Amount {
+        std::iter::from_fn(|| self.executed.pop_due(settled)).take(most).for_each(drop);
+        let forgotten = std::iter::from_fn(|| self.accounts.pop_due(settled)).take(most);
         let dust = forgotten.map(|account| account.balance).sum();
         self.total -= dust;
         dust

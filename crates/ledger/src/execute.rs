@@ -42,6 +42,8 @@ impl Ledger {
             run.settle(span);
         } else if last.is_none() {
             run.freeze();
+        } else if let Some(settled) = run.state.clock.claiming().previous() {
+            run.forget(settled);
         }
 
         let Run { state, events, .. } = run;

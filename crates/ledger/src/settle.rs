@@ -33,12 +33,23 @@ impl Run<'_> {
             *fees += fee;
             *burned += burned_bytes.price();
         }
-        self.expire(span.epoch);
+        for (account, stake) in self.state.stakes.release(span.epoch.next()) {
+            self.state.accounts.credit(self.now, account, stake);
+        }
+        self.forget(span.epoch);
         self.collect_debts(&mut payouts);
 
         let mut measurements = scored.measurements;
         self.list_unclosed(span.epoch, &mut measurements);
-        let (payout_tree, measurement_tree) = (Tree::new(&payouts), Tree::new(&measurements));
+        // Every relay is waiting for this block, so the rows are hashed while it is finished.
+        let place = self.events.len();
+        let [payout_tree, measurement_tree] = std::thread::scope(|scope| {
+            let trees =
+                [scope.spawn(|| Tree::new(&payouts)), scope.spawn(|| Tree::new(&measurements))];
+            self.elect();
+            self.freeze();
+            trees.map(|tree| tree.join().expect("hashing does not panic"))
+        });
         let summary = EpochSummary {
             epoch: span.epoch,
             start_ms: span.start,
@@ -50,14 +61,15 @@ impl Run<'_> {
         };
         self.state.root = Some(summary.root());
         let settled = Settlement { summary, payouts, measurements, payout_tree, measurement_tree };
-        self.events.push(Event::Settled(Box::new(settled)));
+        self.events.insert(place, Event::Settled(Box::new(settled)));
+    }
 
+    fn elect(&mut self) {
         let elected = self.state.stakes.elect(&self.state.validators);
         if elected != self.state.validators {
             self.state.validators.clone_from(&elected);
             self.events.push(Event::Validators(elected));
         }
-        self.freeze();
     }
 
     pub fn freeze(&mut self) {
@@ -66,13 +78,15 @@ impl Run<'_> {
         self.events.push(Event::Frozen(self.state.measurer.freeze(self.params, roster)));
     }
 
-    fn expire(&mut self, settled: Epoch) {
-        while let Some(change) = self.state.channels.expire(&mut self.state.books, settled) {
+    /// Forgets some of what has fallen due. At Driftway that is two million records an epoch, which
+    /// would hold up its payouts for a second, so each of the blocks that follow takes a share.
+    pub fn forget(&mut self, settled: Epoch) {
+        const AT_ONCE: usize = 8192;
+        for _ in 0..AT_ONCE {
+            let State { channels, books, .. } = self.state;
+            let Some(change) = channels.expire(books, settled) else { break };
             self.refund(change);
         }
-        for (account, stake) in self.state.stakes.release(settled.next()) {
-            self.state.accounts.credit(self.now, account, stake);
-        }
-        self.state.burned += self.state.accounts.expire(settled);
+        self.state.burned += self.state.accounts.expire(settled, AT_ONCE);
     }
 }

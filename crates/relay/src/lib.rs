@@ -32,6 +32,7 @@ pub use relay::{PaidObserver, Parts, ReceiptObserver, Relay, StartError, start, 
 pub use schedule::{Customer, Fair, Lane, Pace, Scheduler};
 pub use settle::claims::{CLAIM_PATIENCE, CLAIM_TIMEOUT};
 pub use settle::{
-    Acknowledged, ClaimBook, EpochRecord, LedgerTime, Paid, Statement, StatementLine, Unsaved,
+    Acknowledged, ClaimBook, EpochRecord, LedgerTime, Paid, PayoutPace, Statement, StatementLine,
+    Unsaved,
 };
 pub use upkeep::Rest;

@@ -11,7 +11,7 @@ use tollgate_protocol::{
     Action, Amount, ByteCount, ChannelId, Claims, Denomination, Epoch, Fact, Order, Receipt,
     RelayId, SecretKey, Signed, Timestamp, Transaction,
 };
-use tollgate_relay::{CLAIM_PATIENCE, CLAIM_TIMEOUT, ClaimBook};
+use tollgate_relay::{CLAIM_PATIENCE, CLAIM_TIMEOUT, ClaimBook, PayoutPace};
 use tollgate_tunnel::{Account, CreditRule};
 use tollgate_uplink::{Answer, Backoff, CallError, Uplink};
 
@@ -182,11 +182,11 @@ impl Identity {
 
     /// Verifies each epoch's payout as soon as it can, and then reads how it was measured.
     async fn collect(self: Arc<Self>, world: Arc<World>) {
-        let patience = Duration::from_millis(world.cast.params.grace_ms + 700);
+        let PayoutPace { pause, patience, .. } = PayoutPace::new(&world.cast.params);
         let (uplink, mut ended) = (self.uplink.with_patience(patience), world.ended.subscribe());
         for epoch in (world.ledger_time().epoch.0..).map(Epoch) {
             ended.wait_for(|&ended| ended > epoch.0).await.map(drop).ok();
-            sleep(Duration::from_millis(rand::random_range(0..200))).await;
+            sleep(pause + Duration::from_millis(rand::random_range(0..200))).await;
             if world.relays[self.index].is_running(&world) {
                 Box::pin(self.verify_payout(&world, &uplink, epoch)).await;
             }
@@ -204,6 +204,7 @@ impl Identity {
             }
         }
         self.desk.lock().paid_at.insert(epoch, world.recorder.now());
+        sleep(PayoutPace::new(&world.cast.params).rest()).await;
         let measured = timeout(Duration::from_secs(5), uplink.measurement(epoch, self.id)).await;
         for channel in measured.into_iter().flatten().flat_map(|(row, _)| row.unclosed) {
             self.desk.lock().book.handle_close(channel, world.ledger_time());

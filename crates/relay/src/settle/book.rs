@@ -6,6 +6,7 @@
 //!
 //! - five times an epoch, channels that are closing, have long been quiet, or have much at stake;
 //! - shortly before the end, all that are quiet;
+//! - in the last seconds of a long epoch, all again, since everyone's payout waits for the next step;
 //! - at the end, everything that is left.
 //!
 //! A receipt leaves the book only when a certificate covers it. All times are the ledger's.
@@ -239,7 +240,10 @@ impl ClaimBook {
             move |millionths: u64| start.plus_ms(length.saturating_mul(millionths) / 1_000_000);
         let ripe = (0..5).map(move |turn| (at(50_000 + (turn * 1000 + phase) * 160), Sweep::Ripe));
         let quiet = (at(870_000 + phase * 100), Sweep::Quiet);
-        ripe.chain([(start, Sweep::All), quiet, (time.epoch_ends, Sweep::All)])
+        // Far enough from the end to be answered by then, with leeway for a lost leader.
+        let last_call = Timestamp(time.epoch_ends.0.saturating_sub(10_000 - phase * 8));
+        let last_call = (last_call > quiet.0).then_some((last_call, Sweep::All));
+        ripe.chain([(start, Sweep::All), quiet, (time.epoch_ends, Sweep::All)]).chain(last_call)
     }
 
     fn sweep(&mut self, sweep: Sweep, now: Timestamp) {
@@ -300,6 +304,29 @@ mod tests {
         assert!(sent[0].0 < EPOCH_MS / 2 && sent[0].1 == [receipt(1, 5)]);
         assert_eq!(sent[1], (EPOCH_MS, vec![receipt(2, EPOCH_MS)]));
         assert_eq!(book.unsaved().len(), 0);
+    }
+
+    #[test]
+    fn a_long_epoch_leaves_only_its_last_seconds_for_the_end() {
+        let params = Params::for_epoch_ms(600_000);
+        let mut book = ClaimBook::new(RelayId([1; 32]), &params, Vec::new());
+        let at =
+            |ms| LedgerTime { epoch_ends: Timestamp(600_000), now: Timestamp(ms), epoch: Epoch(0) };
+        for second in 400..600 {
+            book.handle_receipt(receipt(second as u8, 5), ByteCount(5), at(1000 * second));
+            if let Some(claims) = book.poll_claims(at(1000 * second)) {
+                book.handle_saved(&claims, &[]);
+            }
+        }
+        assert!((1..10).contains(&book.poll_claims(at(600_000)).unwrap().receipts.len()));
+    }
+
+    #[test]
+    fn a_receipt_that_loses_the_race_with_the_last_sweep_is_of_the_next_epoch() {
+        let (mut book, ending) = (book(1), at(EPOCH_MS - 1));
+        assert_eq!(book.poll_claims(LedgerTime { now: Timestamp(EPOCH_MS), ..ending }), None);
+        book.handle_receipt(receipt(1, 5), ByteCount(5), ending);
+        assert_eq!(book.unsaved().next().unwrap().since, Epoch(1));
     }
 
     #[test]

@@ -11,4 +11,4 @@ pub(crate) use accounts::Accounts;
 pub use accounts::{EpochRecord, Statement, StatementLine};
 pub use book::{Acknowledged, ClaimBook, LedgerTime, Unsaved};
 pub(crate) use desk::{Credentials, Desk};
-pub use payouts::Paid;
+pub use payouts::{Paid, PayoutPace};

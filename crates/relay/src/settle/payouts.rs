@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{ChannelId, Epoch, EpochSummary, Payout};
+use tollgate_protocol::{ChannelId, Epoch, EpochSummary, Params, Payout};
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
 use super::EpochRecord;
@@ -21,16 +21,41 @@ pub struct Paid {
     pub covers: Option<Epoch>,
 }
 
+/// When a relay asks what, after an epoch's end. Every other relay is asking at the same moment.
+#[derive(Clone, Copy, Debug)]
+pub struct PayoutPace {
+    /// Before it asks for its payout. Nothing settles in the grace, and claims need the way clear.
+    pub pause: Duration,
+    /// Before it asks a second validator. They hold the question until the epoch settles, and a
+    /// network with long epochs is a large one, which takes longer about it.
+    pub patience: Duration,
+    longest_rest: Duration,
+}
+
+impl PayoutPace {
+    /// For a network with these rules.
+    pub fn new(params: &Params) -> Self {
+        let grace = Duration::from_millis(params.grace_ms);
+        let slack = Duration::from_millis((params.epoch_ms / 400).min(1_500));
+        let patience = grace / 4 + Duration::from_millis(700) + slack;
+        Self { pause: grace * 3 / 4, patience, longest_rest: 2 * slack }
+    }
+
+    /// Before it asks how it was measured, so that the others get their payouts first.
+    pub fn rest(&self) -> Duration {
+        self.longest_rest.mul_f32(rand::random_range(0.5..1.0))
+    }
+}
+
 /// How far back a relay that was away looks.
 const MOST_MISSED_EPOCHS: u64 = 144;
 const NO_ROW: CallError = CallError::Unanswered(RpcError::NotFound);
 
 pub(crate) async fn run(relay: &Shared) {
-    // Validators hold the question until the epoch settles, which is a grace after its end.
-    let grace = Duration::from_millis(relay.network().params().grace_ms);
-    let uplink = relay.uplink.with_patience(grace + Duration::from_millis(700));
+    let pace = PayoutPace::new(relay.network().params());
+    let uplink = relay.uplink.with_patience(pace.patience);
     loop {
-        let epoch = next_ended(relay).await;
+        let epoch = next_ended(relay, pace.pause).await;
         let (payout, summary) = fetch(relay, &uplink, epoch).await;
         if let Some(observer) = &relay.parts.on_paid {
             observer(&Paid {
@@ -42,6 +67,9 @@ pub(crate) async fn run(relay: &Shared) {
         if let Some(row) = payout {
             let score = row.capacity_bps.map_or("withheld".into(), |score| score.to_string());
             tracing::info!(%epoch, earned = %row.amount, held = %row.held_bytes, score, "settled");
+        }
+        if epoch.next() == relay.ledger_time().epoch {
+            sleep(pace.rest()).await;
         }
         let measurement =
             timeout(Duration::from_secs(5), uplink.measurement(epoch, relay.id)).await;
@@ -65,9 +93,9 @@ async fn close_named(relay: &Shared, channels: Vec<ChannelId>) {
     }
 }
 
-/// Waits until the next epoch that the accounts lack has ended.
-async fn next_ended(relay: &Shared) -> Epoch {
-    let mut first = None;
+/// Waits until the next epoch that the accounts lack has ended, and if that is news, a pause more.
+async fn next_ended(relay: &Shared, pause: Duration) -> Epoch {
+    let (mut first, mut is_news) = (None, false);
     loop {
         if relay.status.borrow().has_heard_ledger {
             let time = relay.ledger_time();
@@ -75,8 +103,12 @@ async fn next_ended(relay: &Shared) -> Epoch {
             let wanted = relay.accounts.lock().next_epoch(first);
             let wanted = wanted.max(Epoch(time.epoch.0.saturating_sub(MOST_MISSED_EPOCHS)));
             if wanted < time.current_epoch() {
+                if is_news {
+                    sleep(pause).await;
+                }
                 return wanted;
             }
+            is_news = true;
         }
         sleep(Duration::from_millis(200)).await;
     }
