@@ -51,7 +51,7 @@ pub(crate) struct Progress {
     /// The first block seen with this run's greeting in it.
     pub greeted: Option<u64>,
     pub voting: bool,
-    /// The furthest era and view that this validator has been in, in this life or by its journal.
+    /// The furthest era and view that this validator has been in.
     pub round: (u64, u64),
     pub leader: Option<ValidatorId>,
     pub needs_snapshot: bool,

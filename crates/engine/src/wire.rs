@@ -24,6 +24,7 @@ pub fn is_well_formed(lane: Lane, body: &[u8]) -> bool {
             }
             Lane::Blocks => Framed::decode(Copying(body)).is_ok(),
             Lane::Reports => codec::decode::<consensus::Gossip>(body, limit).is_ok(),
+            Lane::Pledges => codec::decode::<consensus::Place>(body, limit).is_ok(),
             Lane::Signing => codec::decode::<signing::Message>(body, limit).is_ok(),
             Lane::Dealing => {
                 codec::decode::<(u64, keys::Message)>(body, limit).is_ok()

@@ -19,6 +19,7 @@ use commonware_cryptography::{Digested, Digestible};
 use futures::StreamExt;
 use tollgate_protocol::Timestamp;
 
+use super::leash::Leash;
 use super::{Run, Runtime, Scheme};
 use crate::block::Framed;
 use crate::committee::validator_id;
@@ -33,8 +34,8 @@ const MAX_BACKLOG: u64 = 32;
 #[derive(Clone)]
 pub(super) struct Builder {
     pub run: Arc<Run>,
-    /// The last view in which this validator may vote for no block, not even its own.
-    pub fence: u64,
+    /// Where this validator may vote for no block, it makes none.
+    pub leash: Option<Leash>,
 }
 
 impl<E: Runtime> commonware_consensus::Application<E> for Builder {
@@ -50,7 +51,7 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
         (): (),
     ) -> Option<Digested<Framed>> {
         let shared = &self.run.shared;
-        if context.round.view().get() <= self.fence {
+        if self.leash.as_ref().is_some_and(|it| !it.may_back(context.round.view().get())) {
             return None;
         }
         let parent = ancestry.next().await?;

@@ -19,6 +19,7 @@ use commonware_utils::vec::NonEmptyVec;
 use tollgate_protocol::{ValidatorId, codec};
 
 use super::archive::Committees;
+use super::leash::Standing;
 use super::witness::KEPT_VOTES;
 use super::{Finalization, Marshal, Run};
 use crate::block::{Framed, Greeting};
@@ -38,11 +39,11 @@ pub(crate) struct Report {
     pub finalized: u64,
     pub oldest: u64,
     pub voting: bool,
-    /// The furthest era and view that the sender has been in.
-    pub round: (u64, u64),
-    /// The sender's, until it has seen it in a final block.
-    pub greeting: Option<Greeting>,
-    /// The recipient's, if it has one out, and with it the recipient's own last votes.
+    pub standing: Standing,
+    pub greeting: Greeting,
+    /// The sender has seen its greeting in a final block.
+    pub greeted: bool,
+    /// The recipient's greeting, and until it is greeted, its own last votes.
     pub echo: Option<(Greeting, Vec<Vec<u8>>)>,
     /// Asks for a floor at or just below this height.
     pub wants_floor: Option<u64>,
@@ -71,12 +72,9 @@ impl Run {
 
     /// The greetings that should go in a block.
     pub(super) fn greetings(&self) -> Vec<Greeting> {
-        let theirs = self.reports().into_iter().filter_map(|(_, report)| report.greeting);
-        self.own_greeting().into_iter().chain(theirs).collect()
-    }
-
-    fn own_greeting(&self) -> Option<Greeting> {
-        self.shared.progress.read(|progress| progress.greeted.is_none()).then_some(self.greeting)
+        let own = self.shared.progress.read(|now| now.greeted.is_none()).then_some(self.greeting);
+        let waiting = self.reports().into_iter().filter(|(_, report)| !report.greeted);
+        own.into_iter().chain(waiting.map(|(_, report)| report.greeting)).collect()
     }
 }
 
@@ -87,7 +85,10 @@ pub(super) async fn gossip(run: &Run, marshal: &Marshal) -> Infallible {
             let parcel = shared.switchboard.queue(Lane::Reports).pop().await;
             match parcel.decode() {
                 Some(Gossip::Report(mut report)) => {
-                    if let Some((_, votes)) = &mut report.echo {
+                    if let Some((echoed, votes)) = &mut report.echo {
+                        if *echoed == run.greeting {
+                            run.standings.hear(parcel.peer, report.standing);
+                        }
                         votes.retain(|vote| vote.len() <= Lane::Votes.max_bytes());
                         votes.truncate(KEPT_VOTES);
                         votes.shrink_to_fit();
@@ -145,16 +146,21 @@ fn report(
     let switchboard = &run.shared.switchboard;
     let peers = switchboard.peers();
     run.heard.update(|heard| heard.retain(|peer, _| peers.contains(peer)));
+    run.standings.retain(&peers);
     for peer in peers {
         let theirs = reports.iter().find(|(from, _)| *from == peer);
-        let echo = theirs.and_then(|(_, report)| report.greeting);
+        let echo = theirs.map(|(_, theirs)| match theirs.greeted {
+            true => (theirs.greeting, Vec::new()),
+            false => (theirs.greeting, switchboard.witness.lock().votes_of(peer)),
+        });
         let report = Report {
             finalized: progress.finalized,
             oldest: progress.oldest,
             voting: progress.voting,
-            round: progress.round,
-            greeting: run.own_greeting(),
-            echo: echo.map(|greeting| (greeting, switchboard.witness.lock().votes_of(peer))),
+            standing: run.outbox.standing(),
+            greeting: run.greeting,
+            greeted: progress.greeted.is_some(),
+            echo,
             wants_floor: floor.filter(|(asked, _)| *asked == peer).map(|(_, height)| height),
         };
         send(run, peer, &Gossip::Report(report));

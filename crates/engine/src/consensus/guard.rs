@@ -14,11 +14,8 @@
 //!    But if the log stays still although *every* member answers, its vote is needed after all.
 //!    It then goes on from the peers' copies, and signs nothing against them.
 //!
-//! In the last two, a lost vote may have reached only validators who have forgotten it too, or hide
-//! it, or are away. The disk then looks exactly like a good one. So in every view that an earlier
-//! life may have reached, the validator only votes to skip. One gap remains, which nothing can close
-//! without halting the log: it may skip a view that it had voted to finalize. That makes it one of
-//! the faults that simplex tolerates.
+//! In the last two, a lost vote may have reached only validators who are away. The disk then looks
+//! exactly like a good one, so the validator votes on a [`Leash`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +27,7 @@ use commonware_parallel::Sequential;
 use commonware_utils::Participant;
 
 use super::gossip::Report;
+use super::leash::Leash;
 use super::memory::{Memory, Past};
 use super::{Run, Runtime, Scheme, Vote};
 use crate::failure::Failure;
@@ -42,23 +40,22 @@ const REMIND_AFTER: Duration = Duration::from_secs(10);
 const MAX_FORGOTTEN: usize = 256;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
-/// How far one peer is believed to be ahead of the others. A liar can have this many views skipped.
-const MAX_LEAD: u64 = 8;
-
 /// On what terms a validator may vote.
 #[derive(Default)]
 pub(super) struct Clearance {
     forgotten: Arc<[Vote]>,
-    /// How far it and each peer that answered had been. Nothing, if it was greeted.
-    rounds: Vec<(u64, u64)>,
+    /// When it was let in without being greeted.
+    vouched: Option<Duration>,
 }
 
 /// Waits until it is safe to vote, in the era of the validator's position and above its last
 /// finalization.
-pub(super) async fn clear<E: Runtime>(run: &Run, memory: &Memory<E>) -> Result<Clearance, Failure> {
+pub(super) async fn clear<E: Runtime>(
+    run: &Run,
+    memory: &Memory<E>,
+    past: Past,
+) -> Result<Clearance, Failure> {
     let shared = &run.shared;
-    let past = memory.past(run).await?;
-    shared.progress.update(|progress| progress.round = past.reached);
     let mut forgotten = Vec::new();
     learn(run, &past, &mut forgotten, &memory.forgotten().await);
     let mut still = Standstill { height: 0, since: shared.host.uptime() };
@@ -84,14 +81,14 @@ pub(super) async fn clear<E: Runtime>(run: &Run, memory: &Memory<E>) -> Result<C
         {
             let everyone = answers.len() + 1 == at.committee().members().len();
             let needed = answers.iter().filter(|it| it.voting).count() < at.committee().quorum();
-            let rounds = answers.iter().map(|it| it.round).chain([past.reached]).collect();
+            let vouched = Some(shared.host.uptime());
             if forgotten.is_empty() && ((everyone && needed) || lasted >= VOUCH_AFTER) {
                 tracing::info!("the log stands still, and the peers know of no vote not on disk");
-                return Ok(Clearance { forgotten: forgotten.into(), rounds });
+                return Ok(Clearance { forgotten: forgotten.into(), vouched });
             }
             if everyone && lasted >= REMIND_AFTER {
                 tracing::warn!("the log stands still, so the peers' copies replace the lost votes");
-                return Ok(Clearance { forgotten: forgotten.into(), rounds });
+                return Ok(Clearance { forgotten: forgotten.into(), vouched });
             }
         }
         shared.host.sleep(LOOK_EVERY).await;
@@ -99,21 +96,22 @@ pub(super) async fn clear<E: Runtime>(run: &Run, memory: &Memory<E>) -> Result<C
 }
 
 impl Clearance {
-    /// A view can be entered only after a quorum was in the one before, and one of those answered.
-    /// So no earlier life voted beyond the view after the furthest that was reported.
-    pub fn restrict(&self, run: &Run, at: &Bookmark, scheme: Scheme) -> Scheme {
+    /// The limits in the era of this position, unless every earlier life ended before it began.
+    pub fn leash(&self, run: &Run, at: &Bookmark) -> Option<Leash> {
         let greeted = run.shared.progress.read(|now| now.greeted);
-        if greeted.is_some_and(|height| height / at.era_blocks() < at.era()) {
-            return scheme;
-        }
-        let view = |&(era, view): &(u64, u64)| if era == at.era() { view } else { 0 };
-        let mut views: Vec<_> = self.rounds.iter().map(view).collect();
-        views.sort_unstable_by(|a, b| b.cmp(a));
-        let honest = views.get(at.committee().max_faults()).or(views.last());
-        let fence = views.first().zip(honest).map(|(&furthest, honest)| {
-            furthest.min(honest.saturating_add(MAX_LEAD)).saturating_add(1)
-        });
-        scheme.guarded(self.forgotten.clone(), fence.unwrap_or_default())
+        let outlived = greeted.is_some_and(|height| height / at.era_blocks() < at.era());
+        self.vouched.filter(|_| !outlived).map(|since| Leash {
+            standings: run.standings.clone(),
+            host: run.shared.host.clone(),
+            committee: at.committee().clone(),
+            era: at.era(),
+            since,
+        })
+    }
+
+    /// A signer that keeps to these terms.
+    pub fn restrict(&self, run: &Run, at: &Bookmark, scheme: Scheme) -> Scheme {
+        scheme.guarded(self.forgotten.clone(), self.leash(run, at))
     }
 }
 

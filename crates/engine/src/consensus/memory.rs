@@ -16,6 +16,7 @@ use commonware_utils::sequence::U64;
 use tokio::sync::Mutex;
 use tollgate_protocol::codec;
 
+use super::leash::{Place, Standing};
 use super::{BUFFER_BYTES, FORMAT, Run, Runtime, Scheme, Vote};
 use crate::MAX_VALIDATORS;
 use crate::failure::Failure;
@@ -41,8 +42,7 @@ pub(super) struct Memory<E: Runtime> {
 pub(super) struct Past {
     /// The last round known to be final. Votes up to it no longer matter, and may have been pruned.
     pub settled: Round,
-    /// The furthest era and view that it shows to have been entered.
-    pub reached: (u64, u64),
+    pub standing: Standing,
     pub votes: Vec<Vote>,
 }
 
@@ -86,7 +86,8 @@ impl<E: Runtime> Memory<E> {
                 entry,
                 Artifact::Notarize(_) | Artifact::Nullify(_) | Artifact::Finalize(_)
             );
-            past.reached = past.reached.max((era, entry.view().get() + u64::from(!is_vote)));
+            let entered = Place { era, view: entry.view().get() + u64::from(!is_vote) };
+            past.standing.voted = past.standing.voted.max(entered);
             match entry {
                 Artifact::Notarize(vote) => past.votes.push(Vote::Notarize(vote)),
                 Artifact::Nullify(vote) => past.votes.push(Vote::Nullify(vote)),
@@ -96,6 +97,10 @@ impl<E: Runtime> Memory<E> {
             }
         })
         .await?;
+        // What was pruned, or left in an older journal, lies at or below the last finalization.
+        past.standing.finalized = past.settled.into();
+        past.standing.voted = past.standing.voted.max(past.standing.finalized);
+        past.votes.iter().for_each(|vote| past.standing.note(vote));
         Ok(past)
     }
 

@@ -6,14 +6,16 @@
 //! - [`archive`] opens the marshal, and hands its blocks to the application;
 //! - [`builder`] makes and judges blocks;
 //! - [`gossip`] learns how far the peers are, and fetches what is missing;
-//! - [`guard`] decides when a validator that has just started may vote;
-//! - [`voter`] then runs one simplex for each era.
+//! - [`guard`] decides when a validator that has just started may vote, and [`leash`] for what;
+//! - [`voter`] then runs one simplex for each era, whose votes leave through the [`outbox`].
 
 mod archive;
 mod builder;
 mod gossip;
 mod guard;
+mod leash;
 mod memory;
+mod outbox;
 mod scheme;
 mod voter;
 mod witness;
@@ -33,7 +35,10 @@ use tollgate_protocol::ValidatorId;
 
 pub(crate) use self::gossip::Gossip;
 use self::gossip::Heard;
+pub(crate) use self::leash::Place;
+use self::leash::Standings;
 use self::memory::Memory;
+use self::outbox::Outbox;
 pub use self::scheme::{Scheme, Vote, vote_namespace};
 pub(crate) use self::witness::Witness;
 use crate::Watch;
@@ -60,28 +65,35 @@ struct Run {
     greeting: Greeting,
     /// Each peer's latest report.
     heard: Watch<BTreeMap<ValidatorId, Heard>>,
+    standings: Standings,
+    outbox: Outbox,
 }
 
 /// Orders blocks until something fails.
 pub(crate) async fn run<E: Runtime>(context: E, shared: Arc<Shared>) -> Failure {
     let greeting = *shared.host.random().first_chunk().expect("32 bytes hold 16");
     let pages = CacheRef::new(paged::page_size(4096), NZUsize!(512));
-    let run = Arc::new(Run { shared, pages, greeting, heard: Watch::default() });
+    let (heard, standings, outbox) = Default::default();
+    let run = Arc::new(Run { shared, pages, greeting, heard, standings, outbox });
     let opened = async {
         let memory = Memory::open(context.child("memory"), &run).await?;
-        Ok((memory, archive::open(&context, &run).await?))
+        let past = memory.past(&run).await?;
+        // Peers rely on this, so no report may leave before it is known.
+        run.outbox.resume(past.standing);
+        Ok((memory, past, archive::open(&context, &run).await?))
     };
-    let (memory, (marshal, actors)) = match opened.await {
+    let (memory, past, (marshal, actors)) = match opened.await {
         Ok(opened) => opened,
         Err(failure) => return failure,
     };
-    let vote = voter::vote(context.child("voter"), &run, &marshal, &memory);
+    let vote = voter::vote(context.child("voter"), &run, &marshal, (&memory, past));
     tokio::select! {
         biased;
         failure = archive::deliver(&run, &marshal) => failure,
         Err(failure) = vote => failure,
         failure = memory.keep_witness(&run) => failure,
         never = gossip::gossip(&run, &marshal) => match never {},
+        never = run.outbox.listen(&run.shared.switchboard) => match never {},
         never = archive::prune(&run, &marshal) => match never {},
         () = actors => Failure::Other("the marshal stopped".into()),
     }

@@ -18,6 +18,7 @@ use commonware_utils::ordered::Set;
 use rand::CryptoRng;
 use tollgate_protocol::{NetworkId, SecretKey};
 
+use super::leash::Leash;
 use crate::Committee;
 use crate::committee::signing_key;
 
@@ -31,30 +32,29 @@ pub type Vote = types::Vote<Scheme, blake3::Digest>;
 pub struct Scheme {
     inner: Generic<Namespace>,
     forgotten: Arc<[Vote]>,
-    /// Up to this view it only votes to skip.
-    fence: u64,
+    leash: Option<Leash>,
 }
 
 impl Scheme {
     /// Checks votes, and signs none.
     pub fn verifier(network: NetworkId, committee: &Committee) -> Self {
         let inner = Generic::verifier(&vote_namespace(network), committee.keys());
-        Self { inner, forgotten: Arc::default(), fence: 0 }
+        Self { inner, forgotten: Arc::default(), leash: None }
     }
 
     /// Signs votes too, if this identity is a member.
     pub fn signer(network: NetworkId, committee: &Committee, identity: &SecretKey) -> Option<Self> {
         let (namespace, key) = (vote_namespace(network), signing_key(identity));
         let inner = Generic::signer(&namespace, committee.keys(), key)?;
-        Some(Self { inner, forgotten: Arc::default(), fence: 0 })
+        Some(Self { inner, forgotten: Arc::default(), leash: None })
     }
 
-    pub(super) fn guarded(self, forgotten: Arc<[Vote]>, fence: u64) -> Self {
-        Self { forgotten, fence, ..self }
+    pub(super) fn guarded(self, forgotten: Arc<[Vote]>, leash: Option<Leash>) -> Self {
+        Self { forgotten, leash, ..self }
     }
 
-    pub(super) fn fence(&self) -> u64 {
-        self.fence
+    pub(super) fn leash(&self) -> Option<Leash> {
+        self.leash.clone()
     }
 }
 
@@ -89,7 +89,7 @@ impl certificate::Scheme for Scheme {
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
         let fenced = match &subject {
             Subject::Notarize { proposal } | Subject::Finalize { proposal } => {
-                proposal.round.view().get() <= self.fence
+                self.leash.as_ref().is_some_and(|it| !it.may_back(proposal.round.view().get()))
             }
             Subject::Nullify { .. } => false,
         };
@@ -209,13 +209,12 @@ mod tests {
                 Vote::Finalize(Finalize::sign(&before, block(5, 1)).unwrap()),
                 Vote::Nullify(nullify(&before, 6).unwrap()),
             ]),
-            4,
+            None,
         );
         let notarizes = |view, byte| Notarize::sign(&after, block(view, byte)).is_some();
         let finalizes = |view, byte| Finalize::sign(&after, block(view, byte)).is_some();
         assert!(notarizes(5, 1) && finalizes(5, 1) && nullify(&after, 6).is_some());
         assert!(!notarizes(5, 2) && !finalizes(5, 2) && nullify(&after, 5).is_none());
-        assert!(!notarizes(4, 1) && !finalizes(4, 1) && nullify(&after, 4).is_some());
         assert!(notarizes(6, 2) && !finalizes(6, 2) && finalizes(7, 2));
     }
 }

@@ -23,7 +23,7 @@ use commonware_utils::NZDuration;
 use parking_lot::Mutex;
 
 use super::builder::Builder;
-use super::memory::{Memory, journal_partition};
+use super::memory::{Memory, Past, journal_partition};
 use super::{BUFFER_BYTES, MAILBOX, Marshal, Run, Runtime, Scheme, guard};
 use crate::failure::Failure;
 use crate::net::{Lane, Link};
@@ -46,10 +46,10 @@ pub(super) async fn vote<E: Runtime>(
     context: E,
     run: &Arc<Run>,
     marshal: &Marshal,
-    memory: &Memory<E>,
+    (memory, past): (&Memory<E>, Past),
 ) -> Result<Infallible, Failure> {
     let shared = &run.shared;
-    let clearance = guard::clear(run, memory).await?;
+    let clearance = guard::clear(run, memory, past).await?;
     let mut doublings = 0;
     loop {
         let at = shared.position.get();
@@ -126,7 +126,7 @@ fn start<E: Runtime>(
     let (shared, era) = (&run.shared, at.era());
     let link = |lane| Link::in_era(&shared.switchboard, lane, era);
     let (builder, eras) =
-        (Builder { run: run.clone(), fence: scheme.fence() }, FixedEpocher::new(at.era_blocks()));
+        (Builder { run: run.clone(), leash: scheme.leash() }, FixedEpocher::new(at.era_blocks()));
     let automaton = Inline::new(context.child("inline"), builder, marshal.clone(), eras);
     let rotation = RoundRobin::<Sha256>::default();
     let reporter = Follower {
@@ -136,6 +136,10 @@ fn start<E: Runtime>(
         elector: elector::Config::<Scheme>::build(rotation.clone(), &at.committee().keys()),
         round: Arc::default(),
     };
+    let (sender, committee, leash) = (run.clone(), at.committee().clone(), scheme.leash());
+    let votes = link(Lane::Votes).through(move |to, body| {
+        sender.outbox.post(&sender.shared.switchboard, (&committee, leash.as_ref()), to, body);
+    });
     let certification_timeout = leader_timeout * 3 / 2;
     let config = simplex::Config {
         scheme,
@@ -167,7 +171,7 @@ fn start<E: Runtime>(
         forward: ForwardPolicy::Disabled,
     };
     let [votes, certificates, repair] =
-        [Lane::Votes, Lane::Certificates, Lane::Repair].map(|lane| link(lane).split());
+        [votes, link(Lane::Certificates), link(Lane::Repair)].map(Link::split);
     simplex::Engine::new(context.child("simplex"), config).start(votes, certificates, repair)
 }
 

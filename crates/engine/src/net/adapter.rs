@@ -27,7 +27,10 @@ pub(crate) struct Link {
     lane: Lane,
     era: Option<u64>,
     queue: Arc<Queue>,
+    outlet: Option<Arc<Outlet>>,
 }
+
+type Outlet = dyn Fn(&[ValidatorId], Bytes) + Send + Sync;
 
 pub(crate) struct Addressed<'a> {
     link: &'a Link,
@@ -37,12 +40,17 @@ pub(crate) struct Addressed<'a> {
 impl Link {
     pub fn new(switchboard: &Arc<Switchboard>, lane: Lane) -> Self {
         let queue = switchboard.queue(lane).clone();
-        Self { switchboard: switchboard.clone(), lane, era: None, queue }
+        Self { switchboard: switchboard.clone(), lane, era: None, queue, outlet: None }
     }
 
     pub fn in_era(switchboard: &Arc<Switchboard>, lane: Lane, era: u64) -> Self {
         let queue = switchboard.era_queue(era, lane);
-        Self { switchboard: switchboard.clone(), lane, era: Some(era), queue }
+        Self { switchboard: switchboard.clone(), lane, era: Some(era), queue, outlet: None }
+    }
+
+    /// Hands what is sent to `outlet`, instead of to the switchboard.
+    pub fn through(self, outlet: impl Fn(&[ValidatorId], Bytes) + Send + Sync + 'static) -> Self {
+        Self { outlet: Some(Arc::new(outlet)), ..self }
     }
 
     /// As a sender and a receiver.
@@ -90,7 +98,10 @@ impl CheckedSender for Addressed<'_> {
                 Bytes::from(body)
             }
         };
-        self.link.switchboard.send(self.link.lane, &self.to, body);
+        match &self.link.outlet {
+            Some(outlet) => outlet(&self.to, body),
+            None => self.link.switchboard.send(self.link.lane, &self.to, body),
+        }
         Unreliable::new(Feedback::Ok)
     }
 }

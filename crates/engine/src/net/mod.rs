@@ -46,11 +46,13 @@ pub enum Lane {
     Dealing,
     /// The application's own messages.
     Letters,
+    /// Word that a vote to finalize is ready to be sent.
+    Pledges,
 }
 
 impl Lane {
     /// Every lane, in the order of their numbers.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Votes,
         Self::Certificates,
         Self::Repair,
@@ -60,12 +62,13 @@ impl Lane {
         Self::Signing,
         Self::Dealing,
         Self::Letters,
+        Self::Pledges,
     ];
 
     /// The largest message.
     pub const fn max_bytes(self) -> usize {
         match self {
-            Self::Votes => 256,
+            Self::Votes | Self::Pledges => 256,
             Self::Certificates | Self::Repair => 16 << 10,
             Self::Signing | Self::Dealing => 128 << 10,
             // A block may travel with its certificate.
@@ -77,7 +80,7 @@ impl Lane {
     /// How much may be waiting from one peer, and as much again to go to it.
     const fn budget_bytes(self) -> usize {
         match self {
-            Self::Votes | Self::Certificates | Self::Repair => 1 << 20,
+            Self::Votes | Self::Certificates | Self::Repair | Self::Pledges => 1 << 20,
             Self::Dealing => 256 << 10,
             Self::Signing | Self::Reports => 8 << 20,
             Self::Blocks | Self::Backfill => 32 << 20,

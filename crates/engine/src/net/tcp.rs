@@ -134,7 +134,7 @@ fn config(
     let largest = Lane::ALL.map(Lane::max_bytes).into_iter().max().unwrap_or_default();
     lookup::Config {
         handshake: Cups::new(sake, cups::Version::V1),
-        namespace: [b"tollgate/peers/1", namespace].concat(),
+        namespace: [b"tollgate/peers/2", namespace].concat(),
         listen,
         allow_private_ips: true,
         allow_dns: true,
@@ -163,7 +163,9 @@ fn quota(lane: Lane) -> Quota {
         Lane::Dealing => (NZU32!(8), NZU32!(16)),
         Lane::Reports => (NZU32!(32), NZU32!(32)),
         Lane::Blocks => (NZU32!(256), NZU32!(64)),
-        Lane::Votes | Lane::Certificates | Lane::Repair => (NZU32!(1024), NZU32!(128)),
+        Lane::Votes | Lane::Certificates | Lane::Repair | Lane::Pledges => {
+            (NZU32!(1024), NZU32!(128))
+        }
         Lane::Backfill => (NZU32!(8192), NZU32!(256)),
         Lane::Signing | Lane::Letters => (NZU32!(20_000), NZU32!(1024)),
     };

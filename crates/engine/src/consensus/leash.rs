@@ -1,0 +1,134 @@
+//! What a validator that was not greeted may say, in views that an earlier life may have reached.
+//!
+//! Its own disk is no guide, and nor are its peers' copies of its votes, which may have reached only
+//! those who are away. It goes by how far the peers have voted *themselves*, which their journals
+//! keep through any power cut:
+//!
+//! - It can have entered a view only if a quorum voted in the one before. Up to there it votes for
+//!   no block, since it may have voted for another, or to skip.
+//! - Its vote to finalize can have [left](super::outbox) only if a quorum cast the same. Up to
+//!   there it does not vote to skip. Nobody needs that vote: whoever got so far has the certificate.
+//!
+//! Any peers that make a quorum with it include an honest one of those. So the limits are set by the
+//! quorum that claims least, and a liar who claims too much is no worse than one who is silent.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_consensus::Roundable;
+use commonware_consensus::types::Round;
+use parking_lot::Mutex;
+use tollgate_protocol::ValidatorId;
+
+use super::Vote;
+use crate::{Committee, Host};
+
+/// More than `f` disks may have lost their last moments in one power cut. So one peer's word counts
+/// too, for this many views beyond the quorum's,
+const MAX_LEAD: u64 = 8;
+/// and against skipping, for long enough that it can show its certificate several times.
+const LONE_WORD_LASTS: Duration = Duration::from_secs(4);
+
+/// One view of one era.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub(crate) struct Place {
+    pub era: u64,
+    pub view: u64,
+}
+
+/// How far a validator has voted.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Standing {
+    /// It has cast no vote beyond this,
+    pub voted: Place,
+    /// and none to finalize beyond this.
+    pub finalized: Place,
+}
+
+/// The least that each peer has claimed since this validator started. Whatever they have done
+/// since then, no earlier life can have seen.
+#[derive(Clone, Default)]
+pub(super) struct Standings(Arc<Mutex<BTreeMap<ValidatorId, Standing>>>);
+
+/// The limits in one era. They loosen as more peers answer.
+#[derive(Clone)]
+pub(super) struct Leash {
+    pub standings: Standings,
+    pub host: Arc<dyn Host>,
+    pub committee: Committee,
+    pub era: u64,
+    /// When the validator was cleared to vote, by [`Host::uptime`].
+    pub since: Duration,
+}
+
+impl From<Round> for Place {
+    fn from(round: Round) -> Self {
+        Self { era: round.epoch().get(), view: round.view().get() }
+    }
+}
+
+impl Standing {
+    pub(super) fn note(&mut self, vote: &Vote) {
+        let place = Place::from(vote.round());
+        self.voted = self.voted.max(place);
+        if matches!(vote, Vote::Finalize(_)) {
+            self.finalized = self.finalized.max(place);
+        }
+    }
+}
+
+impl Standings {
+    /// Takes a claim that was made after its peer had heard this life's greeting.
+    pub fn hear(&self, peer: ValidatorId, claim: Standing) {
+        let mut all = self.0.lock();
+        let least = all.entry(peer).or_insert(claim);
+        least.voted = least.voted.min(claim.voted);
+        least.finalized = least.finalized.min(claim.finalized);
+    }
+
+    pub fn retain(&self, peers: &[ValidatorId]) {
+        self.0.lock().retain(|peer, _| peers.contains(peer));
+    }
+}
+
+impl Leash {
+    /// Whether it may vote to notarize or finalize a block in this view.
+    pub fn may_back(&self, view: u64) -> bool {
+        self.claims(|standing| standing.voted).is_some_and(|(by_quorum, by_anyone)| {
+            view > by_anyone.min(by_quorum.saturating_add(MAX_LEAD)).saturating_add(1)
+        })
+    }
+
+    /// Whether it may vote to skip this view.
+    pub fn may_skip(&self, view: u64) -> bool {
+        let heeds_anyone = self.host.uptime() < self.since + LONE_WORD_LASTS;
+        self.claims(|standing| standing.finalized).is_some_and(|(by_quorum, by_anyone)| {
+            view > if heeds_anyone { by_anyone } else { by_quorum }
+        })
+    }
+
+    /// The furthest view claimed in the quorum that claims least, and by any member at all.
+    fn claims(&self, which: impl Fn(&Standing) -> Place) -> Option<(u64, u64)> {
+        let view = |place: Place| match place.era.cmp(&self.era) {
+            std::cmp::Ordering::Less => 0,
+            std::cmp::Ordering::Equal => place.view,
+            std::cmp::Ordering::Greater => u64::MAX,
+        };
+        let all = self.standings.0.lock();
+        let peers = self.committee.members().iter().filter_map(|member| all.get(member));
+        // This validator is the quorum's first member, and its own word counts for nothing.
+        let mut views: Vec<_> = [0].into_iter().chain(peers.map(which).map(view)).collect();
+        views.sort_unstable();
+        Some((*views.get(self.committee.quorum() - 1)?, *views.last()?))
+    }
+}
+
+impl std::fmt::Debug for Leash {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Leash(era {}, {:?})", self.era, self.standings.0.lock())
+    }
+}
