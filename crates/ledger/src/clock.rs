@@ -1,9 +1,11 @@
 //! When an epoch ends, and when it has waited long enough for its claims.
 //!
-//! **An outage** is a gap between blocks longer than the longest grace. It ends no epoch. The one
-//! that it interrupted goes on for another half of an epoch's length (a whole one if it has no
-//! committees yet), so that the reports and receipts that queued up all count in it, and its cap
-//! covers the whole outage. One epoch is stretched so at most three times.
+//! **An outage** is a gap between blocks longer than the longest grace. It ends no epoch. The oldest
+//! one that is not settled goes on for another half of an epoch's length, so that the reports and
+//! receipts that queued up all count in it, and its cap covers the whole outage. That holds even if
+//! it had ended, and was in its grace: the next could not be measured soon enough to take its place.
+//! Only a short outage there leaves both epochs as they were, and just starts the grace again.
+//! An epoch is stretched at most three times, and as often again in its grace.
 //!
 //! **The grace** lasts `grace_ms` at the least. It is over when more proposers than may lie have
 //! since said that they know of no backlog, or, after `max_grace_ms`, have made a block at all. So one
@@ -75,8 +77,8 @@ impl Clock {
         self.grace.is_some()
     }
 
-    /// Moves on to a block's time. `drawn` is whether the unsettled epoch has its committees.
-    pub fn advance(&mut self, params: &Params, time: Timestamp, drawn: bool) -> Timestamp {
+    /// Moves on to a block's time.
+    pub fn advance(&mut self, params: &Params, time: Timestamp) -> Timestamp {
         let Some(before) = self.now else {
             self.running =
                 Span { epoch: Epoch(0), start: time, end: time.plus_ms(params.epoch_ms) };
@@ -85,7 +87,7 @@ impl Clock {
         let now = *self.now.insert(time.max(before));
         let silence_ms = now.ms_since(before);
         if silence_ms > params.max_grace_ms.max(Self::SHORTEST_OUTAGE_MS) {
-            self.recover(params, now, drawn);
+            self.recover(params, now);
         }
         if self.grace.is_none() && now >= self.running.end {
             let ended = self.running;
@@ -119,16 +121,25 @@ impl Clock {
         self.grace.take_if(|_| over).map(|grace| grace.of)
     }
 
-    fn recover(&mut self, params: &Params, now: Timestamp, drawn: bool) {
-        let mut more_ms = 0;
-        if self.stretches < Self::MOST_STRETCHES {
-            self.stretches += 1;
-            more_ms = params.epoch_ms / if drawn && self.grace.is_none() { 2 } else { 1 };
-            if let Some(grace) = &mut self.grace {
+    fn recover(&mut self, params: &Params, now: Timestamp) {
+        if self.stretches == Self::MOST_STRETCHES {
+            self.running.end = self.running.end.max(now);
+            return;
+        }
+        self.stretches += 1;
+        let end = now.plus_ms(params.epoch_ms / 2);
+        match &mut self.grace {
+            None => self.running.end = self.running.end.max(end),
+            Some(grace)
+                if (grace.of.end..=grace.of.end.plus_ms(params.epoch_ms / 3)).contains(&now) =>
+            {
                 *grace = Grace::new(params, grace.of, now);
             }
+            Some(grace) => {
+                *grace = Grace::new(params, Span { end, ..grace.of }, end);
+                (self.running.start, self.running.end) = (end, end.plus_ms(params.epoch_ms));
+            }
         }
-        self.running.end = self.running.end.max(now.plus_ms(more_ms));
     }
 }
 

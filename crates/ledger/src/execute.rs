@@ -31,7 +31,7 @@ impl Ledger {
         let (params, state) = (self.network.params(), &mut self.state);
         let last = state.checkpoint;
         assert!(last.is_none_or(|last| block.height > last.height), "a block came twice");
-        let time = state.clock.advance(params, block.time, state.measurer.awaited().is_none());
+        let time = state.clock.advance(params, block.time);
         let now = Now { params, epoch: state.clock.running().epoch };
         state.notes.marks.expire(params, now.generation());
         state.notes.marks.recall(recalled);

@@ -159,8 +159,12 @@ impl Executor {
     fn publish(&self, tip: Checkpoint) {
         let Validator { context, intake, .. } = &*self.validator;
         let (committee, now) = (self.log.bookmark().committee().clone(), context.now());
-        let grace = Duration::from_millis(context.network.params().grace_ms);
-        intake.backlog(|backlog| backlog.follow(context::closing(&tip), grace, now));
+        let (params, closing) = (context.network.params(), context::closing(&tip));
+        // An outage in a grace can put the closing epoch's end ahead again, and its cutoff with it.
+        let closing = closing.filter(|_| tip.time.plus_ms(params.epoch_ms) >= tip.epoch_ends);
+        intake.backlog(|backlog| {
+            backlog.follow(closing, Duration::from_millis(params.grace_ms), now)
+        });
         context.progress.set(Progress { tip, committee, executed_at: now });
     }
 

@@ -119,6 +119,49 @@ fn an_outage_in_a_grace_leaves_time_for_the_claims_that_it_held_up() {
 }
 
 #[test]
+fn wherever_an_outage_begins_its_backlog_is_paid_in_full_within_an_epoch_of_its_end() {
+    // From just after one settlement to just after the next, with the grace between them.
+    for begins_ms in (0..=EPOCH_MS).step_by(500) {
+        for lasts_ms in [EPOCH_MS / 2, 2 * EPOCH_MS, 5 * EPOCH_MS] {
+            let mut world = World::new();
+            let (key, _) = world.open();
+            world.settle();
+            if begins_ms > 0 {
+                world.measure();
+                world.idle(begins_ms);
+            }
+            world.time = world.time.plus_ms(lasts_ms);
+            let (healed, before) = (world.time, world.settled.len());
+            world.block(Vec::new());
+            // Relays and seats take a while to find the ledger again.
+            world.idle(EPOCH_MS / 3);
+            let backlog = SPEED.over_ms(lasts_ms);
+            world.claim(&key, backlog.0).unwrap();
+            let paid = world.row(true).unwrap().paid_bytes;
+            let story = format!("an outage of {lasts_ms} ms, from {begins_ms} ms");
+            assert_eq!((paid, world.settled.len()), (backlog, before + 1), "{story}");
+            assert!(world.time.ms_since(healed) < EPOCH_MS, "{story}");
+            let (stretched, next) = (world.settled[before].summary.clone(), world.settle().summary);
+            assert_eq!(
+                (next.start_ms, next.end_ms),
+                (stretched.end_ms, stretched.end_ms.plus_ms(EPOCH_MS))
+            );
+        }
+    }
+}
+
+#[test]
+fn a_short_outage_in_a_grace_moves_no_epoch_and_holds_up_no_payout() {
+    let params = Params::for_epoch_ms(600_000);
+    let (mut world, end) = at_the_end(World::with(params.clone()));
+    world.time = world.time.plus_ms(2 * params.max_grace_ms);
+    let healed = world.time;
+    assert_eq!(world.settle().summary.end_ms, end);
+    assert!(world.time.ms_since(healed) <= 2 * params.grace_ms);
+    assert_eq!(world.settle().summary.end_ms, end.plus_ms(params.epoch_ms));
+}
+
+#[test]
 fn a_network_that_stumbles_at_every_block_still_settles() {
     let mut world = World::new();
     for _ in 0..30 {
