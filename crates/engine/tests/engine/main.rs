@@ -1,7 +1,9 @@
 //! The engine's tests, in one program: it is slow to link.
 
+mod ambushes;
 mod chain;
 mod scenarios;
 mod sockets;
 mod stage;
 mod storms;
+mod wall_clock;

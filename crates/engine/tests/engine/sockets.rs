@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::chain::{Chain, Link, Order, PAID, Snapshot, World, identities};
+use crate::wall_clock::WallClock;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -228,5 +229,23 @@ async fn a_validator_whose_files_are_garbled_fetches_the_log_again() {
         cluster.healthy().await;
     }
     assert!((0..4).any(|index| cluster.disk(index).join("damaged").exists()));
+    cluster.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_goes_on_when_every_wall_clock_steps_back_an_hour_and_forward_again() {
+    let Some(clock) = WallClock::take() else { return };
+    let mut cluster = Cluster::start().await;
+    let before = std::time::SystemTime::now();
+    for ahead_s in [-3_600, 0] {
+        clock.set_ahead_s(ahead_s);
+        assert_eq!(before.elapsed().is_err(), ahead_s < 0, "the clock was not stepped");
+        // More than any lane's burst, and then a handshake and a timeout.
+        cluster.advance(150).await;
+        cluster.stop(0).await;
+        cluster.advance(10).await;
+        cluster.restart(0);
+        cluster.healthy().await;
+    }
     cluster.finish().await;
 }
