@@ -5,7 +5,7 @@
 //! receipts that queued up all count in it, and its cap covers the whole outage. That holds even if
 //! it had ended, and was in its grace: the next could not be measured soon enough to take its place.
 //! Only a short outage there leaves both epochs as they were, and just starts the grace again.
-//! An epoch is stretched at most three times, and as often again in its grace.
+//! An epoch is stretched at most three times. After that, an outage in its grace stretches the next.
 //!
 //! **The grace** lasts `grace_ms` at the least. It is over when more proposers than may lie have
 //! since said that they know of no backlog, or, after `max_grace_ms`, have made a block at all. So one
@@ -43,6 +43,7 @@ state! {
 
     struct Grace {
         of: Span,
+        stretches: u8,
         /// Before this, no proposer's word counts.
         least: Timestamp,
         /// After this, every proposer's word is taken for "no backlog".
@@ -94,8 +95,8 @@ impl Clock {
             // After a grace that overran, the next epoch must not be over before it has begun.
             let end = ended.end.plus_ms(params.epoch_ms).max(now.plus_ms(params.epoch_ms / 2));
             self.running = Span { epoch: ended.epoch.next(), start: ended.end, end };
-            self.stretches = 0;
-            self.grace = Some(Grace::new(params, ended, ended.end));
+            let stretches = std::mem::take(&mut self.stretches);
+            self.grace = Some(Grace::new(params, ended, ended.end, stretches));
         }
         if let Some(grace) = &mut self.grace
             && silence_ms >= Self::LOST_LEADER_MS
@@ -122,31 +123,35 @@ impl Clock {
     }
 
     fn recover(&mut self, params: &Params, now: Timestamp) {
-        if self.stretches == Self::MOST_STRETCHES {
-            self.running.end = self.running.end.max(now);
-            return;
-        }
-        self.stretches += 1;
         let end = now.plus_ms(params.epoch_ms / 2);
-        match &mut self.grace {
-            None => self.running.end = self.running.end.max(end),
-            Some(grace)
-                if (grace.of.end..=grace.of.end.plus_ms(params.epoch_ms / 3)).contains(&now) =>
-            {
-                *grace = Grace::new(params, grace.of, now);
-            }
-            Some(grace) => {
-                *grace = Grace::new(params, Span { end, ..grace.of }, end);
+        if let Some(grace) = &mut self.grace
+            && grace.stretches < Self::MOST_STRETCHES
+        {
+            let is_short =
+                (grace.of.end..=grace.of.end.plus_ms(params.epoch_ms / 3)).contains(&now);
+            if !is_short {
+                grace.of.end = end;
                 (self.running.start, self.running.end) = (end, end.plus_ms(params.epoch_ms));
             }
+            *grace = Grace::new(params, grace.of, now.max(grace.of.end), grace.stretches + 1);
+        } else if self.stretches < Self::MOST_STRETCHES {
+            self.stretches += 1;
+            self.running.end = self.running.end.max(end);
+            if let Some(grace) = &mut self.grace {
+                *grace = Grace::new(params, grace.of, now.max(grace.of.end), grace.stretches);
+                self.running.end = self.running.end.max(now.plus_ms(params.epoch_ms));
+            }
+        } else {
+            self.running.end = self.running.end.max(now);
         }
     }
 }
 
 impl Grace {
-    fn new(params: &Params, of: Span, from: Timestamp) -> Self {
+    fn new(params: &Params, of: Span, from: Timestamp, stretches: u8) -> Self {
         Self {
             of,
+            stretches,
             least: from.plus_ms(params.grace_ms),
             most: from.plus_ms(params.max_grace_ms),
             waited_for_leader: false,
