@@ -14,6 +14,8 @@ pub fn start_logging(json: bool) {
     let logs = tracing_subscriber::fmt()
         .with_env_filter(levels.unwrap_or_else(|_| EnvFilter::new("error,tollgate=info")))
         .with_ansi(io::stderr().is_terminal())
+        // It would report a failed write on standard error too, and panic when that is the full disk.
+        .log_internal_errors(false)
         .with_writer(io::stderr);
     if json { logs.json().init() } else { logs.init() }
 }

@@ -63,7 +63,7 @@ fn main() -> ExitCode {
     match run(command, Output { json }) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            output::aside(format_args!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }

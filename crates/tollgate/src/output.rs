@@ -27,3 +27,8 @@ impl Output {
 pub fn line(text: impl Display) {
     let _ = writeln!(std::io::stdout(), "{text}");
 }
+
+/// Prints a line on standard error. Unlike `eprintln!`, it does not panic when that is a full disk.
+pub fn aside(text: impl Display) {
+    let _ = writeln!(std::io::stderr(), "{text}");
+}

@@ -19,5 +19,7 @@ pub async fn park(wallet: &Wallet) {
             _ => break,
         }
     }
-    eprintln!("The ledger did not answer. Run this again soon, or the wallet's notes may expire.");
+    crate::output::aside(
+        "The ledger did not answer. Run this again soon, or the wallet's notes may expire.",
+    );
 }

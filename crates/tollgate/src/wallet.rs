@@ -299,7 +299,7 @@ impl Owner {
 
 async fn restore(config: &Config, is_clients: bool, output: Output) -> anyhow::Result<()> {
     if std::io::stdin().is_terminal() {
-        eprintln!("Type the 24 words, then press Enter and Ctrl-D.");
+        crate::output::aside("Type the 24 words, then press Enter and Ctrl-D.");
     }
     let key = key_of(&std::io::read_to_string(std::io::stdin())?)?;
     match files::read_key(&config.key) {

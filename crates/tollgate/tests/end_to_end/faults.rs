@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
@@ -89,6 +90,31 @@ fn what_was_saved_survives_all_validators_dying_at_once_and_one_losing_its_disk(
     net.restart(&validators[1]);
     let rows = promises::hold_through(&net, net.settle(2));
     assert_eq!(earned(&rows), total(&net.channels(), "signed_bytes"));
+}
+
+#[test]
+fn a_full_disk_stops_a_validator_cleanly_even_with_its_log_there_and_it_comes_back_right() {
+    // Runs it on a copy of its data with so many bytes to spare, and keeps what it leaves.
+    const CRAMPED: &str = r#"data=$1 disk=$1.full spare=$2; shift 2
+        mkdir -p $disk && mount -t tmpfs -o size=64m tmpfs $disk && cp -a $data $disk/data || exit 99
+        fallocate -l $(($(df -B1 --output=avail $disk | tail -1) - spare)) $disk/ballast || exit 99
+        timeout 80 "$@" --data $disk/data 2>$disk/log; status=$?
+        rm -r $data && cp -a $disk/data $data && exit $status"#;
+    let (mut net, origin) = (Devnet::start(ONE_RELAY), Origin::start());
+    let validator = net.all("validator").remove(0);
+    origin.download(&net.client(), Proxy::Socks, 1_000_000);
+    let saved = all_saved(&net, &validator);
+    for spare in ["0", "4096", "16384"] {
+        net.stop(&validator, Signal::KILL);
+        let mut cramped = Command::new("unshare");
+        cramped.args(["--mount", "sh", "-c", CRAMPED, "sh"]).arg(&validator.data).arg(spare);
+        let status =
+            cramped.args(&validator.command).status().expect("this test needs unshare, and root");
+        assert_eq!(status.code(), Some(1), "with {spare} bytes to spare");
+        net.restart(&validator);
+        assert_remembers(&validator, &saved);
+        assert!(!validator.data.join("engine/damaged").exists(), "a good log was set aside");
+    }
 }
 
 #[test]
