@@ -17,6 +17,9 @@ use serde::de::DeserializeOwned;
 
 /// Longer than the first host ever takes to decide anything.
 const PATIENCE: Duration = Duration::from_secs(900);
+/// Asked for by this name, the board tells the time.
+const TIME: &str = "time";
+const TIME_SAMPLES: usize = 64;
 const LONGEST_NOTICE: u64 = 1 << 30;
 
 /// One host's view of the board.
@@ -55,6 +58,23 @@ impl Bulletin {
             }
         });
         Ok(Self::Here(notices))
+    }
+
+    /// How far the first host's clock is ahead of this one, to within half the quickest round trip.
+    /// Hosts' clocks differ by tens of milliseconds, which decide what epoch a receipt was given in.
+    pub fn first_hosts_lead_ns(&self, clock: impl Fn() -> i64) -> anyhow::Result<i64> {
+        let Self::There(first) = *self else { return Ok(0) };
+        let mut stream = open(first, TIME, &[])?;
+        let mut sample = || {
+            let (asked, mut told) = (clock(), [0; 8]);
+            stream.write_all(&[0])?;
+            stream.read_exact(&mut told)?;
+            let round_trip = clock() - asked;
+            io::Result::Ok((round_trip, i64::from_be_bytes(told) - asked - round_trip / 2))
+        };
+        let samples = (0..TIME_SAMPLES).map(|_| sample()).collect::<Result<Vec<_>, _>>();
+        let samples = samples.context("the first host did not tell the time")?;
+        Ok(samples.into_iter().min().map_or(0, |(_, lead)| lead))
     }
 
     /// Pins a value up.
@@ -130,6 +150,13 @@ impl Notices {
     fn serve(&self, mut stream: TcpStream) -> io::Result<()> {
         let name = String::from_utf8(receive(&mut stream)?).map_err(io::Error::other)?;
         let bytes = receive(&mut stream)?;
+        if name == TIME {
+            stream.set_nodelay(true)?;
+            while stream.read(&mut [0])? > 0 {
+                stream.write_all(&super::quirks::true_time_ns().to_be_bytes())?;
+            }
+            return Ok(());
+        }
         if bytes.is_empty() {
             return send(&mut stream, &self.wait(&name, PATIENCE).ok_or(io::ErrorKind::TimedOut)?);
         }
@@ -140,6 +167,11 @@ impl Notices {
 }
 
 fn ask(first: SocketAddr, name: &str, bytes: &[u8]) -> anyhow::Result<Vec<u8>> {
+    let mut stream = open(first, name, bytes)?;
+    receive(&mut stream).with_context(|| format!("the first host gave no word of {name}"))
+}
+
+fn open(first: SocketAddr, name: &str, bytes: &[u8]) -> anyhow::Result<TcpStream> {
     let began = Instant::now();
     let mut stream = loop {
         match TcpStream::connect(first) {
@@ -150,7 +182,7 @@ fn ask(first: SocketAddr, name: &str, bytes: &[u8]) -> anyhow::Result<Vec<u8>> {
     stream.set_nodelay(true)?;
     send(&mut stream, name.as_bytes())?;
     send(&mut stream, bytes)?;
-    receive(&mut stream).with_context(|| format!("the first host gave no word of {name}"))
+    Ok(stream)
 }
 
 fn send(stream: &mut TcpStream, bytes: &[u8]) -> io::Result<()> {
@@ -164,4 +196,21 @@ fn receive(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
     let (length, mut bytes) = (u64::from_be_bytes(length), Vec::new());
     let read = stream.take(length.min(LONGEST_NOTICE)).read_to_end(&mut bytes)?;
     if read as u64 == length { Ok(bytes) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::live::quirks::true_time_ns;
+
+    #[test]
+    fn a_host_finds_how_far_its_clock_is_behind_the_first_hosts() {
+        const HOUR_NS: i64 = 3_600_000_000_000;
+        let first = TcpListener::bind("127.0.0.1:0").and_then(|it| it.local_addr()).unwrap();
+        let [_board, second] = [0, 1].map(|here| Bulletin::open(&[first; 2], here).unwrap());
+        let began = Instant::now();
+        let lead = second.first_hosts_lead_ns(|| true_time_ns() - HOUR_NS).unwrap();
+        let error = Duration::from_nanos(lead.abs_diff(HOUR_NS));
+        assert!(error <= began.elapsed() / TIME_SAMPLES as u32, "{error:?}");
+    }
 }

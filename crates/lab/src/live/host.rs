@@ -20,7 +20,7 @@ use super::address::Layout;
 use super::bulletin::Bulletin;
 use super::cast::{Plan, Script};
 use super::observer::Settled;
-use super::quirks::true_time;
+use super::quirks::{self, true_time};
 use super::{Cast, Note, Stage, Timetable, events};
 use crate::measures::quantile;
 use crate::population::Member;
@@ -50,11 +50,13 @@ pub fn act(
     hosts: Vec<SocketAddr>,
     here: usize,
 ) -> anyhow::Result<Option<Seen>> {
-    let began = true_time();
     let layout = Layout { hosts: hosts.len().max(1), here };
     let progress =
         if script.control.is_some() { ProgressBar::hidden() } else { ProgressBar::no_length() };
     let bulletin = Bulletin::open(&hosts, here)?;
+    let behind_ns = bulletin.first_hosts_lead_ns(quirks::true_time_ns)?;
+    quirks::set_host_behind_ns(quirks::host_behind_ns() + behind_ns);
+    let began = true_time();
     let plan = bulletin.agree("plan", || Plan::found(script.clone(), layout.hosts))?;
     anyhow::ensure!(
         plan.is_of(&script),
@@ -66,6 +68,9 @@ pub fn act(
         plan.save(out)?;
     }
     let stage = Arc::new(Stage::build(Cast::load(out)?, (layout, hosts), bulletin, progress)?);
+    if here > 0 {
+        stage.say(format!("this host's clock is put on by {:.1} ms", behind_ns as f64 / 1e6));
+    }
     let timetable = set_up(&stage)?;
 
     if resumed {

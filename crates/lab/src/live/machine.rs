@@ -48,6 +48,8 @@ pub trait Node: Send + std::fmt::Debug {
 pub struct Circumstances {
     /// Its clock and disk.
     pub condition: Condition,
+    /// How far its host's real clock is behind the first host's.
+    pub host_behind_ns: i64,
     /// When epoch 0 began, once that is known.
     pub timetable: Option<super::Timetable>,
     /// Which of its lines it is on.
@@ -79,7 +81,8 @@ impl Machine {
     /// A machine that is held down until its member arrives.
     pub fn new(member: Member, disk: Disk, clock_ahead_s: f64) -> Self {
         let condition = Condition { clock_ahead_s, sync_ms: 0.0 };
-        let circumstances = Circumstances { condition, ..Circumstances::default() };
+        let host_behind_ns = super::quirks::host_behind_ns();
+        let circumstances = Circumstances { condition, host_behind_ns, ..Circumstances::default() };
         let state = State { node: None, circumstances, holds: 1, freezes: 0, excused_until: None };
         Self { member, disk, state: Mutex::new(state), returned: Mutex::default() }
     }

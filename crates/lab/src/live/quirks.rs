@@ -21,6 +21,9 @@ const NANOS: i64 = 1_000_000_000;
 /// The quirks of every thread that has adopted no others.
 pub static PROCESS: Quirks = Quirks::none();
 
+/// How far this host's real clock is behind that of the run's first host, which is the right time.
+static HOST_BEHIND_NS: AtomicI64 = AtomicI64::new(0);
+
 thread_local! {
     static ADOPTED: Cell<&'static Quirks> = const { Cell::new(&PROCESS) };
     static SKEW_NS: Cell<i64> = const { Cell::new(0) };
@@ -68,12 +71,27 @@ pub fn skewed<T>(ahead_s: f64, act: impl FnOnce() -> T) -> T {
     outcome
 }
 
+/// Puts every clock in this process on by so much, to agree with the first host's.
+pub fn set_host_behind_ns(nanos: i64) {
+    HOST_BEHIND_NS.store(nanos, Relaxed);
+}
+
+/// What [`set_host_behind_ns`] set.
+pub fn host_behind_ns() -> i64 {
+    HOST_BEHIND_NS.load(Relaxed)
+}
+
 /// The right time, whatever the caller's clock says.
 pub fn true_time() -> Timestamp {
+    Timestamp((true_time_ns() / 1_000_000) as u64)
+}
+
+/// The same, in nanoseconds since 1970.
+pub fn true_time_ns() -> i64 {
     let mut time = timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: `time` outlives the call.
     unsafe { real_clock()(libc::CLOCK_REALTIME, &raw mut time) };
-    Timestamp((time.tv_sec * 1_000 + time.tv_nsec / 1_000_000) as u64)
+    time.tv_sec * NANOS + time.tv_nsec + host_behind_ns()
 }
 
 type Clock = unsafe extern "C" fn(clockid_t, *mut timespec) -> c_int;
@@ -94,7 +112,7 @@ unsafe extern "C" fn clock_gettime(clock: clockid_t, time: *mut timespec) -> c_i
     if failed == 0 && matches!(clock, libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE) {
         // SAFETY: the real function has just written there.
         let time = unsafe { &mut *time };
-        let nanos = time.tv_nsec + ADOPTED.get().clock_ahead_ns.load(Relaxed) + SKEW_NS.get();
+        let nanos = time.tv_nsec + host_behind_ns() + ADOPTED.get().clock_ahead_ns.load(Relaxed) + SKEW_NS.get();
         time.tv_sec = (time.tv_sec + nanos.div_euclid(NANOS)).max(0);
         time.tv_nsec = nanos.rem_euclid(NANOS);
     }

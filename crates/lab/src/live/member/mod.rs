@@ -160,6 +160,7 @@ fn follow_host() -> anyhow::Result<watch::Receiver<Circumstances>> {
     fn next() -> Option<Circumstances> {
         let line = std::io::stdin().lock().lines().next()?.ok()?;
         let circumstances: Circumstances = serde_json::from_str(&line).ok()?;
+        quirks::set_host_behind_ns(circumstances.host_behind_ns);
         quirks::PROCESS.set(circumstances.condition);
         Some(circumstances)
     }
