@@ -11,8 +11,8 @@ use crate::{Entry, Question, Source};
 
 /// What a request says, whether or not it arrives.
 pub(crate) fn sent(request: &Request) -> Vec<Entry> {
-    match request {
-        Request::Submit(Transaction::Reports(signed)) => {
+    match request.transaction() {
+        Some(Transaction::Reports(signed)) => {
             let (seat, epoch) = (signed.signer(), signed.unverified().epoch);
             let named = signed.unverified().channels.iter();
             let reports = signed.unverified().reports.iter();
@@ -21,7 +21,7 @@ pub(crate) fn sent(request: &Request) -> Vec<Entry> {
                 .chain(named.map(|it| Entry::Named(it.receipt.channel)))
                 .collect()
         }
-        Request::Submit(Transaction::Order(order)) => match order.unverified().action {
+        Some(Transaction::Order(order)) => match order.unverified().action {
             Action::Unbond(role) => vec![Entry::Unbonded { account: order.signer(), role }],
             Action::Transfer { to, .. } => vec![Entry::Credited(to)],
             _ => Vec::new(),
@@ -43,8 +43,8 @@ pub(crate) fn answered(
     request: &Request,
     response: &Response,
 ) -> Option<Vec<Entry>> {
-    Some(match (request, response) {
-        (Request::Submit(transaction), Response::Proof(proof)) => {
+    Some(match (request.transaction(), response) {
+        (Some(transaction), Response::Proof(proof)) => {
             let (outcome, checkpoint) = proof.verify(network).ok()?;
             let mut entries = vec![Entry::Checkpoint(*checkpoint)];
             if outcome.transaction == transaction.digest() {

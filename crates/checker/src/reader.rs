@@ -21,7 +21,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tollgate_protocol::rpc::{self, Request};
 use tollgate_protocol::{
-    AccountId, Amount, ByteCount, ChannelId, Endpoint, Epoch, Network, Query, Transaction,
+    AccountId, Amount, ByteCount, ChannelId, Endpoint, Epoch, Network, Query, Stamp, Transaction,
 };
 
 use crate::history::History;
@@ -192,16 +192,23 @@ impl Reader {
         }
     }
 
-    /// Whether the validator answered.
+    /// Whether the validator answered. It is paid if it asks, so that no flood blinds the reader.
     async fn call(&self, validator: &Endpoint, request: &Request) -> bool {
+        let mut reply = self.exchange(validator, request).await;
+        if let (Some(Err(rpc::RpcError::Toll)), Request::Submit(query)) = (&reply, request) {
+            let stamp = Stamp::make(query, self.recorder.now());
+            reply = self.exchange(validator, &Request::Stamped(query.clone(), stamp)).await;
+        }
+        matches!(reply, Some(Ok(_)))
+    }
+
+    async fn exchange(&self, validator: &Endpoint, request: &Request) -> Option<rpc::Reply> {
         let (asked, body) = (self.recorder.now(), rpc::encode(request));
         self.recorder.request(request);
-        let answer = self.fetch(validator, Method::POST, rpc::PATH, body).await;
-        let Some(reply) = answer.and_then(|(_, body)| rpc::decode_reply(&body).ok()) else {
-            return false;
-        };
+        let (_, body) = self.fetch(validator, Method::POST, rpc::PATH, body).await?;
+        let reply = rpc::decode_reply(&body).ok()?;
         self.recorder.reply(&self.network, asked, request, &reply);
-        reply.is_ok()
+        Some(reply)
     }
 
     async fn json<T: DeserializeOwned>(&self, from: &Endpoint, path: &str) -> Option<Option<T>> {

@@ -19,6 +19,7 @@ pub fn request(bytes: &[u8]) {
     };
     match request {
         Request::Submit(transaction) => drop(Transaction::check_all(network(), vec![transaction])),
+        Request::Stamped(transaction, stamp) => _ = stamp.pays_for(&transaction),
         Request::Mint(notes) => notes.iter().for_each(|(_, note)| _ = note.point()),
         Request::Announce(it) => drop(directory().announce(it, |_| true, Timestamp(0))),
         Request::Discover(it) => drop(directory().discover(&it, Timestamp(0))),
@@ -54,6 +55,10 @@ pub fn requests() -> Vec<Vec<u8>> {
     let (epoch, relay) = (Epoch(1), key(0).id());
     let others = [
         Request::Tip,
+        Request::Stamped(
+            Transaction::Query { nonce: 1, query: Query::Notes(Vec::new()) },
+            Stamp { time: Timestamp(2), nonce: 3 },
+        ),
         Request::Mint(vec![(
             Generation(0),
             Blank::new(key(0), Generation(0)).blind(network().id()),

@@ -9,7 +9,7 @@ use crate::codec::{self, DecodeError};
 use crate::{
     BlindSignature, Blinded, Certified, Checkpoint, Descriptor, Discover, DrawProof, Epoch,
     EpochSummary, Generation, Line, Listing, Locate, Measurement, Meet, NetworkFile, Payout, Proof,
-    Refusal, RelayId, RowProof, Signed, Transaction,
+    Refusal, RelayId, RowProof, Signed, Stamp, Transaction,
 };
 
 /// Where requests are posted.
@@ -58,6 +58,8 @@ message! {
         Locate(Signed<Locate>),
         /// Meeting points for a relay.
         Meet(Signed<Meet>),
+        /// `Submit`, from a sender who was asked for a toll.
+        Stamped(Transaction, Stamp),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -100,6 +102,18 @@ message! {
         Malformed(String),
         #[error("kept out of the log: {0}")]
         NotAdmitted(Refusal),
+        #[error("nothing more is free just now; send it again with a stamp")]
+        Toll,
+    }
+}
+
+impl Request {
+    /// What it asks to have logged, with a stamp or without.
+    pub fn transaction(&self) -> Option<&Transaction> {
+        match self {
+            Self::Submit(transaction) | Self::Stamped(transaction, _) => Some(transaction),
+            _ => None,
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use tollgate_protocol::{
     AccountId, AccountState, Action, Blank, BlindSignature, Certified, ChannelId, ChannelState,
     Checkpoint, Descriptor, DrawProof, Epoch, EpochSummary, Fact, Line, Listing, Locate,
     Measurement, Note, Order, Payout, Proof, Query, Refusal, RelayId, Row, RowProof, SecretKey,
-    Signed, Transaction,
+    Signed, Stamp, Transaction,
 };
 
 use crate::Uplink;
@@ -26,6 +26,8 @@ pub enum CallError {
 }
 
 impl CallError {
+    pub(crate) const TOLL: Self = Self::Unanswered(RpcError::Toll);
+
     pub(crate) fn is_unreachable(&self) -> bool {
         *self == Self::Unanswered(RpcError::Unreachable)
     }
@@ -58,16 +60,26 @@ impl Uplink {
         self.latest().ok_or(CallError::Forged)
     }
 
-    /// Logs a transaction, and returns its certified outcome.
+    /// Logs a transaction, and returns its certified outcome. It works for a stamp if it is asked to.
     pub async fn submit(&self, transaction: Transaction) -> Result<Answer, CallError> {
         let (digest, request) = (transaction.digest(), Request::Submit(transaction));
-        let answer = self.ask(&request, |response| {
+        let proven = |response| {
             let Response::Proof(proof) = response else { return None };
             let (outcome, &checkpoint) = proof.verify(self.network()).ok()?;
             let fact = (outcome.transaction == digest).then(|| outcome.fact.clone())?;
             Some(Answer { fact, checkpoint, proof })
-        });
-        let answer = answer.await?;
+        };
+        let answer = match (self.ask(&request, proven).await, request) {
+            (Err(CallError::TOLL), Request::Submit(transaction)) => {
+                let answer = self.ask(&self.stamp(transaction).await?, proven).await;
+                if matches!(answer, Err(CallError::TOLL)) {
+                    // The next stamp should bear a better time.
+                    self.tip().await?;
+                }
+                answer?
+            }
+            (answer, _) => answer?,
+        };
         self.observe(answer.checkpoint);
         match answer.fact {
             Fact::Refused(refusal) => Err(refusal.into()),
@@ -232,6 +244,18 @@ impl Uplink {
         found.sort_by_key(|it| (it.contact.relay, std::cmp::Reverse(it.serial)));
         found.dedup_by_key(|it| it.contact.relay);
         Ok(found)
+    }
+
+    async fn stamp(&self, transaction: Transaction) -> Result<Request, CallError> {
+        let time = match self.now() {
+            Some(now) => now,
+            None => self.tip().await?.time,
+        };
+        let work = tokio::task::spawn_blocking(move || {
+            let stamp = Stamp::make(&transaction, time);
+            Request::Stamped(transaction, stamp)
+        });
+        work.await.map_err(|_| CallError::TOLL)
     }
 
     fn row<R: Row + Clone>(

@@ -97,7 +97,10 @@ impl Uplink {
         accept: impl Fn(Response) -> Option<T>,
     ) -> Result<T, CallError> {
         // Claims are large, and when two validators are slow with them it is because all are busy.
-        let growth = if matches!(request, Request::Submit(Transaction::Claims(_))) { 2 } else { 1 };
+        let is_claims = matches!(request.transaction(), Some(Transaction::Claims(_)));
+        let growth = if is_claims { 2 } else { 1 };
+        // Paying is quicker than asking around. But no bonded relay is charged, except by a liar.
+        let pays_at_once = !is_claims && matches!(request, Request::Submit(_));
         let mut patience = self.patience;
         let (request, routes) = (Bytes::from(rpc::encode(request)), self.routes());
         let first = self.shared.favourite.load(Relaxed);
@@ -125,7 +128,9 @@ impl Uplink {
                     self.shared.favourite.store(place, Relaxed);
                     return Ok(answer);
                 }
+                Err(CallError::TOLL) if pays_at_once => return Err(CallError::TOLL),
                 Err(CallError::Unanswered(RpcError::Unreachable)) => {}
+                Err(_) if failure == CallError::TOLL => {}
                 // What somebody did say is more telling than who could not be reached, or lied.
                 Err(CallError::Forged) if !failure.is_unreachable() => {}
                 Err(error) => failure = error,

@@ -1,6 +1,6 @@
 //! From a submitted transaction to a sealed batch, and back to its sender with a proof.
 //!
-//! The cheapest tests come first: its shape, what the ledger already knows, and room in its lane.
+//! The cheapest tests come first: its shape, what the ledger already knows, its toll, and room in its lane.
 //! Only then are its signatures checked, and only what passes is spread. So a forgery costs one
 //! validator a bounded share of one lane, and the log nothing.
 
@@ -13,16 +13,18 @@ use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tollgate_protocol::rpc::{self, RpcError};
-use tollgate_protocol::{Digest, Line, Proof, PublicKey, Refusal, Role, Transaction, codec};
+use tollgate_protocol::{Digest, Line, Proof, PublicKey, Refusal, Role, Stamp, Transaction, codec};
 
+use crate::Allowance;
 use crate::backlog::{Backlog, Ticket};
 use crate::certifier::{Answer, Certifier};
 use crate::context::Context;
 use crate::lane::{Class, Kind, Lane, Sender, Waiting};
 use crate::limit::Limit;
-use crate::screen::screen;
+use crate::screen::{pays_its_way, screen};
 use crate::seal::{self, Offence, Sealed};
 use crate::spread::Spread;
+use crate::toll::Toll;
 
 /// How long a forger stays in the slow lane after its last forgery.
 const SUSPICION: Duration = Duration::from_secs(60);
@@ -38,6 +40,7 @@ pub struct Intake {
     spread: Arc<Spread>,
     certifier: Arc<Certifier>,
     state: Mutex<State>,
+    toll: Mutex<Toll>,
     /// One for each of [`Class::ALL`].
     arrivals: [Notify; 4],
 }
@@ -72,14 +75,14 @@ impl Intake {
         context: Arc<Context>,
         spread: Arc<Spread>,
         certifier: Arc<Certifier>,
-        workers: usize,
+        (workers, allowance): (usize, Allowance),
     ) -> Arc<Self> {
         let (open, parked, suspects, wary_until, backlog) = Default::default();
         let (lanes, forgiven) = (Class::ALL.map(Lane::new), Limit::new(1, 10));
         let state =
             Mutex::new(State { lanes, open, parked, suspects, forgiven, wary_until, backlog });
-        let intake =
-            Arc::new(Self { context, spread, certifier, state, arrivals: Default::default() });
+        let (toll, arrivals) = (Mutex::new(Toll::new(allowance)), Default::default());
+        let intake = Arc::new(Self { context, spread, certifier, state, toll, arrivals });
         for class in Class::ALL {
             for _ in 0..class.threads(workers) {
                 intake.context.spawn(intake.clone().work(class));
@@ -89,7 +92,12 @@ impl Intake {
     }
 
     /// Logs a transaction that came from outside.
-    pub async fn submit(&self, transaction: Transaction, from: Line) -> Result<Proof, RpcError> {
+    pub async fn submit(
+        &self,
+        transaction: Transaction,
+        stamp: Option<Stamp>,
+        from: Line,
+    ) -> Result<Proof, RpcError> {
         transaction.check_shape().map_err(RpcError::NotAdmitted)?;
         let encoded = codec::encode(&transaction);
         if encoded.len() > Transaction::MAX_BYTES {
@@ -104,15 +112,18 @@ impl Intake {
             Transaction::Reports(reports) => Some((reports.signer(), Role::Seat)),
             _ => None,
         };
-        let staked = {
+        let (staked, is_free) = {
             let ledger = self.context.ledger.read().await;
             let staked = signer.filter(|(key, role)| ledger.stake(*key, *role).is_some());
             // A relay needs even its refusals certified, to know that it can drop those receipts.
             if staked.is_none() {
                 screen(&ledger, &transaction).map_err(RpcError::NotAdmitted)?;
             }
-            staked
+            (staked, staked.is_some() || pays_its_way(&ledger, &transaction))
         };
+        if !is_free {
+            self.collect_toll(&transaction, digest, stamp, from)?;
+        }
         let stranger = Sender::Stranger(from, Kind::of(&transaction));
         let sender = staked.map_or(stranger, |(key, _)| Sender::Staked(key));
         let mut waiting = Waiting::new(&transaction, encoded, digest, sender);
@@ -164,6 +175,24 @@ impl Intake {
 
     pub fn backlog<R>(&self, with: impl FnOnce(&mut Backlog) -> R) -> R {
         with(&mut self.state.lock().backlog)
+    }
+
+    fn collect_toll(
+        &self,
+        transaction: &Transaction,
+        digest: Digest,
+        stamp: Option<Stamp>,
+        from: Line,
+    ) -> Result<(), RpcError> {
+        let context = &self.context;
+        if let Some(stamp) = stamp.filter(|stamp| stamp.pays_for(transaction))
+            && self.toll.lock().takes(stamp, digest, context.tip().time)
+        {
+            context.metrics.stamps.inc();
+            return Ok(());
+        }
+        let waived = self.toll.lock().waives(from, transaction.work_us(), context.now());
+        waived.then_some(()).ok_or(RpcError::Toll)
     }
 
     fn is_wary(&self) -> bool {

@@ -56,6 +56,7 @@ mod snapshot;
 mod snapshots;
 mod spread;
 mod store;
+mod toll;
 mod validator;
 mod volume;
 

@@ -47,6 +47,7 @@ metrics! {
     queued: Gauge = "Transactions that wait to be checked",
     pooled_bytes: Gauge = "Batches that wait to be ordered",
     forgeries: Counter = "Transactions that came with a forged signature",
+    stamps: Counter = "Transactions that were paid for with work",
     fetched_batches: Counter = "Batches that had to be asked for",
     snapshots: Counter = "Certified snapshots written or fetched",
     minted: Counter = "Blind notes signed for those who asked here",
@@ -71,6 +72,7 @@ impl Metrics {
         let result = match reply {
             Ok(_) => "answered",
             Err(RpcError::Busy) => "busy",
+            Err(RpcError::Toll) => "toll",
             Err(RpcError::CatchingUp) => "catching_up",
             Err(RpcError::NotYet) => "not_yet",
             Err(RpcError::NotFound) => "not_found",

@@ -13,7 +13,7 @@ use crate::limit::Limit;
 use crate::settled::Listed;
 use crate::{Settled, Validator};
 
-/// How much one line may ask for without paying. All lines together get three times as much.
+/// How much one line may ask for without paying. Of rows and lookups, all lines together get three times as much.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Allowance {
@@ -21,6 +21,10 @@ pub struct Allowance {
     pub rows_per_s: NonZeroU32,
     /// Requests to the directory, each of which costs a signature check or a pairing.
     pub lookups_per_s: NonZeroU32,
+    /// Microseconds of work on transactions, beyond which each needs a stamp.
+    pub work_us_per_s: NonZeroU32,
+    /// The same, for all lines together.
+    pub all_work_us_per_s: NonZeroU32,
 }
 
 pub struct Limits {
@@ -32,7 +36,14 @@ impl Default for Allowance {
     /// Generous, since a relay or a carrier's NAT speaks for many.
     fn default() -> Self {
         let rate = |per_s| NonZeroU32::new(per_s).expect("the defaults are not zero");
-        Self { rows_per_s: rate(2_000_000), lookups_per_s: rate(6_000) }
+        Self {
+            rows_per_s: rate(2_000_000),
+            lookups_per_s: rate(6_000),
+            // Four new channels a second, each with its withdrawal and its reads.
+            work_us_per_s: rate(5_000),
+            // Twice what Driftway's users ask of each of four validators.
+            all_work_us_per_s: rate(1_000_000),
+        }
     }
 }
 
@@ -70,7 +81,10 @@ impl Validator {
         Ok(match request {
             Request::Network => Response::Network(Box::new(self.network_file(from).await?)),
             Request::Tip => Response::Tip(self.certifier.newest().await),
-            Request::Submit(sent) => Response::Proof(self.intake.submit(sent, from).await?),
+            Request::Submit(sent) => Response::Proof(self.intake.submit(sent, None, from).await?),
+            Request::Stamped(sent, stamp) => {
+                Response::Proof(self.intake.submit(sent, Some(stamp), from).await?)
+            }
             Request::Mint(notes) => self.mint(&notes, from).await?,
             Request::Epoch(epoch) => {
                 Response::Epoch(self.archive.summary(self.near(epoch)?).await?)

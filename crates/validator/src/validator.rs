@@ -135,7 +135,8 @@ impl Validator {
         let register = Register::start(context.clone(), peers.clone(), catalogue);
         let spread = Spread::start(context.clone(), peers.clone(), store, register.clone());
         let certifier = Certifier::new(context.clone());
-        let intake = Intake::start(context.clone(), spread.clone(), certifier.clone(), workers);
+        let intake =
+            Intake::start(context.clone(), spread.clone(), certifier.clone(), (workers, allowance));
         let archive = Archive::start(context.clone(), peers.clone());
         let pruned = (peers.clone(), archive.clone(), spread.clone());
         let validator = Arc::new(Self {

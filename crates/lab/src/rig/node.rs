@@ -8,7 +8,7 @@ use anyhow::{Context, bail};
 use axum::routing::get;
 use axum::{Json, Router};
 use tollgate_node::files;
-use tollgate_validator::{Config, Hooks};
+use tollgate_validator::{Allowance, Config, Hooks};
 
 use super::wan::Wan;
 use super::{Lies, Paths, Rig};
@@ -43,6 +43,11 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
         key: identity(folder, place),
         data: Disk::data_under(&home(folder, place)),
         genesis_snapshot: Some(folder.join(Rig::GENESIS)),
+        // Forty thousand addresses are played by a few, so only the limit on them all is kept.
+        allowance: Allowance {
+            work_us_per_s: Allowance::default().all_work_us_per_s,
+            ..Allowance::default()
+        },
         ..Config::new(folder, listen(&endpoint.peers)?, listen(&endpoint.api)?)
     };
     let runtime = tokio::runtime::Runtime::new()?;

@@ -1,7 +1,8 @@
 //! Ledger requests from users who can reach nothing but relays.
 //!
 //! They are free, since a user needs the ledger before it can have a channel. So they are rationed,
-//! for each connection and for the whole relay, and only what a user needs is passed on.
+//! for each connection and for the whole relay, and only what a user needs is passed on. A validator's
+//! demand for a toll goes back to the user, who does the work.
 
 use std::time::Instant;
 
@@ -40,12 +41,12 @@ pub(super) async fn forward(session: &Session, body: RecvStream) -> Result<Vec<u
 async fn ask(relay: &Shared, request: &[u8], charge: impl Fn(f64)) -> Reply {
     let request = rpc::decode_request(request).map_err(|it| RpcError::Malformed(it.to_string()))?;
     let digest = match &request {
-        Request::Submit(
-            Transaction::Claims(_) | Transaction::Reports(_) | Transaction::Beacon(_),
-        ) => {
-            return Err(RpcError::Forbidden);
-        }
-        Request::Submit(transaction) => {
+        Request::Submit(transaction) | Request::Stamped(transaction, _) => {
+            if let Transaction::Claims(_) | Transaction::Reports(_) | Transaction::Beacon(_) =
+                transaction
+            {
+                return Err(RpcError::Forbidden);
+            }
             // Validators distrust a line that sends them forgeries, and all of a relay's users
             // come from its line.
             if let Transaction::Spend(spend) = transaction {

@@ -2,9 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::devnet::{Devnet, Node, tollgate, wait};
@@ -61,6 +63,24 @@ fn a_newcomer_joins_browses_gives_loses_the_device_and_restores_from_the_phrase(
         let total: u64 = balance.as_object()?.values().filter_map(Value::as_u64).sum();
         (5 * GB / 2 - COSTS..5 * GB / 2).contains(&total).then_some(())
     });
+}
+
+#[test]
+fn a_newcomer_who_reaches_only_relays_gets_in_when_a_flood_has_left_nothing_free() {
+    let (mut net, origin) = (Devnet::start(&["--probers", "0", "--relays", "2"]), Origin::start());
+    let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
+    for validator in net.all("validator") {
+        let path = Path::new(validator.command.last().unwrap());
+        let mut config: tollgate_validator::Config = tollgate_node::config::load(path).unwrap();
+        config.allowance.work_us_per_s = NonZeroU32::MIN;
+        config.allowance.all_work_us_per_s = NonZeroU32::MIN;
+        tollgate_node::config::save(path, &config).unwrap();
+        net.stop(&validator, Signal::TERM);
+        net.restart(&validator);
+        validator.read("/v1/supply");
+    }
+    let user = User::start(&net, &home(&net, "phone"), &["--invite", link]);
+    wait("a download", || origin.try_download(&user.node, Proxy::Socks, 1_000_000).ok());
 }
 
 #[test]

@@ -16,7 +16,7 @@ use tollgate_protocol::{
     SecretKey, Signed, Spend, Transaction,
 };
 use tollgate_uplink::{Answer, CallError, Uplink};
-use tollgate_validator::{Config, Handle, Hooks, Validator};
+use tollgate_validator::{Allowance, Config, Handle, Hooks, Validator};
 
 /// Far longer than anything takes, even on a loaded machine.
 const GIVE_UP: Duration = Duration::from_secs(120);
@@ -95,6 +95,11 @@ impl Rig {
         (0..4).for_each(|validator| rig.start(validator));
         rig.bond_relay().await;
         rig
+    }
+
+    /// Sets what validators give for nothing, from their next start.
+    pub fn allow(&mut self, allowance: Allowance) {
+        self.configs.iter_mut().for_each(|config| config.allowance = allowance);
     }
 
     pub fn start(&mut self, validator: usize) {

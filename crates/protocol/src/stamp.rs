@@ -1,0 +1,78 @@
+//! Work in place of money, for transactions that cost their sender nothing.
+//!
+//! A read has no account to charge, and a refused or repeated transaction moves no money. While a
+//! validator has allowance to spare they are free. Beyond it, it asks for a [`Stamp`]: a hash search
+//! that takes about twenty times as long as the transaction takes one validator. The sender makes it
+//! and relays pass it on, so a flooder who shares a relay with others pays for its own flood.
+
+use crate::{Action, Digest, Query, Timestamp, Transaction};
+
+message! {
+    /// Shows that its maker worked for one transaction. A validator takes each stamp once.
+    #[derive(Copy, PartialOrd, Ord)]
+    pub struct Stamp {
+        /// The ledger's time when it was begun.
+        pub time: Timestamp,
+        /// What the search found.
+        pub nonce: u64,
+    }
+}
+
+impl Stamp {
+    /// How long a stamp is good for: a slow telephone's time for the largest withdrawal.
+    pub const LIFE_MS: u64 = 120_000;
+    /// For each microsecond of a validator's. One takes about 80 ns.
+    const HASHES_PER_US: u64 = 256;
+
+    /// Searches for a stamp. It blocks, for about a millisecond if the transaction is a small read.
+    pub fn make(transaction: &Transaction, time: Timestamp) -> Self {
+        let (solves, mut nonce) = (puzzle(transaction, time), rand::random());
+        while !solves(nonce) {
+            nonce = nonce.wrapping_add(1);
+        }
+        Self { time, nonce }
+    }
+
+    /// Whether it was made for this transaction.
+    pub fn pays_for(&self, transaction: &Transaction) -> bool {
+        puzzle(transaction, self.time)(self.nonce)
+    }
+}
+
+impl Transaction {
+    /// Roughly the microseconds that it costs the validator that takes it in, from its request to its
+    /// proof, and then its notes' signatures if it buys any.
+    pub fn work_us(&self) -> u64 {
+        const REQUEST: usize = 60;
+        const LOOKUP: usize = 2;
+        const SIGNATURE: usize = 7;
+        const NOTE: usize = 220;
+        const PAIRING: usize = 1200;
+        let own = match self {
+            Self::Claims(claims) => {
+                let claims = claims.unverified();
+                SIGNATURE * claims.receipts.len() + LOOKUP * claims.close.len()
+            }
+            Self::Spend(spend) => NOTE * spend.notes.len(),
+            Self::Order(order) => match &order.unverified().action {
+                Action::Withdraw(notes) => SIGNATURE + NOTE * notes.len(),
+                _ => SIGNATURE,
+            },
+            Self::Reports(reports) => 3 * SIGNATURE * reports.unverified().reports.len(),
+            Self::Beacon(_) => PAIRING,
+            Self::Query { query: Query::Accounts(ids), .. } => LOOKUP * ids.len(),
+            Self::Query { query: Query::Channels(ids), .. } => LOOKUP * ids.len(),
+            Self::Query { query: Query::Notes(ids), .. } => LOOKUP * ids.len(),
+        };
+        (REQUEST + own) as u64
+    }
+}
+
+fn puzzle(transaction: &Transaction, time: Timestamp) -> impl Fn(u64) -> bool + use<> {
+    let Digest(key) = Digest::of("tollgate/stamp/1", &(transaction.digest(), time));
+    let highest = u64::MAX / (transaction.work_us() * Stamp::HASHES_PER_US);
+    move |nonce| {
+        let hash = blake3::keyed_hash(&key, &nonce.to_le_bytes());
+        u64::from_be_bytes(std::array::from_fn(|place| hash.as_bytes()[place])) <= highest
+    }
+}
