@@ -17,6 +17,7 @@
 mod application;
 mod block;
 mod bookmark;
+mod clock;
 mod committee;
 mod config;
 mod consensus;

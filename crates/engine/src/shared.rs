@@ -6,8 +6,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tollgate_protocol::{Network, SecretKey, ValidatorId};
+use tollgate_protocol::{Network, SecretKey, Timestamp, ValidatorId};
 
+use crate::clock::Clock;
 use crate::net::Switchboard;
 use crate::signing::Signer;
 use crate::{Application, Block, Bookmark, Config, Host, StartError, Status, Stop, Timing, Watch};
@@ -31,6 +32,7 @@ pub(crate) struct Shared {
     pub progress: Watch<Progress>,
     /// This validator's finished dealing and its round, to go in its next block.
     pub dealing: Mutex<Option<(u64, Bytes)>>,
+    pub clock: Mutex<Clock>,
     pub work: Notify,
     pub prunable: Watch<u64>,
     pub stopping: Watch<bool>,
@@ -95,6 +97,7 @@ impl Shared {
             offer: Watch::default(),
             progress: Watch::default(),
             dealing: Mutex::default(),
+            clock: Mutex::default(),
             work: Notify::new(),
             prunable: Watch::default(),
             stopping: Watch::default(),
@@ -106,6 +109,11 @@ impl Shared {
         Ok(shared)
     }
 
+    /// The time, for making and judging blocks.
+    pub fn now(&self) -> Timestamp {
+        self.clock.lock().now(&*self.host)
+    }
+
     pub fn move_to(&self, position: Bookmark) {
         self.switchboard.follow(position.era(), position.involved());
         self.position.set(position);
@@ -114,11 +122,12 @@ impl Shared {
     pub fn status(&self) -> Status {
         let (at, progress) = (self.position.get(), self.progress.get());
         let finalized = progress.finalized.max(progress.heard).max(at.height());
+        // One liar can have a snapshot looked for, but must not take this validator out of service.
+        let stranded = progress.needs_snapshot && finalized > at.height();
         Status {
             caught_up: progress.greeted.is_some_and(|height| height <= at.height())
                 && finalized - at.height() <= CAUGHT_UP_WITHIN
-                // One liar can have a snapshot looked for, but must not take this validator out of service.
- && !(progress.needs_snapshot && finalized > at.height()),
+                && !stranded,
             voting: progress.voting,
             needs_snapshot: progress.needs_snapshot,
             acknowledged: at.height(),

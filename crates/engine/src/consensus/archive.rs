@@ -140,6 +140,10 @@ pub(super) async fn deliver(run: &Run, marshal: &Marshal) -> Failure {
             if next.inner().greetings.contains(&run.greeting) {
                 shared.progress.update(|progress| *progress.greeted.get_or_insert(height));
             }
+            // Replayed blocks are no news, and would put whoever booted first ahead of the rest.
+            if shared.progress.read(|progress| progress.greeted.is_some()) {
+                shared.clock.lock().observe(&*shared.host, block.time);
+            }
             let after = if next.inner().dealing.is_empty() {
                 at.after(next.inner(), next.digest())
             } else {

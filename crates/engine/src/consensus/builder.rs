@@ -22,12 +22,11 @@ use tollgate_protocol::Timestamp;
 use super::leash::Leash;
 use super::{Run, Runtime, Scheme};
 use crate::block::Framed;
+use crate::clock::TOLERANCE_MS;
 use crate::committee::validator_id;
 use crate::net::MAX_PEERS;
 use crate::{Block, MAX_PAYLOAD_BYTES};
 
-/// How far ahead of a voter's clock a block may be, so that small errors cost no time.
-const CLOCK_TOLERANCE_MS: u64 = 500;
 /// How many final blocks may await execution.
 const MAX_BACKLOG: u64 = 32;
 
@@ -69,7 +68,7 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
             tracing::error!(bytes = payload.len(), "the application's payload is too big");
             return None;
         }
-        let time = shared.host.now().max(parent_time);
+        let time = shared.now().max(parent_time);
         let framed = Framed {
             block: Block { height: parent_height + 1, time, proposer: shared.me, payload },
             parent: parent.digest(),
@@ -96,9 +95,9 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
         // The parent's time is always acceptable, so the log goes on while clocks are behind it.
         while block.time > parent.time
             && let Some(early_ms @ 1..) =
-                block.time.0.checked_sub(shared.host.now().plus_ms(CLOCK_TOLERANCE_MS).0)
+                block.time.0.checked_sub(shared.now().plus_ms(TOLERANCE_MS).0)
         {
-            shared.host.sleep(Duration::from_millis(early_ms.min(CLOCK_TOLERANCE_MS))).await;
+            shared.host.sleep(Duration::from_millis(early_ms.min(TOLERANCE_MS))).await;
         }
         self.backlog_cleared().await;
         shared.application.verify(block).await
@@ -114,7 +113,7 @@ impl Builder {
 
     async fn await_work(&self, ancestors: &[Block], parent_time: Timestamp) -> Bytes {
         let (shared, host) = (&self.run.shared, &self.run.shared.host);
-        let parent_age = Duration::from_millis(host.now().0.saturating_sub(parent_time.0));
+        let parent_age = Duration::from_millis(shared.now().0.saturating_sub(parent_time.0));
         let idle_at = host.uptime() + shared.timing.idle_block.saturating_sub(parent_age);
         if parent_age < shared.timing.busy_block {
             host.sleep(shared.timing.busy_block - parent_age).await;

@@ -103,6 +103,32 @@ fn the_log_goes_on_when_every_machine_loses_power_and_boots_in_1970() {
 }
 
 #[test]
+fn the_logs_time_keeps_its_pace_while_every_clock_says_1970_and_is_right_once_they_are_set() {
+    with_founders(4, async |simulation, stage| {
+        let lag_ms = || {
+            let time = stage.world.record.lock().links.last_key_value().expect("a block").1.time;
+            simulation.host().now().0.checked_sub(time.0).expect("the log is not ahead")
+        };
+        for machine in stage.machines(0..4) {
+            machine.cut_power();
+            machine.set_clock_error_ms(i64::MIN);
+            machine.boot();
+            simulation.wait(seconds(1)).await;
+        }
+        stage.machines(0..4).iter().for_each(Machine::cut_power);
+        stage.machines(0..4).iter().for_each(Machine::boot);
+        stage.all_well(seconds(8)).await;
+        simulation.wait(seconds(2)).await;
+        let lost_ms = lag_ms();
+        simulation.wait(seconds(60)).await;
+        assert!(lag_ms().abs_diff(lost_ms) < 500, "{lost_ms} ms behind, then {}", lag_ms());
+        stage.machines(0..4).iter().for_each(|machine| machine.set_clock_error_ms(0));
+        simulation.wait(seconds(2)).await;
+        assert!(lag_ms() < 500);
+    });
+}
+
+#[test]
 fn three_of_four_go_on_after_a_power_cut_that_the_fourth_never_wakes_from() {
     with_founders(4, async |_, stage| {
         stage.machines(0..4).iter().for_each(Machine::cut_power);
