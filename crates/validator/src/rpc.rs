@@ -9,9 +9,13 @@ use tollgate_protocol::{
     Blinded, DrawProof, Epoch, Generation, Line, Measurement, NetworkFile, Transaction,
 };
 
+use crate::budget::Budget;
 use crate::limit::Limit;
 use crate::settled::Listed;
 use crate::{Settled, Validator};
+
+/// A few seconds' work.
+const WAITING_NOTES: usize = 16 * Transaction::MAX_ITEMS;
 
 /// How much one line may ask for without paying. Of rows and lookups, all lines together get three times as much.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -30,6 +34,8 @@ pub struct Allowance {
 pub struct Limits {
     rows: Limit<Line>,
     lookups: Limit<Line>,
+    /// Notes that wait for the mint, which will sign a paid one as often as it is asked.
+    notes: Budget,
 }
 
 impl Default for Allowance {
@@ -50,7 +56,11 @@ impl Default for Allowance {
 impl Limits {
     pub fn new(allowance: Allowance) -> Self {
         let limit = |each: NonZeroU32| Limit::new(each.get(), each.get().saturating_mul(3));
-        Self { rows: limit(allowance.rows_per_s), lookups: limit(allowance.lookups_per_s) }
+        Self {
+            rows: limit(allowance.rows_per_s),
+            lookups: limit(allowance.lookups_per_s),
+            notes: Budget::new(WAITING_NOTES),
+        }
     }
 }
 
@@ -155,6 +165,7 @@ impl Validator {
             return Err(RpcError::Malformed("too many notes at once".into()));
         }
         self.charge_rows(from, notes.len())?;
+        let _waiting = self.limits.notes.take(from, notes.len()).ok_or(RpcError::Busy)?;
         let mut paid = self.mint.paid(notes).await;
         // A wallet that is wrongly told "never paid for" could give its money up for lost.
         if paid.contains(&None) {

@@ -32,8 +32,9 @@ use crate::{Validator, json};
 
 /// Twice Driftway's relays, or as many as the system allows.
 const MAX_CONNECTIONS: u64 = 80_000;
-/// Left for the log and for other validators.
-const RESERVED_FILES: u64 = 512;
+/// Left for the disk and for other validators' port, where strangers can hold 512 handshakes open.
+/// A file that cannot be opened stops the validator.
+const RESERVED_FILES: u64 = 2048;
 const IN_FLIGHT_BYTES: usize = 768 << 20;
 /// What a request costs while it waits, besides its body.
 const REQUEST_BYTES: usize = 4096;

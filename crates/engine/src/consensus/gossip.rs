@@ -27,6 +27,7 @@ use crate::net::Lane;
 use crate::shared::Progress;
 use crate::{Bookmark, MAX_VALIDATORS};
 
+const MAX_REPORT_BYTES: usize = 2 * KEPT_VOTES * Lane::Votes.max_bytes();
 const TICK: Duration = Duration::from_millis(250);
 const FRESH_FOR: Duration = Duration::from_secs(2);
 /// A voter leaves fetching to simplex until the log has stood still for this long.
@@ -83,6 +84,10 @@ pub(super) async fn gossip(run: &Run, marshal: &Marshal) -> Infallible {
     let listen = async {
         loop {
             let parcel = shared.switchboard.queue(Lane::Reports).pop().await;
+            // Only a floor is larger. Decoding megabytes unasked would hold up the final blocks.
+            if parcel.body.len() > MAX_REPORT_BYTES && !lacks_floor(run) {
+                continue;
+            }
             match parcel.decode() {
                 Some(Gossip::Report(mut report)) => {
                     if let Some((echoed, votes)) = &mut report.echo {
@@ -218,13 +223,16 @@ async fn give_floor(run: &Run, marshal: &Marshal, to: ValidatorId, at_most: u64)
     }
 }
 
+fn lacks_floor(run: &Run) -> bool {
+    run.shared.progress.read(|progress| progress.stored)
+        < run.shared.position.read(Bookmark::height)
+}
+
 /// A floor must be checked here: the marshal panics at a bad one, and skips blocks for a high one.
 fn take_floor(run: &Run, marshal: &Marshal, finalization: Vec<u8>, block: Vec<u8>) -> Option<()> {
     let shared = &run.shared;
     let (position, progress) = (shared.position.read(Bookmark::height), shared.progress.get());
-    if progress.stored >= position {
-        return None;
-    }
+    lacks_floor(run).then_some(())?;
     let finalization = Finalization::decode_cfg(finalization, &MAX_VALIDATORS).ok()?;
     let framed = Framed::decode(block).ok()?;
     let height = framed.block.height;

@@ -37,6 +37,8 @@ const REMEMBERED_STATEMENTS: usize = 16_384;
 const EARLY_PARTS_PER_PEER: usize = 1024;
 /// Notes are signed on at most this many threads, so that a crowd cannot starve the checkpoints.
 const MINT_THREADS: usize = 8;
+/// Any peer can ask for paid notes to be signed again and again, and must not get them all.
+const MINT_THREADS_PER_PEER: usize = 3;
 
 /// Who wants a signature.
 pub(crate) enum Demand {
@@ -64,6 +66,8 @@ struct State {
     /// Parts from validators who reached a statement before this one did.
     early: BTreeMap<ValidatorId, Recent<Digest, Reply>>,
     answering: BTreeSet<(ValidatorId, Digest)>,
+    /// For each peer whose notes wait to be signed.
+    mint_turns: BTreeMap<ValidatorId, Arc<Semaphore>>,
 }
 
 /// Each validator's latest word on one subject.
@@ -94,6 +98,7 @@ impl Signer {
             agreed: Recent::new(REMEMBERED_STATEMENTS),
             early: BTreeMap::new(),
             answering: BTreeSet::new(),
+            mint_turns: BTreeMap::new(),
         });
         let (ring, mint_threads) = (Watch::default(), Semaphore::new(MINT_THREADS));
         Self { me, host, switchboard, application, ring, state, mint_threads }
@@ -206,13 +211,19 @@ impl Signer {
 
     /// The parcel is held to the end, so that its sender's budget bounds the work in hand.
     async fn answer(self: Arc<Self>, ask: Parcel, id: Digest, subject: Subject, evidence: Vec<u8>) {
-        if let Some(reply) = self.opinion(id, subject, &evidence).await {
+        if let Some(reply) = self.opinion(ask.peer, id, subject, &evidence).await {
             self.reply(&[ask.peer], id, reply);
         }
         self.state.lock().answering.remove(&(ask.peer, id));
     }
 
-    async fn opinion(&self, id: Digest, subject: Subject, evidence: &[u8]) -> Option<Reply> {
+    async fn opinion(
+        &self,
+        asker: ValidatorId,
+        id: Digest,
+        subject: Subject,
+        evidence: &[u8],
+    ) -> Option<Reply> {
         let agreed = self.state.lock().agreed.get(&id).copied();
         match agreed {
             Some(Some(signature)) => return Some(Reply::Whole(signature)),
@@ -223,8 +234,15 @@ impl Signer {
             }
         }
         let minting = matches!(subject, Subject::Notes(_));
-        let ring = self.ring.get()?;
+        let (ring, turns) = (self.ring.get()?, self.mint_turns(asker));
+        let _turn = if minting { turns.acquire().await.ok() } else { None };
         self.compute(minting, move || Job::new(&subject).ok()?.part(&ring)).await
+    }
+
+    fn mint_turns(&self, peer: ValidatorId) -> Arc<Semaphore> {
+        let all = &mut self.state.lock().mint_turns;
+        all.retain(|_, turns| Arc::strong_count(turns) > 1);
+        all.entry(peer).or_insert_with(|| Semaphore::new(MINT_THREADS_PER_PEER).into()).clone()
     }
 
     async fn part(&self, job: &Arc<Job>, ring: &Arc<Ring>) -> Option<Reply> {
