@@ -5,18 +5,25 @@
 //! while a staked sender's claims from before it are not executed. While senders with nothing else
 //! waiting still queue for long, the whole validator is congested, and the cutoff moves along.
 //!
+//! A backlog can also stand where no validator sees it: in sockets, on links, at the relays. It shows
+//! as a *crowd*, many relays whose first claims since the end are only now being executed, and that
+//! moves the cutoff too. Each relay counts once, so a few cannot keep it up.
+//!
 //! Validators tell each other when they are behind. A word that only liars could be giving is
 //! honoured for just so long: by then relays have turned to other validators.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tollgate_protocol::{Epoch, ValidatorId};
+use tollgate_protocol::{Epoch, RelayId, ValidatorId};
 
 /// A queue this slow for a sender's first transaction is congested.
 const CONGESTED: Duration = Duration::from_millis(250);
 /// For a proof to be certified and reach a relay, and its next claims to come back.
 const FOLLOW_UP: Duration = Duration::from_millis(800);
+/// A crowd is this share of the roster, and at least so many, within [`FOLLOW_UP`] of each other.
+const CROWD_SHARE: usize = 50;
+const SMALLEST_CROWD: usize = 32;
 /// How long a peer's word stands unless it is repeated.
 const WORD_LASTS: Duration = Duration::from_millis(1000);
 /// Longer than a relay waits for one validator.
@@ -42,6 +49,10 @@ struct Closing {
     cutoff: Duration,
     /// Congestion's stragglers get as long again as it lasted.
     aftermath: Duration,
+    /// The relays that have had claims executed since the end.
+    served: BTreeSet<RelayId>,
+    /// Since when newcomers among those are being counted, and how many there were.
+    newcomers: (Duration, usize),
     /// When an honest validator was last surely behind.
     agreed: Duration,
     /// When each peer last said that it was.
@@ -66,9 +77,27 @@ impl Backlog {
         }
     }
 
-    /// A block held a full transaction of claims. Its sender may have more, which it could not send
-    /// in time if this one was held up by congestion.
-    pub fn saw_full(&mut self, now: Duration) {
+    /// A block held claims of these bonded relays, out of so many, each a full transaction or not.
+    pub fn saw_claims(&mut self, claimants: &[(RelayId, bool)], relays: usize, now: Duration) {
+        let Some(closing) = &mut self.closing else { return };
+        let new = claimants.iter().filter(|(relay, _)| closing.served.insert(*relay)).count();
+        let (since, count) = &mut closing.newcomers;
+        if now > *since + FOLLOW_UP {
+            (*since, *count) = (now, 0);
+        }
+        *count += new;
+        if *count >= SMALLEST_CROWD.max(relays / CROWD_SHARE) {
+            closing.newcomers = (now, 0);
+            closing.aftermath = now + (now - closing.began);
+        }
+        if new > 0 || claimants.iter().any(|(_, is_full)| *is_full) {
+            self.expect_more(now);
+        }
+    }
+
+    /// More claims may follow those just executed, which could not be sent in time if these were
+    /// held up by congestion.
+    fn expect_more(&mut self, now: Duration) {
         if let Some(closing) = self.closing.as_mut().filter(|closing| now < closing.aftermath) {
             closing.cutoff = closing.cutoff.max(now + FOLLOW_UP);
         }
@@ -88,6 +117,8 @@ impl Backlog {
                 began: now,
                 cutoff,
                 aftermath: now,
+                served: BTreeSet::new(),
+                newcomers: (now, 0),
                 agreed: cutoff,
                 peers: BTreeMap::new(),
             });
@@ -127,6 +158,8 @@ impl Backlog {
 
 #[cfg(test)]
 mod tests {
+    use tollgate_protocol::Digest;
+
     use super::*;
 
     const EPOCH: Epoch = Epoch(3);
@@ -166,15 +199,49 @@ mod tests {
     #[test]
     fn a_big_relay_is_waited_for_after_congestion_and_cannot_hold_an_epoch_open_by_itself() {
         let mut backlog = closing();
-        backlog.saw_full(ms(1500));
+        backlog.expect_more(ms(1500));
         assert_eq!(backlog.drained(1, ms(1500)), Some(EPOCH));
         backlog.served_first(Ticket { arrived: ms(0), serial: 0 }, ms(3000));
-        backlog.saw_full(ms(5900));
-        backlog.saw_full(ms(6100));
+        backlog.expect_more(ms(5900));
+        backlog.expect_more(ms(6100));
         assert_eq!(
             (backlog.drained(1, ms(6600)), backlog.drained(1, ms(6700))),
             (None, Some(EPOCH))
         );
+    }
+
+    /// When an epoch of 10,000 relays drains, if these are executed every 100 ms and no queue is slow.
+    fn drained_ms(claimants: impl Fn(u32) -> std::ops::Range<u32>) -> u32 {
+        let (mut backlog, relay) = (closing(), |it| RelayId(Digest::of("relay", &it).0));
+        let drained = (0..250).find(|&tick| {
+            let now = ms(100) * tick;
+            let claimants: Vec<_> = claimants(tick).map(|it| (relay(it), false)).collect();
+            backlog.saw_claims(&claimants, 10_000, now);
+            backlog.drained(1, now).is_some()
+        });
+        100 * drained.unwrap_or(250)
+    }
+
+    #[test]
+    fn a_crowd_that_queues_outside_the_validators_is_waited_for_to_its_last_straggler() {
+        let crowd_then_stragglers = |tick| match tick {
+            0..60 => 150 * tick..150 * (tick + 1),
+            60..=80 if tick % 5 == 0 => 9_000 + tick..9_001 + tick,
+            _ => 0..0,
+        };
+        assert_eq!(drained_ms(crowd_then_stragglers), 8_800);
+    }
+
+    #[test]
+    fn a_tenth_of_the_relays_cannot_keep_a_crowd_up_by_repeating_or_by_trickling() {
+        assert!(drained_ms(|_| 0..1_000) <= 1_000);
+        assert!(drained_ms(|tick| 10 * tick..10 * (tick + 1)) <= 1_000);
+        // Just enough at a time, and then stragglers for as long as those are waited for.
+        let thrifty = |tick| match tick {
+            0..=28 if tick % 7 == 0 => 199 * tick / 7..199 * (tick / 7 + 1) + 1,
+            _ => 1_000 + tick..1_001 + tick,
+        };
+        assert!(drained_ms(thrifty) <= 7_000);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tollgate_engine::{Block, Log, Stop};
 use tollgate_ledger::{Candidate, Event, Executed, Ledger, Lookup, Recalled};
-use tollgate_protocol::{Body, Checkpoint, Digest, Epoch, Timestamp, Transaction};
+use tollgate_protocol::{Body, Checkpoint, Digest, Epoch, RelayId, Role, Timestamp, Transaction};
 
 use crate::Validator;
 use crate::batch::Payload;
@@ -78,8 +78,8 @@ impl Executor {
         let backlog = payload.drained.is_none() || payload.drained != context::closing(&before);
         let (mut ledger, began) = (context.ledger.clone().write_owned().await, context.now());
         let Block { height, time, proposer, .. } = block;
-        let is_full = |it: &Body| matches!(it, Body::Claims { receipts, .. } if receipts.len() == Transaction::MAX_ITEMS);
-        let had_full = batches.iter().flat_map(|it| it.iter()).flat_map(|it| &it.body).any(is_full);
+        let claimants = bonded_claimants(&ledger, &batches);
+        let relays = ledger.draw().map_or(0, |draw| draw.roster().relays.len());
         let filed = self.validator.register.filed();
         let execute = move || {
             let transactions: Vec<_> = batches.iter().flat_map(|it| it.iter()).cloned().collect();
@@ -94,9 +94,7 @@ impl Executor {
         let Executed { outcomes, tree, checkpoint, events } = executed;
         context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
 
-        if had_full {
-            intake.backlog(|backlog| backlog.saw_full(context.now()));
-        }
+        intake.backlog(|backlog| backlog.saw_claims(&claimants, relays, context.now()));
         let replies = intake.claim(outcomes.iter().map(|outcome| outcome.transaction));
         certifier.certify(&before, checkpoint, (outcomes, tree), replies);
         let expired = spread.executed(height, &payload.batches);
@@ -181,6 +179,19 @@ async fn recall(validator: &Validator, batches: &[Transactions]) -> Recalled {
     let lookups: Vec<_> = batches.iter().flat_map(|it| Lookup::all(params, epoch, it)).collect();
     let found = validator.register.look_up(&lookups).await;
     lookups.iter().map(|lookup| lookup.fingerprint).zip(found).collect()
+}
+
+/// In a grace, each bonded relay with claims in these batches, and whether they filled a transaction.
+fn bonded_claimants(ledger: &Ledger, batches: &[Transactions]) -> Vec<(RelayId, bool)> {
+    if !ledger.in_grace() {
+        return Vec::new();
+    }
+    let claimant = |body: &Body| match body {
+        Body::Claims { sender, receipts, .. } => (ledger.stake(sender.key(), Role::Relay))
+            .map(|_| (*sender, receipts.len() == Transaction::MAX_ITEMS)),
+        _ => None,
+    };
+    batches.iter().flat_map(|it| it.iter()).flat_map(|it| &it.body).filter_map(claimant).collect()
 }
 
 /// Ends with a peer's snapshot, if the log alone cannot take this validator further.
