@@ -4,7 +4,7 @@
 //! It trusts none of them. Every answer is checked against the network's key and against the
 //! question, and a route that lies, fails or dawdles only costs the time to try the next.
 //!
-//! One call tries each route at most once. Every request is safe to repeat, so callers that must
+//! One call ends when each route has had its say. Every request is safe to repeat, so callers that must
 //! get through simply call again, pausing with [`Backoff`].
 
 mod backoff;

@@ -20,6 +20,8 @@ enum Validator {
     Honest,
     Refusing,
     Down,
+    /// Down until then, and then honest.
+    Back(Instant),
     Silent,
     /// Holds the same keys, but signs for another network.
     Foreign,
@@ -32,6 +34,7 @@ impl Route for Validator {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         let authority = match self {
             Self::Down => return Err(RpcError::Unreachable),
+            Self::Back(at) if Instant::now() < *at => return Err(RpcError::Unreachable),
             Self::Silent => std::future::pending().await,
             Self::Foreign => Authority::new(Params::for_epoch_ms(1_000), Vec::<Allocation>::new()),
             _ => Authority::default(),
@@ -96,6 +99,14 @@ async fn one_honest_route_is_enough_and_is_asked_first_next_time() {
         read(&uplink).await.unwrap();
         assert_eq!(start.elapsed(), first);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_route_does_not_hide_that_another_has_come_back() {
+    use Validator::*;
+    let back = Instant::now() + Duration::from_secs(7);
+    assert_eq!(read(&uplink(&[Silent, Down, Back(back)])).await, Ok(Fact::Notes(Vec::new())));
+    assert!(back.elapsed() <= Duration::from_secs(1));
 }
 
 #[tokio::test(start_paused = true)]

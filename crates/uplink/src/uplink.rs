@@ -44,6 +44,9 @@ impl Uplink {
     /// A validator's longest wait, and time for a large answer.
     const GIVE_UP: Duration = Duration::from_millis(rpc::WAIT_MS + 20_000);
 
+    /// For routes that were not ready, while another keeps silent.
+    const ASK_AGAIN: Duration = Duration::from_secs(1);
+
     /// An uplink over these routes. It starts with one at random, to spread the load.
     pub fn new(network: Network, routes: Vec<Arc<dyn Route>>) -> Self {
         let favourite = AtomicUsize::new(rand::random::<u16>().into());
@@ -105,15 +108,17 @@ impl Uplink {
         let (request, routes) = (Bytes::from(rpc::encode(request)), self.routes());
         let first = self.shared.favourite.load(Relaxed);
         let mut untried = (first..first + routes.len()).map(|place| place % routes.len());
-        let mut asked = FuturesUnordered::new();
-        let mut failure = CallError::Unanswered(RpcError::Unreachable);
+        let ask = |place: usize| {
+            let reply = exchange(&*routes[place], request.clone());
+            async move { (place, reply.await) }
+        };
+        let (mut asked, mut asked_again) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let (mut failure, mut unready) = (CallError::Unanswered(RpcError::Unreachable), Vec::new());
         loop {
-            if let Some(place) = untried.next() {
-                let reply = exchange(&*routes[place], request.clone());
-                asked.push(async move { (place, reply.await) });
-            }
+            asked.extend(untried.next().map(ask));
             let (place, reply) = tokio::select! {
                 biased;
+                Some(next) = asked_again.next() => next,
                 next = asked.next() => match next {
                     Some(next) => next,
                     None => return Err(failure),
@@ -122,7 +127,18 @@ impl Uplink {
                     patience = patience.saturating_mul(growth);
                     continue;
                 }
+                // One silent route must not decide how late the others' recovery is noticed.
+                () = tokio::time::sleep(Self::ASK_AGAIN), if untried.len() == 0 && !unready.is_empty() => {
+                    asked_again.extend(unready.drain(..).map(ask));
+                    continue;
+                }
             };
+            if let Err(CallError::Unanswered(
+                RpcError::Unreachable | RpcError::CatchingUp | RpcError::NotYet,
+            )) = reply
+            {
+                unready.push(place);
+            }
             match reply.and_then(|response| accept(response).ok_or(CallError::Forged)) {
                 Ok(answer) => {
                     self.shared.favourite.store(place, Relaxed);
