@@ -15,7 +15,7 @@ use tollgate_client::{
 };
 use tollgate_node::files;
 use tollgate_protocol::{
-    AccountId, AccountState, Action, Amount, Endpoint, Fact, Rate, Role, SecretKey,
+    AccountId, AccountState, Action, Amount, Endpoint, Fact, Rate, Refusal, Role, SecretKey,
 };
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
@@ -279,8 +279,16 @@ impl Owner {
 
     /// Signs once and sends that as often as it takes, so that it cannot take effect twice.
     async fn order(&self, key: &SecretKey, action: Action) -> anyhow::Result<AccountState> {
-        let order = persist("Preparing", || self.uplink().sign_order(key, action.clone())).await?;
-        match persist("Waiting for the ledger", || self.uplink().submit(order.clone())).await {
+        let answer = loop {
+            let order =
+                persist("Preparing", || self.uplink().sign_order(key, action.clone())).await?;
+            match persist("Waiting for the ledger", || self.uplink().submit(order.clone())).await {
+                // A running client has used that nonce, so this order never ran, and now never can.
+                Err(CallError::Refused(Refusal::WrongNonce { expected: 1.. })) => {}
+                answer => break answer,
+            }
+        };
+        match answer {
             Ok(answer) => match answer.fact {
                 Fact::Accounts(mut accounts) => accounts.pop().ok_or(CallError::Forged.into()),
                 _ => bail!(CallError::Forged),
