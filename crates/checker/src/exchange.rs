@@ -26,10 +26,10 @@ pub(crate) fn sent(request: &Request) -> Vec<Entry> {
             Action::Transfer { to, .. } => vec![Entry::Credited(to)],
             _ => Vec::new(),
         },
-        Request::Submit(Transaction::Spend(Spend { purpose: Purpose::Deposit(to), .. })) => {
+        Some(Transaction::Spend(Spend { purpose: Purpose::Deposit(to), .. })) => {
             vec![Entry::Credited(*to)]
         }
-        Request::Submit(read @ Transaction::Query { query: Query::Channels(_), .. }) => {
+        Some(read @ Transaction::Query { query: Query::Channels(_), .. }) => {
             vec![Entry::Asked(Question::of(read))]
         }
         _ => Vec::new(),

@@ -2,7 +2,7 @@
 //!
 //! A read has no account to charge, and a refused or repeated transaction moves no money. While a
 //! validator has allowance to spare they are free. Beyond it, it asks for a [`Stamp`]: a hash search
-//! that takes about twenty times as long as the transaction takes one validator. The sender makes it
+//! that takes about thirty times as long as the transaction takes one validator. The sender makes it
 //! and relays pass it on, so a flooder who shares a relay with others pays for its own flood.
 
 use crate::{Action, Digest, Query, Timestamp, Transaction};
@@ -21,10 +21,10 @@ message! {
 impl Stamp {
     /// How long a stamp is good for: a slow telephone's time for the largest withdrawal.
     pub const LIFE_MS: u64 = 120_000;
-    /// For each microsecond of a validator's. One takes about 80 ns.
-    const HASHES_PER_US: u64 = 256;
+    /// For each microsecond of a validator's. One takes about 30 ns.
+    const HASHES_PER_US: u64 = 1024;
 
-    /// Searches for a stamp. It blocks, for about a millisecond if the transaction is a small read.
+    /// Searches for a stamp. It blocks, for about 2 ms if the transaction is a small read.
     pub fn make(transaction: &Transaction, time: Timestamp) -> Self {
         let (solves, mut nonce) = (puzzle(transaction, time), rand::random());
         while !solves(nonce) {
@@ -44,7 +44,8 @@ impl Transaction {
     /// proof, and then its notes' signatures if it buys any.
     pub fn work_us(&self) -> u64 {
         const REQUEST: usize = 60;
-        const LOOKUP: usize = 2;
+        const LOOKUP: usize = 4;
+        const LOOKUP_ON_DISK: usize = 30;
         const SIGNATURE: usize = 7;
         const NOTE: usize = 220;
         const PAIRING: usize = 1200;
@@ -58,11 +59,14 @@ impl Transaction {
                 Action::Withdraw(notes) => SIGNATURE + NOTE * notes.len(),
                 _ => SIGNATURE,
             },
-            Self::Reports(reports) => 3 * SIGNATURE * reports.unverified().reports.len(),
+            Self::Reports(reports) => {
+                let reports = reports.unverified();
+                LOOKUP * reports.reports.len() + 2 * SIGNATURE * reports.channels.len()
+            }
             Self::Beacon(_) => PAIRING,
             Self::Query { query: Query::Accounts(ids), .. } => LOOKUP * ids.len(),
             Self::Query { query: Query::Channels(ids), .. } => LOOKUP * ids.len(),
-            Self::Query { query: Query::Notes(ids), .. } => LOOKUP * ids.len(),
+            Self::Query { query: Query::Notes(ids), .. } => LOOKUP_ON_DISK * ids.len(),
         };
         (REQUEST + own) as u64
     }

@@ -2,8 +2,8 @@
 //!
 //! Each line has a trickle of free work, as much as a busy relay's users need, out of a bounded whole.
 //! Beyond its trickle it draws on a small common reserve, which a flood soon empties. So a flood from
-//! a few lines costs nobody else anything, one from thousands costs everyone a millisecond a request,
-//! and no line is ever shut out: whoever shares one with a flooder pays the same millisecond.
+//! a few lines costs nobody else anything, one from thousands costs everyone 2 ms a request,
+//! and no line is ever shut out: whoever shares one with a flooder pays the same 2 ms.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

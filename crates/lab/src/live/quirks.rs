@@ -112,7 +112,10 @@ unsafe extern "C" fn clock_gettime(clock: clockid_t, time: *mut timespec) -> c_i
     if failed == 0 && matches!(clock, libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE) {
         // SAFETY: the real function has just written there.
         let time = unsafe { &mut *time };
-        let nanos = time.tv_nsec + host_behind_ns() + ADOPTED.get().clock_ahead_ns.load(Relaxed) + SKEW_NS.get();
+        let nanos = time.tv_nsec
+            + host_behind_ns()
+            + ADOPTED.get().clock_ahead_ns.load(Relaxed)
+            + SKEW_NS.get();
         time.tv_sec = (time.tv_sec + nanos.div_euclid(NANOS)).max(0);
         time.tv_nsec = nanos.rem_euclid(NANOS);
     }
