@@ -29,7 +29,8 @@ async fn main() {
         .collect();
     let (ends, pays) = (Instant::now() + Duration::from_secs(seconds.into()), arguments.len() > 4);
     let mut flooders = tokio::task::JoinSet::new();
-    for route in routes.iter().cycle().take(AT_ONCE.max(routes.len())).cloned() {
+    for place in 0..AT_ONCE.max(routes.len()) {
+        let route = routes[place % routes.len()].clone();
         flooders.spawn(async move { flood(&route, items as usize, pays, ends).await });
     }
     let (sent, logged): (Vec<_>, Vec<_>) = flooders.join_all().await.into_iter().unzip();
