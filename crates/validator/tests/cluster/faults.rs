@@ -62,6 +62,13 @@ async fn a_wiped_validator_gets_back_every_epoch_though_the_log_is_pruned() {
     fs::remove_dir_all(rig.data(3)).unwrap();
     let pruned = async || (rig.metric(0, "snapshots_total").await >= 4).then_some(());
     eventually("the log to be pruned", pruned).await;
+    // Snapshots go by time and pruning by blocks, of which a starved machine makes few.
+    let is_far_on = |peer| {
+        let kept = fs::read_dir(rig.data(peer).join("snapshots")).unwrap().flatten();
+        let height = |file: fs::DirEntry| file.path().file_stem()?.to_str()?.parse::<u64>().ok();
+        kept.filter_map(height).min() > Some(100)
+    };
+    eventually("two eras to be behind", async || (0..3).all(is_far_on).then_some(())).await;
     let last = rig.save(&channel, 200).await;
     rig.start(3);
     assert_eq!(rig.saved(3, &channel).await, Some(200));
