@@ -26,9 +26,6 @@ use crate::measures::quantile;
 use crate::population::Member;
 use crate::usage::Usage;
 
-/// Closed channels are forgotten in the end, so what they saved is read this often, in epochs.
-const READ_SAVED_EVERY: usize = 12;
-
 const TIME_TO_START: Duration = Duration::from_secs(600);
 const TIME_TO_FINISH: Duration = Duration::from_secs(180);
 
@@ -194,7 +191,9 @@ fn watch(stage: &Arc<Stage>) -> anyhow::Result<()> {
             }
         }
         stock.take(stage, epoch);
-        if (epoch + 1) % READ_SAVED_EVERY == 0 {
+        // Closed channels are forgotten in the end, so what they saved is read well before.
+        let every = (stage.cast.network.params().closed_epochs / 3).max(1);
+        if (epoch as u64 + 1).is_multiple_of(every) {
             let stage = stage.clone();
             std::thread::spawn(move || read_saved(&stage));
         }
