@@ -33,6 +33,8 @@ use crate::scenario::Scenario;
 
 /// A round of work that ends this late has distorted the links.
 const TOLERATED_LAG: Duration = Duration::from_millis(25);
+/// A thread that works for this much of a second, though in short rounds, has let its wires fill.
+const TOLERATED_WORK: Duration = Duration::from_millis(950);
 /// One busy wire must not starve the others.
 const PACKETS_PER_TURN: usize = 64;
 const DATAGRAM_BYTES: usize = 32 << 10;
@@ -222,6 +224,7 @@ impl Carrier {
             epoll.add(tunnel, EpollEvent::new(EpollFlags::EPOLLIN, TUNNEL))?;
         }
         let (mut events, mut buffer) = ([EpollEvent::empty(); 256], vec![0; 1 << 17]);
+        let (mut second, mut worked) = (Instant::now(), Duration::ZERO);
         loop {
             let asleep = Instant::now();
             let next = self.in_flight.peek().map(|Reverse((due, ..))| due.duration_since(asleep));
@@ -230,7 +233,7 @@ impl Carrier {
                 Err(nix::Error::EINTR) => 0,
                 ready => ready?,
             };
-            let weather = internet.weather();
+            let (awake, weather) = (Instant::now(), internet.weather());
             for event in &events[..ready] {
                 let Some(mut wire) = mine.get(event.data() as usize).copied() else {
                     self.unpack(&mut buffer);
@@ -250,8 +253,14 @@ impl Carrier {
             }
             (0..self.outbox.len()).for_each(|host| self.flush(host));
             let lag = asleep.elapsed().saturating_sub(Duration::from_millis(nap_ms.into()));
-            if lag > TOLERATED_LAG {
-                internet.lag_us[self.place].fetch_add(lag.as_micros() as u64, Relaxed);
+            let mut behind = if lag > TOLERATED_LAG { lag } else { Duration::ZERO };
+            worked += awake.elapsed().saturating_sub(behind);
+            if second.elapsed() >= Duration::from_secs(1) {
+                behind += if worked > TOLERATED_WORK { worked } else { Duration::ZERO };
+                (second, worked) = (Instant::now(), Duration::ZERO);
+            }
+            if !behind.is_zero() {
+                internet.lag_us[self.place].fetch_add(behind.as_micros() as u64, Relaxed);
             }
         }
     }
