@@ -54,8 +54,28 @@ take change straight into their account, since their reports have named those ch
 The ledger forgets spent notes after two generations, so unspent ones die too. A running wallet renews
 its own. We first took that for enough, with generations of a week. Then the ledger's figures showed
 that Driftway needs generations of hours, which would have emptied every phone that was off overnight.
-So a client that is stopped *parks* its notes in one-time accounts. One that is killed still loses its
-stock if it stays off for a whole generation. That is the wallet's one known way to lose money.
+So a client that is stopped *parks* its notes in one-time accounts. One that was killed still lost its
+stock if it stayed off for a whole generation.
+
+We wanted a refund after any absence, from bounded state, and found no design that gives both and keeps notes blind.
+To refund a note the ledger must know that it was not spent, and blindness is exactly its not being able to subtract
+the spent from the issued.
+
+| Option | Why not |
+| --- | --- |
+| Register each note as unspent, soon after buying it | A kill before the registration still loses it, and it doubles the ledger's transactions. |
+| Register it before buying it | Nothing anonymous can pay for the record, so it is free permanent state for anyone. |
+| Leave the blinding with the validators, to be opened if the wallet falls silent | It names the relays of every user whose phone is seized or lost. |
+| Keep only the part of the spent set in which abandoned notes may lie | With one wallet in ten abandoned, any part large enough to hide in is kept. |
+| **Keep the spent set on disk, and for long** | Chosen. Memory is bounded by what is recent, and disk by `redeem_generations`. |
+
+So an old note can still be paid into an account for a year, or as long as a network's founders choose, and the wallet
+exchanges such notes when it starts. Parking stays, since accounts never expire. Recovery used to look half a year back
+for change and parked money; it now goes to the network's beginning. An old backup looks through every generation since
+it was made, because the copy that went on may have been killed in any of them.
+
+The new test found a race that renewal always had: while the background task had all of a poor wallet's notes in an
+exchange, an opening was told that the wallet was empty.
 
 ## What tests found
 

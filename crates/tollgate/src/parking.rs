@@ -20,6 +20,6 @@ pub async fn park(wallet: &Wallet) {
         }
     }
     crate::output::aside(
-        "The ledger did not answer. Run this again soon, or the wallet's notes may expire.",
+        "The ledger did not answer. Run this again within a year, or its notes will expire.",
     );
 }

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use tollgate_protocol::{
     AccountId, Amount, ByteCount, ChannelId, ChannelState, Denomination, Epoch, Generation,
-    NetworkId, Note, Proof, Purpose, Terms,
+    NetworkId, Note, Params, Proof, Purpose, Terms,
 };
 
 use crate::Gift;
@@ -248,9 +248,9 @@ impl Book {
     }
 
     /// Drops what a certified epoch has made worthless, and history beyond the limits.
-    pub fn expire(&mut self, epoch: Epoch, current: Generation) {
-        let alive =
-            |generation: Generation| generation >= current || generation.is_live_in(current);
+    pub fn expire(&mut self, epoch: Epoch, params: &Params) {
+        let current = params.generation(epoch);
+        let alive = |it: Generation| it >= current || it.is_redeemable_in(current, params);
         self.cursors.retain(|generation, _| alive(*generation));
         self.blanks.retain(|slot, _| alive(slot.generation));
         self.notes.retain(|slot, _| alive(slot.generation));

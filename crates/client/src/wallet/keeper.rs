@@ -106,8 +106,12 @@ impl Keeper<'_> {
         let Some(epoch) = core.uplink.latest().map(|checkpoint| checkpoint.epoch) else {
             return Ok(());
         };
-        let current = core.uplink.network().params().generation(epoch);
-        core.state.lock().book.expire(epoch, current);
+        let params = core.uplink.network().params();
+        let current = params.generation(epoch);
+        core.state.lock().catch_up_to(current);
+        core.state.lock().book.expire(epoch, params);
+        // Before restocking, or the account would be drawn on for notes that the wallet has.
+        core.exchange_lapsed().await?;
         self.check_channels().await?;
         core.empty_purses().await?;
         self.restock().await?;

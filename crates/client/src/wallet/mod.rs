@@ -15,7 +15,7 @@
 //!    reads the truth back from the ledger.
 //!
 //! Any call may be dropped halfway. One background task finishes what was begun, keeps notes in
-//! stock, renews them before they expire, and collects change.
+//! stock, exchanges old ones for new, and collects change.
 
 mod book;
 mod keeper;
@@ -38,8 +38,8 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_node::files::FileError;
 use tollgate_protocol::{
-    AccountId, Amount, ByteCount, ChannelId, Denomination, Discover, Epoch, Network, Purpose,
-    RelayId, SecretKey, Signed, Spend,
+    AccountId, Amount, ByteCount, ChannelId, Denomination, Discover, Epoch, Generation, Network,
+    Purpose, RelayId, SecretKey, Signed, Spend,
 };
 use tollgate_tunnel::{Funding, Observer};
 use tollgate_uplink::{CallError, Uplink};
@@ -111,6 +111,7 @@ impl Wallet {
         bank: Uplink,
     ) -> Result<Self, WalletError> {
         let (store, book) = Store::open(folder, uplink.network().id(), key.id())?;
+        let generation = book.cursors.last_key_value().map(|(generation, _)| *generation);
         let core = Arc::new(Core {
             key,
             uplink,
@@ -118,6 +119,7 @@ impl Wallet {
             store,
             state: Mutex::new(State {
                 book,
+                generation,
                 busy: BTreeSet::new(),
                 expected: BTreeMap::new(),
                 signed: ByteCount::ZERO,
@@ -234,7 +236,7 @@ impl Wallet {
         Ok(Store::ask_for_restoring(folder).map_err(Arc::new)?)
     }
 
-    /// Reads everything back from the ledger, as far as half a year on the usual schedule.
+    /// Reads everything back from the ledger, as far as the network's beginning.
     pub async fn restore(&self) -> Result<Balance, WalletError> {
         self.core.state.lock().book.behind = Lag::Unknown;
         self.core.catch_up().await?;
@@ -350,7 +352,7 @@ struct Core {
     /// Held while notes are fetched for a need, so that many needs make one withdrawal.
     account: tokio::sync::Mutex<()>,
     recovery: tokio::sync::Mutex<()>,
-    /// Held while change is collected, so that a need waits for it and does not find the wallet empty.
+    /// Held while change is collected or notes exchanged, so that a need does not find the wallet empty.
     sweep: tokio::sync::Mutex<()>,
     withdrawals: Semaphore,
     looked_ahead: OnceCell<()>,
@@ -363,6 +365,8 @@ struct Core {
 
 struct State {
     book: Book,
+    /// The last in which the book is known to have been up to date.
+    generation: Option<Generation>,
     /// Blanks and intents that some call is working on.
     busy: BTreeSet<Slot>,
     expected: BTreeMap<ChannelSize, usize>,
@@ -372,8 +376,24 @@ struct State {
 }
 
 impl State {
+    /// The notes that can buy something.
     fn held(&self) -> Vec<(Slot, Denomination)> {
-        self.book.notes.iter().map(|(slot, note)| (*slot, note.denomination)).collect()
+        let live = self.book.notes.iter().filter(|(slot, _)| !self.has_lapsed(slot));
+        live.map(|(slot, note)| (*slot, note.denomination)).collect()
+    }
+
+    /// One spend's worth of the notes that can only be exchanged.
+    fn lapsed(&self) -> Vec<Slot> {
+        let lapsed = self.book.notes.keys().filter(|slot| self.has_lapsed(slot));
+        lapsed.take(Spend::MAX_NOTES).copied().collect()
+    }
+
+    fn has_lapsed(&self, slot: &Slot) -> bool {
+        self.generation.is_some_and(|now| slot.generation < now && !slot.generation.is_live_in(now))
+    }
+
+    fn catch_up_to(&mut self, generation: Generation) {
+        self.generation = self.generation.max(Some(generation));
     }
 }
 

@@ -3,6 +3,9 @@
 //! The mint is asked for the notes that would come next, until a long run of them was never paid
 //! for. The ledger is asked which notes are spent, and what became of those: a channel, change, or
 //! neither. Asking shows the notes together, so the unspent ones are exchanged afterwards.
+//!
+//! This is done for every generation since the book was last up to date, because a copy of the wallet
+//! may have been killed in any of them, with notes in hand.
 
 use std::ops::Range;
 
@@ -11,12 +14,11 @@ use tollgate_protocol::{Amount, Fact, Generation, Query, Transaction};
 use tollgate_uplink::CallError;
 
 use super::book::{Lag, Slot};
-use super::{Change, Core, WalletError, stock, withdraw};
+use super::{Change, Core, State, WalletError, stock, withdraw};
 
 /// The longest run of unused slots that can come before a used one.
 const GAP: u32 = (withdraw::AT_ONCE * stock::MOST_NOTES) as u32;
-/// How far back a wallet with no record looks for change: half a year of ten-minute epochs.
-const FAR_EPOCHS: u64 = 26 * 7 * 144;
+const GENERATIONS_AT_ONCE: usize = 4;
 /// Enough slots to notice that another copy of the wallet has gone further.
 const GLANCE: u32 = 2;
 
@@ -28,13 +30,11 @@ impl Core {
             self.looked_ahead.get_or_try_init(|| self.look_ahead()).await?;
         }
         let _turn = self.recovery.lock().await;
-        let params = self.uplink.network().params();
-        let lives = params.channel_epochs.saturating_add(params.claim_epochs);
+        let known = self.state.lock().generation;
         match lag() {
             Lag::None => Ok(()),
-            // A note can be spent a generation after its own, and its channel then has its life.
-            Lag::Recent => self.read_back(lives.div_ceil(params.generation_epochs) + 1).await,
-            Lag::Unknown => self.read_back(FAR_EPOCHS.div_ceil(params.generation_epochs)).await,
+            Lag::Recent => self.read_back(known.unwrap_or(Generation(0))).await,
+            Lag::Unknown => self.read_back(Generation(0)).await,
         }
     }
 
@@ -45,25 +45,34 @@ impl Core {
             let cursor = self.state.lock().book.cursor(generation);
             slots(generation, cursor..cursor + GLANCE)
         };
-        let asked: Vec<_> = live(current).flat_map(next).collect();
-        let found = self.bank.find_notes(&self.blanks(&asked)).await?;
-        let book = &mut self.state.lock().book;
-        // A slot that this run has come to use meanwhile is no news.
-        let news = |slot: &Slot| slot.index >= book.cursor(slot.generation);
-        if asked.iter().zip(found).any(|(slot, note)| note.is_some() && news(slot)) {
-            book.fall_behind();
+        let known = self.state.lock().generation.unwrap_or(current);
+        let asked: Vec<_> = self.redeemable(known, current).flat_map(next).collect();
+        self.collect(State::has_lapsed).await?;
+        for asked in asked.chunks(GAP as usize) {
+            let found = self.bank.find_notes(&self.blanks(asked)).await?;
+            let book = &mut self.state.lock().book;
+            // A slot that this run has come to use meanwhile is no news.
+            let news = |slot: &Slot| slot.index >= book.cursor(slot.generation);
+            if asked.iter().zip(found).any(|(slot, note)| note.is_some() && news(slot)) {
+                book.fall_behind();
+                break;
+            }
         }
         Ok(())
     }
 
-    /// Looks this many generations back for channels and change.
-    async fn read_back(&self, generations: u64) -> Result<(), WalletError> {
+    /// Looks for the notes, channels and change of all that has happened since a generation.
+    async fn read_back(&self, since: Generation) -> Result<(), WalletError> {
         tracing::info!("reading the wallet back from the ledger");
 
         let (_, epoch) = self.read_account(self.key.id()).await?;
-        let current = self.uplink.network().params().generation(epoch);
-        self.collect_blanks().await?;
-        try_join_all(live(current).map(|generation| self.scan(generation))).await?;
+        let params = self.uplink.network().params();
+        let current = params.generation(epoch);
+        self.collect(|_, _| true).await?;
+        let generations: Vec<_> = self.redeemable(since, current).collect();
+        for generations in generations.chunks(GENERATIONS_AT_ONCE) {
+            try_join_all(generations.iter().map(|generation| self.scan(*generation))).await?;
+        }
 
         let held: Vec<_> = self.state.lock().book.notes.clone().into_iter().collect();
         for held in held.chunks(Transaction::MAX_ITEMS) {
@@ -71,8 +80,9 @@ impl Core {
             let Fact::Notes(spent) = self.ask(Query::Notes(serials)).await? else {
                 return Err(CallError::Forged.into());
             };
-            // The ledger forgets which notes of a dead generation were spent.
-            let gone = |slot: &Slot, spent| spent || !slot.generation.is_live_in(current);
+            // The ledger forgets which notes of a void generation were spent.
+            let gone =
+                |slot: &Slot, spent| spent || !slot.generation.is_redeemable_in(current, params);
             let slots = held.iter().map(|(slot, _)| *slot);
             let gone: Vec<_> =
                 slots.zip(spent).filter(|it| gone(&it.0, it.1)).map(|it| it.0).collect();
@@ -82,7 +92,9 @@ impl Core {
             book.shown.extend(held.iter().map(|(slot, _)| *slot));
         }
 
-        for generation in current.0.saturating_sub(generations)..current.0.saturating_sub(1) {
+        for generation in
+            since.0.saturating_sub(1)..current.0.saturating_sub(params.redeem_generations)
+        {
             // The mint has forgotten these, so only what they left behind shows how far they went.
             let window = Transaction::MAX_ITEMS as u32;
             for start in (0..).step_by(window as usize) {
@@ -93,8 +105,15 @@ impl Core {
             }
         }
         self.state.lock().book.behind = Lag::None;
+        self.state.lock().catch_up_to(current);
         self.chores.notify_one();
         self.save().await
+    }
+
+    /// The generations in which notes that are still good can have been bought since `since`.
+    fn redeemable(&self, since: Generation, now: Generation) -> impl Iterator<Item = Generation> {
+        let oldest = now.0.saturating_sub(self.uplink.network().params().redeem_generations);
+        (since.min(now).0.saturating_sub(1).max(oldest)..=now.0).map(Generation)
     }
 
     async fn scan(&self, generation: Generation) -> Result<(), WalletError> {
@@ -157,8 +176,4 @@ impl Core {
 
 fn slots(generation: Generation, indices: Range<u32>) -> impl Iterator<Item = Slot> {
     indices.map(move |index| Slot { generation, index })
-}
-
-fn live(current: Generation) -> impl Iterator<Item = Generation> {
-    (current.0.saturating_sub(1)..=current.0).map(Generation)
 }

@@ -47,10 +47,19 @@ impl Core {
         choose: impl FnOnce(&State) -> Vec<Slot>,
         needed: Option<ChannelSize>,
     ) -> Result<(), WalletError> {
+        let _turn = self.sweep.lock().await;
         match self.deposit(choose).await? {
             Some(purse) => self.empty_purse(purse.slots[0], needed).await,
             None => Ok(()),
         }
+    }
+
+    /// Exchanges the notes that grew too old to buy anything while the wallet was shut.
+    pub(super) async fn exchange_lapsed(&self) -> Result<(), WalletError> {
+        while !self.state.lock().lapsed().is_empty() {
+            self.exchange(State::lapsed, None).await?;
+        }
+        Ok(())
     }
 
     /// Puts notes into the account of the first one's key, unless none is chosen.
@@ -142,9 +151,14 @@ impl Core {
     /// Gets notes for one size from wherever the wallet has money, trying the quickest place first.
     async fn obtain(&self, size: ChannelSize) -> Result<(), WalletError> {
         let enough = || stock::pick(&self.state.lock().held(), size).is_some();
-        for source in
-            [Source::Paid, Source::Account, Source::Forgotten, Source::Change, Source::Large]
-        {
+        for source in [
+            Source::Paid,
+            Source::Account,
+            Source::Forgotten,
+            Source::Lapsed,
+            Source::Change,
+            Source::Large,
+        ] {
             if enough() {
                 return Ok(());
             }
@@ -158,6 +172,7 @@ impl Core {
                     .await?;
                 }
                 Source::Forgotten => self.catch_up().await?,
+                Source::Lapsed => self.exchange_lapsed().await?,
                 Source::Change => self.empty_purses().await?,
                 Source::Large => self.exchange(|state| breakable(state, size), Some(size)).await?,
             }
@@ -179,6 +194,7 @@ enum Source {
     Paid,
     Account,
     Forgotten,
+    Lapsed,
     Change,
     Large,
 }

@@ -63,9 +63,20 @@ impl Core {
 
     /// Fetches the notes of withdrawals that were cut short.
     pub(super) async fn collect_blanks(&self) -> Result<(), WalletError> {
+        // An old one that was probably never paid for is not worth a question every round.
+        self.collect(|state, slot| !state.has_lapsed(slot) || state.book.blanks[slot].is_some())
+            .await
+    }
+
+    /// Asks the mint about some of the blanks.
+    pub(super) async fn collect(
+        &self,
+        is_wanted: impl Fn(&State, &Slot) -> bool,
+    ) -> Result<(), WalletError> {
         let slots: Vec<_> = {
             let state = self.state.lock();
-            state.book.blanks.keys().filter(|slot| !state.busy.contains(slot)).copied().collect()
+            let idle = state.book.blanks.keys().filter(|slot| !state.busy.contains(slot));
+            idle.filter(|slot| is_wanted(&state, slot)).copied().collect()
         };
         for slots in slots.chunks(AT_ONCE * stock::MOST_NOTES) {
             self.find_notes(slots).await?;

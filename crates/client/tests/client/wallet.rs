@@ -403,3 +403,42 @@ async fn parked_notes_survive_a_long_absence_with_the_record_or_without() {
         assert_eq!(wallet.balance().total(), FUNDS);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_wallet_has_all_its_notes_after_a_long_absence_from_its_record_or_its_phrase() {
+    for keeps_record in [true, false] {
+        // Nothing is left in the account, so the first channel has to come from the old notes.
+        let funds = Amount(32 * SIZE.value().0);
+        let mut world = World::new(funds).await;
+        let wallet = world.wallet().await;
+        wallet.expect(SIZE, 32);
+        sleep(EPOCH).await;
+        world.open(&wallet).await.unwrap();
+        assert_eq!(wallet.balance().account, Amount::ZERO);
+        drop(wallet);
+        sleep(9 * GENERATION_EPOCHS * EPOCH).await;
+        if !keeps_record {
+            world.folder = tempfile::tempdir().unwrap();
+            Wallet::restore_later(world.folder.path()).unwrap();
+        }
+        let wallet = world.wallet().await;
+        world.open(&wallet).await.unwrap();
+        assert_eq!(world.audit(&wallet).await, world.fee(2));
+        assert_eq!(wallet.balance().total(), funds - world.fee(2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_backup_finds_the_notes_that_a_later_copy_was_killed_with() {
+    let world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    wallet.expect(SIZE, 8);
+    sleep(3 * EPOCH).await;
+    let backup = world.copy_of_folder();
+    sleep(3 * GENERATION_EPOCHS * EPOCH).await;
+    drop(wallet);
+    sleep(5 * GENERATION_EPOCHS * EPOCH).await;
+    let wallet = world.wallet_in(backup.path(), world.chain.uplink()).await;
+    assert_eq!(world.audit(&wallet).await, Amount::ZERO);
+    assert_eq!(wallet.balance().total(), FUNDS);
+}
