@@ -27,6 +27,7 @@ use super::cast::Control;
 use super::habits::{Session, Wish};
 use super::machine::Machine;
 use super::origin::{self, Route, Transfer};
+use super::quirks::true_time;
 use super::{Note, Stage};
 use crate::population::Member;
 
@@ -233,7 +234,12 @@ impl<'a> Visit<'a> {
         let (heard, stall) = (Cell::new(began), Cell::new(Duration::ZERO));
         let checked = |bytes| {
             stage.tally.received(route, bytes);
-            stall.set(stall.get().max(heard.replace(Instant::now()).elapsed()));
+            let since = heard.replace(Instant::now());
+            stall.set(stall.get().max(since.elapsed()));
+            if transfer.up <= transfer.down {
+                let (at, ms, first) = (true_time().0, since.elapsed().as_millis(), since == began);
+                tracing::trace!(target: "stalls", relay = entry, at, ms, first, "waited");
+            }
             *wish = Wish { up: 0, down: wish.down - bytes as u32, ..*wish };
         };
         // An upload is silent until it is over, so it is given time for a slow link.

@@ -17,6 +17,7 @@ use crate::attack::{self, Rogue};
 use crate::live::Note;
 use crate::live::habits::SMALL_BYTES;
 use crate::live::origin::{self, Transfer};
+use crate::live::quirks::true_time;
 
 /// Runs the seat in this place until `stop`.
 pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
@@ -90,6 +91,8 @@ async fn count_probes(part: &Part) -> Observer {
         recorder.signed(terms.id, total);
         let before = totals.lock().insert(terms.id, total).unwrap_or(ByteCount::ZERO);
         if let Some(&relay) = relays.get(&terms.relay) {
+            let (at, signed) = (true_time().0, total.0);
+            tracing::trace!(target: "stalls", relay, at, channel = %terms.id, signed, "probed");
             *fresh.lock().entry((relay, timetable.now() as usize)).or_insert(0) +=
                 total.saturating_sub(before).0;
         }
