@@ -62,14 +62,16 @@ impl Shared {
         target: &Target,
         opening: &mut Opening<R>,
     ) -> Result<Connection, ConnectError> {
-        let mut tried = Vec::new();
+        let (mut tried, mut asked) = (Vec::new(), Vec::new());
         let mut path = self.wait_for_path().await?;
         let error = loop {
             tried.push(path.clone());
+            let began = *asked.push_mut(Instant::now());
             let error = match self.attempt(&tried, target, opening).await {
                 Ok(connection) => {
                     // The destination was there, so the others had no excuse.
-                    tried[..tried.len() - 1].iter().for_each(|path| path.strike());
+                    let others = tried[..tried.len() - 1].iter().zip(asked);
+                    others.for_each(|(path, asked)| path.let_down(asked));
                     return Ok(connection);
                 }
                 Err(ConnectError::Relay(error)) => error,
@@ -88,7 +90,7 @@ impl Shared {
                 Some(other) => other,
                 None if final_word => break error,
                 None => {
-                    path.strike();
+                    path.let_down(began);
                     sleep(Duration::from_millis(250)).await;
                     self.wait_for_path().await?
                 }

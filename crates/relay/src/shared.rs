@@ -126,9 +126,8 @@ impl Shared {
         time.epoch.plus(unheard.saturating_sub(params.claim_epochs / 2))
     }
 
-    /// What each of a connection's queues may hold: a fiftieth of a second of the link.
     pub fn queue_bytes(&self) -> u32 {
-        self.limit.lock().over_ms(20).0.clamp(16 << 10, 512 << 10) as u32
+        queue_bytes(*self.limit.lock())
     }
 
     pub fn update_pace(&self) {
@@ -138,4 +137,9 @@ impl Shared {
         let is_over_cap = row.zip(half_a_cap).is_some_and(|(row, half)| row.held_bytes > half);
         self.scheduler.set_pace(Pace { limit: *self.limit.lock(), score, is_over_cap });
     }
+}
+
+/// What each of a connection's queues may hold: a fiftieth of a second of the link.
+pub(crate) fn queue_bytes(limit: Rate) -> u32 {
+    limit.over_ms(20).0.clamp(16 << 10, 512 << 10) as u32
 }

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -15,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{Contact, Digest, Knock, Meeting};
 
+use crate::ear::Ear;
 use crate::wire::{self, Binding};
 use crate::{Denial, Target, Transport, TunnelError, punch, tcp, tls};
 
@@ -25,6 +27,7 @@ pub struct Link {
     requests: SendRequest<Bytes>,
     token: HeaderValue,
     binding: Binding,
+    heard: Arc<AtomicU64>,
     connection: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -72,6 +75,11 @@ impl Link {
     /// What a channel's key has to sign to be used here.
     pub fn binding(&self) -> Binding {
         self.binding
+    }
+
+    /// How many bytes have arrived, whether or not they make up a message yet.
+    pub fn heard(&self) -> u64 {
+        self.heard.load(Relaxed)
     }
 
     /// Begins one of the `POST`s.
@@ -154,6 +162,8 @@ impl Link {
         pin: Digest,
         knock: Knock,
     ) -> Result<Self, TunnelError> {
+        let heard = Arc::<AtomicU64>::default();
+        let transport = Ear { transport, heard: heard.clone() };
         // TLS asks for a few kilobytes at a time, and each asking would be a system call.
         let transport = tokio::io::BufReader::with_capacity(Self::READ_BYTES, transport);
         let handshake = timeout(Self::PATIENCE, tls::connect_to_relay(transport, pin, knock));
@@ -171,7 +181,8 @@ impl Link {
         let connection = tokio::spawn(async move { drop(connection.await) });
         let token = HeaderValue::try_from(format!("Bearer {knock}"))
             .expect("hexadecimal digits are allowed in a header");
-        Ok(Self { requests, token, binding, connection: AbortOnDropHandle::new(connection).into() })
+        let connection = AbortOnDropHandle::new(connection).into();
+        Ok(Self { requests, token, binding, heard, connection })
     }
 
     async fn send(

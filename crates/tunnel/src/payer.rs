@@ -185,6 +185,11 @@ impl Payer {
         self.left().saturating_sub(self.unsigned)
     }
 
+    /// Uploaded, and not yet passed on.
+    pub fn backlog(&self) -> ByteCount {
+        self.sent - self.forwarded
+    }
+
     fn purse(&mut self, channel: ChannelId) -> Option<&mut Purse> {
         self.purses.iter_mut().find(|purse| purse.usage.terms.id == channel)
     }

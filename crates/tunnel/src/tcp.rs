@@ -1,8 +1,12 @@
 //! TCP, set up for long and lossy paths.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 
 /// Connects, from `source` if one is given and is of the same family.
@@ -22,11 +26,111 @@ pub async fn connect(to: SocketAddr, source: Option<IpAddr>) -> io::Result<TcpSt
 pub fn tune(stream: &TcpStream, unsent_bytes: u32) {
     let _ = stream.set_nodelay(true);
     #[cfg(any(target_os = "linux", target_os = "android"))]
-    {
-        let socket = socket2::SockRef::from(stream);
-        let _ = socket.set_tcp_congestion(b"bbr");
-        let _ = socket.set_tcp_notsent_lowat(unsent_bytes);
-    }
+    let _ = socket2::SockRef::from(stream).set_tcp_congestion(b"bbr");
+    limit_queue(stream, unsent_bytes);
+}
+
+/// Holds what the kernel keeps waiting to this much, where the system allows.
+pub fn limit_queue(stream: &TcpStream, unsent_bytes: u32) {
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(unsent_bytes);
     #[cfg(not(any(target_os = "linux", target_os = "android")))]
-    let _ = unsent_bytes;
+    let _ = (stream, unsent_bytes);
+}
+
+/// Segments that a connection sent, and how many of those were repeats.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Loss {
+    /// All that carried data.
+    pub sent: u32,
+    /// Those that had been sent before.
+    pub resent: u32,
+}
+
+/// A connection that reports its [`Loss`] twice a second while it is written to, if the system tells.
+pub struct Watched<Report> {
+    stream: TcpStream,
+    report: Report,
+    reported: (Loss, Instant),
+}
+
+impl<Report: Fn(Loss)> Watched<Report> {
+    const EVERY: Duration = Duration::from_millis(500);
+
+    /// Watches a connection from its beginning.
+    pub fn new(stream: TcpStream, report: Report) -> Self {
+        Self { stream, report, reported: (Loss::default(), Instant::now()) }
+    }
+
+    fn writer(&mut self) -> Pin<&mut TcpStream> {
+        let (before, at) = self.reported;
+        if at.elapsed() >= Self::EVERY {
+            let total = total_loss(&self.stream).unwrap_or(before);
+            self.reported = (total, Instant::now());
+            let sent = total.sent.wrapping_sub(before.sent);
+            (self.report)(Loss { sent, resent: total.resent.wrapping_sub(before.resent) });
+        }
+        Pin::new(&mut self.stream)
+    }
+}
+
+impl<Report: Unpin> AsyncRead for Watched<Report> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(cx, buffer)
+    }
+}
+
+impl<Report: Fn(Loss) + Unpin> AsyncWrite for Watched<Report> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.writer().poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.writer().poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither socket2 nor nix reads TCP_INFO")]
+fn total_loss(stream: &TcpStream) -> Option<Loss> {
+    use std::os::fd::AsRawFd;
+    let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the struct is all integers, so zeroes are a value of it. The socket is open, and the
+    // kernel writes at most `size` bytes. An old one writes fewer, which leaves nothing sent.
+    let (info, failed) = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let (socket, place) = (stream.as_raw_fd(), (&raw mut info).cast());
+        let failed = libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut size);
+        (info, failed != 0)
+    };
+    (!failed).then_some(Loss { sent: info.tcpi_data_segs_out, resent: info.tcpi_total_retrans })
+}
+
+#[cfg(not(target_os = "linux"))]
+fn total_loss(_: &TcpStream) -> Option<Loss> {
+    None
 }

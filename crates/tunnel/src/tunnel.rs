@@ -52,6 +52,8 @@ pub struct Status {
     pub channels: Vec<ChannelUse>,
     /// What they can still pay for.
     pub remaining: ByteCount,
+    /// What has been written to streams, and not yet passed on by the relay.
+    pub backlog: ByteCount,
     /// Streams are stuck until another channel is attached.
     pub starved: bool,
     /// The relay is stopping or crowded, and new streams should go elsewhere.
@@ -71,6 +73,8 @@ pub struct Tunnel {
 impl Tunnel {
     /// How long a relay may take to answer on the control stream.
     const PATIENCE: Duration = Duration::from_secs(10);
+    /// How many times that, while the answer may be behind data that is still coming.
+    const EXTENSIONS: u32 = 6;
     /// Under the half minute after which the meanest NATs forget a mapping.
     const KEEPALIVE: Duration = Duration::from_secs(25);
     /// Connection window that uploads can never take, so that receipts always get through.
@@ -192,12 +196,18 @@ impl Tunnel {
         self.shared.relay
     }
 
+    /// See [`Link::heard`].
+    pub fn heard(&self) -> u64 {
+        self.shared.link.heard()
+    }
+
     /// How things stand.
     pub fn status(&self) -> Status {
         let inner = self.shared.inner.lock();
         Status {
             channels: inner.payer.channels().collect(),
             remaining: inner.payer.remaining(),
+            backlog: inner.payer.backlog(),
             starved: inner.starved,
             draining: inner.draining,
             ended: inner.ended.clone(),
@@ -401,9 +411,17 @@ impl Shared {
         Ok(())
     }
 
-    async fn answer<T>(&self, answer: oneshot::Receiver<T>) -> Result<T, TunnelError> {
-        let answer = timeout(Tunnel::PATIENCE, answer).await.map_err(|_| TunnelError::Silent)?;
-        answer.map_err(|_| self.inner.lock().ended.clone().unwrap_or(TunnelError::Closed))
+    async fn answer<T>(&self, mut answer: oneshot::Receiver<T>) -> Result<T, TunnelError> {
+        for _ in 0..Tunnel::EXTENSIONS {
+            let heard = self.link.heard();
+            if let Ok(answer) = timeout(Tunnel::PATIENCE, &mut answer).await {
+                let ended = || self.inner.lock().ended.clone().unwrap_or(TunnelError::Closed);
+                return answer.map_err(|_| ended());
+            } else if self.link.heard() == heard {
+                break;
+            }
+        }
+        Err(TunnelError::Silent)
     }
 
     async fn ping(&self) -> Result<Duration, TunnelError> {

@@ -171,10 +171,14 @@ async fn reach(shared: &Arc<Shared>, hurried: bool) -> Result<Hop, ConnectError>
 
 /// Funds a first hop, and adds an exit to it. Both channels are opened at once.
 async fn extend(first: &Hop) -> Result<Hop, ConnectError> {
-    const EXITS_TRIED: usize = 2;
+    /// Before the first hop is blamed. Exits often die together, and one that has carried for this
+    /// client may hold the only channel that works while the ledger is away.
+    const EXITS_TRIED: (usize, usize) = (2, 6);
     let (shared, mut attached) = (&first.hold.shared, false);
     let mut failure = ConnectError::NoRelay;
-    for _ in 0..EXITS_TRIED {
+    let channels_here = fund::usable(&shared.wallet, first.hold.relay());
+    let has_carried = channels_here.iter().any(|channel| channel.signed.0 > 0);
+    for _ in 0..if has_carried { EXITS_TRIED.1 } else { EXITS_TRIED.0 } {
         if !has_idle_exit(shared, first.hold.relay()) {
             shared.discover().await?;
         }

@@ -64,6 +64,7 @@ pub(crate) struct Traffic {
     pub received: AtomicU64,
     /// Failures since the last stream that went well.
     pub strikes: AtomicU32,
+    pub struck: Mutex<Option<Instant>>,
     /// Something was asked of the relay since it was last heard.
     pub asked: AtomicBool,
     pub stirred: Notify,
@@ -132,9 +133,21 @@ impl Path {
         }
     }
 
+    /// Counts the failure of a stream that was asked for at this time. Those that were waiting
+    /// together met one mishap, and count once.
+    pub fn let_down(&self, asked: Instant) {
+        let mut struck = self.traffic.struck.lock();
+        if struck.is_none_or(|struck| asked >= struck) {
+            *struck = Some(Instant::now());
+            drop(struck);
+            self.strike();
+        }
+    }
+
     /// Counts a failure that may have been the destination's.
     pub fn strike(&self) {
         if self.traffic.strikes.fetch_add(1, Relaxed) + 1 >= Self::STRIKES {
+            tracing::debug!("one stream after another has failed");
             self.shun(self.exit().hold.place, Departure::Stalling);
         }
     }

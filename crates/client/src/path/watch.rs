@@ -9,6 +9,8 @@
 //! | 1 s more | Every other path is checked too. |
 //! | 1 s more | New streams go to another path, and a replacement is built. |
 //! | 4 s more | The path is condemned, so that applications reconnect. |
+//!
+//! The last step waits for as long as anything at all is arriving.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -26,6 +28,8 @@ const DOUBT: Duration = Duration::from_secs(1);
 const DESPAIR: Duration = Duration::from_secs(4);
 /// How long streams may all go unanswered on a path whose relay is there.
 const BARREN: Duration = Duration::from_secs(6);
+/// An upload this far behind may be waiting on its destination, and is given this long.
+const HELD_UP: (ByteCount, Duration) = (ByteCount(16 << 10), Duration::from_secs(20));
 /// For how long one good burst answers for a path's speed.
 const PEAK_LIFE: Duration = Duration::from_secs(20);
 
@@ -86,6 +90,10 @@ impl Path {
         self.shared().floor.lock().raise(rate, now);
     }
 
+    fn heard(&self) -> u64 {
+        self.hops().map(|hop| hop.session.tunnel().heard()).sum()
+    }
+
     /// Changes whenever a byte has gone either way.
     fn progress(&self) -> ByteCount {
         self.tunnel().status().remaining
@@ -102,7 +110,7 @@ pub(super) async fn run(path: &Path) {
             _ = path.tunnel().wait_for(|status| status.remaining != progress) => {}
         }
         let (mut fruitful, mut received) = (Instant::now(), traffic.received.load(Relaxed));
-        let mut answered = false;
+        let (mut answered, mut backlog) = (false, ByteCount::ZERO);
         loop {
             sleep(TICK).await;
             let more = traffic.received.load(Relaxed) - received;
@@ -112,6 +120,11 @@ pub(super) async fn run(path: &Path) {
             }
             let (asked, before) = (traffic.asked.swap(false, Relaxed), progress);
             progress = path.progress();
+            // No answer is due while an upload is still getting through.
+            let waiting = std::mem::replace(&mut backlog, path.tunnel().status().backlog);
+            if progress != before && waiting.min(backlog).0 > 0 {
+                fruitful = Instant::now();
+            }
             if progress != before {
                 answered = false;
             } else if asked || (!answered && traffic.streams.load(Relaxed) > 0) {
@@ -122,9 +135,11 @@ pub(super) async fn run(path: &Path) {
             } else if traffic.unanswered.load(Relaxed) == 0 {
                 break;
             }
+            let patience = if backlog >= HELD_UP.0 { HELD_UP.1 } else { BARREN };
             if traffic.unanswered.load(Relaxed) == 0 {
                 fruitful = Instant::now();
-            } else if answered && fruitful.elapsed() >= BARREN {
+            } else if answered && fruitful.elapsed() >= patience {
+                tracing::debug!(backlog = backlog.0, "no stream has been answered for a long time");
                 path.shun(path.exit().hold.place, Departure::Stalling);
                 break;
             }
@@ -138,7 +153,14 @@ async fn ping(path: &Path) -> Result<(), TunnelError> {
     for (stage, patience) in
         [(Stage::Wonder, WONDER), (Stage::Doubt, DOUBT), (Stage::Despair, DESPAIR)]
     {
-        let answer = timeout(patience, &mut pong).await.ok().transpose()?;
+        let answer = loop {
+            let heard = path.heard();
+            let answer = timeout(patience, &mut pong).await.ok().transpose()?;
+            let is_coming = path.heard() != heard && path.progress() == progress;
+            if answer.is_some() || !is_coming || !matches!(stage, Stage::Despair) {
+                break answer;
+            }
+        };
         // On a full link a pong waits behind data, and the data is as good an answer.
         if answer.is_some() || path.progress() != progress {
             answer.inspect(|round_trip| *path.traffic.round_trip.lock() = Some(*round_trip));

@@ -128,6 +128,27 @@ async fn a_relay_that_answers_pings_and_carries_nothing_is_left() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_takes_many_seconds_over_one_record_is_not_taken_for_dead() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    world.ledger_up.send_replace(false);
+    world.relays[0].crawling.store(true, Relaxed);
+    world.fetch(&client, 12_000).await.unwrap();
+    assert!(!matches!(world.why_left(&world.relays[0]), Some(Departure::Failed(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_is_still_passing_on_a_slow_upload_is_not_taken_to_be_stalling() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    *world.relays[0].conduct.act.lock() = Act::Sip(56_000);
+    let mut connection = client.connect("localhost", 1).await.unwrap();
+    connection.write_all(&[0; 300_000]).await.unwrap();
+    assert_eq!(connection.read_u8().await.unwrap(), 1);
+    assert_eq!(*world.departures.lock(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_slow_relay_is_left_and_the_stream_on_it_goes_on() {
     let world = World::new(&[true, true]).await;
     let client = world.client(world.config(), 2).await;
@@ -154,6 +175,15 @@ async fn a_relay_that_blames_destinations_that_others_reach_is_left_and_no_conne
         world.fetch(&client, 1000).await.unwrap();
     }
     assert_eq!(world.why_left(liar), Some(Departure::Stalling));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_pause_that_holds_up_many_streams_is_held_against_a_relay_once() {
+    let world = World::new(&[true, true]).await;
+    let client = world.client(world.config(), 2).await;
+    *world.exit_of(&client).conduct.act.lock() = Act::Hesitate;
+    futures::future::try_join_all((0..6).map(|_| world.fetch(&client, 1000))).await.unwrap();
+    assert_eq!(*world.departures.lock(), []);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -45,6 +46,8 @@ pub struct Member {
     pub introduction: Introduction,
     /// While false, the wire to it swallows everything, as a firewall does.
     pub reachable: watch::Sender<bool>,
+    /// While true, the wire from it carries a kilobyte a second.
+    pub crawling: Arc<AtomicBool>,
     pub conduct: Arc<Conduct>,
 }
 
@@ -77,7 +80,7 @@ impl World {
         for &exit in exits {
             let (wire, inner) = (listen().await, listen().await.local_addr().unwrap());
             let member = world.add(exit, inner, wire.local_addr().ok());
-            tokio::spawn(carry(wire, inner, member.reachable.subscribe()));
+            tokio::spawn(carry(wire, inner, member.reachable.subscribe(), member.crawling.clone()));
             member.introduction.contact = member.relay.listed().await;
         }
         world
@@ -113,6 +116,7 @@ impl World {
             relay,
             introduction,
             reachable: watch::Sender::new(true),
+            crawling: Arc::default(),
             conduct,
         })
     }
@@ -234,7 +238,11 @@ pub enum Act {
     Swallow,
     /// Sends 2 kB every tenth of a second.
     Trickle,
+    /// Takes 8 kB every second and a half, and answers with a byte when it has had this many.
+    Sip(u64),
     Deny(Denial),
+    /// Does not say whether it has reached the destination.
+    Hesitate,
 }
 
 #[async_trait]
@@ -254,6 +262,7 @@ impl Dial for Conduct {
                 return Err(Denial::Forbidden);
             }
             Act::Honest => return self.honest.dial(customer, target).await,
+            Act::Hesitate => std::future::pending().await,
             Act::Deny(denial) => return Err(denial),
             act => tokio::spawn(pretend(act, far)),
         };
@@ -269,6 +278,13 @@ async fn pretend(act: Act, mut stream: DuplexStream) -> std::io::Result<u64> {
             stream.write_all(&[0; 2000]).await?;
             sleep(Duration::from_millis(100)).await;
         },
+        Act::Sip(bytes) => {
+            for _ in 0..bytes / 8000 {
+                sleep(Duration::from_millis(1500)).await;
+                stream.read_exact(&mut [0; 8000]).await?;
+            }
+            stream.write_u8(1).await?;
+        }
         _ => {}
     }
     tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
@@ -289,16 +305,41 @@ async fn origin() -> SocketAddr {
     address
 }
 
-async fn carry(wire: TcpListener, relay: SocketAddr, reachable: watch::Receiver<bool>) {
+async fn carry(
+    wire: TcpListener,
+    relay: SocketAddr,
+    reachable: watch::Receiver<bool>,
+    crawling: Arc<AtomicBool>,
+) {
     while let Ok((mut outer, _)) = wire.accept().await {
-        let mut reachable = reachable.clone();
+        let (mut reachable, crawling) = (reachable.clone(), crawling.clone());
         tokio::spawn(async move {
             let mut inner = TcpStream::connect(relay).await?;
             [&outer, &inner].into_iter().try_for_each(|stream| stream.set_nodelay(true))?;
+            let ((mut from_user, mut to_user), (mut from_relay, mut to_relay)) =
+                (outer.split(), inner.split());
+            let up = async {
+                tokio::io::copy(&mut from_user, &mut to_relay).await?;
+                to_relay.shutdown().await
+            };
+            let down = async {
+                let mut buffer = vec![0; 8 << 10];
+                while let size @ 1.. = from_relay.read(&mut buffer).await? {
+                    for piece in
+                        buffer[..size].chunks(if crawling.load(Relaxed) { 200 } else { size })
+                    {
+                        if crawling.load(Relaxed) {
+                            sleep(Duration::from_millis(200)).await;
+                        }
+                        to_user.write_all(piece).await?;
+                    }
+                }
+                to_user.shutdown().await
+            };
             tokio::select! {
                 biased;
                 _ = reachable.wait_for(|reachable| !reachable) => {}
-                copied = tokio::io::copy_bidirectional(&mut outer, &mut inner) => return copied.map(drop),
+                copied = futures::future::try_join(up, down) => return copied.map(drop),
             }
             std::future::pending().await
         });

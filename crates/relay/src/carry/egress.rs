@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 use tollgate_protocol::{Contact, Digest};
 use tollgate_tunnel::{Denial, Link, Target, Transport, tcp, tls};
 
+use crate::shared::queue_bytes;
 use crate::{Config, Customer, ExitPolicy};
 
 /// Makes a relay's outgoing connections.
@@ -29,6 +30,7 @@ pub trait Dial: Send + Sync + 'static {
 pub struct Internet {
     policy: ExitPolicy,
     source: Option<IpAddr>,
+    unsent_bytes: u32,
     lookups: Arc<Semaphore>,
     /// When each address and key was last seen to be a relay's.
     relays: Mutex<HashMap<(SocketAddr, Digest), Instant>>,
@@ -49,6 +51,7 @@ impl Internet {
         Self {
             policy: config.exit.clone(),
             source: config.source,
+            unsent_bytes: queue_bytes(config.limit()),
             lookups,
             relays: Mutex::default(),
         }
@@ -68,6 +71,8 @@ impl Internet {
         loop {
             tokio::select! {
                 tried = tries.next() => if let Ok(stream) = tried.ok_or(Denial::Refused)? {
+                    // Or megabytes of an upload would wait here, paid for and out of the scheduler's reach.
+                    tcp::limit_queue(&stream, self.unsent_bytes);
                     return Ok(stream);
                 },
                 () = tokio::time::sleep(Self::HEAD_START), if untried.len() > 0 => {}

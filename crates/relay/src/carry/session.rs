@@ -54,6 +54,8 @@ pub(crate) async fn listen(relay: &Arc<Shared>, listener: TcpListener) {
         match listener.accept().await {
             Ok((stream, from)) => {
                 tcp::tune(&stream, relay.queue_bytes());
+                let scheduler = relay.scheduler.clone();
+                let stream = tcp::Watched::new(stream, move |loss| scheduler.handle_loss(loss));
                 admit(relay, stream, from.ip());
             }
             Err(error) => {

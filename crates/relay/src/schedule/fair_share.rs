@@ -12,13 +12,18 @@
 //! is in the modem and not here. So the others are also held back, by four times what the head is
 //! moving. A head that can use the room grows into it, until the others are down to their share;
 //! one that is slow for its own reasons costs them little.
+//!
+//! When the link is found to be overfull, everything also keeps under a [`Ceiling`], except a head
+//! that is new enough to be a probe. So a low one, whoever brought it about, cannot lower a probe.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use tollgate_protocol::Rate;
+use tollgate_tunnel::tcp::Loss;
 
 use super::Pace;
+use super::ceiling::Ceiling;
 use super::gauge::{Gauge, Peak};
 use crate::bucket::Bucket;
 
@@ -28,6 +33,8 @@ const PAUSE: Duration = Duration::from_millis(500);
 const LIGHT_BYTES: f64 = 32_768.0;
 /// A lane is young until it has carried this much, which is more than any audit takes.
 const YOUNG_LINK_SECONDS: f64 = 12.0;
+/// For this long after it is first busy, a lane may be a probe.
+const NEW: Duration = Duration::from_secs(10);
 /// A head that has asked for nothing for this long changes places with the next.
 const HANDOVER: Duration = Duration::from_millis(200);
 /// Longer than any one of a probe's fetches.
@@ -47,6 +54,10 @@ const TURN_BYTES: (f64, f64) = (512.0, 1_048_576.0);
 const SLACK_SECONDS: f64 = 0.02;
 /// The share of its link at which a relay sends newcomers elsewhere.
 const CROWDED_SHARE: f64 = 0.85;
+/// What a head leaves of the ceiling.
+const LEAST_SHARE: f64 = 0.125;
+/// As a share of what the link was thought to be.
+const LOWEST_CEILING: f64 = 0.05;
 /// The share of its score that a relay keeps to while pay is waiting for cap.
 const CATCH_UP_SHARE: f64 = 0.9;
 
@@ -65,6 +76,7 @@ pub(super) struct FairShare {
     busy: VecDeque<LaneId>,
     link: Bucket,
     others: Bucket,
+    ceiling: Ceiling,
     head_speed: Gauge,
     others_speed: Gauge,
     load: Gauge,
@@ -79,6 +91,7 @@ struct Lane {
     served: Option<Instant>,
     /// Granted since its pause, until it joins the line.
     light_bytes: Option<f64>,
+    first_busy: Option<Instant>,
     /// When it came to the head of the line, and what it has had there.
     burst: Option<(Instant, f64)>,
 }
@@ -102,6 +115,7 @@ impl FairShare {
             busy: VecDeque::new(),
             link,
             others: link,
+            ceiling: Ceiling::new(now),
             head_speed: Gauge::new(Duration::from_millis(150), now),
             others_speed: Gauge::new(Duration::from_millis(150), now),
             load: Gauge::new(Duration::from_secs(10), now),
@@ -113,10 +127,15 @@ impl FairShare {
         self.pace = pace;
     }
 
+    pub fn handle_loss(&mut self, loss: Loss) {
+        self.ceiling.handle_loss(loss);
+    }
+
     pub fn join(&mut self, is_new: bool) -> LaneId {
         self.joined += 1;
         let carried = if is_new { 0.0 } else { f64::INFINITY };
-        let lane = Lane { carried, served: None, light_bytes: Some(0.0), burst: None };
+        let lane =
+            Lane { carried, served: None, light_bytes: Some(0.0), first_busy: None, burst: None };
         self.lanes.insert(LaneId(self.joined), lane);
         LaneId(self.joined)
     }
@@ -141,6 +160,7 @@ impl FairShare {
             return queue.push_back(id);
         }
         let carried = lane.carried;
+        lane.first_busy.get_or_insert(now);
         if carried < YOUNG_LINK_SECONDS * self.link_speed() {
             let is_ahead = |other: &&LaneId| {
                 self.lanes[other].burst.is_some() || self.lanes[other].carried <= carried
@@ -152,9 +172,15 @@ impl FairShare {
 
     /// The next turn, if one is due.
     pub fn poll_grant(&mut self, now: Instant) -> Option<(LaneId, usize)> {
-        let (limit, link) = (bytes_a_second(self.pace.limit), self.link_speed());
-        let (head, allowed) = (self.head(now), self.others_allowance(now));
-        self.link.resize(limit, limit * SLACK_SECONDS, now);
+        let limit = bytes_a_second(self.pace.limit);
+        self.ceiling.advance(LOWEST_CEILING * self.link_speed(), limit, now);
+        let (head, link, ceiling) = (self.head(now), self.usable_speed(), self.ceiling.speed());
+        let room = (ceiling - self.head_speed.speed(now)).max(LEAST_SHARE * ceiling);
+        let allowed = self.others_allowance(now).min(room);
+        let first_busy = head.and_then(|head| self.lanes.get(&head)?.first_busy);
+        let most =
+            if first_busy.is_some_and(|at| now < at + NEW) { limit } else { limit.min(ceiling) };
+        self.link.resize(most, most * SLACK_SECONDS, now);
         self.others.resize(allowed, allowed * SLACK_SECONDS, now);
         if !self.link.is_open(now) {
             return None;
@@ -184,6 +210,7 @@ impl FairShare {
         self.load.add(bytes, now);
         self.link.charge(bytes);
         self.peak.add(bytes, now);
+        self.ceiling.handle_grant(bytes);
         Some((id, bytes as usize))
     }
 
@@ -205,7 +232,7 @@ impl FairShare {
         } else {
             bytes_a_second(self.pace.limit)
         };
-        self.load.speed(now) > CROWDED_SHARE * link
+        self.load.speed(now) > CROWDED_SHARE * link.min(self.ceiling.speed())
     }
 
     /// The lane that may burst now, after those whose bursts are over have left the line.
@@ -232,7 +259,7 @@ impl FairShare {
     }
 
     fn others_allowance(&self, now: Instant) -> f64 {
-        let (limit, link) = (bytes_a_second(self.pace.limit), self.link_speed());
+        let (limit, link) = (bytes_a_second(self.pace.limit), self.usable_speed());
         let head =
             self.line.front().and_then(|id| self.lanes.get(id)).filter(|it| it.carried < link);
         let is_starting =
@@ -259,6 +286,10 @@ impl FairShare {
         let limit = bytes_a_second(self.pace.limit);
         let least = self.pace.score.map_or(limit / 4.0, bytes_a_second);
         self.peak.speed().max(least).min(limit)
+    }
+
+    fn usable_speed(&self) -> f64 {
+        self.link_speed().min(self.ceiling.speed())
     }
 
     fn turn(&self, speed: f64, rivals: usize) -> f64 {

@@ -3,6 +3,7 @@
 //! Every byte of payload crosses a relay's link once in each direction, so one budget covers
 //! uploads and downloads alike. Each paying connection has a [`Lane`], and asks it for turns.
 
+mod ceiling;
 mod fair_share;
 mod gauge;
 
@@ -17,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 use tollgate_protocol::{ByteCount, ChannelId, Rate, Timestamp};
+use tollgate_tunnel::tcp::Loss;
 
 /// Whom a relay is working for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +54,9 @@ pub trait Scheduler: Send + Sync + 'static {
     /// Changes the speeds.
     fn set_pace(&self, pace: Pace);
 
+    /// Hears what one connection has lately lost.
+    fn handle_loss(&self, loss: Loss);
+
     /// Whether the users that it has already take all that it can be paid for.
     fn is_crowded(&self) -> bool;
 }
@@ -86,6 +91,10 @@ impl Scheduler for Fair {
 
     fn set_pace(&self, pace: Pace) {
         self.shared.state.lock().share.set_pace(pace);
+    }
+
+    fn handle_loss(&self, loss: Loss) {
+        self.shared.state.lock().share.handle_loss(loss);
     }
 
     fn is_crowded(&self) -> bool {

@@ -8,6 +8,8 @@ struct World {
     link_bytes_a_ms: f64,
     window_bytes: f64,
     queue: VecDeque<(usize, f64)>,
+    /// Flows report heavy loss while the queue is longer than this.
+    buffer_bytes: f64,
     flows: Vec<Flow>,
 }
 
@@ -31,6 +33,7 @@ impl World {
             link_bytes_a_ms,
             window_bytes: link_bytes_a_ms * queue_ms / (regulars + 1) as f64,
             queue: VecDeque::new(),
+            buffer_bytes: f64::MAX,
             flows: Vec::new(),
         };
         (0..regulars).for_each(|_| world.add(false, f64::MAX));
@@ -54,12 +57,20 @@ impl World {
     /// Each flow's speed in Mbit/s.
     fn run(&mut self, ms: u32) -> Vec<f64> {
         self.flows.iter_mut().for_each(|flow| flow.delivered = 0.0);
-        for _ in 0..ms {
+        for tick in 0..ms {
+            if tick % 500 == 0 {
+                let loss = Loss { sent: 30, resent: 10 * u32::from(self.is_overfull()) };
+                self.flows.iter().for_each(|_| self.share.handle_loss(loss));
+            }
             self.now += Duration::from_millis(1);
             self.send();
             self.deliver();
         }
         self.flows.iter().map(|flow| flow.delivered / 125.0 / f64::from(ms)).collect()
+    }
+
+    fn is_overfull(&self) -> bool {
+        self.flows.iter().map(|flow| flow.queued).sum::<f64>() > self.buffer_bytes
     }
 
     fn send(&mut self) {
@@ -157,4 +168,24 @@ fn a_relay_that_is_over_its_cap_slows_to_its_score_and_is_still_measured_in_full
     assert!(world.run(3_000).iter().sum::<f64>() <= 20.0);
     world.add(true, f64::MAX);
     assert!(world.run(3_000)[3] > 39.0);
+}
+
+#[test]
+fn a_link_that_is_throttled_is_kept_from_overflowing_and_a_newcomer_still_finds_all_of_it() {
+    let mut world = World::new(10, 10.0, 100.0, 20);
+    (world.link_bytes_a_ms, world.buffer_bytes) = (3.0 * 125.0, 35_000.0);
+    world.run(5_000);
+    let (mut carried, mut overfull) = (0.0, 0);
+    for _ in 0..60 {
+        carried += world.run(1_000).iter().sum::<f64>();
+        overfull += u32::from(world.is_overfull());
+    }
+    assert!(overfull < 30 && carried / 60.0 > 0.85 * 3.0, "{overfull} {carried}");
+    assert!(world.share.is_crowded(world.now));
+
+    (world.link_bytes_a_ms, world.buffer_bytes) = (10.0 * 125.0, f64::MAX);
+    world.window_bytes *= 10.0;
+    world.add(true, f64::MAX);
+    world.run(500);
+    assert!(world.run(1_000)[20] > 8.5);
 }
