@@ -37,8 +37,8 @@ const REMEMBERED_STATEMENTS: usize = 16_384;
 const EARLY_PARTS_PER_PEER: usize = 1024;
 /// Notes are signed on at most this many threads, so that a crowd cannot starve the checkpoints.
 const MINT_THREADS: usize = 8;
-/// Any peer can ask for paid notes to be signed again and again, and must not get them all.
-const MINT_THREADS_PER_PEER: usize = 3;
+/// For notes, and as many for statements. Any peer can ask for old ones again and again.
+const THREADS_PER_PEER: usize = 3;
 
 /// Who wants a signature.
 pub(crate) enum Demand {
@@ -66,8 +66,8 @@ struct State {
     /// Parts from validators who reached a statement before this one did.
     early: BTreeMap<ValidatorId, Recent<Digest, Reply>>,
     answering: BTreeSet<(ValidatorId, Digest)>,
-    /// For each peer whose notes wait to be signed.
-    mint_turns: BTreeMap<ValidatorId, Arc<Semaphore>>,
+    /// For each peer with questions in hand, and whether they are about notes.
+    turns: BTreeMap<(ValidatorId, bool), Arc<Semaphore>>,
 }
 
 /// Each validator's latest word on one subject.
@@ -98,7 +98,7 @@ impl Signer {
             agreed: Recent::new(REMEMBERED_STATEMENTS),
             early: BTreeMap::new(),
             answering: BTreeSet::new(),
-            mint_turns: BTreeMap::new(),
+            turns: BTreeMap::new(),
         });
         let (ring, mint_threads) = (Watch::default(), Semaphore::new(MINT_THREADS));
         Self { me, host, switchboard, application, ring, state, mint_threads }
@@ -225,24 +225,30 @@ impl Signer {
         evidence: &[u8],
     ) -> Option<Reply> {
         let agreed = self.state.lock().agreed.get(&id).copied();
-        match agreed {
-            Some(Some(signature)) => return Some(Reply::Whole(signature)),
-            Some(None) => {}
-            None => {
-                let endorsed = self.application.endorse(&subject, evidence);
-                self.host.within(ENDORSE_WITHIN, endorsed).await?.then_some(())?;
-            }
+        if let Some(Some(signature)) = agreed {
+            return Some(Reply::Whole(signature));
         }
         let minting = matches!(subject, Subject::Notes(_));
-        let (ring, turns) = (self.ring.get()?, self.mint_turns(asker));
-        let _turn = if minting { turns.acquire().await.ok() } else { None };
+        let turns = self.turns(asker, minting);
+        let endorsed = async {
+            // A statement may have to be read from disk and checked, but notes are only looked up.
+            let turn = if minting { None } else { turns.acquire().await.ok() };
+            (agreed.is_some() || self.application.endorse(&subject, evidence).await).then_some(turn)
+        };
+        let _turn = match self.host.within(ENDORSE_WITHIN, endorsed).await?? {
+            Some(turn) => turn,
+            None => turns.acquire().await.ok()?,
+        };
+        let ring = self.ring.get()?;
         self.compute(minting, move || Job::new(&subject).ok()?.part(&ring)).await
     }
 
-    fn mint_turns(&self, peer: ValidatorId) -> Arc<Semaphore> {
-        let all = &mut self.state.lock().mint_turns;
+    fn turns(&self, peer: ValidatorId, minting: bool) -> Arc<Semaphore> {
+        let all = &mut self.state.lock().turns;
         all.retain(|_, turns| Arc::strong_count(turns) > 1);
-        all.entry(peer).or_insert_with(|| Semaphore::new(MINT_THREADS_PER_PEER).into()).clone()
+        all.entry((peer, minting))
+            .or_insert_with(|| Semaphore::new(THREADS_PER_PEER).into())
+            .clone()
     }
 
     async fn part(&self, job: &Arc<Job>, ring: &Arc<Ring>) -> Option<Reply> {
