@@ -13,17 +13,18 @@ use parking_lot::Mutex;
 use tollgate_engine::Watch;
 use tollgate_ledger::Settlement;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Certified, DrawProof, Epoch, EpochSummary, ValidatorId};
+use tollgate_protocol::{Certified, DrawProof, Epoch, EpochSummary};
 
 use crate::context::Context;
 use crate::letter::{CHUNK_BYTES, Want};
-use crate::peers::Peers;
+use crate::peers::{Peers, Turn};
 use crate::settled::{Settled, Table};
 
 const SHELF: &str = "epochs";
 /// Of the newest epochs, and again of the older ones last read. Driftway's take 50 MB each.
 const CACHED: usize = 2;
 const MENDS_AT_ONCE: usize = 4;
+const FETCH_WITHIN: Duration = Duration::from_secs(2);
 const MEND_RETRY: Duration = Duration::from_millis(300);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 
@@ -196,8 +197,8 @@ impl Archive {
             let missing = |state: &State| state.missing.iter().rev().copied().collect::<Vec<_>>();
             self.state.until(|state| !state.missing.is_empty()).await;
             let mend = async |epoch| {
-                for peer in self.peers.shuffled() {
-                    if self.fetch(peer, epoch).await.is_some() {
+                for turn in self.peers.turns(FETCH_WITHIN) {
+                    if self.fetch(turn, epoch).await.is_some() {
                         self.state.update(|state| state.missing.remove(&epoch));
                         break;
                     }
@@ -208,10 +209,10 @@ impl Archive {
         }
     }
 
-    async fn fetch(&self, peer: ValidatorId, epoch: Epoch) -> Option<()> {
+    async fn fetch(&self, turn: Turn, epoch: Epoch) -> Option<()> {
         let mut file = Vec::new();
         for chunk in 0..(Settled::MAX_BYTES / CHUNK_BYTES) as u32 {
-            let piece = self.peers.ask(peer, Want::Epoch { epoch, chunk }).await?;
+            let piece = self.peers.ask_in(turn, Want::Epoch { epoch, chunk }).await?;
             file.extend_from_slice(&piece);
             if piece.len() != CHUNK_BYTES {
                 break;

@@ -1,7 +1,10 @@
 //! Fetching from other validators. Nothing that comes back is believed until its caller has checked
 //! it against a digest or a certificate.
+//!
+//! A liar can also answer, but slowly. So peers that lag far behind the quickest are asked last, and
+//! a file that can be checked only as a whole is fetched in [turns](Turns) of limited length.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,10 +17,31 @@ use crate::letter::{Letter, Want};
 
 /// Enough for a window of chunks on a slow link.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A laggard takes this long for a chunk, and four times the quickest peer's time as well.
+const LAG: Duration = Duration::from_millis(100);
+const MOST_DOUBLINGS: u32 = 8;
 
 pub struct Peers {
     context: Arc<Context>,
     asked: Mutex<Asked>,
+    /// What each peer's last chunk took.
+    paces: Mutex<BTreeMap<ValidatorId, Duration>>,
+}
+
+/// One peer after another gets a time in which to send a whole file. Whoever runs out of it goes to
+/// the back, and the time is doubled, in case it is the link that is slow.
+pub struct Turns<'a> {
+    peers: &'a Peers,
+    waiting: VecDeque<ValidatorId>,
+    length: Duration,
+    doublings: u32,
+    last: Option<Turn>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Turn {
+    pub peer: ValidatorId,
+    ends: Duration,
 }
 
 struct Asked {
@@ -29,7 +53,8 @@ impl Peers {
     pub fn new(context: Arc<Context>) -> Self {
         // An answer to an earlier run's question must not pass for one to this run's.
         let serial = context.random() as u64;
-        Self { context, asked: Mutex::new(Asked { serial, open: BTreeMap::new() }) }
+        let asked = Mutex::new(Asked { serial, open: BTreeMap::new() });
+        Self { context, asked, paces: Mutex::default() }
     }
 
     /// Those that can be reached, starting from a random one so that no liar is always asked first.
@@ -39,6 +64,35 @@ impl Peers {
         let start = (self.context.random() as usize).checked_rem(peers.len());
         peers.rotate_left(start.unwrap_or(0));
         peers
+    }
+
+    /// Moves to the back those whose last chunk came far later than another's, or was no use.
+    pub fn put_laggards_last(&self, peers: &mut [ValidatorId]) {
+        let paces = self.paces.lock();
+        let quickest = peers.iter().filter_map(|peer| paces.get(peer)).min().copied();
+        let limit = quickest.map(|quickest| 4 * quickest + LAG);
+        peers.sort_by_key(|peer| paces.get(peer).is_some_and(|pace| Some(*pace) > limit));
+    }
+
+    /// Turns at a file that should take so long.
+    pub fn turns(&self, length: Duration) -> Turns<'_> {
+        let mut waiting = self.shuffled();
+        self.put_laggards_last(&mut waiting);
+        Turns { peers: self, waiting: waiting.into(), length, doublings: 0, last: None }
+    }
+
+    /// A chunk of a file, unless the turn ends first.
+    pub async fn ask_in(&self, turn: Turn, want: Want) -> Option<Vec<u8>> {
+        let left = turn.ends.saturating_sub(self.context.now());
+        self.context.host.within(left, self.ask_chunk(turn.peer, want)).await?
+    }
+
+    /// A chunk of a file, by which the peer's pace is judged.
+    pub async fn ask_chunk(&self, peer: ValidatorId, want: Want) -> Option<Vec<u8>> {
+        let began = self.context.now();
+        let chunk = self.ask(peer, want).await;
+        self.note_pace(peer, if chunk.is_some() { self.context.now() - began } else { PATIENCE });
+        chunk
     }
 
     /// One peer's answer, unless it has none or is too slow.
@@ -60,5 +114,32 @@ impl Peers {
         if let Some(sender) = self.asked.lock().open.remove(&(peer, serial)) {
             sender.send(answer).ok();
         }
+    }
+
+    fn note_pace(&self, peer: ValidatorId, pace: Duration) {
+        let mut paces = self.paces.lock();
+        if paces.insert(peer, pace).is_none() {
+            let reachable = self.shuffled();
+            paces.retain(|peer, _| reachable.contains(peer));
+        }
+    }
+}
+
+impl Iterator for Turns<'_> {
+    type Item = Turn;
+
+    /// The next turn, since the last has failed.
+    fn next(&mut self) -> Option<Turn> {
+        let now = self.peers.context.now();
+        if let Some(Turn { peer, ends }) = self.last {
+            self.peers.note_pace(peer, PATIENCE);
+            if now >= ends && self.doublings < MOST_DOUBLINGS {
+                self.doublings += 1;
+                self.waiting.push_back(peer);
+            }
+        }
+        let ends = now + self.length * (1 << self.doublings);
+        self.last = self.waiting.pop_front().map(|peer| Turn { peer, ends });
+        self.last
     }
 }

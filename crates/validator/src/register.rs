@@ -18,12 +18,12 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as Turn, OwnedMutexGuard};
 use tollgate_ledger::{Filing, Lookup};
-use tollgate_protocol::{Checked, Denomination, Epoch, Generation, Params, ValidatorId, Verified};
+use tollgate_protocol::{Checked, Denomination, Epoch, Generation, Params, Verified};
 
 use crate::Disk;
 use crate::context::Context;
 use crate::letter::{CHUNK_BYTES, Want};
-use crate::peers::Peers;
+use crate::peers::{self, Peers};
 use crate::snapshot::SYNC_BYTES;
 use crate::volume::{self, Damaged, Source, Span, Volume};
 
@@ -32,6 +32,8 @@ const THREADS_AT_MOST: usize = 16;
 const LOOKUPS_AT_LEAST: usize = 32;
 /// Several seconds of Driftway's.
 const REMEMBERED: usize = 50_000;
+/// At 100 Mbit/s.
+const CHUNK_WITHIN: Duration = Duration::from_millis(20);
 const CHUNKS_AT_ONCE: usize = 8;
 const MEND_RETRY: Duration = Duration::from_millis(500);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
@@ -208,8 +210,9 @@ impl Register {
         if self.is_whole(volume).await {
             return Some(());
         }
-        for peer in self.peers.shuffled() {
-            if self.download(peer, volume, &pen).await == Some(true) {
+        let chunks = u32::try_from(volume.chunks()).unwrap_or(u32::MAX);
+        for turn in self.peers.turns(Duration::from_secs(2) + CHUNK_WITHIN * chunks) {
+            if self.download(turn, volume, &pen).await == Some(true) {
                 return Some(());
             }
         }
@@ -218,10 +221,10 @@ impl Register {
 
     /// Whether the peer's file was the right one. Pages of a wrong one must never be read, since a
     /// liar can make their checksums, so it has another name until it is known to be right.
-    async fn download(&self, peer: ValidatorId, volume: Volume, pen: &Pen) -> Option<bool> {
+    async fn download(&self, turn: peers::Turn, volume: Volume, pen: &Pen) -> Option<bool> {
         let (span, mut hasher, mut unsynced) = (volume.span, blake3::Hasher::new(), Vec::new());
         self.change(pen, |disk| disk.remove(volume::INCOMING)).await;
-        let ask = |chunk| self.peers.ask(peer, Want::Notes { span, chunk });
+        let ask = |chunk| self.peers.ask_in(turn, Want::Notes { span, chunk });
         let mut chunks = stream::iter(0..volume.chunks()).map(ask).buffered(CHUNKS_AT_ONCE);
         for left in (0..volume.chunks()).rev() {
             unsynced.extend(chunks.next().await?.filter(|bytes| bytes.len() <= CHUNK_BYTES)?);

@@ -115,10 +115,16 @@ impl Snapshots {
         // A peer that fails once is not waited for again.
         let (height, failed) = (manifest.height(), Mutex::new(Vec::new()));
         let fetch = async |chunk: usize| {
-            let mut turns: Vec<_> = peers.iter().cycle().skip(chunk).take(peers.len()).collect();
-            turns.sort_by_key(|peer| failed.lock().contains(*peer));
-            for peer in turns {
-                match self.peers.ask(*peer, Want::Snapshot { height, chunk: chunk as u32 }).await {
+            let mut turns: Vec<_> =
+                peers.iter().cycle().skip(chunk).take(peers.len()).copied().collect();
+            self.peers.put_laggards_last(&mut turns);
+            turns.sort_by_key(|peer| failed.lock().contains(peer));
+            for peer in &turns {
+                match self
+                    .peers
+                    .ask_chunk(*peer, Want::Snapshot { height, chunk: chunk as u32 })
+                    .await
+                {
                     Some(bytes) if manifest.covers(chunk, &bytes) => return Some(bytes),
                     _ if failed.lock().contains(peer) => {}
                     _ => failed.lock().push(*peer),

@@ -2,14 +2,16 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use tollgate_engine::wire::{Courier, Lane, Transport};
 use tollgate_engine::{Application, Block, Subject};
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::{
     Action, Blank, Claims, Contact, Descriptor, Digest, Discover, Epoch, Generation, Knock,
-    NetworkId, Purpose, Refusal, Role, Signed, Spend, Transaction, codec,
+    NetworkId, Purpose, Refusal, Role, Signed, Spend, Transaction, ValidatorId, codec,
 };
 use tollgate_uplink::CallError;
 use tollgate_validator::Hooks;
@@ -185,6 +187,38 @@ async fn a_validator_that_spreads_forgeries_gets_none_into_the_log() {
         rig.through(1).submit(claims).await.unwrap();
     }
     assert_eq!(rig.metric(1, "transactions_total").await, logged + 2);
+    rig.finish().await;
+}
+
+/// Answers every request for a file with one more chunk of nothing, just in time.
+struct Dripping(tokio::runtime::Handle);
+
+impl Courier for Dripping {
+    fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        let (Lane::Letters, Ok(Letter::Answer(serial, _))) = (lane, Letter::decode(&body)) else {
+            return wire.send(lane, to, body);
+        };
+        let (to, wire) = (to.to_vec(), wire.clone());
+        self.0.spawn(async move {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            wire.send(lane, &to, Letter::Answer(serial, Some(vec![0; 256 << 10])).encode());
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_liar_that_sends_an_endless_file_slowly_keeps_nobody_from_catching_up() {
+    let mut rig = Rig::new(1_000, 0);
+    let courier = Some(Arc::new(Dripping(tokio::runtime::Handle::current())) as _);
+    rig.start_with(0, Hooks { courier, ..Hooks::default() });
+    (1..4).for_each(|validator| rig.start(validator));
+    let long_run = async || (rig.metric(3, "snapshots_total").await >= 3).then_some(());
+    eventually("many epochs to be behind a snapshot", long_run).await;
+    rig.stop(3).await;
+    fs::remove_dir_all(rig.data(3).join("epochs")).unwrap();
+    rig.start(3);
+    eventually("every epoch", async || rig.validator(3).status().caught_up.then_some(())).await;
+    assert_eq!(rig.get(3, "/v1/epochs/1").await, rig.get(1, "/v1/epochs/1").await);
     rig.finish().await;
 }
 
