@@ -17,6 +17,10 @@ impl LedgerClock {
     /// After this long a bound gives way to a newer one, since our oscillator may run fast.
     const TRUSTED_FOR: Duration = Duration::from_secs(600);
 
+    /// One part in so many is left uncounted. A relay whose clock gained on the ledger's would send an
+    /// epoch's last claims early, and leave the receipts of that moment waiting a whole epoch.
+    const DRIFT: u64 = 5_000;
+
     pub fn new(checkpoint: Checkpoint) -> Self {
         Self { latest: checkpoint, best: (checkpoint.time, Instant::now()) }
     }
@@ -33,6 +37,7 @@ impl LedgerClock {
 
     pub fn now(&self) -> Timestamp {
         let (time, seen) = self.best;
-        time.plus_ms(u64::try_from(seen.elapsed().as_millis()).unwrap_or(u64::MAX))
+        let elapsed_ms = u64::try_from(seen.elapsed().as_millis()).unwrap_or(u64::MAX);
+        time.plus_ms(elapsed_ms - elapsed_ms / Self::DRIFT)
     }
 }

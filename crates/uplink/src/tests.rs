@@ -141,3 +141,14 @@ async fn a_late_or_old_checkpoint_does_not_turn_the_clock_back() {
     assert_eq!(uplink.now(), Some(Timestamp(13_000)));
     assert_eq!(uplink.latest(), Some(checkpoint(6, 11_000)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_oscillator_that_gains_does_not_put_the_clock_ahead_of_the_ledgers() {
+    let uplink = uplink(&[]);
+    for second in 0..600 {
+        uplink.observe(checkpoint(second, 1_000 * second));
+        let now = uplink.now().unwrap();
+        assert!(now <= Timestamp(1_000 * second + 1), "{now:?} after {second} s");
+        tokio::time::advance(Duration::from_micros(1_000_100)).await;
+    }
+}
