@@ -77,12 +77,28 @@ inside a seat, and shows nothing about the checker.
 | `certificates` | Acknowledgements are believed | The liar's victims wait 40 s, not 3 | |
 
 `steer_draw` needs no patch: the tags that it ground would have had a third of their places under the beacon that it knew, and got
-a tenth under the next. `favor_probes` wins as it is. We did not find a subsidy whose return would make `self_deal` pay, other than
-probes, since there is none to put back; and we did not take out the lanes that stop `poison_submissions` and `dust_channels`
-from delaying others, which at this size they could not do anyway.
+a tenth under the next. `favor_probes` wins as it is.
 
 One surprise: believing the liar's acknowledgements lost no pay. Receipts are cumulative, so the next one made good each loss, and
 only the wait showed it.
+
+### The three that cannot steal
+
+`self_deal` is stopped by what the design *lacks*, so its patch adds things. `poison_submissions` and `dust_channels` had been too
+small to hurt; `scenarios/nuisances.toml` sends 580,000 receipts in each epoch's last three seconds, and 2,000 channels an epoch.
+[without-more-defences.patch](without-more-defences.patch) applies to cb6e2cd. One run each of the full form, on 8 cores:
+
+| `WITHOUT` | What there is then | Measure | As built | Without |
+| --- | --- | --- | ---: | ---: |
+| `blindness` | A score is at least the volume signed for (`fill_score_share = 1.5`) | `self_deal`'s score over its link | 0.88 | **8.0** within six epochs |
+| `thrift` | A fifth more for each byte, from the fees (200 users, 50 Mbps) | `ring_net_gain` | -14 MB | **+68 MB** |
+| `lanes` | One queue, first come first served, and no slow lane for forgers | Honest relays' wait for pay, under poison and dust together | 2.1 s | **27.5 s**, and 3.6% unpaid at the end |
+| `fee` | A channel costs nothing to open | Dust channels got for nothing | 0 of 10,000 | **10,000** |
+
+Our first subsidy showed no gain at all. The fees did not stretch to a fifth of 500 Mbps, and ran out before they reached the ring's
+row. `ring_net_gain` would have missed it anyway: it worked pay out from the declared fee. It now goes by what payouts credited.
+Clustered ids gain dust nothing that we could measure; we did not take the secret out of the table's hash, since 10,000 ids with six
+bits in common would not fill a bucket.
 
 ## What each signal is worth to `favor_probes`
 

@@ -13,6 +13,7 @@ use tollgate_protocol::{Draw, Endpoint, Epoch, SeatId, Timestamp};
 
 use super::bank::Bank;
 use super::faults::{self, Faults};
+use super::goodput::Goodput;
 use super::judge::{Judge, Settled};
 use super::relay::{self, Volunteer};
 use super::rogues;
@@ -31,6 +32,7 @@ use crate::scenario::Happening;
 pub async fn conduct(
     cast: Cast,
     founders: Vec<Vec<Heirloom>>,
+    goodput: Arc<Goodput>,
     rig: &mut Rig,
     report: &mut Report,
 ) -> anyhow::Result<Histories> {
@@ -42,7 +44,7 @@ pub async fn conduct(
         recorder.note(Entry::Dishonest(rig.endpoints[place].id.key()));
     }
     let first = faults::begin(&cast, rig).await?;
-    let world = Arc::new(create(cast, first, recorder, rig, report).await?);
+    let world = Arc::new(create(cast, first, (recorder, goodput), rig, report).await?);
     let reader = || Reader::new(rig.network.clone(), rig.endpoints.clone(), world.recorder.clone());
     let (watcher, auditor) = (reader(), reader());
     tokio::spawn(async move { watcher.watch().await });
@@ -82,7 +84,7 @@ pub async fn conduct(
 async fn create(
     cast: Cast,
     first: Timestamp,
-    recorder: Recorder,
+    (recorder, goodput): (Recorder, Arc<Goodput>),
     rig: &Rig,
     report: &mut Report,
 ) -> anyhow::Result<World> {
@@ -112,6 +114,7 @@ async fn create(
         network: rig.network.clone(),
         cast,
         recorder,
+        goodput,
         lines,
         weather,
         observer,

@@ -17,6 +17,7 @@ mod bank;
 mod channel;
 mod conductor;
 mod faults;
+mod goodput;
 mod identity;
 mod judge;
 mod link;
@@ -31,10 +32,12 @@ mod world;
 
 use std::path::Path;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::Context;
 use tollgate_protocol::Params;
 
+use self::goodput::Goodput;
 use self::world::Cast;
 use crate::measures::{self, Histories};
 use crate::population::Population;
@@ -59,13 +62,19 @@ pub fn run(
     let params = &rules.try_into()?;
     let mut report = Report { not_run: scenario.not_run.clone(), ..Report::default() };
     let mut other = Report::default();
-    let compares = scenario.targets.bounds().any(|bound| bound.measure == "victim_score_share");
+    let compares =
+        ["victim_score_share", Goodput::MEASURE].iter().any(|it| scenario.targets.need(it));
+    let [moved, moved_calmly] = [(); 2].map(|()| Arc::new(Goodput::new(scenario)));
     let mut calm = || {
         let (calm, beside) = (scenario.control(), Placement { beside: 1, ..placement.clone() });
         let out = out.join("control");
-        if compares && control { act(&calm, params, &beside, &out, &mut other) } else { Ok(None) }
+        if compares && control {
+            act((&calm, &moved_calmly), params, &beside, &out, &mut other)
+        } else {
+            Ok(None)
+        }
     };
-    let mut stormy = || act(scenario, params, placement, out, &mut report);
+    let mut stormy = || act((scenario, &moved), params, placement, out, &mut report);
     // Hosts that serve cannot tell when one run is over, so they serve both at once.
     let (seen, calm) = if placement.validators_at.is_empty() {
         (stormy()?, calm()?)
@@ -81,6 +90,7 @@ pub fn run(
     if let Some(calm) = calm {
         let share = measures::victim_score_share(scenario, &all, &seen, &calm);
         report.measures.set("victim_score_share", share);
+        moved.compare(&moved_calmly, &mut report.measures);
         report.violations.extend(other.violations.iter().map(|it| format!("in the control: {it}")));
         report.not_run.extend(other.not_run.iter().map(|it| format!("in the control: {it}")));
     }
@@ -91,7 +101,7 @@ pub fn run(
 
 /// One run. A host that only serves as a validator sees nothing.
 fn act(
-    scenario: &Scenario,
+    (scenario, goodput): (&Scenario, &Arc<Goodput>),
     params: &Params,
     placement: &Placement,
     out: &Path,
@@ -108,7 +118,8 @@ fn act(
         drop(founders);
         return runtime.block_on(faults::serve(&cast, &mut rig)).map(|()| None);
     }
-    let seen = runtime.block_on(conductor::conduct(cast, founders, &mut rig, report));
+    let seen =
+        runtime.block_on(conductor::conduct(cast, founders, goodput.clone(), &mut rig, report));
     runtime.shutdown_background();
     seen.map(Some)
 }

@@ -204,6 +204,7 @@ impl User<'_> {
         let (index, uplink) = (relay.index, world.uplink_by(self.index, relay.index));
         let need = demand_bps / 8.0 * world.epochs(ends - world.now()).as_secs_f64();
         let size = prepaid(&world.cast, need, &mut self.stream).unwrap_or(ChannelSize::FIRST);
+        world.goodput.needed_a_channel(self.index, world.now());
         self.channels[place] = Channel::open(world, &uplink, relay, size, true).await;
         if self.channels[place].is_none() {
             link(world, index).book(-demand_bps);
@@ -241,6 +242,7 @@ impl User<'_> {
         channel.pay(world, ByteCount(carried));
         if second { &relay.indirect } else { &world.tally.carried_bytes }.add(carried);
         relay.delivered.add(carried);
+        world.goodput.moved(self.index, now, if second { 0 } else { carried });
         let size = ChannelSize::covering(channel.account.terms.deposit);
         (channel.account.left() == ByteCount::ZERO).then_some((size, wanted - affordable))
     }
@@ -248,6 +250,7 @@ impl User<'_> {
     /// Goes on in a larger successor of a spent channel, or else with another relay.
     async fn top_up(&mut self, place: usize, size: ChannelSize, wanted: f64) {
         let (world, Some(spent)) = (self.world, self.leave(place)) else { return };
+        world.goodput.needed_a_channel(self.index, world.now());
         if self.stream.random::<f64>() < world.cast.scenario.sessions.top_up_share {
             let index = spent.relay.index;
             let uplink = world.uplink_by(self.index, index);

@@ -20,6 +20,7 @@ use tollgate_relay::LedgerTime;
 use tollgate_uplink::{Route, Uplink};
 
 use super::bank::Bank;
+use super::goodput::Goodput;
 use super::identity::Identity;
 use super::link::Link;
 use super::relay::Volunteer;
@@ -60,6 +61,7 @@ pub struct World {
     /// How many epochs have ended.
     pub ended: watch::Sender<u64>,
     pub tally: Tally,
+    pub goodput: Arc<Goodput>,
 }
 
 /// What a run counts as it goes.

@@ -1,0 +1,76 @@
+//! What users move in a scenario's partitions, and over the same spans in its control run.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use crate::measures::ratio;
+use crate::report::Measures;
+use crate::scenario::Scenario;
+
+pub struct Goodput {
+    spans: Vec<Range<f64>>,
+    /// Each founder's bytes, and whether it was left without a funded channel.
+    users: Vec<(AtomicU64, AtomicBool)>,
+}
+
+impl Goodput {
+    pub const MEASURE: &str = "partition_goodput_share";
+
+    /// For this scenario or its control. It counts nothing unless a target asks.
+    pub fn new(scenario: &Scenario) -> Self {
+        let epoch_s = scenario.size.epoch_s;
+        let cuts = scenario.events.iter().filter(|event| event.kind.cuts_settlement());
+        let users = if scenario.targets.need(Self::MEASURE) { scenario.size.users } else { 0 };
+        Self {
+            spans: cuts.map(|it| it.starts(epoch_s)..it.undone(epoch_s)).collect(),
+            users: (0..users).map(|_| Default::default()).collect(),
+        }
+    }
+
+    pub fn moved(&self, user: usize, at: f64, bytes: u64) {
+        self.counted(user, at).inspect(|it| _ = it.0.fetch_add(bytes, Relaxed));
+    }
+
+    pub fn needed_a_channel(&self, user: usize, at: f64) {
+        self.counted(user, at).inspect(|it| it.1.store(true, Relaxed));
+    }
+
+    /// Compares it with a calm run's, for users whose channels lasted and for all.
+    pub fn compare(&self, calm: &Self, measures: &mut Measures) {
+        for (suffix, dry_too) in [("", false), ("_all_users", true)] {
+            let sum = |run: &Self| {
+                let users = run.users.iter().zip(&self.users);
+                let counted = users.filter(|(_, here)| dry_too || !here.1.load(Relaxed));
+                counted.map(|(it, _)| it.0.load(Relaxed) as f64).sum()
+            };
+            measures.set(&format!("{}{suffix}", Self::MEASURE), ratio(sum(self), sum(calm)));
+        }
+    }
+
+    fn counted(&self, user: usize, at: f64) -> Option<&(AtomicU64, AtomicBool)> {
+        self.users.get(user).filter(|_| self.spans.iter().any(|span| span.contains(&at)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::tests::live;
+
+    #[test]
+    fn a_user_who_needs_a_new_channel_in_the_partition_counts_only_among_all_users() {
+        let scenario = live(
+            "[[events]]\nkind = 'partition'\nat = 1\nfor_epochs = 1\nsides = ['relays']
+             [targets]\npartition_goodput_share_min = 0.9",
+        );
+        let [stormy, calm] = [(); 2].map(|()| Goodput::new(&scenario));
+        (0..2).for_each(|user| calm.moved(user, 1.5, 100));
+        stormy.moved(0, 1.5, 90);
+        stormy.moved(0, 2.5, 90);
+        stormy.needed_a_channel(1, 1.1);
+        let mut measures = Measures::default();
+        stormy.compare(&calm, &mut measures);
+        assert_eq!(measures.0.into_values().collect::<Vec<_>>(), [0.9, 0.45]);
+    }
+}
