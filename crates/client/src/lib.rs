@@ -20,6 +20,7 @@ mod path;
 mod phrase;
 mod proxy;
 mod relays;
+mod review;
 mod session;
 mod site;
 mod wallet;

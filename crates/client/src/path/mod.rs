@@ -24,7 +24,7 @@ use tollgate_tunnel::Tunnel;
 
 use crate::client::Shared;
 use crate::relays::roster::{Entry, Place};
-use crate::{Change, Departure, Session};
+use crate::{Change, Departure, Session, review};
 
 /// How a path is doing, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -181,6 +181,7 @@ impl Path {
         tokio::select! {
             _ = funding => {}
             () = watch::run(self) => {}
+            () = review::testify(self) => {}
             () = self.until(|it| it.condemned.is_some()) => {}
             () = self.drained() => {}
             () = shared.stopping.cancelled() => {}

@@ -6,9 +6,12 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
-use tollgate_protocol::{Contact, Descriptor, Discover, Params, Rate, RelayId, Signed};
+use tollgate_protocol::{
+    Contact, Descriptor, Discover, Epoch, Params, Rate, RelayId, Review, Signed,
+};
 use tollgate_tunnel::{Rejection, TunnelError};
 
+use crate::review::{Best, Impression, Lap};
 use crate::{Departure, Introduction};
 
 /// A relay's weight in a client's choice among the relays that it knows.
@@ -29,6 +32,7 @@ pub(crate) struct Known {
     pub relays: BTreeMap<RelayId, Entry>,
     /// Asking again is free, and brings new addresses and scores.
     pub passes: Vec<Signed<Discover>>,
+    pub best: Best,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -38,6 +42,8 @@ pub(crate) struct Entry {
     pub score: Option<Rate>,
     /// Of its descriptor. One known only from an invitation has none.
     pub serial: Option<u64>,
+    /// Kept from one connection to the next, or a relay could shed a review by hanging up.
+    pub impression: Impression,
     #[borsh(skip)]
     pub in_use: bool,
     /// By [`Place`]: a relay that the censor blocks may still make a good second hop.
@@ -137,6 +143,13 @@ impl Roster {
         self.known.relays.entry(relay).and_modify(|entry| entry.in_use = false);
     }
 
+    /// Takes a lap through a relay, and returns what its receipts should say now.
+    pub fn review(&mut self, relay: RelayId, lap: Lap, alone: bool, now: Epoch) -> Review {
+        let Some(entry) = self.known.relays.get_mut(&relay) else { return Review::NONE };
+        entry.impression.add(relay, lap, alone, &mut self.known.best, now);
+        entry.impression.review()
+    }
+
     /// A relay's weight over the mean of all that are known.
     pub fn standing(&self, relay: RelayId) -> f64 {
         let weight = |entry: &Entry| choice_weight(&self.params, entry.score);
@@ -190,6 +203,7 @@ impl Roster {
             exit,
             score: None,
             serial: None,
+            impression: Impression::default(),
             in_use: false,
             rests,
         };
