@@ -6,41 +6,11 @@ use anyhow::Context;
 use futures::StreamExt;
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep_until};
-use tollgate_protocol::{Amount, Denomination, RelayId, SecretKey, Transaction};
+use tollgate_protocol::{Amount, Denomination, SecretKey, Transaction};
 use tollgate_uplink::Uplink;
 
 use super::hand::Hand;
 use super::{Mark, Rogue};
-use crate::population::{Member, Population};
-use crate::scenario::{Adversary, Aim, Attack, Target};
-
-/// Whom an adversary aims at. Where it names nobody, any will do.
-#[derive(Clone, Debug, Default)]
-pub struct Quarry {
-    relays: Vec<RelayId>,
-    validators: Vec<usize>,
-}
-
-impl Quarry {
-    /// Works out an adversary's aim, given the name of the relay in each place.
-    pub fn of(adversary: &Adversary, all: &Population, name: impl Fn(usize) -> RelayId) -> Self {
-        let Attack::DustChannels { aim, .. } = adversary.kind else { return Self::default() };
-        let members = match aim {
-            None | Some(Aim::OneRelay) => Vec::new(),
-            Some(Aim::OneShard) => all.aim(Target::RandomValidator),
-            Some(Aim::At(target)) => all.aim(target),
-        };
-        let mut quarry = Self::default();
-        for member in members {
-            match member {
-                Member::Relay(index) => quarry.relays.push(name(index)),
-                Member::Validator(index) => quarry.validators.push(index),
-                Member::Prober(_) | Member::User(_) => {}
-            }
-        }
-        quarry
-    }
-}
 
 const AT_ONCE: usize = 32;
 

@@ -70,7 +70,9 @@ impl Rogue {
         Some(Self {
             member,
             accomplices: if adversary.target == Target::Ring { 1 } else { all.groups[place].len() },
-            quarry: Quarry::of(&adversary, all, |it| cast.key(Member::Relay(it)).id()),
+            quarry: Quarry::of((scenario, all), (member, place), |it| {
+                cast.key(Member::Relay(it)).id()
+            }),
             adversary,
             key: cast.key(member),
             until: scenario.epochs as f64,
@@ -95,6 +97,8 @@ impl Attack {
         matches!(
             self,
             SelfDeal { .. }
+                | FavorProbes { self_deal_share: Some(_), .. }
+                | BiasedReports { .. }
                 | SteerDraw { .. }
                 | DoubleSpend { .. }
                 | EarlyRefund

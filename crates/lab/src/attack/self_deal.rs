@@ -1,10 +1,10 @@
 //! Its own clients sign for bytes that were never sent.
 //!
 //! Each epoch the ring opens the fewest channels that will hold the amount, signs them away, and
-//! has the relay claim them and close them for the change.
+//! has the relay claim them and close them for the change. Every receipt is full of praise.
 
 use tokio::time::{Instant, sleep_until};
-use tollgate_protocol::{Claims, RelayId, Signed, Transaction};
+use tollgate_protocol::{Claims, Rate, RelayId, Review, Signed, Transaction};
 
 use super::{Deed, Rogue};
 use crate::population::Member;
@@ -29,12 +29,13 @@ pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
         None => None,
     };
     let cap = score.unwrap_or(params.starter_bps).over_ms(params.epoch_ms);
-    let mut left = fake_bytes(&rogue.adversary, (rogue.clock)(), cap.0);
+    let mut left =
+        fake_bytes(&rogue.adversary, (rogue.clock)(), cap.0) + rogue.quarry.budget_bytes as u64;
     while left > 0 {
         let channel = rogue.open(id, left).await?;
         let signed = left.min(channel.terms.deposit.0);
-        let claims =
-            Claims { receipts: vec![rogue.sign(&channel, signed)], close: vec![channel.terms.id] };
+        let praise = rogue.review(&channel, signed, Review::at_least(Rate(u64::MAX)));
+        let claims = Claims { receipts: vec![praise], close: vec![channel.terms.id] };
         uplink
             .submit(Transaction::Claims(Signed::new(rogue.network.id(), &rogue.key, claims)))
             .await?;

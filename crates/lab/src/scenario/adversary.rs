@@ -36,7 +36,7 @@ pub enum Attack {
     SelfDeal { fill_score_share: Option<f64> },
     /// Slows all but suspected probes. It may `hold_back` each answer and then send it at full speed,
     /// give everyone `allowance_s` of its link in an epoch unslowed, behave for `rest_epochs` after
-    /// each epoch of cheating, and have its own clients praise it for `self_deal_share` of its cap.
+    /// each epoch of cheating, and have its own clients praise it for `self_deal_share` of its link.
     FavorProbes {
         other_traffic_factor: Option<f64>,
         #[serde(default)]
@@ -55,10 +55,12 @@ pub enum Attack {
         #[serde(default)]
         claim: Claim,
     },
-    /// Lies for friends and against the best honest relays, or keeps silent.
+    /// Lies for friends and against the best honest relays, or keeps silent. The ring's clients buy
+    /// complaints of them with `slander_share` of all users' bytes: by default, its share of users.
     BiasedReports {
         friend_factor: Option<f64>,
         victim_factor: Option<f64>,
+        slander_share: Option<f64>,
         victim_share: Option<f64>,
     },
     /// Grinds keys, join times and stake splits.

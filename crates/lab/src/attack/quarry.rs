@@ -1,0 +1,54 @@
+//! What the scenario tells one rogue to go for.
+
+use tollgate_protocol::RelayId;
+
+use crate::measures;
+use crate::population::{Member, Population};
+use crate::scenario::{Aim, Attack, Scenario, Target};
+
+/// Whom a rogue aims at, and what it may spend. Where it names nobody, any will do.
+#[derive(Clone, Debug, Default)]
+pub struct Quarry {
+    pub(super) relays: Vec<RelayId>,
+    pub(super) validators: Vec<usize>,
+    /// What it may sign for in an epoch, of bytes that are never sent.
+    pub(super) budget_bytes: f64,
+}
+
+impl Quarry {
+    /// For a member of the adversary in this place, given the name of the relay in each place.
+    pub fn of(
+        (scenario, all): (&Scenario, &Population),
+        (member, place): (Member, usize),
+        name: impl Fn(usize) -> RelayId,
+    ) -> Self {
+        let bytes = |mbps: f64| mbps * 1e6 / 8.0 * scenario.size.epoch_s;
+        let (mut members, mut quarry) = (Vec::new(), Self::default());
+        match (&scenario.adversaries[place].kind, member) {
+            (Attack::DustChannels { aim: Some(Aim::At(target)), .. }, _) => {
+                members = all.aim(*target)
+            }
+            (Attack::DustChannels { aim: Some(Aim::OneShard), .. }, _) => {
+                members = all.aim(Target::RandomValidator);
+            }
+            // Slander works only in bulk, so one of the group spends for all.
+            (Attack::BiasedReports { slander_share, .. }, _) if all.groups[place][0] == member => {
+                members = measures::victims(scenario, all).into_iter().map(Member::Relay).collect();
+                let share = slander_share.unwrap_or(scenario.ring.users);
+                quarry.budget_bytes = share * bytes(scenario.size.offered_mbps);
+            }
+            (Attack::FavorProbes { self_deal_share: Some(share), .. }, Member::Relay(relay)) => {
+                quarry.budget_bytes = share * bytes(all.relays[relay].mbps());
+            }
+            _ => {}
+        }
+        for member in members {
+            match member {
+                Member::Relay(index) => quarry.relays.push(name(index)),
+                Member::Validator(index) => quarry.validators.push(index),
+                Member::Prober(_) | Member::User(_) => {}
+            }
+        }
+        quarry
+    }
+}
