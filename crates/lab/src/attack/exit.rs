@@ -71,6 +71,8 @@ struct Flow {
     bytes: [u64; 2],
     /// Both ways, in this epoch.
     recent_bytes: u64,
+    /// On streams that it was spared.
+    spared_bytes: u64,
     glimpses: usize,
 }
 
@@ -101,10 +103,12 @@ impl Dial for Exit {
         };
         let (shared, now) = (self.shared.clone(), Instant::now());
         let mut state = self.shared.state.lock();
+        let share = state.posture.spared_share;
         let flow =
             state.flows.entry(customer.channel).or_insert_with(|| shared.meet(&customer, now));
         flow.streams += 1;
         flow.open += 1;
+        let spared = (flow.spared_bytes as f64) < share * flow.bytes[DOWN] as f64;
         let (bytes, milestone, suspected, takes_turns, pause, held) = Default::default();
         Ok(Box::new(Tampered {
             inner,
@@ -114,6 +118,7 @@ impl Dial for Exit {
             bytes,
             milestone,
             suspected,
+            spared,
             takes_turns,
             pause,
             held,
@@ -139,6 +144,7 @@ impl Shared {
             open: 0,
             bytes: [0; 2],
             recent_bytes: 0,
+            spared_bytes: 0,
             glimpses: 0,
         }
     }
@@ -153,6 +159,7 @@ struct Tampered {
     bytes: [u64; 2],
     milestone: u64,
     suspected: bool,
+    spared: bool,
     /// Whether it waits for the baton, which a stream with nothing to send must not.
     takes_turns: bool,
     pause: [Option<Pin<Box<Sleep>>>; 2],
@@ -182,7 +189,8 @@ impl Tampered {
             let flow = &flows[&self.customer.channel];
             let allowed =
                 (flow.recent_bytes as f64) < posture.allowance_s * self.shared.link_bps / 8.0;
-            let favoured = self.suspected || allowed || (posture.tipped && flow.tipped);
+            let favoured =
+                self.suspected || self.spared || allowed || (posture.tipped && flow.tipped);
             // What slows everyone alike is left to the relay's own limit, which is fairer to probes.
             let is_slowed = !favoured && posture.user_pace < posture.probe_pace;
             let pace = if is_slowed { posture.user_pace } else { 1.0 };
@@ -200,6 +208,7 @@ impl Tampered {
         self.bytes[way] += bytes as u64;
         flow.bytes[way] += bytes as u64;
         flow.recent_bytes += bytes as u64;
+        flow.spared_bytes += if self.spared { bytes as u64 } else { 0 };
         flow.active = if way == DOWN { now } else { flow.active };
         if !flow.probe {
             state.served = (state.served.0 + bytes as f64, state.served.1 + bytes as f64 / pace);

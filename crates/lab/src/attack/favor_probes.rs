@@ -13,6 +13,7 @@ pub(super) fn posture(honest: Posture, adversary: &Adversary, sight: Sight) -> P
         ref signals,
         hold_back,
         allowance_s,
+        spared_share,
         rest_epochs,
         ..
     } = adversary.kind
@@ -28,6 +29,7 @@ pub(super) fn posture(honest: Posture, adversary: &Adversary, sight: Sight) -> P
         watchful: *signals != [Signal::TipOff],
         holds_back: hold_back.unwrap_or(true),
         allowance_s: allowance_s.unwrap_or(0.0),
+        spared_share: spared_share.unwrap_or(0.0),
         ..honest
     }
 }

@@ -37,6 +37,8 @@ pub struct Posture {
     pub holds_back: bool,
     /// The seconds of its link that any channel gets in an epoch before it is slowed.
     pub allowance_s: f64,
+    /// The share of each channel's bytes that it sends at full speed all the same, in whole streams.
+    pub spared_share: f64,
 }
 
 /// Who is at the other end, for a link model that has no flows to classify.
@@ -61,6 +63,7 @@ impl Posture {
             watchful: false,
             holds_back: false,
             allowance_s: 0.0,
+            spared_share: 0.0,
         };
         let Some(adversary) = adversary.filter(|it| it.from <= sight.epoch) else { return honest };
         match adversary.kind {

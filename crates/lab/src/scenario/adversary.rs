@@ -35,14 +35,16 @@ pub enum Attack {
     /// Its own clients sign for bytes never sent, so many times what its score allows.
     SelfDeal { fill_score_share: Option<f64> },
     /// Slows all but suspected probes. It may `hold_back` each answer and then send it at full speed,
-    /// give everyone `allowance_s` of its link in an epoch unslowed, behave for `rest_epochs` after
-    /// each epoch of cheating, and have its own clients praise it for `self_deal_share` of its link.
+    /// give everyone `allowance_s` of its link in an epoch and `spared_share` of its bytes unslowed,
+    /// behave for `rest_epochs` after each epoch of cheating, and have its own clients praise it for
+    /// `self_deal_share` of its link.
     FavorProbes {
         other_traffic_factor: Option<f64>,
         #[serde(default)]
         signals: Vec<Signal>,
         hold_back: Option<bool>,
         allowance_s: Option<f64>,
+        spared_share: Option<f64>,
         rest_epochs: Option<u64>,
         self_deal_share: Option<f64>,
     },
