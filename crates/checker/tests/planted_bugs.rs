@@ -184,18 +184,8 @@ impl World {
         let dropped = if self.bug == Bug::ShrinksCommittee { 8 } else { 0 };
         let committee = self.seats.iter().skip(dropped).map(SecretKey::id).collect();
         let (reason, claim_bps, before) = (Reason::Majority, Rate::mbps(50), Track::default());
-        let (reports, users, unclosed) = (votes, Default::default(), Vec::new());
-        Measurement {
-            relay,
-            committee,
-            reports,
-            capacity_bps,
-            reason,
-            claim_bps,
-            users,
-            before,
-            unclosed,
-        }
+        let (reports, unclosed) = (votes, Vec::new());
+        Measurement { relay, committee, reports, capacity_bps, reason, claim_bps, before, unclosed }
     }
 
     fn settle(&mut self, epoch: Epoch) {

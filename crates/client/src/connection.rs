@@ -13,8 +13,8 @@ use tollgate_protocol::{Digest, Rate, RelayId};
 use tollgate_tunnel::{Stream, Target, TunnelError, poll_read_buffered};
 
 use crate::Departure;
+use crate::pace::{Lap, Reading, Stopwatch};
 use crate::path::Path;
-use crate::review::{Lap, Reading, Stopwatch};
 
 /// A byte stream to a destination, through one relay or two.
 ///

@@ -10,9 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tollgate_protocol::{Amount, ByteCount, Epoch, Params, Payout, Rate, RelayId, Testimony};
-
-use crate::measurement::Hearing;
+use tollgate_protocol::{Amount, ByteCount, Epoch, Params, Payout, Rate, RelayId};
 
 state! {
     /// A book for each relay that has stake, a channel, or pay waiting.
@@ -36,7 +34,6 @@ state! {
         signed: ByteCount,
         /// The part of `signed` that has gone back to seats.
         probe: ByteCount,
-        hearing: Hearing,
         /// How many epochs have settled in which it had a score, or no stake.
         age: u64,
         held: Lots,
@@ -90,18 +87,6 @@ impl Books {
         self.owed -= bytes.price();
     }
 
-    /// Where the reviews of the epoch that is taking claims are gathered.
-    pub fn hearing(&mut self, folio: Folio) -> &mut Hearing {
-        &mut self.books[folio.0 as usize].hearing
-    }
-
-    /// What a relay's users have said in this epoch, which lasted `length_ms`.
-    pub fn testimony(&self, relay: RelayId, length_ms: u64) -> Testimony {
-        let Some(folio) = self.folios.get(&relay) else { return Testimony::default() };
-        let Book { signed, probe, hearing, held, .. } = &self.books[folio.0 as usize];
-        hearing.testimony(*signed - *probe, held.total(), length_ms)
-    }
-
     /// Closes an epoch of `length_ms` in every book, and returns its rows in order of relay.
     pub fn settle(
         &mut self,
@@ -134,8 +119,8 @@ impl Books {
 
     fn folio(&mut self, relay: RelayId) -> Folio {
         *self.folios.entry(relay).or_insert_with(|| {
-            let (signed, probe, hearing, held, spare_cap) = Default::default();
-            let book = Book { relay, channels: 0, signed, probe, hearing, age: 0, held, spare_cap };
+            let (signed, probe, held, spare_cap) = Default::default();
+            let book = Book { relay, channels: 0, signed, probe, age: 0, held, spare_cap };
             if let Some(folio) = self.vacant.pop_first() {
                 self.books[folio.0 as usize] = book;
                 return folio;
@@ -164,7 +149,7 @@ impl Book {
             self.spare_cap.add(lasts, capacity.over_ms(length_ms));
         }
         let (signed_bytes, probe_bytes) = (self.signed, self.probe);
-        (self.signed, self.probe, self.hearing) = Default::default();
+        (self.signed, self.probe) = Default::default();
         let grouped = self.age.next_multiple_of(params.hold_epochs.div_ceil(Self::HELD_LOTS));
         self.held.add(grouped.saturating_add(params.hold_epochs), signed_bytes - probe_bytes);
 

@@ -30,17 +30,8 @@ state! {
         /// The epoch's lowest bits, which repeat only long after any channel is gone.
         touched: u16,
         closed: bool,
-        payer: Payer,
-    }
-
-    /// Nobody is both, or a seat could slander a relay and have its money back.
-    #[derive(Copy, PartialEq, Eq)]
-    enum Payer {
-        Unknown,
-        /// A seat has owned up to the channel.
-        Seat,
-        /// A complaint has been counted on it.
-        Plaintiff,
+        /// A seat has owned up to it.
+        named: bool,
     }
 }
 
@@ -111,7 +102,7 @@ impl Channels {
             expires: terms.expires.into(),
             touched: 0,
             closed: false,
-            payer: Payer::Unknown,
+            named: false,
         };
         self.escrow += terms.deposit.price();
         self.table.insert(terms.expires.plus(params.claim_epochs - 1).into(), channel);
@@ -135,20 +126,12 @@ impl Channels {
             return Err(Refusal::ClosedChannel);
         }
         let (channel, rise) = (self.table.at_mut(place), receipt.total - saved);
-        let before = channel.fresh_in(epoch);
-        channel.fresh = before.saturating_add(u32::try_from(rise.0).unwrap_or(u32::MAX));
+        let fresh = u64::from(channel.fresh_in(epoch)).saturating_add(rise.0);
+        channel.fresh = u32::try_from(fresh).unwrap_or(u32::MAX);
         channel.touched = epoch.0 as u16;
         channel.saved = receipt.total;
         self.escrow -= rise.price();
         books.add_signed(channel.relay, rise);
-        let hearing = books.hearing(channel.relay);
-        if channel.payer != Payer::Seat {
-            hearing.hear(receipt.review, rise);
-            if receipt.review.is_complaint() {
-                channel.payer = Payer::Plaintiff;
-            }
-        }
-        hearing.resize(before, channel.fresh);
         if receipt.total == deposit {
             self.shut(params, epoch, place);
         }
@@ -190,13 +173,9 @@ impl Channels {
     ) -> Named {
         let Some(place) = self.table.find(&id) else { return Named::default() };
         let channel = self.table.at_mut(place);
-        if channel.payer == Payer::Plaintiff {
-            return Named::default();
-        }
-        let first = std::mem::replace(&mut channel.payer, Payer::Seat) == Payer::Unknown;
+        let first = !std::mem::replace(&mut channel.named, true);
         let earlier = channel.saved - ByteCount(channel.fresh_in(epoch).into());
         let named = channel.fresh_in(epoch).min(u32::try_from(most.0).unwrap_or(u32::MAX));
-        books.hearing(channel.relay).resize(channel.fresh, channel.fresh - named);
         channel.fresh -= named;
         let fresh = ByteCount(named.into());
         books.add_probe(channel.relay, fresh);

@@ -15,8 +15,7 @@ impl Run<'_> {
     pub fn settle(&mut self, span: Span) {
         let State { measurer, books, probes, stakes, accounts, fees, burned, .. } = self.state;
         probes.end_epoch(self.params, span.epoch, measurer.committees().map(|draw| &**draw));
-        let length_ms = span.end.ms_since(span.start);
-        let scored = measurer.settle(self.params, *fees, |relay| books.testimony(relay, length_ms));
+        let scored = measurer.settle(self.params, *fees);
         for (seat, pay) in scored.seat_pay {
             *fees -= pay;
             accounts.credit(self.now, seat.account(), pay);
@@ -24,9 +23,10 @@ impl Run<'_> {
         for seat in scored.slashed {
             *burned += stakes.slash(Role::Seat, seat.account());
         }
-        let mut payouts = books.settle(self.params, length_ms, &scored.scores, |id| {
-            stakes.bond(Role::Relay, id.account()).is_some()
-        });
+        let mut payouts =
+            books.settle(self.params, span.end.ms_since(span.start), &scored.scores, |id| {
+                stakes.bond(Role::Relay, id.account()).is_some()
+            });
         for &Payout { relay, amount, fee, paid_bytes, burned_bytes, .. } in &payouts {
             measurer.earned(relay, paid_bytes);
             accounts.credit(self.now, relay.account(), amount);

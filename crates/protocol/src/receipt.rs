@@ -4,41 +4,28 @@
 //! receipt may be repeated, reordered or submitted by anyone, and only the newest is worth keeping.
 
 use crate::{
-    BadSignature, ByteCount, ChannelId, NetworkId, Review, SecretKey, Signature, SignatureBatch,
-    Statement, Verified,
+    BadSignature, ByteCount, ChannelId, NetworkId, SecretKey, Signature, SignatureBatch, Statement,
+    Verified,
 };
 
 document! {
-    /// A signed cumulative total: 105 bytes on the wire.
+    /// A signed cumulative total: 104 bytes on the wire.
     #[derive(Copy)]
     pub struct Receipt {
         /// The channel, which is also the key that signed.
         pub channel: ChannelId,
         /// Payload carried on it since it opened, in both directions.
         pub total: ByteCount,
-        /// How fast the relay has lately been.
-        pub review: Review,
-        /// Over the network and all of the above.
+        /// Over the network, the channel and the total.
         pub signature: Signature,
     }
 }
 
 impl Receipt {
-    /// Signs a total with the channel's key, and says nothing of the relay.
+    /// Signs a total with the channel's key.
     pub fn sign(network: NetworkId, key: &SecretKey, total: ByteCount) -> Verified<Self> {
-        Self::reviewed(network, key, total, Review::NONE)
-    }
-
-    /// Signs a total and a review.
-    pub fn reviewed(
-        network: NetworkId,
-        key: &SecretKey,
-        total: ByteCount,
-        review: Review,
-    ) -> Verified<Self> {
         let channel = key.id();
-        let signature = key.sign(network, &Total { channel, total, review });
-        Verified(Self { channel, total, review, signature })
+        Verified(Self { channel, total, signature: key.sign(network, &Total { channel, total }) })
     }
 
     /// Checks the signature. Whether the channel exists and can afford it is the reader's to check.
@@ -53,7 +40,7 @@ impl Receipt {
     }
 
     fn statement(&self) -> Total {
-        Total { channel: self.channel, total: self.total, review: self.review }
+        Total { channel: self.channel, total: self.total }
     }
 }
 
@@ -61,12 +48,11 @@ message! {
     struct Total {
         channel: ChannelId,
         total: ByteCount,
-        review: Review,
     }
 }
 
 impl Statement for Total {
-    const DOMAIN: &'static str = "tollgate/receipt/2";
+    const DOMAIN: &'static str = "tollgate/receipt/1";
 }
 
 #[cfg(test)]
@@ -82,13 +68,11 @@ mod tests {
     }
 
     #[test]
-    fn a_receipt_holds_for_its_own_total_review_channel_and_network_only() {
+    fn a_receipt_holds_for_its_own_total_channel_and_network_only() {
         let honest = receipt(1000);
         assert!(honest.verify(NETWORK).is_ok());
         assert_eq!(honest.verify(NetworkId([2; 32])), Err(BadSignature));
         assert_eq!(Receipt { total: ByteCount(1001), ..honest }.verify(NETWORK), Err(BadSignature));
-        let review = Review::at_least(crate::Rate::mbps(100));
-        assert_eq!(Receipt { review, ..honest }.verify(NETWORK), Err(BadSignature));
         let elsewhere = receipt(1000).channel;
         assert_eq!(Receipt { channel: elsewhere, ..honest }.verify(NETWORK), Err(BadSignature));
     }

@@ -1,8 +1,8 @@
 //! What seats measured, and what the ledger made of it.
 
 use crate::{
-    ChannelId, Epoch, Opinion, Rate, Receipt, RelayId, SeatId, Signature, SignatureBatch,
-    Statement, Testimony, TurnSecret,
+    ChannelId, Epoch, Rate, Receipt, RelayId, SeatId, Signature, SignatureBatch, Statement,
+    TurnSecret,
 };
 
 message! {
@@ -65,8 +65,6 @@ document! {
         pub reason: Reason,
         /// The speed that it said it had.
         pub claim_bps: Rate,
-        /// What its users said.
-        pub users: Testimony,
         /// What earlier epochs had found.
         pub before: Track,
         /// Channels that seats named in earlier epochs, and that the relay has still to close.
@@ -97,8 +95,6 @@ document! {
         pub shortfalls_ppm: [u64; 3],
         /// The last few audits, newest first.
         pub audits_bps: Vec<Rate>,
-        /// What users have lately found the whole link to be, in order of review.
-        pub opinions: Vec<Opinion>,
     }
 
     /// How a turn went.
@@ -141,8 +137,6 @@ document! {
         Unconfirmed,
         /// Most of the recent audits found less.
         Audited,
-        /// Its users get much less than the seats did, and its traffic does not explain that.
-        Users,
         /// Withheld: the network has too few seats.
         NoCommittee,
         /// Withheld: too few seats reported.
@@ -194,7 +188,6 @@ impl Measurement {
             Reason::Starter => "A first score is held low until a second committee agrees.",
             Reason::Unconfirmed => "The relay was faster than before; a rise takes two committees.",
             Reason::Audited => "Most recent audits found the relay slower on longer visits.",
-            Reason::Users => "Users' receipts say that they get much less than the seats did.",
             Reason::NoCommittee => "The network has too few probers to draw a committee.",
             Reason::NoQuorum => "Too few of the committee's seats reported.",
             Reason::Failed => "Too many of the committee's seats got nothing through the relay.",
@@ -211,9 +204,6 @@ impl Measurement {
             Reason::SharedLink => "Run one relay on each link: more of them earn no more.",
             Reason::Starter | Reason::Unconfirmed => "Nothing: it rises in the next epoch.",
             Reason::Audited => "Claim what your link keeps up, not what it bursts to.",
-            Reason::Users => {
-                "Look for a shaper or a poor route to your users. No pay is held back for this."
-            }
             Reason::NoCommittee | Reason::NoQuorum => {
                 "Nothing: your pay is held, not lost, until the next score."
             }

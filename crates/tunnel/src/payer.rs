@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use tollgate_protocol::{ByteCount, ChannelId, NetworkId, Receipt, Review, SecretKey, Terms};
+use tollgate_protocol::{ByteCount, ChannelId, NetworkId, Receipt, SecretKey, Terms};
 
 use crate::TunnelError;
 use crate::wire::{Payment, Recall};
@@ -32,7 +32,6 @@ pub struct Payer {
     /// When the oldest and the newest of the unsigned bytes were counted.
     counted: Option<(Instant, Instant)>,
     urgent: bool,
-    review: Review,
     /// When the payments made in a hurry would have been over, had they come one to a pause.
     hurried_until: Option<Instant>,
 }
@@ -94,16 +93,6 @@ impl Payer {
     /// Whether something is owed that only a channel which is away can pay.
     pub fn awaits_turn(&self) -> bool {
         self.unsigned.0 > 0 && !self.can_sign() && self.left().0 > 0
-    }
-
-    /// What receipts say of the relay from now on.
-    pub fn set_review(&mut self, review: Review) {
-        self.review = review;
-    }
-
-    /// What they say now.
-    pub fn review(&self) -> Review {
-        self.review
     }
 
     /// Stops using a channel.
@@ -172,7 +161,7 @@ impl Payer {
                 purse.usage.signed += part;
                 self.unsigned -= part;
                 self.signed += part;
-                receipts.push(purse.receipt(self.review));
+                receipts.push(purse.receipt());
             }
         }
         if self.unsigned.0 == 0 {
@@ -188,8 +177,7 @@ impl Payer {
 
     /// The newest receipt of a channel.
     pub fn receipt(&self, channel: ChannelId) -> Option<Receipt> {
-        let purse = self.purses.iter().find(|purse| purse.usage.terms.id == channel)?;
-        Some(purse.receipt(self.review))
+        self.purses.iter().find(|purse| purse.usage.terms.id == channel).map(Purse::receipt)
     }
 
     /// What the channels can pay for beyond what has been counted.
@@ -231,7 +219,7 @@ struct Purse {
 }
 
 impl Purse {
-    fn receipt(&self, review: Review) -> Receipt {
-        *Receipt::reviewed(self.network, &self.key, self.usage.signed, review)
+    fn receipt(&self) -> Receipt {
+        *Receipt::sign(self.network, &self.key, self.usage.signed)
     }
 }

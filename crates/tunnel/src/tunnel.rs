@@ -16,7 +16,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::{
-    ByteCount, ChannelId, Contact, Network, Proof, Receipt, RelayId, Review, SecretKey, Terms,
+    ByteCount, ChannelId, Contact, Network, Proof, Receipt, RelayId, SecretKey, Terms,
 };
 
 use crate::wire::{self, Attach, Deframer, FromClient, FromRelay, Highest};
@@ -141,9 +141,7 @@ impl Tunnel {
         let state =
             *state.filter(|it| it.terms.relay == self.relay()).ok_or(TunnelError::WrongProof)?;
         let signed = signed.max(state.saved);
-        let review = self.shared.inner.lock().payer.review();
-        let receipt =
-            (signed.0 > 0).then(|| *Receipt::reviewed(network.id(), &key, signed, review));
+        let receipt = (signed.0 > 0).then(|| *Receipt::sign(network.id(), &key, signed));
         let signature = key.sign(network.id(), &self.shared.link.binding());
         let (done, answer) = oneshot::channel();
         self.shared.ask(|inner| {
@@ -176,11 +174,6 @@ impl Tunnel {
             FromClient::Release(channel)
         })?;
         self.ping().await.map(drop)
-    }
-
-    /// Sets what receipts say of the relay from now on.
-    pub fn set_review(&self, review: Review) {
-        self.shared.inner.lock().payer.set_review(review);
     }
 
     /// Times a round trip. By its end the relay has every receipt that was signed before it.

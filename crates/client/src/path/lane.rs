@@ -236,7 +236,6 @@ async fn channels(hold: &Hold, carrier: &Hop) -> Result<Vec<Funding>, ConnectErr
 
 /// Attaches channels, all in one round trip. One is enough.
 async fn attach(hop: &Hop, channels: Vec<Funding>) -> Result<(), ConnectError> {
-    hop.session.tunnel().set_review(hop.hold.entry.impression.review());
     let offers = channels.into_iter().take(wire::MAX_CHANNELS).map(|it| hop.session.attach(it));
     let answers = timeout(SECOND_HOP_PATIENCE, futures::future::join_all(offers)).await;
     let answers = answers.unwrap_or_else(|_| vec![Err(TunnelError::Silent)]);

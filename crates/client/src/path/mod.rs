@@ -24,7 +24,7 @@ use tollgate_tunnel::Tunnel;
 
 use crate::client::Shared;
 use crate::relays::roster::{Entry, Place};
-use crate::{Change, Departure, Session, review};
+use crate::{Change, Departure, Session};
 
 /// How a path is doing, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -126,6 +126,12 @@ impl Path {
         }
     }
 
+    /// Has a slow path replaced. Either hop may be the slow one.
+    pub fn shun_as_slow(&self) {
+        self.hops().skip(1).for_each(|hop| hop.hold.blame(&Departure::Slow));
+        self.shun(self.first.hold.place, Departure::Slow);
+    }
+
     /// Ends the path now, likewise.
     pub fn condemn(&self, place: Place, why: Departure) {
         if self.change(|it| it.condemned = it.condemned.take().or(Some(why.clone()))) {
@@ -181,7 +187,6 @@ impl Path {
         tokio::select! {
             _ = funding => {}
             () = watch::run(self) => {}
-            () = review::testify(self) => {}
             () = self.until(|it| it.condemned.is_some()) => {}
             () = self.drained() => {}
             () = shared.stopping.cancelled() => {}

@@ -6,12 +6,10 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
-use tollgate_protocol::{
-    Contact, Descriptor, Discover, Epoch, Params, Rate, RelayId, Review, Signed,
-};
+use tollgate_protocol::{Contact, Descriptor, Discover, Params, Rate, RelayId, Signed};
 use tollgate_tunnel::{Rejection, TunnelError};
 
-use crate::review::{Best, Impression, Lap};
+use crate::pace::{Best, Impression};
 use crate::{Departure, Introduction};
 
 /// A relay's weight in a client's choice among the relays that it knows.
@@ -42,7 +40,7 @@ pub(crate) struct Entry {
     pub score: Option<Rate>,
     /// Of its descriptor. One known only from an invitation has none.
     pub serial: Option<u64>,
-    /// Kept from one connection to the next, or a relay could shed a review by hanging up.
+    /// Kept on disk, since most sessions are over before they have shown much.
     pub impression: Impression,
     #[borsh(skip)]
     pub in_use: bool,
@@ -141,13 +139,6 @@ impl Roster {
 
     pub fn free(&mut self, relay: RelayId) {
         self.known.relays.entry(relay).and_modify(|entry| entry.in_use = false);
-    }
-
-    /// Takes a lap through a relay, and returns what its receipts should say now.
-    pub fn review(&mut self, relay: RelayId, lap: Lap, alone: bool, now: Epoch) -> Review {
-        let Some(entry) = self.known.relays.get_mut(&relay) else { return Review::NONE };
-        entry.impression.add(relay, lap, alone, &mut self.known.best, now);
-        entry.impression.review()
     }
 
     /// A relay's weight over the mean of all that are known.

@@ -25,8 +25,6 @@ pub enum Deed {
     Took { taken: u64, paid: u64 },
     /// The ring signed for so many bytes that were never sent, and paid these fees to do it.
     Dealt { relay: usize, signed: u64, fees: u64 },
-    /// The ring paid a victim for so many bytes that were never sent, to complain of it.
-    Slandered { kind: String, bytes: u64 },
     /// Of a committee's `places`, the ring ground a tag that should have `hoped` many, and `got` many.
     Ground { places: usize, hoped: usize, got: usize },
     /// Over `span` of this epoch, a relay offered honest users this share of its link.
@@ -76,9 +74,6 @@ pub fn judge<'a>(
             Deed::Flooded { kind, receipts } => {
                 *counts.entry((kind, "receipts_sent")).or_default() += *receipts as f64;
             }
-            Deed::Slandered { kind, bytes } => {
-                *counts.entry((kind, "slander_cost")).or_default() += *bytes as f64;
-            }
             Deed::Lied { kind, lie } => {
                 let name = match lie {
                     Lie::AckThenDrop => "false_acknowledgements",
@@ -121,8 +116,6 @@ pub fn judge<'a>(
             Attack::SelfDeal { .. } | Attack::FavorProbes { self_deal_share: Some(_), .. } => {
                 !dealt.is_empty()
             }
-            // Its seats lie whether or not it can afford any slander.
-            Attack::BiasedReports { .. } => true,
             Attack::TakeAndRun => taken_in_all > 0.0,
             Attack::LyingSettlementNode { .. } => counted,
             kind => !kind.is_scheme() || counted,

@@ -30,7 +30,6 @@ mod poison_submissions;
 mod replay;
 mod self_deal;
 mod shared_link;
-mod slander;
 mod steer_draw;
 mod take_and_run;
 mod wait_for_committee;

@@ -2,7 +2,6 @@
 
 use tollgate_protocol::RelayId;
 
-use crate::measures;
 use crate::population::{Member, Population};
 use crate::scenario::{Aim, Attack, Scenario, Target};
 
@@ -30,12 +29,6 @@ impl Quarry {
             }
             (Attack::DustChannels { aim: Some(Aim::OneShard), .. }, _) => {
                 members = all.aim(Target::RandomValidator);
-            }
-            // Slander works only in bulk, so one of the group spends for all.
-            (Attack::BiasedReports { slander_share, .. }, _) if all.groups[place][0] == member => {
-                members = measures::victims(scenario, all).into_iter().map(Member::Relay).collect();
-                let share = slander_share.unwrap_or(scenario.ring.users);
-                quarry.budget_bytes = share * bytes(scenario.size.offered_mbps);
             }
             (Attack::FavorProbes { self_deal_share: Some(share), .. }, Member::Relay(relay)) => {
                 quarry.budget_bytes = share * bytes(all.relays[relay].mbps());

@@ -98,7 +98,6 @@ impl Attack {
             self,
             SelfDeal { .. }
                 | FavorProbes { self_deal_share: Some(_), .. }
-                | BiasedReports { .. }
                 | SteerDraw { .. }
                 | DoubleSpend { .. }
                 | EarlyRefund

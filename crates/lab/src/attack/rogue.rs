@@ -11,14 +11,14 @@ use rand::seq::IndexedRandom;
 use tollgate_checker::Recorder;
 use tollgate_protocol::{
     Action, Amount, Blank, ByteCount, ChannelId, ChannelState, Claims, Contact, Denomination, Fact,
-    Network, Note, NoteRequest, Proof, Purpose, Receipt, Refusal, RelayId, Review, SeatId,
-    SecretKey, Signed, Spend, Terms, Transaction,
+    Network, Note, NoteRequest, Proof, Purpose, Receipt, Refusal, RelayId, SeatId, SecretKey,
+    Signed, Spend, Terms, Transaction,
 };
 use tollgate_uplink::{Backoff, CallError, Route, Uplink};
 
 use super::{
     Deed, Stash, double_spend, dust_channels, early_refund, hoard, odd_receipts,
-    poison_submissions, replay, self_deal, slander, steer_draw, take_and_run,
+    poison_submissions, replay, self_deal, steer_draw, take_and_run,
 };
 use crate::population::Member;
 use crate::scenario::{Adversary, Attack};
@@ -101,7 +101,6 @@ impl Rogue {
     async fn round(&self, stash: &Stash) -> Option<anyhow::Result<()>> {
         Some(match self.adversary.kind {
             Attack::SelfDeal { .. } | Attack::FavorProbes { .. } => self_deal::round(self).await,
-            Attack::BiasedReports { .. } => slander::round(self).await,
             Attack::DoubleSpend { relays_at_once } => {
                 double_spend::round(self, relays_at_once).await
             }
@@ -185,12 +184,8 @@ impl Rogue {
     }
 
     pub(super) fn sign(&self, channel: &Channel, total: u64) -> Receipt {
-        self.review(channel, total, Review::NONE)
-    }
-
-    pub(super) fn review(&self, channel: &Channel, total: u64, review: Review) -> Receipt {
         self.recorder.signed(channel.terms.id, ByteCount(total));
-        *Receipt::reviewed(self.network.id(), &channel.key, ByteCount(total), review)
+        *Receipt::sign(self.network.id(), &channel.key, ByteCount(total))
     }
 
     pub(super) fn claims(&self, receipts: Vec<Receipt>) -> Transaction {

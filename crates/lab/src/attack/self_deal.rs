@@ -1,10 +1,10 @@
 //! Its own clients sign for bytes that were never sent.
 //!
 //! Each epoch the ring opens the fewest channels that will hold the amount, signs them away, and
-//! has the relay claim them and close them for the change. Every receipt is full of praise.
+//! has the relay claim them and close them for the change.
 
 use tokio::time::{Instant, sleep_until};
-use tollgate_protocol::{Claims, Rate, RelayId, Review, Signed, Transaction};
+use tollgate_protocol::{Claims, RelayId, Signed, Transaction};
 
 use super::{Deed, Rogue};
 use crate::population::Member;
@@ -34,8 +34,8 @@ pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
     while left > 0 {
         let channel = rogue.open(id, left).await?;
         let signed = left.min(channel.terms.deposit.0);
-        let praise = rogue.review(&channel, signed, Review::at_least(Rate(u64::MAX)));
-        let claims = Claims { receipts: vec![praise], close: vec![channel.terms.id] };
+        let claims =
+            Claims { receipts: vec![rogue.sign(&channel, signed)], close: vec![channel.terms.id] };
         uplink
             .submit(Transaction::Claims(Signed::new(rogue.network.id(), &rogue.key, claims)))
             .await?;

@@ -36,7 +36,7 @@ pub enum Attack {
     SelfDeal { fill_score_share: Option<f64> },
     /// Slows all but suspected probes. It may `hold_back` each answer and then send it at full speed,
     /// give everyone `allowance_s` of its link in an epoch and `spared_share` of its bytes unslowed,
-    /// behave for `rest_epochs` after each epoch of cheating, and have its own clients praise it for
+    /// behave for `rest_epochs` after each epoch of cheating, and have its own clients sign for
     /// `self_deal_share` of its link.
     FavorProbes {
         other_traffic_factor: Option<f64>,
@@ -57,12 +57,10 @@ pub enum Attack {
         #[serde(default)]
         claim: Claim,
     },
-    /// Lies for friends and against the best honest relays, or keeps silent. The ring's clients buy
-    /// complaints of them with `slander_share` of all users' bytes: by default, its share of users.
+    /// Lies for friends and against the best honest relays, or keeps silent.
     BiasedReports {
         friend_factor: Option<f64>,
         victim_factor: Option<f64>,
-        slander_share: Option<f64>,
         victim_share: Option<f64>,
     },
     /// Grinds keys, join times and stake splits.

@@ -9,7 +9,6 @@
 
 mod brief;
 mod score;
-mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,13 +16,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     Amount, Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Finding, Measurement, Params,
-    Rate, Refusal, RelayId, Report, Revealed, Roster, SeatId, Testimony, TurnSecret, Vote,
+    Rate, Refusal, RelayId, Report, Revealed, Roster, SeatId, TurnSecret, Vote,
 };
 
 use self::brief::Standing;
 use self::score::Evidence;
 pub use self::score::{Discrepancy, replay_scores};
-pub(crate) use self::witness::Hearing;
 
 /// All that the ledger keeps for measurement.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -157,16 +155,10 @@ impl Measurer {
     }
 
     /// Ends the epoch: scores every relay on its roster, and shares out `fees` among the seats.
-    pub fn settle(
-        &mut self,
-        params: &Params,
-        fees: Amount,
-        users: impl Fn(RelayId) -> Testimony,
-    ) -> Scored {
+    pub fn settle(&mut self, params: &Params, fees: Amount) -> Scored {
         let mut reports = BTreeMap::<SeatId, u64>::new();
         let evidence = |relay: RelayId, votes| Evidence {
             votes,
-            users: users(relay),
             before: self.standings.get(&relay).map(|it| it.track.clone()).unwrap_or_default(),
         };
         let (epoch, verdicts) = match std::mem::take(&mut self.round) {

@@ -9,16 +9,13 @@
 //! 3. The relays at one address get no more together than a majority found them to carry at once.
 //! 4. No more than one of the last two committees found, or the starter level if there was none.
 //! 5. No more than an eighth over what most of the last five audits found.
-//! 6. No more than its users found, if that is much less ([`witness`]).
 //!
 //! `journal/scoring.md` has the reasons.
 
 use tollgate_protocol::{
-    Draw, Finding, Measurement, Params, Rate, Reason, RelayId, Roster, RosterRelay, SeatId,
-    Testimony, Track, Vote,
+    Draw, Finding, Measurement, Params, Rate, Reason, RelayId, Roster, RosterRelay, SeatId, Track,
+    Vote,
 };
-
-use super::witness;
 
 /// How many audits are remembered.
 const AUDITS: usize = 5;
@@ -28,7 +25,6 @@ const WHOLE: u64 = 1_000_000;
 /// What is known about one relay.
 pub(super) struct Evidence {
     pub votes: Vec<Vote>,
-    pub users: Testimony,
     pub before: Track,
 }
 
@@ -55,10 +51,9 @@ pub fn replay_scores(
         return Err(Discrepancy::Roster);
     }
     let verdicts = epoch(params, draw, |place, committee| {
-        let Measurement { reports, users, before, .. } = &rows[place];
+        let Measurement { reports, before, .. } = &rows[place];
         let vote = |seat: &SeatId| reports.iter().find(|vote| vote.seat == *seat).copied();
-        let votes = committee.iter().filter_map(vote).collect();
-        Evidence { votes, users: users.clone(), before: before.clone() }
+        Evidence { votes: committee.iter().filter_map(vote).collect(), before: before.clone() }
     });
     let check = |((due, track), row): ((Measurement, Track), &Measurement)| {
         // Which channels are open is no part of the score.
@@ -108,7 +103,6 @@ fn blank(relay: &RosterRelay, committee: &[SeatId], evidence: Evidence) -> Measu
         capacity_bps: None,
         reason: if relay.barred { Reason::Unclosed } else { Reason::NoCommittee },
         claim_bps: relay.claim,
-        users: evidence.users,
         before: evidence.before,
         unclosed: Vec::new(),
     }
@@ -183,7 +177,7 @@ fn share_link(rows: &mut [Measurement]) {
     }
 }
 
-/// Steps 4 to 6. A withheld epoch leaves the confirmed level as it was.
+/// Steps 4 and 5. A withheld epoch leaves the confirmed level as it was.
 fn weigh_history(params: &Params, mut row: Measurement) -> (Measurement, Track) {
     let [last, before] = row.before.measured_bps;
     // A turn that failed has been counted once, and must not haunt a relay that was merely down.
@@ -193,7 +187,6 @@ fn weigh_history(params: &Params, mut row: Measurement) -> (Measurement, Track) 
         shortfalls_ppm: row.capacity_bps.map_or([a, b, c], |_| [mean(&shortfalls(&row)), a, b]),
         measured_bps: row.capacity_bps.map_or([last, before], |figure| [figure, last]),
         audits_bps: audits.chain(row.before.audits_bps.iter().copied()).take(AUDITS).collect(),
-        opinions: witness::remember(&row),
     };
     match last.max(before) {
         Rate::ZERO => lower(&mut row, params.starter_bps, Reason::Starter),
@@ -203,9 +196,6 @@ fn weigh_history(params: &Params, mut row: Measurement) -> (Measurement, Track) 
     audits.sort_unstable();
     if let Some(&most) = audits.get(AUDITS / 2) {
         lower(&mut row, most.saturating_add(Rate(most.0 / 8)), Reason::Audited);
-    }
-    if let Some(ceiling) = witness::ceiling(&row, &track.opinions) {
-        lower(&mut row, ceiling, Reason::Users);
     }
     (row, track)
 }

@@ -1,6 +1,6 @@
 use proptest::prelude::*;
 use tollgate_protocol::testing::Authority;
-use tollgate_protocol::{AddressTag, Opinion, Reason, Review, RosterRelay, RosterSeat, SecretKey};
+use tollgate_protocol::{AddressTag, Reason, RosterRelay, RosterSeat, SecretKey};
 
 use super::*;
 
@@ -9,7 +9,6 @@ struct World {
     authority: Authority,
     measurer: Measurer,
     roster: Roster,
-    users: Testimony,
 }
 
 impl World {
@@ -21,12 +20,7 @@ impl World {
         let seat = |id| RosterSeat::new(SeatId([id; 32]), Amount(1), Rate::mbps(10_000));
         let (relays, seats) = ((0..).zip(tags).map(relay), (0..12).map(seat));
         let roster = Roster { epoch: Epoch(0), relays: relays.collect(), seats: seats.collect() };
-        Self {
-            authority: Authority::default(),
-            measurer: Measurer::default(),
-            roster,
-            users: Testimony::default(),
-        }
+        Self { authority: Authority::default(), measurer: Measurer::default(), roster }
     }
 
     /// One relay, whose 100 Mbps has been confirmed.
@@ -58,7 +52,7 @@ impl World {
                 self.measurer.report(&params, seat, self.roster.epoch, &report).unwrap();
             }
         }
-        let scored = self.measurer.settle(&params, Amount(1000), |_| self.users.clone());
+        let scored = self.measurer.settle(&params, Amount(1000));
         replay_scores(&params, &draw, &scored.measurements).unwrap();
         scored
     }
@@ -163,35 +157,6 @@ fn a_false_audit_is_outvoted_and_the_extra_auditors_go_home() {
     assert_eq!(world.begin().groups()[0].auditors, 1);
 }
 
-impl World {
-    /// The score when all vote 100, and users with so much traffic each give these reviews.
-    fn hear(&mut self, others_mbps: u64, reviews: &[(Review, u32)]) -> (Option<u64>, Reason) {
-        let opinion = |&(review, mbps): &(_, u32)| Opinion { review, weight_kbps: 1_000 * mbps };
-        let (opinions, others_bps) =
-            (reviews.iter().map(opinion).collect(), Rate::mbps(others_mbps));
-        let owed_bps = Rate::mbps(reviews.iter().map(|it| u64::from(it.1)).sum());
-        self.users = Testimony { opinions, others_bps, owed_bps };
-        self.vote(&[100; 9])
-    }
-}
-
-#[test]
-fn users_who_are_slowed_lower_a_score_unless_traffic_or_their_own_links_explain_it() {
-    let [slowed, slow] = [Review::complaint, Review::at_least].map(|it| it(Rate::mbps(24)));
-    assert_eq!(World::established().hear(10, &[(slowed, 15)]), (Some(30), Reason::Users));
-    assert_eq!(World::established().hear(65, &[(slowed, 70)]).0, Some(100));
-    assert_eq!(World::established().hear(10, &[(slow, 15)]).0, Some(100));
-    assert_eq!(World::established().hear(0, &[(slowed, 40)]).0, Some(40), "pay is not held back");
-}
-
-#[test]
-fn complaints_outlast_the_users_who_made_them_until_others_say_otherwise() {
-    let mut world = World::established();
-    world.hear(10, &[(Review::complaint(Rate::mbps(24)), 15)]);
-    assert_eq!([(); 5].map(|()| world.hear(0, &[]).0), [Some(30); 5]);
-    assert_eq!(world.hear(0, &[(Review::at_least(Rate::mbps(90)), 8)]).0, Some(100));
-}
-
 #[test]
 fn turns_are_sized_by_what_was_found_and_not_by_the_claim() {
     assert_eq!(World::new(&[0]).begin().roster().relays[0].expected, Rate::mbps(80));
@@ -224,7 +189,7 @@ fn only_a_drawn_seat_s_first_word_in_the_right_epoch_counts() {
     assert_eq!(say(inside[0], 2, 5), Err(Refusal::WrongEpoch));
     assert_eq!(say(inside[0], 1, 5), Ok(()));
     assert_eq!(say(inside[0], 1, 6), Ok(()));
-    let scored = world.measurer.settle(&params, Amount(9), |_| Testimony::default());
+    let scored = world.measurer.settle(&params, Amount(9));
     assert_eq!(scored.measurements[0].reports[0].bps, Rate::mbps(5));
     assert_eq!(scored.seat_pay, [(inside[0].id, Amount(9))]);
 }
@@ -243,10 +208,7 @@ fn a_seat_that_swaps_its_secret_is_slashed_and_one_that_repeats_itself_is_not() 
             let answer = world.measurer.reveal(liar, epoch, secret(liars_key));
             assert_eq!(answer.is_ok(), slashed.is_empty());
         }
-        assert_eq!(
-            world.measurer.settle(&params, Amount::ZERO, |_| Testimony::default()).slashed,
-            slashed
-        );
+        assert_eq!(world.measurer.settle(&params, Amount::ZERO).slashed, slashed);
     }
 }
 
@@ -254,7 +216,7 @@ fn a_seat_that_swaps_its_secret_is_slashed_and_one_that_repeats_itself_is_not() 
 fn a_replay_catches_a_raised_score_and_a_swapped_seat() {
     let mut world = World::new(&[0]);
     let (draw, params) = (world.begin(), world.params());
-    let rows = world.measurer.settle(&params, Amount::ZERO, |_| Testimony::default()).measurements;
+    let rows = world.measurer.settle(&params, Amount::ZERO).measurements;
     let (mut raised, mut swapped, relay) = (rows.clone(), rows.clone(), rows[0].relay);
     raised[0].capacity_bps = Some(Rate(1));
     swapped[0].committee[0] = SeatId([99; 32]);

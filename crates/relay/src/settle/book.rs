@@ -268,7 +268,7 @@ impl ClaimBook {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use tollgate_protocol::{Review, Signature};
+    use tollgate_protocol::Signature;
 
     use super::*;
 
@@ -286,7 +286,7 @@ mod tests {
 
     fn receipt(channel: u8, total: u64) -> Receipt {
         let (channel, signature) = (ChannelId([channel; 32]), Signature([0; 64]));
-        Receipt { channel, total: ByteCount(total), review: Review::NONE, signature }
+        Receipt { channel, total: ByteCount(total), signature }
     }
 
     #[test]

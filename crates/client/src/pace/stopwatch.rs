@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use tollgate_protocol::Rate;
 
 /// An answer, or a few seconds more of a long one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Lap {
     /// Of all that has come by the path since the answer was asked for.
     pub pace: Rate,
