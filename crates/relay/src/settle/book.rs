@@ -138,7 +138,7 @@ impl ClaimBook {
         self.entry(channel, time).unsaved.close = true;
     }
 
-    /// Makes everything due, because the relay is stopping.
+    /// Makes everything due, because the relay is stopping or the ledger has.
     pub fn flush(&mut self) {
         self.sweep(Sweep::All, self.swept);
     }

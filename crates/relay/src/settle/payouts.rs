@@ -128,6 +128,10 @@ async fn fetch(relay: &Shared, uplink: &Uplink, epoch: Epoch) -> (Option<Payout>
                     return found;
                 }
             }
+            // The ledger has halted with this epoch open, and its grace will wait for what has come since.
+            Err(CallError::Unanswered(RpcError::Unreachable | RpcError::CatchingUp)) => {
+                relay.desk.lock().book.flush();
+            }
             Err(error) => tracing::debug!(%epoch, %error, "no payout yet"),
         }
         // An outage's length must not decide how late the payout is noticed.

@@ -50,6 +50,23 @@ async fn an_epochs_receipts_are_claimed_at_its_end_and_its_statement_adds_up() {
 }
 
 #[tokio::test]
+async fn what_is_carried_while_the_ledger_halts_in_a_grace_is_claimed_as_soon_as_it_is_back() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    world.chain.run_until(|checkpoint| checkpoint.epoch == Epoch(1));
+    let (tunnel, funding) = world.user(&relay, 15 * MB).await;
+    world.chain.cut(true);
+    // Past the epoch's own last sweep.
+    tokio::time::sleep(Duration::from_millis(600)).await;
+    let moved = world.download(&tunnel, MB).await;
+    let signed = || (relay.overview().statement.signed_bytes.0 == moved).then_some(());
+    until("the last receipt", signed).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    world.chain.cut(false);
+    until("the claim", || (world.on_ledger(&funding).saved.0 == moved).then_some(())).await;
+}
+
+#[tokio::test]
 async fn told_that_it_has_no_row_a_relay_with_an_acknowledgement_reads_the_whole_table() {
     let world = World::new().await;
     let relay = world.relay().await;
