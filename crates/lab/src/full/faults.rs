@@ -162,6 +162,7 @@ impl Faults {
                 && rig.status_within(place, 10 * TICK).await.is_some_and(|it| it.caught_up)
             {
                 machine.rejoining = None;
+                eprintln!("{now:6.2}  validator {place} answers, back since {since:.2}");
                 self.rejoins.push((place, since, weather.now()));
             }
         }
