@@ -249,6 +249,7 @@ async fn a_cloned_wallet_works_on_both_devices_and_pays_once() {
 async fn a_wallet_cloned_without_the_ledger_works_on_both_devices_and_they_part_afterwards() {
     let world = World::new(&[true]).await;
     let (first, copy) = (world.client(world.config(), 1).await, tempfile::tempdir().unwrap());
+    let shared = first.wallet().channels()[0].id;
     world.ledger_up.send_replace(false);
     for file in ["wallet", "relays"] {
         let from = world.config().data.join(file);
@@ -262,10 +263,9 @@ async fn a_wallet_cloned_without_the_ledger_works_on_both_devices_and_they_part_
         moved += tokio::try_join!(both.0, both.1).map(|(one, other)| one + other).unwrap();
     }
     world.ledger_up.send_replace(true);
-    let open = |client: &Client| -> Vec<_> {
-        client.wallet().channels().iter().filter(|it| it.open).map(|it| it.id).collect()
-    };
-    until("a channel each", || open(&first).iter().all(|id| !open(&second).contains(id))).await;
+    // Either wallet may learn of the other's new channel, so their lists need not come apart.
+    until("the first to have moved on", || first.wallet().funding(shared).is_none()).await;
+    assert!(second.wallet().funding(shared).is_some());
     moved += world.fetch(&first, 1000).await.unwrap() + world.fetch(&second, 1000).await.unwrap();
     tokio::try_join!(first.stop(), second.stop()).unwrap();
     assert_eq!(*world.departures.lock(), []);
