@@ -25,8 +25,7 @@ pub async fn connect(to: SocketAddr, source: Option<IpAddr>) -> io::Result<TcpSt
 /// `unsent_bytes` lets a receipt, or a small stream, overtake bulk data that is still waiting.
 pub fn tune(stream: &TcpStream, unsent_bytes: u32) {
     let _ = stream.set_nodelay(true);
-    #[cfg(any(target_os = "linux", target_os = "android"))]
-    let _ = socket2::SockRef::from(stream).set_tcp_congestion(b"bbr");
+    set_congestion(stream, &[b"bbr"]);
     limit_queue(stream, unsent_bytes);
 }
 
@@ -48,18 +47,23 @@ pub struct Loss {
 }
 
 /// A connection that reports its [`Loss`] twice a second while it is written to, if the system tells.
+///
+/// The answer says whether the link is overfull. BBR takes no notice of loss, so a connection that is
+/// losing much there changes for a while to an algorithm that does.
 pub struct Watched<Report> {
     stream: TcpStream,
     report: Report,
     reported: (Loss, Instant),
+    yields_until: Option<Instant>,
 }
 
-impl<Report: Fn(Loss)> Watched<Report> {
+impl<Report: Fn(Loss) -> bool> Watched<Report> {
     const EVERY: Duration = Duration::from_millis(500);
+    const YIELDING: Duration = Duration::from_secs(10);
 
     /// Watches a connection from its beginning.
     pub fn new(stream: TcpStream, report: Report) -> Self {
-        Self { stream, report, reported: (Loss::default(), Instant::now()) }
+        Self { stream, report, reported: (Loss::default(), Instant::now()), yields_until: None }
     }
 
     fn writer(&mut self) -> Pin<&mut TcpStream> {
@@ -68,7 +72,14 @@ impl<Report: Fn(Loss)> Watched<Report> {
             let total = total_loss(&self.stream).unwrap_or(before);
             self.reported = (total, Instant::now());
             let sent = total.sent.wrapping_sub(before.sent);
-            (self.report)(Loss { sent, resent: total.resent.wrapping_sub(before.resent) });
+            let resent = total.resent.wrapping_sub(before.resent);
+            if (self.report)(Loss { sent, resent }) && resent > sent / 8 {
+                if self.yields_until.replace(Instant::now() + Self::YIELDING).is_none() {
+                    set_congestion(&self.stream, &[b"cubic", b"reno"]);
+                }
+            } else if self.yields_until.take_if(|until| *until <= Instant::now()).is_some() {
+                set_congestion(&self.stream, &[b"bbr"]);
+            }
         }
         Pin::new(&mut self.stream)
     }
@@ -84,7 +95,7 @@ impl<Report: Unpin> AsyncRead for Watched<Report> {
     }
 }
 
-impl<Report: Fn(Loss) + Unpin> AsyncWrite for Watched<Report> {
+impl<Report: Fn(Loss) -> bool + Unpin> AsyncWrite for Watched<Report> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -112,6 +123,14 @@ impl<Report: Fn(Loss) + Unpin> AsyncWrite for Watched<Report> {
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(cx)
     }
+}
+
+/// Takes the first of these that the system allows.
+fn set_congestion(stream: &TcpStream, algorithms: &[&[u8]]) {
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    algorithms.iter().any(|name| socket2::SockRef::from(stream).set_tcp_congestion(name).is_ok());
+    #[cfg(not(any(target_os = "linux", target_os = "android")))]
+    let _ = (stream, algorithms);
 }
 
 #[cfg(target_os = "linux")]

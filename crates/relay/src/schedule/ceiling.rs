@@ -74,6 +74,11 @@ impl Ceiling {
         self.hold.as_ref().map_or(f64::INFINITY, |hold| hold.speed)
     }
 
+    /// Whether the last period lost much, in spite of the ceiling.
+    pub fn is_overfull(&self) -> bool {
+        self.hold.as_ref().is_some_and(|hold| hold.calm_periods == 0)
+    }
+
     pub fn handle_grant(&mut self, bytes: f64) {
         self.granted += bytes;
     }

@@ -127,8 +127,9 @@ impl FairShare {
         self.pace = pace;
     }
 
-    pub fn handle_loss(&mut self, loss: Loss) {
+    pub fn handle_loss(&mut self, loss: Loss) -> bool {
         self.ceiling.handle_loss(loss);
+        self.ceiling.is_overfull()
     }
 
     pub fn join(&mut self, is_new: bool) -> LaneId {

@@ -54,8 +54,8 @@ pub trait Scheduler: Send + Sync + 'static {
     /// Changes the speeds.
     fn set_pace(&self, pace: Pace);
 
-    /// Hears what one connection has lately lost.
-    fn handle_loss(&self, loss: Loss);
+    /// Hears what one connection has lately lost, and says whether the link is overfull.
+    fn handle_loss(&self, loss: Loss) -> bool;
 
     /// Whether the users that it has already take all that it can be paid for.
     fn is_crowded(&self) -> bool;
@@ -93,8 +93,8 @@ impl Scheduler for Fair {
         self.shared.state.lock().share.set_pace(pace);
     }
 
-    fn handle_loss(&self, loss: Loss) {
-        self.shared.state.lock().share.handle_loss(loss);
+    fn handle_loss(&self, loss: Loss) -> bool {
+        self.shared.state.lock().share.handle_loss(loss)
     }
 
     fn is_crowded(&self) -> bool {

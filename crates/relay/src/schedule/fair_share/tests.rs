@@ -60,7 +60,7 @@ impl World {
         for tick in 0..ms {
             if tick % 500 == 0 {
                 let loss = Loss { sent: 30, resent: 10 * u32::from(self.is_overfull()) };
-                self.flows.iter().for_each(|_| self.share.handle_loss(loss));
+                self.flows.iter().for_each(|_| _ = self.share.handle_loss(loss));
             }
             self.now += Duration::from_millis(1);
             self.send();
