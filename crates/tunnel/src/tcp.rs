@@ -27,6 +27,7 @@ pub fn tune(stream: &TcpStream, unsent_bytes: u32) {
     let _ = stream.set_nodelay(true);
     set_congestion(stream, &[b"bbr"]);
     limit_queue(stream, unsent_bytes);
+    limit_backoff(stream);
 }
 
 /// Holds what the kernel keeps waiting to this much, where the system allows.
@@ -124,6 +125,25 @@ impl<Report: Fn(Loss) -> bool + Unpin> AsyncWrite for Watched<Report> {
         Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }
+
+/// Retries at least every second and a half, on Linux 6.15 and later. Doubling, four losses in a row
+/// would be a silence that a client takes for a dead relay.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither socket2 nor nix sets TCP_RTO_MAX_MS")]
+fn limit_backoff(stream: &TcpStream) {
+    use std::os::fd::AsRawFd;
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
+    let (ms, size): (libc::c_int, _) = (1500, size_of::<libc::c_int>() as libc::socklen_t);
+    let (socket, value) = (stream.as_raw_fd(), (&raw const ms).cast());
+    // SAFETY: the socket is open, and `value` is an integer of that size which outlives the call.
+    if unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, size) } == 0 {
+        // Or the usual fifteen tries would be over in twenty seconds.
+        let _ = socket2::SockRef::from(stream).set_tcp_user_timeout(Some(Duration::from_secs(75)));
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn limit_backoff(_: &TcpStream) {}
 
 /// Takes the first of these that the system allows.
 fn set_congestion(stream: &TcpStream, algorithms: &[&[u8]]) {

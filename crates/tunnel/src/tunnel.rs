@@ -73,8 +73,8 @@ pub struct Tunnel {
 impl Tunnel {
     /// How long a relay may take to answer on the control stream.
     const PATIENCE: Duration = Duration::from_secs(10);
-    /// How many times that, while the answer may be behind data that is still coming.
-    const EXTENSIONS: u32 = 6;
+    /// A pong may be behind data on an overloaded link. Whoever cannot wait so long does not.
+    const PONG_PATIENCE: Duration = Duration::from_secs(40);
     /// Under the half minute after which the meanest NATs forget a mapping.
     const KEEPALIVE: Duration = Duration::from_secs(25);
     /// Connection window that uploads can never take, so that receipts always get through.
@@ -149,7 +149,7 @@ impl Tunnel {
             inner.offers.push_back((Offer { network, key, terms, signed }, done));
             FromClient::Attach(Box::new(Attach { channel, proof, signature, receipt }))
         })?;
-        self.shared.answer(answer).await?
+        self.shared.answer(answer, Self::PATIENCE).await?
     }
 
     /// Opens a stream, and waits until the relay has reached the destination.
@@ -411,17 +411,13 @@ impl Shared {
         Ok(())
     }
 
-    async fn answer<T>(&self, mut answer: oneshot::Receiver<T>) -> Result<T, TunnelError> {
-        for _ in 0..Tunnel::EXTENSIONS {
-            let heard = self.link.heard();
-            if let Ok(answer) = timeout(Tunnel::PATIENCE, &mut answer).await {
-                let ended = || self.inner.lock().ended.clone().unwrap_or(TunnelError::Closed);
-                return answer.map_err(|_| ended());
-            } else if self.link.heard() == heard {
-                break;
-            }
-        }
-        Err(TunnelError::Silent)
+    async fn answer<T>(
+        &self,
+        answer: oneshot::Receiver<T>,
+        patience: Duration,
+    ) -> Result<T, TunnelError> {
+        let answer = timeout(patience, answer).await.map_err(|_| TunnelError::Silent)?;
+        answer.map_err(|_| self.inner.lock().ended.clone().unwrap_or(TunnelError::Closed))
     }
 
     async fn ping(&self) -> Result<Duration, TunnelError> {
@@ -430,7 +426,7 @@ impl Shared {
             inner.pings.push_back(done);
             FromClient::Ping
         })?;
-        self.answer(answer).await.map(|()| started.elapsed())
+        self.answer(answer, Tunnel::PONG_PATIENCE).await.map(|()| started.elapsed())
     }
 
     /// Signs for all that is owed, which on a shared channel has to wait for a turn.

@@ -69,6 +69,8 @@ pub(crate) struct Traffic {
     pub asked: AtomicBool,
     pub stirred: Notify,
     pub emptied: Notify,
+    /// When a ping last took over a second.
+    pub laboured: Mutex<Option<Instant>>,
     pub round_trip: Mutex<Option<Duration>>,
     /// The best speed of late, and when it was reached.
     pub peak: Mutex<Option<(Rate, Instant)>>,

@@ -10,7 +10,9 @@
 //! | 1 s more | New streams go to another path, and a replacement is built. |
 //! | 4 s more | The path is condemned, so that applications reconnect. |
 //!
-//! The last step waits for as long as anything at all is arriving.
+//! The last step waits for as long as anything at all is arriving. On a path that is known to be
+//! congested it takes 25 s, since the silence is then most likely TCP backing off, and applications
+//! that reconnect only add to the load.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -26,9 +28,11 @@ const TICK: Duration = Duration::from_millis(600);
 const WONDER: Duration = Duration::from_secs(1);
 const DOUBT: Duration = Duration::from_secs(1);
 const DESPAIR: Duration = Duration::from_secs(4);
+/// In its place, on a path that has been slow to answer within this long.
+const CONGESTED: (Duration, Duration) = (Duration::from_secs(25), Duration::from_secs(60));
 /// How long streams may all go unanswered on a path whose relay is there.
 const BARREN: Duration = Duration::from_secs(6);
-/// An upload this far behind may be waiting on its destination, and is given this long.
+/// An upload this far behind may be waiting on its destination, and is given this long. So is a congested path.
 const HELD_UP: (ByteCount, Duration) = (ByteCount(16 << 10), Duration::from_secs(20));
 /// For how long one good burst answers for a path's speed.
 const PEAK_LIFE: Duration = Duration::from_secs(20);
@@ -88,6 +92,14 @@ impl Path {
         self.shared().floor.lock().raise(rate, now);
     }
 
+    fn is_congested(&self) -> bool {
+        self.traffic.laboured.lock().is_some_and(|at| at.elapsed() < CONGESTED.1)
+            || matches!(
+                self.condition.borrow().shunned,
+                Some(Departure::Slow | Departure::Draining)
+            )
+    }
+
     fn heard(&self) -> u64 {
         self.hops().map(|hop| hop.session.tunnel().heard()).sum()
     }
@@ -133,7 +145,8 @@ pub(super) async fn run(path: &Path) {
             } else if traffic.unanswered.load(Relaxed) == 0 {
                 break;
             }
-            let patience = if backlog >= HELD_UP.0 { HELD_UP.1 } else { BARREN };
+            let patience =
+                if backlog >= HELD_UP.0 || path.is_congested() { HELD_UP.1 } else { BARREN };
             if traffic.unanswered.load(Relaxed) == 0 {
                 fruitful = Instant::now();
             } else if answered && fruitful.elapsed() >= patience {
@@ -148,8 +161,9 @@ pub(super) async fn run(path: &Path) {
 async fn ping(path: &Path) -> Result<(), TunnelError> {
     let (progress, mut pong) = (path.progress(), std::pin::pin!(path.tunnel().ping()));
     let access = &path.shared().access;
+    let despair = if path.is_congested() { CONGESTED.0 } else { DESPAIR };
     for (stage, patience) in
-        [(Stage::Wonder, WONDER), (Stage::Doubt, DOUBT), (Stage::Despair, DESPAIR)]
+        [(Stage::Wonder, WONDER), (Stage::Doubt, DOUBT), (Stage::Despair, despair)]
     {
         let answer = loop {
             let heard = path.heard();
@@ -162,6 +176,9 @@ async fn ping(path: &Path) -> Result<(), TunnelError> {
         // On a full link a pong waits behind data, and the data is as good an answer.
         if answer.is_some() || path.progress() != progress {
             answer.inspect(|round_trip| *path.traffic.round_trip.lock() = Some(*round_trip));
+            if !matches!(stage, Stage::Wonder) {
+                *path.traffic.laboured.lock() = Some(Instant::now());
+            }
             if path.change(|it| it.quiet = false) {
                 access.add_carrier(path.first.session.tunnel());
             }
