@@ -49,6 +49,9 @@ const SQUEEZE_GAIN: f64 = 4.0;
 /// The link's time that one turn takes, unless that would make a round longer than `ROUND_SECONDS`.
 const TURN_SECONDS: f64 = 0.004;
 const ROUND_SECONDS: f64 = 0.3;
+/// A round while the others are squeezed. A connection's streams share its turns, and with a packet
+/// only now and then, each that is lost waits for a timeout.
+const SQUEEZED_ROUND_SECONDS: f64 = 0.08;
 const TURN_BYTES: (f64, f64) = (512.0, 1_048_576.0);
 /// How late a timer may be without the link going unused.
 const SLACK_SECONDS: f64 = 0.02;
@@ -294,7 +297,9 @@ impl FairShare {
     }
 
     fn turn(&self, speed: f64, rivals: usize) -> f64 {
-        let round = speed * ROUND_SECONDS / (rivals + 1) as f64;
+        let is_squeezed = speed < self.usable_speed() / 2.0;
+        let seconds = if is_squeezed { SQUEEZED_ROUND_SECONDS } else { ROUND_SECONDS };
+        let round = speed * seconds / (rivals + 1) as f64;
         let turn = (self.link_speed() * TURN_SECONDS).max(8192.0).min(round);
         turn.clamp(TURN_BYTES.0, TURN_BYTES.1).floor()
     }
