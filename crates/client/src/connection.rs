@@ -24,6 +24,7 @@ pub struct Connection {
     stream: Stream,
     path: Arc<Path>,
     phase: Phase,
+    opened: Instant,
     run: Run,
     stopwatch: Stopwatch,
 }
@@ -33,6 +34,7 @@ enum Phase {
     Unused,
     Unanswered,
     Answered,
+    Abandoned,
 }
 
 impl Connection {
@@ -57,11 +59,24 @@ impl Connection {
             Target::Host { host, .. } => Digest::of("tollgate/site/1", host).0[0],
             Target::Relay(_) => 0,
         });
-        Ok(Self { stream, path, phase: Phase::Unused, run: Run::new(Instant::now()), stopwatch })
+        Ok(Self {
+            stream,
+            path,
+            phase: Phase::Unused,
+            opened: Instant::now(),
+            run: Run::new(Instant::now()),
+            stopwatch,
+        })
     }
 
     pub(crate) async fn connected(&mut self) -> Result<(), TunnelError> {
         self.stream.connected().await
+    }
+
+    /// The application hung up while more was coming. A path on which that keeps happening is replaced.
+    pub(crate) fn abandon(mut self) {
+        self.enter(Phase::Abandoned);
+        self.path.let_down(self.opened);
     }
 
     pub(crate) fn path(&self) -> &Arc<Path> {

@@ -73,8 +73,8 @@ pub struct Tunnel {
 impl Tunnel {
     /// How long a relay may take to answer on the control stream.
     const PATIENCE: Duration = Duration::from_secs(10);
-    /// A pong may be behind data on an overloaded link. Whoever cannot wait so long does not.
-    const PONG_PATIENCE: Duration = Duration::from_secs(40);
+    /// Hanging up ends every stream, and on an overloaded link a pong can be this far behind.
+    const LONG_PATIENCE: Duration = Duration::from_secs(40);
     /// Under the half minute after which the meanest NATs forget a mapping.
     const KEEPALIVE: Duration = Duration::from_secs(25);
     /// Connection window that uploads can never take, so that receipts always get through.
@@ -178,7 +178,12 @@ impl Tunnel {
 
     /// Times a round trip. By its end the relay has every receipt that was signed before it.
     pub async fn ping(&self) -> Result<Duration, TunnelError> {
-        self.shared.ping().await
+        self.shared.ping(Self::PATIENCE).await
+    }
+
+    /// The same, for a caller that decides for itself when to give up.
+    pub async fn ping_patiently(&self) -> Result<Duration, TunnelError> {
+        self.shared.ping(Self::LONG_PATIENCE).await
     }
 
     /// Pays for everything, waits a little for the relay to have it, and hangs up.
@@ -369,7 +374,7 @@ impl Shared {
     async fn keep_alive(&self) -> TunnelError {
         loop {
             tokio::time::sleep(Tunnel::KEEPALIVE).await;
-            if let Err(error) = self.ping().await {
+            if let Err(error) = self.ping(Tunnel::LONG_PATIENCE).await {
                 return error;
             }
         }
@@ -420,13 +425,13 @@ impl Shared {
         answer.map_err(|_| self.inner.lock().ended.clone().unwrap_or(TunnelError::Closed))
     }
 
-    async fn ping(&self) -> Result<Duration, TunnelError> {
+    async fn ping(&self, patience: Duration) -> Result<Duration, TunnelError> {
         let (started, (done, answer)) = (Instant::now(), oneshot::channel());
         self.ask(|inner| {
             inner.pings.push_back(done);
             FromClient::Ping
         })?;
-        self.answer(answer, Tunnel::PONG_PATIENCE).await.map(|()| started.elapsed())
+        self.answer(answer, patience).await.map(|()| started.elapsed())
     }
 
     /// Signs for all that is owed, which on a shared channel has to wait for a turn.
@@ -448,7 +453,7 @@ impl Shared {
         let goodbye = async {
             for _ in 0..2 {
                 self.pay_up().await;
-                self.ping().await?;
+                self.ping(Tunnel::PATIENCE).await?;
             }
             Ok::<_, TunnelError>(())
         };

@@ -159,7 +159,7 @@ pub(super) async fn run(path: &Path) {
 }
 
 async fn ping(path: &Path) -> Result<(), TunnelError> {
-    let (progress, mut pong) = (path.progress(), std::pin::pin!(path.tunnel().ping()));
+    let (progress, mut pong) = (path.progress(), std::pin::pin!(path.tunnel().ping_patiently()));
     let access = &path.shared().access;
     let despair = if path.is_congested() { CONGESTED.0 } else { DESPAIR };
     for (stage, patience) in

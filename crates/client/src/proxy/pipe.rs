@@ -49,6 +49,9 @@ pub(super) async fn carry(
         // is left and goes unpaid for it, but is not branded a cheat.
         connection.path().strike();
         connection.path().strike();
+    } else if download.is_refused {
+        // Usually a user who has lost interest. It is also all that TLS does about forged records.
+        connection.abandon();
     }
     carried
 }
@@ -58,6 +61,8 @@ struct Direction {
     /// How much of what the source has buffered has been inspected.
     inspected: usize,
     ended: bool,
+    /// There was more to write, and nobody to take it.
+    is_refused: bool,
 }
 
 impl Direction {
@@ -79,7 +84,8 @@ impl Direction {
                 return Poll::Ready(Err(io::ErrorKind::InvalidData.into()));
             }
             self.inspected = bytes.len();
-            let written = ready!(Pin::new(&mut *to).poll_write(cx, bytes))?;
+            let written = ready!(Pin::new(&mut *to).poll_write(cx, bytes));
+            let written = written.inspect_err(|_| self.is_refused = true)?;
             self.inspected -= written;
             Pin::new(&mut *from).consume(written);
         }

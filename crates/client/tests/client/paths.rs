@@ -115,6 +115,29 @@ async fn junk_that_the_caller_rejects_is_not_paid_for_and_its_relay_is_dropped()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_relay_whose_downloads_the_application_keeps_hanging_up_on_is_left() {
+    let world = World::new(&[true, true]).await;
+    let client = world.client(world.config(), 2).await;
+    let forger = world.exit_of(&client);
+    let hang_up = async || {
+        let mut connection = client.connect("localhost", world.origin.port()).await.unwrap();
+        connection.write_u64(50_000).await.unwrap();
+        let (mut application, socket) = tokio::io::duplex(1000);
+        let glance = async move { application.read_u8().await.unwrap() };
+        assert!(tokio::join!(connection.carry(socket), glance).0.is_err());
+    };
+    for _ in 0..4 {
+        hang_up().await;
+        world.fetch(&client, 1000).await.unwrap();
+    }
+    assert_eq!(world.why_left(forger), None, "a user may cancel a download now and then");
+    for _ in 0..3 {
+        hang_up().await;
+    }
+    assert_eq!(world.why_left(forger), Some(Departure::Stalling));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_relay_that_answers_pings_and_carries_nothing_is_left() {
     let world = World::new(&[true, true]).await;
     let client = world.client(world.config(), 2).await;
@@ -132,9 +155,23 @@ async fn a_relay_that_takes_many_seconds_over_one_record_is_not_taken_for_dead()
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
     world.ledger_up.send_replace(false);
-    world.relays[0].crawling.store(true, Relaxed);
+    world.relays[0].wire.crawling.store(true, Relaxed);
     world.fetch(&client, 12_000).await.unwrap();
     assert!(!matches!(world.why_left(&world.relays[0]), Some(Departure::Failed(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_has_been_slow_to_answer_is_given_longer_the_next_time() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    world.ledger_up.send_replace(false);
+    for seconds in [4, 10] {
+        let mut connection = client.connect("localhost", world.origin.port()).await.unwrap();
+        *world.relays[0].wire.hiccup.lock() = Duration::from_secs(seconds);
+        connection.write_u64(10).await.unwrap();
+        assert_eq!(connection.read_to_end(&mut Vec::new()).await.unwrap(), 10);
+    }
+    assert_eq!(*world.departures.lock(), []);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -46,9 +46,17 @@ pub struct Member {
     pub introduction: Introduction,
     /// While false, the wire to it swallows everything, as a firewall does.
     pub reachable: watch::Sender<bool>,
-    /// While true, the wire from it carries a kilobyte a second.
-    pub crawling: Arc<AtomicBool>,
+    pub wire: Arc<Wire>,
     pub conduct: Arc<Conduct>,
+}
+
+/// What holds up a relay's words on their way to users.
+#[derive(Default)]
+pub struct Wire {
+    /// While true, it carries a kilobyte a second.
+    pub crawling: AtomicBool,
+    /// The next to be said waits this long.
+    pub hiccup: Mutex<Duration>,
 }
 
 impl Member {
@@ -80,7 +88,7 @@ impl World {
         for &exit in exits {
             let (wire, inner) = (listen().await, listen().await.local_addr().unwrap());
             let member = world.add(exit, inner, wire.local_addr().ok());
-            tokio::spawn(carry(wire, inner, member.reachable.subscribe(), member.crawling.clone()));
+            tokio::spawn(carry(wire, inner, member.reachable.subscribe(), member.wire.clone()));
             member.introduction.contact = member.relay.listed().await;
         }
         world
@@ -116,7 +124,7 @@ impl World {
             relay,
             introduction,
             reachable: watch::Sender::new(true),
-            crawling: Arc::default(),
+            wire: Arc::default(),
             conduct,
         })
     }
@@ -309,10 +317,10 @@ async fn carry(
     wire: TcpListener,
     relay: SocketAddr,
     reachable: watch::Receiver<bool>,
-    crawling: Arc<AtomicBool>,
+    state: Arc<Wire>,
 ) {
     while let Ok((mut outer, _)) = wire.accept().await {
-        let (mut reachable, crawling) = (reachable.clone(), crawling.clone());
+        let (mut reachable, state) = (reachable.clone(), state.clone());
         tokio::spawn(async move {
             let mut inner = TcpStream::connect(relay).await?;
             [&outer, &inner].into_iter().try_for_each(|stream| stream.set_nodelay(true))?;
@@ -325,10 +333,14 @@ async fn carry(
             let down = async {
                 let mut buffer = vec![0; 8 << 10];
                 while let size @ 1.. = from_relay.read(&mut buffer).await? {
+                    let hiccup = std::mem::take(&mut *state.hiccup.lock());
+                    if !hiccup.is_zero() {
+                        sleep(hiccup).await;
+                    }
                     for piece in
-                        buffer[..size].chunks(if crawling.load(Relaxed) { 200 } else { size })
+                        buffer[..size].chunks(if state.crawling.load(Relaxed) { 200 } else { size })
                     {
-                        if crawling.load(Relaxed) {
+                        if state.crawling.load(Relaxed) {
                             sleep(Duration::from_millis(200)).await;
                         }
                         to_user.write_all(piece).await?;
