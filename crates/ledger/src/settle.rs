@@ -41,15 +41,8 @@ impl Run<'_> {
 
         let mut measurements = scored.measurements;
         self.list_unclosed(span.epoch, &mut measurements);
-        // Every relay is waiting for this block, so the rows are hashed while it is finished.
-        let place = self.events.len();
-        let [payout_tree, measurement_tree] = std::thread::scope(|scope| {
-            let trees =
-                [scope.spawn(|| Tree::new(&payouts)), scope.spawn(|| Tree::new(&measurements))];
-            self.elect();
-            self.freeze();
-            trees.map(|tree| tree.join().expect("hashing does not panic"))
-        });
+        let (payout_tree, measurement_tree) =
+            (Tree::hurried(&payouts), Tree::hurried(&measurements));
         let summary = EpochSummary {
             epoch: span.epoch,
             start_ms: span.start,
@@ -61,15 +54,14 @@ impl Run<'_> {
         };
         self.state.root = Some(summary.root());
         let settled = Settlement { summary, payouts, measurements, payout_tree, measurement_tree };
-        self.events.insert(place, Event::Settled(Box::new(settled)));
-    }
+        self.events.push(Event::Settled(Box::new(settled)));
 
-    fn elect(&mut self) {
         let elected = self.state.stakes.elect(&self.state.validators);
         if elected != self.state.validators {
             self.state.validators.clone_from(&elected);
             self.events.push(Event::Validators(elected));
         }
+        self.freeze();
     }
 
     pub fn freeze(&mut self) {

@@ -16,12 +16,22 @@ pub struct Tree {
 impl Tree {
     /// The tree over these items, in order.
     pub fn new<T: BorshSerialize>(items: &[T]) -> Self {
-        let mut levels: Vec<Vec<_>> = vec![items.iter().map(leaf).collect()];
-        while let Some(level @ [_, _, ..]) = levels.last().map(Vec::as_slice) {
-            let join = |pair: &[Digest]| pair.get(1).map_or(pair[0], |right| node(&pair[0], right));
-            levels.push(level.chunks(2).map(join).collect());
+        Self::over(items.iter().map(leaf).collect())
+    }
+
+    /// The same tree, hashed on several threads if it is large. For when everyone waits for it.
+    pub fn hurried<T: BorshSerialize + Sync>(items: &[T]) -> Self {
+        const THREADS: usize = 8;
+        const LEAST_EACH: usize = 2048;
+        if items.len() <= LEAST_EACH {
+            return Self::new(items);
         }
-        Self { levels }
+        Self::over(std::thread::scope(|scope| {
+            let parts = items.chunks(items.len().div_ceil(THREADS).max(LEAST_EACH));
+            let hash = |part: &[T]| part.iter().map(leaf).collect::<Vec<_>>();
+            let parts: Vec<_> = parts.map(|part| scope.spawn(move || hash(part))).collect();
+            parts.into_iter().flat_map(|part| part.join().expect("hashing cannot fail")).collect()
+        }))
     }
 
     /// What a certificate signs.
@@ -36,6 +46,15 @@ impl Tree {
         let siblings = (self.levels.iter().enumerate())
             .filter_map(|(height, level)| level.get((index >> height) ^ 1).copied());
         Some(Path { index: index as u64, leaves: self.leaves(), siblings: siblings.collect() })
+    }
+
+    fn over(leaves: Vec<Digest>) -> Self {
+        let mut levels = vec![leaves];
+        while let Some(level @ [_, _, ..]) = levels.last().map(Vec::as_slice) {
+            let join = |pair: &[Digest]| pair.get(1).map_or(pair[0], |right| node(&pair[0], right));
+            levels.push(level.chunks(2).map(join).collect());
+        }
+        Self { levels }
     }
 
     fn leaves(&self) -> u64 {
@@ -83,6 +102,12 @@ fn root(leaves: u64, top: Digest) -> Digest {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_hurried_tree_is_the_same_tree() {
+        let items: Vec<_> = (0..20_001u32).collect();
+        assert_eq!(Tree::hurried(&items).levels, Tree::new(&items).levels);
+    }
 
     #[test]
     fn a_path_proves_its_own_item_and_no_other() {

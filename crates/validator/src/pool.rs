@@ -12,9 +12,9 @@ use tollgate_protocol::{Digest, ValidatorId};
 
 use crate::batch::{Batch, Entry, Payload};
 
-/// How much of its own a validator has waiting to be executed: a second's worth at 80,000 receipts
-/// a second. More would only move the queue from where it is fair to where it is not.
-const WINDOW_BYTES: usize = 8 << 20;
+/// How much of its own a validator has waiting to be executed: its share of an epoch's last claims
+/// at Driftway, with a peer down. More would only move the queue from where it is fair to where it is not.
+const WINDOW_BYTES: usize = 16 << 20;
 const WINDOW_BATCHES: usize = 512;
 /// How much of that a quorum may not have yet: 80 Mbit/s to each peer across 200 ms.
 const UNSPREAD_BYTES: usize = 2 << 20;

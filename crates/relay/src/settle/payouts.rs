@@ -36,9 +36,9 @@ impl PayoutPace {
     /// For a network with these rules.
     pub fn new(params: &Params) -> Self {
         let grace = Duration::from_millis(params.grace_ms);
-        let slack = Duration::from_millis((params.epoch_ms / 400).min(1_500));
+        let slack = Duration::from_millis((params.epoch_ms / 600).min(1_000));
         let patience = grace / 4 + Duration::from_millis(700) + slack;
-        Self { pause: grace * 3 / 4, patience, longest_rest: 2 * slack }
+        Self { pause: grace * 3 / 4 + slack, patience, longest_rest: 3 * slack }
     }
 
     /// Before it asks how it was measured, so that the others get their payouts first.
