@@ -18,6 +18,8 @@ use crate::intake::Reply;
 /// Well over [`rpc::WAIT_MS`] at the fastest pace, after which nobody waits for a checkpoint.
 const REMEMBERED: usize = 4096;
 const ACKNOWLEDGEMENTS_KEPT: Duration = Duration::from_secs(5);
+/// A certificate that takes longer than this may never come.
+const CERTIFIED_WITHIN: Duration = Duration::from_secs(1);
 const HEARTBEAT_MS: u64 = 1000;
 
 pub struct Certifier {
@@ -30,15 +32,25 @@ pub struct Certifier {
 /// Bounded by what the log can execute in twice [`ACKNOWLEDGEMENTS_KEPT`].
 #[derive(Default)]
 struct Acknowledgements {
-    newer: BTreeMap<Digest, Answer>,
-    older: BTreeMap<Digest, Answer>,
+    newer: BTreeMap<Digest, Acknowledgement>,
+    older: BTreeMap<Digest, Acknowledgement>,
     since: Duration,
 }
+
+/// An [`Answer`] whose certificate may still be on its way.
+#[derive(Clone)]
+struct Acknowledgement {
+    block: Arc<Watch<Option<Sealed>>>,
+    place: usize,
+    outcome: Outcome,
+}
+
+type Sealed = Arc<(Tree, Certified<Checkpoint>)>;
 
 /// One transaction's place in a certified block. Its proof is put together by whoever waits for it.
 #[derive(Clone)]
 pub struct Answer {
-    block: Arc<(Tree, Certified<Checkpoint>)>,
+    block: Sealed,
     place: usize,
     outcome: Outcome,
 }
@@ -80,7 +92,7 @@ impl Certifier {
         if replies.is_empty() && !self.context.engine.status().caught_up {
             return;
         }
-        let this = self.clone();
+        let (this, sealed) = (self.clone(), self.remember(&outcomes));
         self.context.spawn(async move {
             let (context, limit) = (&this.context, Duration::from_millis(rpc::WAIT_MS));
             let Some(certified) = context.host.within(limit, context.engine.sign(checkpoint)).await
@@ -97,24 +109,19 @@ impl Certifier {
             for (place, reply) in replies {
                 reply.send(Ok(answer(place, outcomes[place].clone()))).ok();
             }
-            let mut saved = this.saved.lock();
-            if context.now() >= saved.since + ACKNOWLEDGEMENTS_KEPT {
-                let older = std::mem::take(&mut saved.newer);
-                *saved = Acknowledgements { older, newer: BTreeMap::new(), since: context.now() };
-            }
-            for (place, outcome) in outcomes.into_iter().enumerate() {
-                if matches!(&outcome.fact, Fact::Saved { refused, .. } if refused.is_empty()) {
-                    saved.newer.insert(outcome.transaction, answer(place, outcome));
-                }
-            }
+            sealed.set(Some(block));
         });
     }
 
     /// The proof that these claims or reports were all saved a moment ago. That stays true, so a
     /// copy that was sent to a second validator need not go through the log again.
-    pub fn acknowledgement(&self, transaction: Digest) -> Option<Answer> {
-        let saved = self.saved.lock();
-        saved.newer.get(&transaction).or_else(|| saved.older.get(&transaction)).cloned()
+    pub async fn acknowledgement(&self, transaction: Digest) -> Option<Answer> {
+        let Acknowledgement { block, place, outcome } = {
+            let saved = self.saved.lock();
+            saved.newer.get(&transaction).or_else(|| saved.older.get(&transaction)).cloned()?
+        };
+        let block = self.context.host.within(CERTIFIED_WITHIN, block.find(Option::clone)).await?;
+        Some(Answer { block, place, outcome })
     }
 
     /// The newest certified checkpoint, once there is one.
@@ -128,5 +135,21 @@ impl Certifier {
         let recent = self.recent.lock();
         let place = recent.binary_search_by_key(&checkpoint.height, |it| it.height);
         place.is_ok_and(|place| recent[place] == checkpoint)
+    }
+
+    /// Keeps a block's acknowledgements, and returns the place for its certificate.
+    fn remember(&self, outcomes: &[Outcome]) -> Arc<Watch<Option<Sealed>>> {
+        let (block, now, mut saved) = (Arc::default(), self.context.now(), self.saved.lock());
+        if now >= saved.since + ACKNOWLEDGEMENTS_KEPT {
+            let older = std::mem::take(&mut saved.newer);
+            *saved = Acknowledgements { older, newer: BTreeMap::new(), since: now };
+        }
+        for (place, outcome) in outcomes.iter().enumerate() {
+            if matches!(&outcome.fact, Fact::Saved { refused, .. } if refused.is_empty()) {
+                let (block, outcome) = (Arc::clone(&block), outcome.clone());
+                saved.newer.insert(outcome.transaction, Acknowledgement { block, place, outcome });
+            }
+        }
+        block
     }
 }

@@ -104,7 +104,7 @@ impl Intake {
             return Err(RpcError::NotAdmitted(Refusal::Oversized));
         }
         let digest = Transaction::digest_of_encoded(&encoded);
-        if let Some(answer) = self.certifier.acknowledgement(digest) {
+        if let Some(answer) = self.certifier.acknowledgement(digest).await {
             return Ok(answer.proof());
         }
         let signer: Option<(PublicKey, Role)> = match &transaction {

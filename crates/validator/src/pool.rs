@@ -16,8 +16,10 @@ use crate::batch::{Batch, Entry, Payload};
 /// at Driftway, with a peer down. More would only move the queue from where it is fair to where it is not.
 const WINDOW_BYTES: usize = 16 << 20;
 const WINDOW_BATCHES: usize = 512;
-/// How much of that a quorum may not have yet: 80 Mbit/s to each peer across 200 ms.
-const UNSPREAD_BYTES: usize = 2 << 20;
+/// How much of that a quorum may not have yet: 160 Mbit/s to each peer across 200 ms.
+const UNSPREAD_BYTES: usize = 4 << 20;
+/// With so much in the pool, a new transaction has to wait wherever it goes.
+const BUSY_BYTES: usize = 2 << 20;
 /// A few packets, so that it takes no longer to arrive than a block does.
 const EAGER_BYTES: usize = 32 << 10;
 /// A peer may be a few blocks ahead, and so have moved its window.
@@ -131,7 +133,7 @@ impl<T> Pool<T> {
         self.carriers.get(&transaction).is_some_and(|batch| {
             let it = &self.pending[batch];
             (it.is_ready() && (it.eager || self.is_spread(*batch, committee)))
-                || (now < it.arrived + SPREADS_WITHIN && self.bytes() >= UNSPREAD_BYTES)
+                || (now < it.arrived + SPREADS_WITHIN && self.bytes() >= BUSY_BYTES)
         })
     }
 
@@ -348,7 +350,7 @@ mod tests {
     #[test]
     fn sealing_pauses_while_the_links_are_full() {
         let mut table = Table::new();
-        let own: Vec<_> = (0..5).map(|_| table.add(0, 500_000, false, &[1])).collect();
+        let own: Vec<_> = (0..9).map(|_| table.add(0, 500_000, false, &[1])).collect();
         assert!(!table.pool.has_room(&table.committee));
         table.pool.mark_held(table.ids[2], own[0]);
         assert!(table.pool.has_room(&table.committee));

@@ -6,7 +6,7 @@
 //!
 //! - five times an epoch, channels that are closing, have long been quiet, or have much at stake;
 //! - shortly before the end, all that are quiet;
-//! - in the last seconds of a long epoch, all again, since everyone's payout waits for the next step;
+//! - in the last seconds of a long epoch, all, twice, since everyone's payout waits for the next step;
 //! - at the end, everything that is left.
 //!
 //! A receipt leaves the book only when a certificate covers it. All times are the ledger's.
@@ -100,6 +100,8 @@ enum Sweep {
 
 impl ClaimBook {
     const MUCH_AT_STAKE: ByteCount = ByteCount(8 << 20);
+    /// In a shorter one the sweep of quiet channels is near enough to the end.
+    const LONG_EPOCH_MS: u64 = 150_000;
 
     /// A book with what was left from before, which is sent at once.
     pub fn new(relay: RelayId, params: &Params, left: Vec<Unsaved>) -> Self {
@@ -240,10 +242,11 @@ impl ClaimBook {
             move |millionths: u64| start.plus_ms(length.saturating_mul(millionths) / 1_000_000);
         let ripe = (0..5).map(move |turn| (at(50_000 + (turn * 1000 + phase) * 160), Sweep::Ripe));
         let quiet = (at(870_000 + phase * 100), Sweep::Quiet);
-        // Far enough from the end to be answered by then, with leeway for a lost leader.
-        let last_call = Timestamp(time.epoch_ends.0.saturating_sub(10_000 - phase * 8));
-        let last_call = (last_call > quiet.0).then_some((last_call, Sweep::All));
-        ripe.chain([(start, Sweep::All), quiet, (time.epoch_ends, Sweep::All)]).chain(last_call)
+        // Each leaves the next a third as much, and is spread over a third as long.
+        let last_calls = [20_000 - phase * 12, 5_000 - phase * 7 / 2]
+            .map(|lead_ms| (Timestamp(time.epoch_ends.0.saturating_sub(lead_ms)), Sweep::All));
+        let last_calls = last_calls.into_iter().filter(move |_| length >= Self::LONG_EPOCH_MS);
+        ripe.chain([(start, Sweep::All), quiet, (time.epoch_ends, Sweep::All)]).chain(last_calls)
     }
 
     fn sweep(&mut self, sweep: Sweep, now: Timestamp) {
@@ -318,7 +321,7 @@ mod tests {
                 book.handle_saved(&claims, &[]);
             }
         }
-        assert!((1..10).contains(&book.poll_claims(at(600_000)).unwrap().receipts.len()));
+        assert!((1..5).contains(&book.poll_claims(at(600_000)).unwrap().receipts.len()));
     }
 
     #[test]
