@@ -113,7 +113,7 @@ impl Clock {
         if now >= grace.most || (now >= grace.least && !block.backlog) {
             grace.satisfied.insert(block.proposer);
         } else if block.backlog && saved >= Self::BACKLOG_RECEIPTS {
-            grace.hold_until(now.plus_ms(params.grace_ms / 2));
+            grace.hold_until(now.plus_ms(params.grace_ms / 4));
         } else {
             grace.satisfied.remove(&block.proposer);
         }

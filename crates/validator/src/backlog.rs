@@ -21,6 +21,8 @@ use tollgate_protocol::{Epoch, RelayId, ValidatorId};
 const CONGESTED: Duration = Duration::from_millis(250);
 /// For a proof to be certified and reach a relay, and its next claims to come back.
 const FOLLOW_UP: Duration = Duration::from_millis(800);
+/// A crowd that has sent nothing new for this long is all here, however late it is executed.
+const LULL: Duration = Duration::from_millis(1500);
 /// A crowd is this share of the roster, and at least so many, within [`FOLLOW_UP`] of each other.
 const CROWD_SHARE: usize = 50;
 const SMALLEST_CROWD: usize = 32;
@@ -33,6 +35,8 @@ const LONE_WORD_LASTS: Duration = Duration::from_millis(2000);
 pub struct Backlog {
     waiting: BTreeSet<Ticket>,
     tickets: u64,
+    /// When claims or reports last came that no peer's batch had yet.
+    last_news: Option<Duration>,
     closing: Option<Closing>,
 }
 
@@ -67,6 +71,11 @@ impl Backlog {
         ticket
     }
 
+    /// What has just arrived is not a second copy of something that is under way.
+    pub fn saw_news(&mut self, now: Duration) {
+        self.last_news = Some(now);
+    }
+
     /// A transaction that had none of its sender's ahead of it has reached the front of the queue.
     pub fn served_first(&mut self, ticket: Ticket, now: Duration) {
         if let Some(closing) = &mut self.closing
@@ -90,8 +99,11 @@ impl Backlog {
             closing.newcomers = (now, 0);
             closing.aftermath = now + (now - closing.began);
         }
-        if new > 0 || claimants.iter().any(|(_, is_full)| *is_full) {
+        if claimants.iter().any(|(_, is_full)| *is_full) {
             self.expect_more(now);
+        } else if new > 0 && now < closing.aftermath {
+            let lull = self.last_news.map_or(Duration::MAX, |news| news + LULL);
+            closing.cutoff = closing.cutoff.max(lull.clamp(now, now + FOLLOW_UP));
         }
     }
 
@@ -230,6 +242,18 @@ mod tests {
             _ => 0..0,
         };
         assert_eq!(drained_ms(crowd_then_stragglers), 8_800);
+    }
+
+    #[test]
+    fn a_crowd_that_came_long_ago_and_was_slow_to_be_executed_is_not_waited_for_again() {
+        let crowd: Vec<_> = (0..40).map(|relay| (RelayId([relay; 32]), false)).collect();
+        let drained_after_news_at = |news| {
+            let mut backlog = closing();
+            backlog.saw_news(ms(news));
+            backlog.saw_claims(&crowd, 40, ms(2000));
+            (2000..).find(|now| backlog.drained(1, ms(*now)).is_some())
+        };
+        assert_eq!([100, 900, 1900].map(drained_after_news_at), [2000, 2400, 2800].map(Some));
     }
 
     #[test]

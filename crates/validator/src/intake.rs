@@ -223,6 +223,9 @@ impl Intake {
         let holds_epoch_open = class == Class::Staked && waiting.sender != Sender::Validator;
         let ticket = holds_epoch_open.then(|| state.backlog.arrive(now));
         waiting.ticket = ticket;
+        if holds_epoch_open && !self.spread.carries(digest) {
+            state.backlog.saw_news(now);
+        }
         if !state.lanes[class as usize].push(waiting) {
             ticket.into_iter().for_each(|ticket| state.backlog.leave(ticket));
             return Err(RpcError::Busy);

@@ -202,7 +202,10 @@ async fn follow_draws(world: Arc<World>, seats: Vec<Arc<Seat>>, ring: Arc<BTreeS
         };
         let left = Duration::from_millis(tip.epoch_ends.ms_since(world.ledger_time().now));
         let start = Instant::now() + left - Duration::from_millis(params.epoch_ms);
-        let draw = Draw::new(params, proof.roster, proof.beacon.signature().randomness());
+        // Real seats work on machines of their own, and would not hold up the relays' payouts.
+        sleep(world.epochs(0.002)).await;
+        let draw = || Draw::new(params, proof.roster, proof.beacon.signature().randomness());
+        let draw = tokio::task::block_in_place(draw);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let planners = Semaphore::new(cores.div_ceil(4));
         let round = Arc::new(Round { draw, start, ring: ring.clone(), planners });

@@ -315,13 +315,13 @@ mod tests {
         let mut book = ClaimBook::new(RelayId([1; 32]), &params, Vec::new());
         let at =
             |ms| LedgerTime { epoch_ends: Timestamp(600_000), now: Timestamp(ms), epoch: Epoch(0) };
-        for second in 400..600 {
-            book.handle_receipt(receipt(second as u8, 5), ByteCount(5), at(1000 * second));
-            if let Some(claims) = book.poll_claims(at(1000 * second)) {
+        for tick in 1000..1200 {
+            book.handle_receipt(receipt(tick as u8, 5), ByteCount(5), at(500 * tick));
+            if let Some(claims) = book.poll_claims(at(500 * tick)) {
                 book.handle_saved(&claims, &[]);
             }
         }
-        assert!((1..5).contains(&book.poll_claims(at(600_000)).unwrap().receipts.len()));
+        assert!((1..10).contains(&book.poll_claims(at(600_000)).unwrap().receipts.len()));
     }
 
     #[test]
