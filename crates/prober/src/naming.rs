@@ -15,7 +15,11 @@ use tollgate_protocol::{
 
 /// The channels that are waiting to be named.
 #[derive(Default)]
-pub struct Unnamed(Mutex<BTreeMap<ChannelId, (SecretKey, ByteCount)>>);
+pub struct Unnamed {
+    waiting: Mutex<BTreeMap<ChannelId, (SecretKey, ByteCount)>>,
+    /// Residents' channels, which stay in use from one epoch to the next.
+    kept: Mutex<BTreeSet<ChannelId>>,
+}
 
 /// Some of them, on their way to the ledger.
 pub struct Names(Vec<(SecretKey, ByteCount)>);
@@ -23,14 +27,14 @@ pub struct Names(Vec<(SecretKey, ByteCount)>);
 impl Unnamed {
     /// Adds a channel on which nothing beyond `total` will be signed.
     pub fn add(&self, key: SecretKey, total: ByteCount) {
-        let mut waiting = self.0.lock();
+        let mut waiting = self.waiting.lock();
         let (_, highest) = waiting.entry(key.id()).or_insert((key, total));
         *highest = total.max(*highest);
     }
 
     /// Takes as many as fit in one transaction.
     pub fn take(&self) -> Names {
-        let mut waiting = self.0.lock();
+        let mut waiting = self.waiting.lock();
         let all = std::iter::from_fn(|| waiting.pop_first()).map(|(_, channel)| channel);
         Names(all.take(Transaction::MAX_ITEMS).collect())
     }
@@ -40,11 +44,23 @@ impl Unnamed {
         names.0.into_iter().for_each(|(key, total)| self.add(key, total));
     }
 
+    /// Leaves a channel unnamed until it is [let go](Self::let_go).
+    pub(crate) fn keep(&self, channel: ChannelId) {
+        self.kept.lock().insert(channel);
+    }
+
+    pub(crate) fn let_go(&self, channel: ChannelId) {
+        self.kept.lock().remove(&channel);
+    }
+
     /// Adds the wallet's open channels that were opened `before` an epoch. Those to `first_hops` have
     /// paid for a service, and are only given back.
     pub(crate) fn adopt(&self, wallet: &Wallet, before: Epoch, first_hops: &BTreeSet<RelayId>) {
         let limit = before.0.saturating_add(wallet.network().params().channel_epochs);
-        for channel in wallet.channels().iter().filter(|it| it.expires.0 < limit) {
+        let kept = self.kept.lock().clone();
+        for channel in
+            wallet.channels().iter().filter(|it| it.expires.0 < limit && !kept.contains(&it.id))
+        {
             match wallet.funding(channel.id) {
                 Some(_) if first_hops.contains(&channel.relay) => {
                     wallet.give_back(channel.id, Change::Notes);

@@ -1,8 +1,8 @@
 //! What seats measured, and what the ledger made of it.
 
 use crate::{
-    ChannelId, Epoch, Rate, Receipt, RelayId, SeatId, Signature, SignatureBatch, Statement,
-    TurnSecret,
+    ChannelId, Epoch, Pace, Post, Rate, Receipt, RelayId, SeatId, Signature, SignatureBatch,
+    Statement, Testimony, TurnSecret,
 };
 
 message! {
@@ -14,6 +14,8 @@ message! {
         pub revealed: Option<TurnSecret>,
         /// At most one for each relay.
         pub reports: Vec<Report>,
+        /// What it has found where it is a resident.
+        pub paces: Vec<Pace>,
         /// Channels that it has finished with, in this epoch or a recent one.
         pub channels: Vec<ProbeChannel>,
     }
@@ -59,6 +61,10 @@ document! {
         pub committee: Vec<SeatId>,
         /// What those that reported said, in the committee's order.
         pub reports: Vec<Vote>,
+        /// What its residents said, in order of seat.
+        pub paces: Vec<Testimony>,
+        /// What was saved for it in the epoch, turns aside, as a speed.
+        pub carried_bps: Rate,
         /// The score, unless it was withheld.
         pub capacity_bps: Option<Rate>,
         /// The rule that set or withheld it.
@@ -95,6 +101,10 @@ document! {
         pub shortfalls_ppm: [u64; 3],
         /// The last few audits, newest first.
         pub audits_bps: Vec<Rate>,
+        /// Its residents.
+        pub posts: Vec<Post>,
+        /// What it has carried lately, turns aside.
+        pub load_bps: Rate,
     }
 
     /// How a turn went.
@@ -137,6 +147,8 @@ document! {
         Unconfirmed,
         /// Most of the recent audits found less.
         Audited,
+        /// Most of the seats that live at it as users got much less.
+        Slowed,
         /// Withheld: the network has too few seats.
         NoCommittee,
         /// Withheld: too few seats reported.
@@ -188,6 +200,7 @@ impl Measurement {
             Reason::Starter => "A first score is held low until a second committee agrees.",
             Reason::Unconfirmed => "The relay was faster than before; a rise takes two committees.",
             Reason::Audited => "Most recent audits found the relay slower on longer visits.",
+            Reason::Slowed => "Seats that stay as ordinary users get far less than the turns did.",
             Reason::NoCommittee => "The network has too few probers to draw a committee.",
             Reason::NoQuorum => "Too few of the committee's seats reported.",
             Reason::Failed => "Too many of the committee's seats got nothing through the relay.",
@@ -204,6 +217,7 @@ impl Measurement {
             Reason::SharedLink => "Run one relay on each link: more of them earn no more.",
             Reason::Starter | Reason::Unconfirmed => "Nothing: it rises in the next epoch.",
             Reason::Audited => "Claim what your link keeps up, not what it bursts to.",
+            Reason::Slowed => "Look for anything that throttles long-lived connections.",
             Reason::NoCommittee | Reason::NoQuorum => {
                 "Nothing: your pay is held, not lost, until the next score."
             }

@@ -226,7 +226,8 @@ impl Transaction {
                 _ => 0,
             },
             Self::Reports(reports) => {
-                reports.unverified().reports.len().max(reports.unverified().channels.len())
+                let Reports { reports, paces, channels, .. } = reports.unverified();
+                reports.len().max(paces.len()).max(channels.len())
             }
             Self::Beacon(_) => 0,
             Self::Query { query: Query::Accounts(ids), .. } => ids.len(),

@@ -26,6 +26,8 @@ pub struct Glimpse {
     pub epoch: f64,
     /// Whether it was a seat's. The relay may look only after the epoch.
     pub probe: bool,
+    /// Whether it is an honest seat's resident, which no report names until it has left.
+    pub covert: bool,
     /// Where it came from.
     pub address: IpAddr,
     /// Where it was going.
@@ -195,6 +197,7 @@ mod tests {
                 flow,
                 epoch: stream.random_range(0.0..6.0),
                 probe: flow % 3 == 0,
+                covert: false,
                 address: stream.random::<[u8; 4]>().into(),
                 destination: "origin".into(),
                 payer: stream.random(),

@@ -134,7 +134,9 @@ impl Shared {
         let age_s =
             self.timetable.moment(self.timetable.now()).ms_since(customer.proved) as f32 / 1e3;
         Flow {
-            probe: visit.is_some() || matches!(owner, Some(Owner::Member(Member::Prober(_), _))),
+            probe: visit.is_some()
+                || owner.and_then(Owner::landlord).is_some()
+                || matches!(owner, Some(Owner::Member(Member::Prober(_), _))),
             tipped: visit == Some(true),
             luck: rand::random(),
             payer: [customer.deposit.0 as f32, age_s],
@@ -269,6 +271,8 @@ impl Tampered {
             flow: u64::from_le_bytes(name.as_chunks().0[0]),
             epoch: self.shared.timetable.now(),
             probe: flow.probe,
+            covert: !flow.tipped
+                && matches!(self.customer.address, std::net::IpAddr::V4(it) if Owner::of(it).and_then(Owner::landlord).is_some()),
             address: self.customer.address,
             destination: self.destination.clone(),
             payer: flow.payer,

@@ -50,6 +50,7 @@ impl Ring {
             );
         }
         all.retain(|glimpse| glimpse.epoch < before);
+        all.iter_mut().for_each(|glimpse| glimpse.probe &= !glimpse.covert);
         Ok(all)
     }
 

@@ -217,8 +217,11 @@ impl Seat {
         let (network, count) = (world.network.id(), reports.len() as u64);
         let revealed = epoch.previous().map(|before| TurnSecret::of(network, &self.key, before));
         let channels = names.sign(network, self.id, epoch);
-        let signed =
-            Signed::new(network, &self.key, Reports { epoch, revealed, reports, channels });
+        let signed = Signed::new(
+            network,
+            &self.key,
+            Reports { epoch, revealed, reports, paces: Vec::new(), channels },
+        );
         match persist(|| self.uplink.submit(Transaction::Reports(signed.clone()))).await {
             Ok(_) => world.tally.reports.add(count),
             Err(_) => self.unnamed.put_back(names),

@@ -52,7 +52,7 @@ impl World {
                 self.measurer.report(&params, seat, self.roster.epoch, &report).unwrap();
             }
         }
-        let scored = self.measurer.settle(&params, Amount(1000));
+        let scored = self.measurer.settle(&params, Amount(1000), |_| Rate::ZERO);
         replay_scores(&params, &draw, &scored.measurements).unwrap();
         scored
     }
@@ -189,7 +189,7 @@ fn only_a_drawn_seat_s_first_word_in_the_right_epoch_counts() {
     assert_eq!(say(inside[0], 2, 5), Err(Refusal::WrongEpoch));
     assert_eq!(say(inside[0], 1, 5), Ok(()));
     assert_eq!(say(inside[0], 1, 6), Ok(()));
-    let scored = world.measurer.settle(&params, Amount(9));
+    let scored = world.measurer.settle(&params, Amount(9), |_| Rate::ZERO);
     assert_eq!(scored.measurements[0].reports[0].bps, Rate::mbps(5));
     assert_eq!(scored.seat_pay, [(inside[0].id, Amount(9))]);
 }
@@ -208,7 +208,7 @@ fn a_seat_that_swaps_its_secret_is_slashed_and_one_that_repeats_itself_is_not() 
             let answer = world.measurer.reveal(liar, epoch, secret(liars_key));
             assert_eq!(answer.is_ok(), slashed.is_empty());
         }
-        assert_eq!(world.measurer.settle(&params, Amount::ZERO).slashed, slashed);
+        assert_eq!(world.measurer.settle(&params, Amount::ZERO, |_| Rate::ZERO).slashed, slashed);
     }
 }
 
@@ -216,7 +216,7 @@ fn a_seat_that_swaps_its_secret_is_slashed_and_one_that_repeats_itself_is_not() 
 fn a_replay_catches_a_raised_score_and_a_swapped_seat() {
     let mut world = World::new(&[0]);
     let (draw, params) = (world.begin(), world.params());
-    let rows = world.measurer.settle(&params, Amount::ZERO).measurements;
+    let rows = world.measurer.settle(&params, Amount::ZERO, |_| Rate::ZERO).measurements;
     let (mut raised, mut swapped, relay) = (rows.clone(), rows.clone(), rows[0].relay);
     raised[0].capacity_bps = Some(Rate(1));
     swapped[0].committee[0] = SeatId([99; 32]);

@@ -1,0 +1,102 @@
+//! A resident's pace: all the bytes that it downloaded, over all the time that it waited for them.
+//!
+//! Time counts while any download has begun to arrive and has not ended, so a slow byte weighs as
+//! much as it hurts. Each such stretch is let off one round trip, for getting up to speed.
+
+use std::time::{Duration, Instant};
+
+use tollgate_protocol::Rate;
+
+/// Times one resident's downloads. Each epoch halves the weight of what went before.
+#[derive(Debug, Default)]
+pub(super) struct Stopwatch {
+    bytes: u64,
+    waited: Duration,
+    flowing: usize,
+    /// Up to when the present stretch has been counted, or is let off.
+    counted: Option<Instant>,
+}
+
+impl Stopwatch {
+    /// A relay can make its round trip look as long as it likes.
+    const LONGEST_RAMP: Duration = Duration::from_millis(400);
+    /// Less than this much waiting, or this much of the link, shows nothing.
+    const LEAST_MS: u64 = 400;
+    /// A finer figure would help the relay to tell which of its users gave it.
+    const STEPS: u64 = 32;
+
+    /// A download's first bytes have come.
+    pub fn begin(&mut self, round_trip: Duration, now: Instant) {
+        self.flowing += 1;
+        self.counted.get_or_insert(now + round_trip.min(Self::LONGEST_RAMP));
+    }
+
+    pub fn arrived(&mut self, bytes: usize, now: Instant) {
+        self.bytes += bytes as u64;
+        if let Some(counted) = self.counted.as_mut().filter(|counted| **counted < now) {
+            self.waited += now - std::mem::replace(counted, now);
+        }
+    }
+
+    /// A download that had begun is over, whole or not.
+    pub fn end(&mut self) {
+        self.flowing -= 1;
+        self.counted = self.counted.filter(|_| self.flowing > 0);
+    }
+
+    pub fn age(&mut self) {
+        (self.bytes, self.waited) = (self.bytes / 2, self.waited / 2);
+    }
+
+    /// At most what is `expected`, which is also the answer when the seat's own `link` was the limit.
+    pub fn pace(&self, expected: Rate, link: Rate) -> Option<Rate> {
+        let waited_ms = self.waited.as_millis() as u64;
+        if waited_ms < Self::LEAST_MS && self.bytes < expected.over_ms(Self::LEAST_MS).0 {
+            return None;
+        }
+        let found = self.bytes.saturating_mul(8_000) / waited_ms.max(1);
+        let step = (expected.0 / Self::STEPS).max(1);
+        let limited = found > link.0 / 3 * 2;
+        Some(if limited { expected } else { Rate((found + step / 2) / step * step).min(expected) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EXPECTED: Rate = Rate::mbps(32);
+    const LINK: Rate = Rate::mbps(1000);
+
+    /// Four megabytes, at this speed.
+    fn download(watch: &mut Stopwatch, mbps: u64, from: Instant) {
+        watch.begin(Duration::ZERO, from);
+        watch.arrived(4_000_000, from + Duration::from_millis(32_000 / mbps));
+        watch.end();
+    }
+
+    #[test]
+    fn a_slow_download_weighs_as_long_as_it_takes_and_the_pause_between_counts_for_nothing() {
+        let (mut watch, now) = (Stopwatch::default(), Instant::now());
+        assert_eq!(watch.pace(EXPECTED, LINK), None);
+        download(&mut watch, 32, now);
+        download(&mut watch, 2, now + Duration::from_secs(100));
+        assert_eq!(watch.pace(EXPECTED, LINK), Some(Rate::mbps(4)));
+    }
+
+    #[test]
+    fn downloads_that_share_the_time_add_up() {
+        let (mut watch, now) = (Stopwatch::default(), Instant::now());
+        watch.begin(Duration::ZERO, now);
+        download(&mut watch, 8, now);
+        watch.arrived(4_000_000, now + Duration::from_secs(4));
+        assert_eq!(watch.pace(EXPECTED, LINK), Some(Rate::mbps(16)));
+    }
+
+    #[test]
+    fn a_seat_whose_own_link_is_full_finds_no_fault() {
+        let mut watch = Stopwatch::default();
+        download(&mut watch, 8, Instant::now());
+        assert_eq!(watch.pace(EXPECTED, Rate::mbps(10)), Some(EXPECTED));
+    }
+}
