@@ -15,7 +15,7 @@ use super::score::lower;
 const USUAL: usize = 3;
 const IN_DOUBT: usize = 5;
 /// A post that has said nothing for this many epochs is given to another seat.
-const SILENT_EPOCHS: u64 = 3;
+const SILENT_EPOCHS: u64 = 4;
 
 /// How many posts the next draw should fill.
 pub(super) fn vacancies(params: &Params, track: Option<&Track>) -> u8 {

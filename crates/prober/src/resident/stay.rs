@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_client::{Budget, ChannelSize, Session};
 use tollgate_protocol::{ByteCount, ChannelId, Descriptor, Epoch, Locate, Post, Signed};
@@ -77,10 +76,11 @@ impl Stay<'_> {
     async fn live(&self, first: Epoch) -> Option<()> {
         let Seat { uplink, key, wallet, .. } = self.seat;
         // Only now will the directory say where it is.
-        sleep(self.epoch.mul_f64(rand::random_range(0.0..0.5))).await;
         let locate = Locate { epoch: first, relays: vec![self.home.relay.lock().id] };
         let locate = Signed::new(uplink.network().id(), key, locate);
         let Descriptor { contact, exit, .. } = uplink.locate(locate).await.ok()?.pop()?;
+        // The relay knows when a post was filled, and would favour whoever came just then.
+        sleep(self.epoch.mul_f64(2.5 * rand::random::<f64>().powi(2))).await;
         let mut budget = Budget::new(ChannelSize::FIRST, self.epoch);
         while self.left.load(Relaxed) > 0 {
             let (source, observer) = (*self.source.lock(), self.residents.local.observer.clone());
@@ -196,15 +196,9 @@ impl Stay<'_> {
             drop(room);
             sleep(patience).await;
         };
-        let flowing = SetOnce::new();
-        let mut arrived = |bytes| {
-            let (mut stopwatch, now) = (self.home.stopwatch.lock(), Instant::now().into_std());
-            if !flowing.initialized() {
-                stopwatch.begin(round_trip, now);
-                flowing.set(Flowing(self.home)).ok();
-            }
-            stopwatch.arrived(bytes, now);
-        };
+        let _waiting = Waiting::begin(self.home, round_trip);
+        let mut arrived =
+            |bytes| self.home.stopwatch.lock().arrived(bytes, Instant::now().into_std());
         tokio::select! {
             _ = origin.fetch(tunnel, size, &mut arrived) => {}
             () = booked => {}
@@ -231,9 +225,16 @@ impl Stay<'_> {
 }
 
 /// A download that the stopwatch is timing.
-struct Flowing<'a>(&'a Home);
+struct Waiting<'a>(&'a Home);
 
-impl Drop for Flowing<'_> {
+impl<'a> Waiting<'a> {
+    fn begin(home: &'a Home, round_trip: Duration) -> Self {
+        home.stopwatch.lock().begin(round_trip, Instant::now().into_std());
+        Self(home)
+    }
+}
+
+impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         self.0.stopwatch.lock().end();
     }

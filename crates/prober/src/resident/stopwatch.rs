@@ -1,7 +1,8 @@
 //! A resident's pace: all the bytes that it downloaded, over all the time that it waited for them.
 //!
-//! Time counts while any download has begun to arrive and has not ended, so a slow byte weighs as
-//! much as it hurts. Each such stretch is let off one round trip, for getting up to speed.
+//! Time counts while any download has been asked for and has not ended, so a slow byte weighs as much
+//! as it hurts, and a relay gains nothing by sitting on an answer and then sending it fast. Each such
+//! stretch is let off three round trips: to connect, to ask, and to get up to speed.
 
 use std::time::{Duration, Instant};
 
@@ -19,16 +20,16 @@ pub(super) struct Stopwatch {
 
 impl Stopwatch {
     /// A relay can make its round trip look as long as it likes.
-    const LONGEST_RAMP: Duration = Duration::from_millis(400);
+    const LONGEST_RAMP: Duration = Duration::from_millis(750);
     /// Less than this much waiting, or this much of the link, shows nothing.
     const LEAST_MS: u64 = 400;
     /// A finer figure would help the relay to tell which of its users gave it.
     const STEPS: u64 = 32;
 
-    /// A download's first bytes have come.
+    /// A download is asked for.
     pub fn begin(&mut self, round_trip: Duration, now: Instant) {
         self.flowing += 1;
-        self.counted.get_or_insert(now + round_trip.min(Self::LONGEST_RAMP));
+        self.counted.get_or_insert(now + (3 * round_trip).min(Self::LONGEST_RAMP));
     }
 
     pub fn arrived(&mut self, bytes: usize, now: Instant) {
@@ -38,7 +39,7 @@ impl Stopwatch {
         }
     }
 
-    /// A download that had begun is over, whole or not.
+    /// A download is over, whole or not.
     pub fn end(&mut self) {
         self.flowing -= 1;
         self.counted = self.counted.filter(|_| self.flowing > 0);
