@@ -6,6 +6,9 @@
 //! the speed of its later part ([`Trace`]) is the seat's vote. An auditor stays for a few more
 //! fetches, and also reports the speed of those at the end.
 //!
+//! At some relays the draw also makes it a *resident*, which lives there as a user for many epochs and
+//! reports the pace that it gets.
+//!
 //! The fetching is done by *measurers*: this process, and any other hosts of the same staker. Several
 //! pull at once when one cannot fill the relay's link. Only afterwards does a report name the
 //! channels, so that what they carried goes back to the seat.
@@ -30,7 +33,7 @@ mod visit;
 
 pub use config::{Config, HostConfig, MeasurerConfig, RemoteMeasurer, ResidentConfig};
 pub use host::{Host, host_key};
-pub use naming::{Names, Unnamed};
+pub use naming::{Parcel, Unnamed};
 pub use origin::Origin;
 pub use plan::{Fetch, Plan, Visit};
 pub use resident::Habits;

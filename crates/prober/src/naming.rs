@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use parking_lot::Mutex;
 use tollgate_client::{Change, Wallet};
 use tollgate_protocol::{
-    ByteCount, ChannelId, Epoch, NetworkId, Probe, ProbeChannel, Receipt, RelayId, SeatId,
-    SecretKey, Transaction,
+    ByteCount, ChannelId, Epoch, NetworkId, Pace, Probe, ProbeChannel, Receipt, RelayId, Report,
+    Reports, SecretKey, Signed, Transaction, TurnSecret,
 };
 
 /// The channels that are waiting to be named.
@@ -21,8 +21,13 @@ pub struct Unnamed {
     kept: Mutex<BTreeSet<ChannelId>>,
 }
 
-/// Some of them, on their way to the ledger.
-pub struct Names(Vec<(SecretKey, ByteCount)>);
+/// As much of a seat's news as fits in one transaction.
+pub struct Parcel {
+    /// Its turns.
+    pub reports: Vec<Report>,
+    paces: Vec<Pace>,
+    channels: Vec<(SecretKey, ByteCount)>,
+}
 
 impl Unnamed {
     /// Adds a channel on which nothing beyond `total` will be signed.
@@ -32,16 +37,21 @@ impl Unnamed {
         *highest = total.max(*highest);
     }
 
-    /// Takes as many as fit in one transaction.
-    pub fn take(&self) -> Names {
-        let mut waiting = self.waiting.lock();
-        let all = std::iter::from_fn(|| waiting.pop_first()).map(|(_, channel)| channel);
-        Names(all.take(Transaction::MAX_ITEMS).collect())
+    /// Packs these findings with all the channels that are waiting.
+    pub fn parcels(&self, reports: &[Report], paces: &[Pace]) -> Vec<Parcel> {
+        let channels: Vec<_> = std::mem::take(&mut *self.waiting.lock()).into_values().collect();
+        let longest = reports.len().max(paces.len()).max(channels.len());
+        let pack = |place| Parcel {
+            reports: part(reports, place),
+            paces: part(paces, place),
+            channels: part(&channels, place),
+        };
+        (0..longest.div_ceil(Transaction::MAX_ITEMS)).map(pack).collect()
     }
 
-    /// Keeps for another epoch those that the ledger has not acknowledged.
-    pub fn put_back(&self, names: Names) {
-        names.0.into_iter().for_each(|(key, total)| self.add(key, total));
+    /// Keeps for another epoch the channels of a parcel that the ledger has not acknowledged.
+    pub fn put_back(&self, parcel: Parcel) {
+        parcel.channels.into_iter().for_each(|(key, total)| self.add(key, total));
     }
 
     /// Leaves a channel unnamed until it is [let go](Self::let_go).
@@ -72,23 +82,29 @@ impl Unnamed {
     }
 }
 
-impl Names {
-    /// Which channels they are.
-    pub fn ids(&self) -> impl Iterator<Item = ChannelId> {
-        self.0.iter().map(|(key, _)| key.id())
+impl Parcel {
+    /// The channels that it names.
+    pub fn channels(&self) -> impl Iterator<Item = ChannelId> {
+        self.channels.iter().map(|(key, _)| key.id())
     }
 
-    /// Whether there are none.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Each one's word that it is this seat's.
-    pub fn sign(&self, network: NetworkId, seat: SeatId, epoch: Epoch) -> Vec<ProbeChannel> {
+    /// The transaction that says it all, in an epoch.
+    pub fn sign(&self, network: NetworkId, seat: &SecretKey, epoch: Epoch) -> Transaction {
         let name = |(key, total): &(SecretKey, ByteCount)| ProbeChannel {
             receipt: *Receipt::sign(network, key, *total),
-            signature: key.sign(network, &Probe { seat, epoch }),
+            signature: key.sign(network, &Probe { seat: seat.id(), epoch }),
         };
-        self.0.iter().map(name).collect()
+        let reports = Reports {
+            epoch,
+            revealed: epoch.previous().map(|before| TurnSecret::of(network, seat, before)),
+            reports: self.reports.clone(),
+            paces: self.paces.clone(),
+            channels: self.channels.iter().map(name).collect(),
+        };
+        Transaction::Reports(Signed::new(network, seat, reports))
     }
+}
+
+fn part<T: Clone>(all: &[T], place: usize) -> Vec<T> {
+    all.chunks(Transaction::MAX_ITEMS).nth(place).unwrap_or_default().to_vec()
 }

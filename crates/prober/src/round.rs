@@ -12,14 +12,14 @@ use tokio::sync::{OnceCell, mpsc};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tollgate_client::{Change, ChannelSize, WalletError};
 use tollgate_protocol::{
-    Checkpoint, Descriptor, Draw, Epoch, Fact, Locate, Pace, Rate, RelayId, Report, Reports,
-    RosterRelay, Signed, Timestamp, Transaction, TurnSecret,
+    Checkpoint, Descriptor, Draw, Epoch, Fact, Locate, Pace, Rate, RelayId, Report, RosterRelay,
+    Signed, Timestamp, Transaction, TurnSecret,
 };
 use tollgate_tunnel::Funding;
 use tollgate_uplink::{Backoff, CallError};
 
 use crate::seat::Seat;
-use crate::{Names, Plan, visit};
+use crate::{Parcel, Plan, visit};
 
 /// One pass over a seat's duties. An epoch that an outage stretches gets another, for what is left.
 pub struct Round {
@@ -90,6 +90,7 @@ async fn pass(seat: &Arc<Seat>, draw: &Arc<Draw>, tip: Checkpoint, done: &mut BT
     sleep_until(ends - epoch / 5).await;
     let paces = round.seat.residents.iter().flat_map(|residents| residents.paces());
     let paces: Vec<_> = paces.filter_map(|it| round.seat.conduct.pace(tip.epoch, it)).collect();
+    round.seat.status.residing(tip.epoch, paces.len());
     round.seat.adopt(tip.epoch);
     round.seat.send(tip.epoch, &[], &paces);
     let mut visits = Vec::new();
@@ -191,44 +192,30 @@ impl Seat {
 
     /// Sends these findings, and the names of all the channels that are waiting.
     fn send(self: &Arc<Self>, epoch: Epoch, reports: &[Report], paces: &[Pace]) {
-        let mut reports = reports.chunks(Transaction::MAX_ITEMS);
-        let mut paces = paces.chunks(Transaction::MAX_ITEMS);
-        loop {
-            let (reports, paces, names) = (reports.next(), paces.next(), self.unnamed.take());
-            if reports.is_none() && paces.is_none() && names.is_empty() {
-                return;
-            }
-            let found = (reports.unwrap_or_default().to_vec(), paces.unwrap_or_default().to_vec());
-            self.spawn(self.clone().submit(epoch, found, names));
+        for parcel in self.unnamed.parcels(reports, paces) {
+            self.spawn(self.clone().submit(epoch, parcel));
         }
     }
 
-    /// Keeps sending until the ledger has them, or their epoch has settled.
-    async fn submit(
-        self: Arc<Self>,
-        epoch: Epoch,
-        (reports, paces): (Vec<Report>, Vec<Pace>),
-        names: Names,
-    ) {
-        let Self { uplink, key, status, wallet, .. } = &*self;
-        let (network, count) = (uplink.network().id(), reports.len());
-        let revealed = epoch.previous().map(|before| TurnSecret::of(network, key, before));
-        let channels = names.sign(network, self.id, epoch);
-        let reports = Reports { epoch, revealed, reports, paces, channels };
-        let signed = Transaction::Reports(Signed::new(network, key, reports));
+    /// Keeps sending until the ledger has it, or its epoch has settled.
+    async fn submit(self: Arc<Self>, epoch: Epoch, parcel: Parcel) {
+        let Self { uplink, key, status, wallet, conduct, .. } = &*self;
+        let (signed, count) =
+            (parcel.sign(uplink.network().id(), key, epoch), parcel.reports.len());
+        parcel.channels().for_each(|channel| conduct.naming(channel));
         let mut backoff = Backoff::default();
         while uplink.latest().is_none_or(|tip| tip.settled < Some(epoch)) {
             match uplink.submit(signed.clone()).await.map(|answer| answer.fact) {
                 Ok(Fact::Saved { refused, .. }) => {
                     // They are linked to the seat now anyway, so their change needs no blinding.
-                    names.ids().for_each(|id| wallet.give_back(id, Change::Account));
+                    parcel.channels().for_each(|id| wallet.give_back(id, Change::Account));
                     return status.acknowledged(epoch, count.saturating_sub(refused.len()));
                 }
                 Ok(_) | Err(CallError::Refused(_)) => break,
                 Err(_) => backoff.pause().await,
             }
         }
-        self.unnamed.put_back(names);
+        self.unnamed.put_back(parcel);
         tracing::warn!(%epoch, count, "reports did not reach the ledger in time");
     }
 }

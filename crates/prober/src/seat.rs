@@ -37,6 +37,16 @@ pub fn start(
     let (mut host, mut residents) = (None, None);
     if rate(config.measurer.link_mbps) > Rate::ZERO || listener.is_some() {
         let Hooks { origin, signed, .. } = hooks;
+        if origin.is_none() && config.measurer.files.is_empty() {
+            tracing::warn!(
+                "relays can tell this seat by where it fetches from: set measurer.files"
+            );
+        }
+        if config.residents.sources.is_empty() {
+            tracing::warn!(
+                "relays can tell this seat's residents by their address: set residents.sources"
+            );
+        }
         let local =
             Arc::new(Local::new(network, &hosts_key, &config.measurer, listening, origin, signed)?);
         host = listener.map(|it| Host::serve(it, &hosts_key, local.clone())).transpose()?;
@@ -108,6 +118,9 @@ pub trait Conduct: Send + Sync + 'static {
     /// A channel has been opened for a visit, and the relay has not seen it yet.
     fn before_visit(&self, _notice: &Notice) {}
 
+    /// A channel is about to be named in the log.
+    fn naming(&self, _channel: ChannelId) {}
+
     /// What to sign for a report, if anything.
     fn report(&self, _epoch: Epoch, report: Report) -> Option<Report> {
         Some(report)
@@ -130,7 +143,9 @@ pub struct Notice {
     pub channel: ChannelId,
     /// Whether it goes on after the turn.
     pub audit: bool,
-    /// When the turn is due.
+    /// Whether it is a resident's, and so has no turn.
+    pub resident: bool,
+    /// When its first bytes are due.
     pub turn: Instant,
 }
 

@@ -175,7 +175,14 @@ impl<'a> Party<'a> {
             let hop_channel = hop_key.map(|key| key.id());
             let (epoch, channel, audit) = (round.epoch(), key.id(), visit.is_audit());
             let turn = round.at(visit.fetches[0].at_ms).into_std();
-            seat.conduct.before_visit(&Notice { epoch, relay: relay.id, channel, audit, turn });
+            seat.conduct.before_visit(&Notice {
+                epoch,
+                relay: relay.id,
+                channel,
+                audit,
+                resident: false,
+                turn,
+            });
             let errand = Errand { relay: fare, exit, first_hop };
             let Ok(leg) = machine.measurer.begin(errand).await else {
                 machine.note_lost();

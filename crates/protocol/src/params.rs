@@ -81,9 +81,9 @@ impl Params {
             redeem_generations: 52,
             committee_seats: 9,
             // Short epochs are for tests, and must still have room for every seat's turn.
-            turn_ms: (epoch_ms / 40).min(700),
-            audit_ms: (epoch_ms / 20).min(3_000),
-            stay_ms: (epoch_ms / 25).min(2_400),
+            turn_ms: (epoch_ms / 40).min(450),
+            audit_ms: (epoch_ms / 20).min(1_300),
+            stay_ms: (epoch_ms / 30).min(1_900),
             stay_epochs: 16,
             starter_bps: Rate::mbps(20),
         }

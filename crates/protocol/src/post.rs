@@ -25,11 +25,13 @@ document! {
         pub heard: Epoch,
         /// That pace, and what the relay was carrying meanwhile, together.
         pub found_bps: Option<Rate>,
+        /// Whether that was far below what the turns found at the time.
+        pub poor: bool,
     }
 
     /// A resident's word in one epoch.
     #[derive(Copy)]
-    pub struct Testimony {
+    pub struct Word {
         /// Whose.
         pub seat: SeatId,
         /// Its pace.
@@ -53,7 +55,7 @@ impl Draw {
             let Digest([roll, ..]) =
                 Digest::of("tollgate/term/1", &(self.randomness(), relay.id, seat));
             let term = params.stay_epochs.saturating_mul(64 + u64::from(roll) * 3 / 2) / 256;
-            Post { seat, last: heard.plus(term), heard, found_bps: None }
+            Post { seat, last: heard.plus(term), heard, found_bps: None, poor: false }
         })
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     ChannelId, Epoch, Pace, Post, Rate, Receipt, RelayId, SeatId, Signature, SignatureBatch,
-    Statement, Testimony, TurnSecret,
+    Statement, TurnSecret, Word,
 };
 
 message! {
@@ -62,7 +62,7 @@ document! {
         /// What those that reported said, in the committee's order.
         pub reports: Vec<Vote>,
         /// What its residents said, in order of seat.
-        pub paces: Vec<Testimony>,
+        pub paces: Vec<Word>,
         /// What was saved for it in the epoch, turns aside, as a speed.
         pub carried_bps: Rate,
         /// The score, unless it was withheld.
@@ -190,6 +190,15 @@ impl Finding {
 }
 
 impl Measurement {
+    /// What its residents said, in a sentence, if any said anything.
+    pub fn residents(&self) -> Option<String> {
+        let paces: Vec<_> = self.paces.iter().map(|word| word.bps.to_string()).collect();
+        let (paces, carried) = (paces.join(", "), self.carried_bps);
+        (!paces.is_empty()).then(|| {
+            format!("Seats that stay as users got {paces}, while the relay carried {carried}.")
+        })
+    }
+
     /// Why the score is what it is, for the relay's operator.
     pub fn explanation(&self) -> &'static str {
         match self.reason {

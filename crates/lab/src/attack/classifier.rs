@@ -12,6 +12,7 @@ use gbdt::decision_tree::Data;
 use gbdt::gradient_boost::GBDT;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
+use tollgate_protocol::{ChannelId, Digest};
 
 use crate::scenario::Signal;
 
@@ -37,6 +38,13 @@ pub struct Glimpse {
     /// Seconds since the channel's first stream and since its last byte; its streams so far and
     /// still open; its bytes down and up; and this stream's bytes down and up.
     pub shape: [f32; 8],
+}
+
+impl Glimpse {
+    /// What stands for a channel.
+    pub fn flow_of(channel: ChannelId) -> u64 {
+        u64::from_le_bytes(Digest::of("flow", &channel).0.as_chunks().0[0])
+    }
 }
 
 /// A trained relay.

@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep_until};
-use tollgate_protocol::{ChannelId, Digest};
+use tollgate_protocol::ChannelId;
 use tollgate_relay::{Customer, Dial};
 use tollgate_tunnel::{Denial, Target, Transport};
 
@@ -60,6 +60,7 @@ pub(super) struct State {
 
 struct Flow {
     probe: bool,
+    resident: bool,
     tipped: bool,
     /// From 0 to 1, and fixed: it gets junk if this is below the posture's share.
     luck: f64,
@@ -131,12 +132,14 @@ impl Shared {
         let visit = self.ring.visit(customer.channel);
         let owner =
             if let std::net::IpAddr::V4(v4) = customer.address { Owner::of(v4) } else { None };
+        let resident = owner.and_then(Owner::landlord).is_some();
         let age_s =
             self.timetable.moment(self.timetable.now()).ms_since(customer.proved) as f32 / 1e3;
         Flow {
             probe: visit.is_some()
-                || owner.and_then(Owner::landlord).is_some()
+                || resident
                 || matches!(owner, Some(Owner::Member(Member::Prober(_), _))),
+            resident,
             tipped: visit == Some(true),
             luck: rand::random(),
             payer: [customer.deposit.0 as f32, age_s],
@@ -265,14 +268,12 @@ impl Tampered {
         let [down, up, here_down, here_up] =
             [flow.bytes[DOWN], flow.bytes[UP], self.bytes[DOWN], self.bytes[UP]]
                 .map(|it| it as f32);
-        let name = Digest::of("flow", &self.customer.channel).0;
         let glimpse = Glimpse {
             relay: self.shared.relay,
-            flow: u64::from_le_bytes(name.as_chunks().0[0]),
+            flow: Glimpse::flow_of(self.customer.channel),
             epoch: self.shared.timetable.now(),
             probe: flow.probe,
-            covert: !flow.tipped
-                && matches!(self.customer.address, std::net::IpAddr::V4(it) if Owner::of(it).and_then(Owner::landlord).is_some()),
+            covert: flow.resident && !flow.tipped,
             address: self.customer.address,
             destination: self.destination.clone(),
             payer: flow.payer,

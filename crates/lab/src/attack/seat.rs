@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tollgate_prober::{Conduct, Notice};
-use tollgate_protocol::{Draw, Epoch, Finding, Pace, Rate, RelayId, Report, SeatId};
+use tollgate_protocol::{ChannelId, Draw, Epoch, Finding, Pace, Rate, RelayId, Report, SeatId};
 
 use super::{Bias, Ring};
 use crate::live::member::Part;
@@ -64,6 +64,10 @@ impl Seat {
 impl Conduct for Seat {
     fn before_visit(&self, notice: &Notice) {
         self.ring.announce_visit(notice.channel, self.cheats).ok();
+    }
+
+    fn naming(&self, channel: ChannelId) {
+        self.ring.announce_naming(channel).ok();
     }
 
     fn pace(&self, epoch: Epoch, pace: Pace) -> Option<Pace> {

@@ -22,6 +22,7 @@ mod identity;
 mod judge;
 mod link;
 mod relay;
+mod resident;
 mod rogues;
 mod seat;
 mod twin;

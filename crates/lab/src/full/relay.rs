@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tollgate_checker::Entry;
-use tollgate_protocol::{Action, Role};
+use tollgate_protocol::{Action, ByteCount, Epoch, Role};
 
 use super::identity::Identity;
 use super::world::{Counter, World, rate};
@@ -36,6 +36,13 @@ impl Volunteer {
         let state = Mutex::new(State { score_bps, ..State::default() });
         let (delivered, indirect, stash) = Default::default();
         Self { index, state, delivered, indirect, stash }
+    }
+
+    /// Notes what a seat has moved through it.
+    pub fn probed(&self, epoch: Epoch, bytes: ByteCount) {
+        let probed = &mut self.state.lock().probed_bytes;
+        probed.resize(probed.len().max(epoch.0 as usize + 1), 0);
+        probed[epoch.0 as usize] += bytes.0;
     }
 
     pub fn is_running(&self, world: &World) -> bool {

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     Amount, Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Finding, Measurement, Pace,
-    Params, Rate, Refusal, RelayId, Report, Revealed, Roster, SeatId, Testimony, TurnSecret, Vote,
+    Params, Rate, Refusal, RelayId, Report, Revealed, Roster, SeatId, TurnSecret, Vote, Word,
 };
 
 use self::brief::Standing;
@@ -180,7 +180,7 @@ impl Measurer {
                 .get(&relay)
                 .into_iter()
                 .flatten()
-                .map(|(&seat, &bps)| Testimony { seat, bps })
+                .map(|(&seat, &bps)| Word { seat, bps })
                 .collect(),
             carried_bps: carried(relay),
             before: self.standings.get(&relay).map(|it| it.track.clone()).unwrap_or_default(),

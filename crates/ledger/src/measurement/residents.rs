@@ -14,6 +14,8 @@ use super::score::lower;
 
 const USUAL: usize = 3;
 const IN_DOUBT: usize = 5;
+/// One honest finding in thirty is below this share of the link.
+const POOR_PERCENT: u64 = 55;
 /// A post that has said nothing for this many epochs is given to another seat.
 const SILENT_EPOCHS: u64 = 4;
 
@@ -40,9 +42,12 @@ pub(super) fn weigh(
     }
     // Residents forget at this rate too.
     track.load_bps = Rate(track.load_bps.0 / 2 + row.carried_bps.0 / 2);
+    // A pace is never above what was expected, so it cannot show that a relay has got faster.
+    let line = Rate(track.measured_bps[0].min(relay.expected).0 / 100 * POOR_PERCENT);
     for post in &mut track.posts {
         if let Some(said) = row.paces.iter().find(|said| said.seat == post.seat) {
-            (post.heard, post.found_bps) = (epoch, Some(said.bps.saturating_add(track.load_bps)));
+            let found = said.bps.saturating_add(track.load_bps);
+            *post = Post { heard: epoch, found_bps: Some(found), poor: found < line, ..*post };
         }
     }
     let heard = track.posts.iter().filter(|post| post.found_bps.is_some()).count();
@@ -56,6 +61,5 @@ pub(super) fn weigh(
 }
 
 fn poor(track: &Track) -> impl Iterator<Item = Rate> {
-    let line = Rate(track.measured_bps[0].0 / 5 * 3);
-    track.posts.iter().filter_map(|post| post.found_bps).filter(move |&found| found < line)
+    track.posts.iter().filter(|post| post.poor).filter_map(|post| post.found_bps)
 }

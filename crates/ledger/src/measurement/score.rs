@@ -9,12 +9,13 @@
 //! 3. The relays at one address get no more together than a majority found them to carry at once.
 //! 4. No more than one of the last two committees found, or the starter level if there was none.
 //! 5. No more than an eighth over what most of the last five audits found.
+//! 6. No more than most of its residents found, if that is far less ([`super::residents`]).
 //!
 //! `journal/scoring.md` has the reasons.
 
 use tollgate_protocol::{
-    Draw, Finding, Measurement, Params, Rate, Reason, RelayId, Roster, RosterRelay, SeatId,
-    Testimony, Track, Vote,
+    Draw, Finding, Measurement, Params, Rate, Reason, RelayId, Roster, RosterRelay, SeatId, Track,
+    Vote, Word,
 };
 
 /// How many audits are remembered.
@@ -25,7 +26,7 @@ const WHOLE: u64 = 1_000_000;
 /// What is known about one relay.
 pub(super) struct Evidence {
     pub votes: Vec<Vote>,
-    pub paces: Vec<Testimony>,
+    pub paces: Vec<Word>,
     pub carried_bps: Rate,
     pub before: Track,
 }

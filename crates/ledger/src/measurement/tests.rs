@@ -1,6 +1,6 @@
 use proptest::prelude::*;
 use tollgate_protocol::testing::Authority;
-use tollgate_protocol::{AddressTag, Reason, RosterRelay, RosterSeat, SecretKey};
+use tollgate_protocol::{AddressTag, Post, Reason, RosterRelay, RosterSeat, SecretKey};
 
 use super::*;
 
@@ -9,6 +9,10 @@ struct World {
     authority: Authority,
     measurer: Measurer,
     roster: Roster,
+    /// What every relay carries.
+    load: Rate,
+    /// The first relay's, after the last epoch.
+    posts: Vec<Post>,
 }
 
 impl World {
@@ -20,7 +24,13 @@ impl World {
         let seat = |id| RosterSeat::new(SeatId([id; 32]), Amount(1), Rate::mbps(10_000));
         let (relays, seats) = ((0..).zip(tags).map(relay), (0..12).map(seat));
         let roster = Roster { epoch: Epoch(0), relays: relays.collect(), seats: seats.collect() };
-        Self { authority: Authority::default(), measurer: Measurer::default(), roster }
+        Self {
+            authority: Authority::default(),
+            measurer: Measurer::default(),
+            roster,
+            load: Rate::ZERO,
+            posts: Vec::new(),
+        }
     }
 
     /// One relay, whose 100 Mbps has been confirmed.
@@ -52,14 +62,24 @@ impl World {
                 self.measurer.report(&params, seat, self.roster.epoch, &report).unwrap();
             }
         }
-        let scored = self.measurer.settle(&params, Amount(1000), |_| Rate::ZERO);
-        replay_scores(&params, &draw, &scored.measurements).unwrap();
+        let scored = self.measurer.settle(&params, Amount(1000), |_| self.load);
+        self.posts = replay_scores(&params, &draw, &scored.measurements).unwrap().remove(0).posts;
         scored
     }
 
     /// The one relay's score in Mbps, when the first seats vote so and the rest are silent.
     fn vote(&mut self, mbps: &[u64]) -> (Option<u64>, Reason) {
         verdict(&self.epoch(|_, place| mbps.get(place).copied().map(report)).measurements[0])
+    }
+
+    /// The same when all vote 100, its residents give these paces, and it carries so much.
+    fn reside(&mut self, mbps: &[u64], load_mbps: u64) -> (Option<u64>, Reason) {
+        for (post, &mbps) in self.posts.iter().zip(mbps) {
+            self.measurer
+                .testify(post.seat, Pace { relay: RelayId([0; 32]), bps: Rate::mbps(mbps) });
+        }
+        self.load = Rate::mbps(load_mbps);
+        self.vote(&[100; 9])
     }
 
     /// The same when all vote 100, and every one of them says that it audited and found this.
@@ -155,6 +175,40 @@ fn a_false_audit_is_outvoted_and_the_extra_auditors_go_home() {
     let mut world = World::established();
     assert_eq!([world.audit(0).0, world.audit(100).0], [Some(100); 2]);
     assert_eq!(world.begin().groups()[0].auditors, 1);
+}
+
+#[test]
+fn one_resident_lowers_nothing_and_two_of_three_do_until_two_more_outvote_them() {
+    let mut world = World::established();
+    assert_eq!(world.reside(&[0, 100, 100], 0).0, Some(100));
+    assert_eq!(world.reside(&[20, 30, 100], 0), (Some(30), Reason::Slowed));
+    assert_eq!(world.reside(&[20, 30, 100], 0).0, Some(30));
+    assert_eq!(world.posts.len(), 5);
+    assert_eq!(world.reside(&[20, 30, 100, 100, 100], 0).0, Some(100));
+    assert_eq!(world.reside(&[999; 5], 0).0, Some(100));
+}
+
+#[test]
+fn a_slow_pace_at_a_busy_relay_is_no_fault_and_at_an_idle_one_it_is() {
+    let mut world = World::established();
+    world.reside(&[100; 3], 80);
+    assert_eq!(world.reside(&[10; 3], 80).0, Some(100));
+    assert_eq!(world.reside(&[10; 3], 0), (Some(40), Reason::Slowed));
+}
+
+#[test]
+fn a_seat_without_a_post_is_not_heard_and_a_silent_one_loses_its_post() {
+    let mut world = World::established();
+    let (first, relay) = (world.posts.clone(), RelayId([0; 32]));
+    for _ in 0..4 {
+        let seats = world.roster.seats.iter().map(|seat| seat.id);
+        for seat in seats.filter(|seat| first.iter().all(|post| post.seat != *seat)) {
+            world.measurer.testify(seat, Pace { relay, bps: Rate::ZERO });
+        }
+        assert_eq!(world.vote(&[100; 9]).0, Some(100));
+    }
+    assert_eq!((first.len(), world.posts.len()), (3, 0));
+    assert_eq!(world.begin().roster().relays[0].vacancies, 3);
 }
 
 #[test]

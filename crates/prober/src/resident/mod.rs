@@ -16,7 +16,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio_util::sync::CancellationToken;
-use tollgate_protocol::{Draw, Pace, RelayId, RosterRelay};
+use tollgate_protocol::{Draw, Epoch, Pace, RelayId, RosterRelay};
 
 pub use self::habits::Habits;
 use self::stopwatch::Stopwatch;
@@ -40,7 +40,19 @@ struct Home {
     relay: Mutex<RosterRelay>,
     stopwatch: Mutex<Stopwatch>,
     over: CancellationToken,
-    last: tollgate_protocol::Epoch,
+    last: Epoch,
+}
+
+impl Home {
+    fn update(&self, now: RosterRelay) {
+        let before = std::mem::replace(&mut *self.relay.lock(), now);
+        let mut stopwatch = self.stopwatch.lock();
+        stopwatch.age();
+        // A link that was slow for everyone, and has been mended, starts with a clean sheet.
+        if now.expected.0 / 4 * 3 > before.expected.0 {
+            stopwatch.forget();
+        }
+    }
 }
 
 impl Residents {
@@ -57,10 +69,9 @@ impl Residents {
         let mut homes = self.homes.lock();
         homes.retain(|&id, home| {
             match roster.relay_place(id).filter(|_| roster.epoch <= home.last) {
-                Some(place) => *home.relay.lock() = roster.relays[place],
+                Some(place) => home.update(roster.relays[place]),
                 None => home.over.cancel(),
             }
-            home.stopwatch.lock().age();
             !home.over.is_cancelled()
         });
         for relay in draw.duties(seat.id).flat_map(|(group, _)| draw.members(group)) {

@@ -146,7 +146,7 @@ impl Stay<'_> {
         unnamed.keep(channel);
         self.channels.lock().push(channel);
         let epoch = wallet.epoch().unwrap_or_default();
-        conduct.before_visit(&Notice { epoch, relay, channel, audit: true, turn });
+        conduct.before_visit(&Notice { epoch, relay, channel, audit: false, resident: true, turn });
         Some(funding)
     }
 

@@ -3,6 +3,9 @@
 //! Time counts while any download has been asked for and has not ended, so a slow byte weighs as much
 //! as it hurts, and a relay gains nothing by sitting on an answer and then sending it fast. Each such
 //! stretch is let off three round trips: to connect, to ask, and to get up to speed.
+//!
+//! On a fast link a user's download is over in a few round trips, and what is left of its time after
+//! those is only jitter. So a resident that has waited less than it has let off finds no fault.
 
 use std::time::{Duration, Instant};
 
@@ -13,14 +16,15 @@ use tollgate_protocol::Rate;
 pub(super) struct Stopwatch {
     bytes: u64,
     waited: Duration,
+    let_off: Duration,
     flowing: usize,
     /// Up to when the present stretch has been counted, or is let off.
     counted: Option<Instant>,
 }
 
 impl Stopwatch {
-    /// A relay can make its round trip look as long as it likes.
-    const LONGEST_RAMP: Duration = Duration::from_millis(750);
+    /// An origin takes time too, and a relay can make its round trip look as long as it likes.
+    const RAMP: (Duration, Duration) = (Duration::from_millis(60), Duration::from_millis(750));
     /// Less than this much waiting, or this much of the link, shows nothing.
     const LEAST_MS: u64 = 400;
     /// A finer figure would help the relay to tell which of its users gave it.
@@ -29,7 +33,10 @@ impl Stopwatch {
     /// A download is asked for.
     pub fn begin(&mut self, round_trip: Duration, now: Instant) {
         self.flowing += 1;
-        self.counted.get_or_insert(now + (3 * round_trip).min(Self::LONGEST_RAMP));
+        if self.counted.is_none() {
+            let ramp = (3 * round_trip).clamp(Self::RAMP.0, Self::RAMP.1);
+            (self.counted, self.let_off) = (Some(now + ramp), self.let_off + ramp);
+        }
     }
 
     pub fn arrived(&mut self, bytes: usize, now: Instant) {
@@ -46,7 +53,12 @@ impl Stopwatch {
     }
 
     pub fn age(&mut self) {
-        (self.bytes, self.waited) = (self.bytes / 2, self.waited / 2);
+        (self.bytes, self.waited, self.let_off) =
+            (self.bytes / 2, self.waited / 2, self.let_off / 2);
+    }
+
+    pub fn forget(&mut self) {
+        (self.bytes, self.waited, self.let_off) = Default::default();
     }
 
     /// At most what is `expected`, which is also the answer when the seat's own `link` was the limit.
@@ -57,7 +69,7 @@ impl Stopwatch {
         }
         let found = self.bytes.saturating_mul(8_000) / waited_ms.max(1);
         let step = (expected.0 / Self::STEPS).max(1);
-        let limited = found > link.0 / 3 * 2;
+        let limited = found > link.0 / 3 * 2 || self.waited < self.let_off;
         Some(if limited { expected } else { Rate((found + step / 2) / step * step).min(expected) })
     }
 }
@@ -92,6 +104,18 @@ mod tests {
         download(&mut watch, 8, now);
         watch.arrived(4_000_000, now + Duration::from_secs(4));
         assert_eq!(watch.pace(EXPECTED, LINK), Some(Rate::mbps(16)));
+    }
+
+    #[test]
+    fn an_answer_that_is_held_back_and_then_sent_at_once_is_slow_and_one_from_far_away_is_not() {
+        let (now, round_trip) = (Instant::now(), Duration::from_millis(200));
+        for (took_ms, mbps) in [(4_600, 8), (1_100, 1_000)] {
+            let mut watch = Stopwatch::default();
+            watch.begin(round_trip, now);
+            watch.arrived(4_000_000, now + Duration::from_millis(took_ms));
+            let expected = Rate::mbps(if mbps == 8 { 32 } else { 1_000 });
+            assert_eq!(watch.pace(expected, Rate::mbps(10_000)), Some(Rate::mbps(mbps)));
+        }
     }
 
     #[test]

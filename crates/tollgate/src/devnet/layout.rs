@@ -36,7 +36,8 @@ pub struct Layout {
 impl Layout {
     pub fn write(wanted: &Arguments, folder: &Path, ports: &mut Ports) -> anyhow::Result<Self> {
         let epoch_ms = wanted.epoch.as_millis().try_into()?;
-        let params = Params::for_epoch_ms(epoch_ms);
+        let usual = Params::for_epoch_ms(epoch_ms);
+        let params = Params { stay_ms: if wanted.residents { usual.stay_ms } else { 0 }, ..usual };
         let mut layout = Self {
             nodes: Vec::new(),
             network_file: folder.join("network.toml"),
@@ -44,8 +45,8 @@ impl Layout {
             program: std::env::current_exe()?.display().to_string(),
             plan: Plan {
                 name: "devnet".into(),
-                epoch_ms: Some(epoch_ms),
-                params: None,
+                epoch_ms: None,
+                params: Some(params.clone()),
                 founders: Vec::new(),
                 accounts: Vec::new(),
             },
