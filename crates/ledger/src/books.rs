@@ -99,9 +99,10 @@ impl Books {
         params: &Params,
         length_ms: u64,
         scores: &BTreeMap<RelayId, (Rate, Epoch)>,
+        debtors: &BTreeSet<RelayId>,
         has_stake: impl Fn(RelayId) -> bool,
     ) -> Vec<Payout> {
-        for &relay in scores.keys() {
+        for &relay in scores.keys().chain(debtors) {
             self.folio(relay);
         }
         let mut rows = Vec::with_capacity(scores.len());
@@ -109,6 +110,8 @@ impl Books {
             let book = &mut self.books[folio.0 as usize];
             let (score, staked) = (scores.get(relay).copied(), has_stake(*relay));
             let idle = score.is_none() && book.signed == ByteCount::ZERO && book.held.0.is_empty();
+            // What is taken from a debtor's account must show in a row.
+            let idle = idle && !debtors.contains(relay);
             if !idle {
                 let row = book.settle(params, length_ms, score, staked);
                 self.owed -= (row.paid_bytes + row.burned_bytes).price();

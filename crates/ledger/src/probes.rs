@@ -9,7 +9,7 @@
 //! Only a relay can close a channel early. So its row lists the named channels that are still open,
 //! and a relay that leaves them open is not measured, and so locks up no more of the seats' money.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_protocol::{
     Amount, ByteCount, ChannelId, Draw, Epoch, Measurement, Params, Payout, Post, ProbeChannel,
@@ -69,6 +69,11 @@ impl Probes {
                 }
             }
         }
+    }
+
+    /// The relays that have something to give back.
+    pub fn debtors(&self) -> BTreeSet<RelayId> {
+        self.debts.keys().copied().collect()
     }
 
     /// Marks the relays that have left a named channel open for too long.
@@ -138,16 +143,13 @@ impl Run<'_> {
         let State { probes, accounts, stakes, .. } = self.state;
         let (now, kept_ppm) = (self.now, u128::from(1_000_000 - self.params.fee_ppm));
         probes.debts.retain(|&relay, debts| {
-            let row = payouts.binary_search_by_key(&relay, |row| row.relay).ok();
-            let row = row.map(|place| &mut payouts[place]);
+            let row = payouts.binary_search_by_key(&relay, |row| row.relay);
+            let row = &mut payouts[row.expect("every debtor has a row")];
             // Bytes that are held or burned have earned it nothing, and may be these.
-            let (held, mut burned) =
-                row.as_ref().map(|row| (row.held_bytes, row.burned_bytes)).unwrap_or_default();
+            let (held, mut burned) = (row.held_bytes, row.burned_bytes);
             let mut due = debts.values().copied().sum::<ByteCount>().saturating_sub(held + burned);
             due = due.min(accounts.balance(relay.account()).buys());
-            if let Some(row) = row {
-                row.returned_bytes = due;
-            }
+            row.returned_bytes = due;
             debts.retain(|seat, debt| {
                 let bytes = due.min(*debt);
                 let earned = Amount((u128::from(bytes.price().0) * kept_ppm / 1_000_000) as u64);

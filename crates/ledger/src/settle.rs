@@ -25,9 +25,10 @@ impl Run<'_> {
         for seat in scored.slashed {
             *burned += stakes.slash(Role::Seat, seat.account());
         }
-        let mut payouts = books.settle(self.params, length_ms, &scored.scores, |id| {
-            stakes.bond(Role::Relay, id.account()).is_some()
-        });
+        let mut payouts =
+            books.settle(self.params, length_ms, &scored.scores, &probes.debtors(), |id| {
+                stakes.bond(Role::Relay, id.account()).is_some()
+            });
         for &Payout { relay, amount, fee, paid_bytes, burned_bytes, .. } in &payouts {
             measurer.earned(relay, paid_bytes);
             accounts.credit(self.now, relay.account(), amount);
