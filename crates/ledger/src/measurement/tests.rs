@@ -182,8 +182,13 @@ fn one_resident_lowers_nothing_and_two_of_three_do_until_two_more_outvote_them()
     let mut world = World::established();
     assert_eq!(world.reside(&[0, 100, 100], 0).0, Some(100));
     assert_eq!(world.reside(&[20, 30, 100], 0), (Some(30), Reason::Slowed));
+    assert_eq!(world.begin().roster().relays[0].vacancies, 2);
+    // A seat that is drawn for a second post at one relay leaves it vacant.
+    for seat in [SeatId([20; 32]), SeatId([21; 32])] {
+        let standing = Arc::make_mut(&mut world.measurer.standings).values_mut().next().unwrap();
+        standing.track.posts.push(Post { seat, found_bps: None, poor: false, ..world.posts[0] });
+    }
     assert_eq!(world.reside(&[20, 30, 100], 0).0, Some(30));
-    assert_eq!(world.posts.len(), 5);
     assert_eq!(world.reside(&[20, 30, 100, 100, 100], 0).0, Some(100));
     assert_eq!(world.reside(&[999; 5], 0).0, Some(100));
 }
