@@ -124,7 +124,7 @@ pub(crate) async fn receive<T: BorshDeserialize>(
     codec::decode(&message, limit).map_err(io::Error::other)
 }
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// Connections that have not shown the password yet.
 const MOST_STRANGERS: usize = 1024;
 const GREETING_TIME: Duration = Duration::from_secs(10);

@@ -14,7 +14,7 @@ use tollgate_protocol::{
     RowProof, codec,
 };
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const CHECKSUM_BYTES: usize = 32;
 /// Committees name the same seats over and over, which the fastest level already finds.
 const ZSTD_LEVEL: i32 = 1;

@@ -15,7 +15,7 @@ use tollgate_protocol::Checkpoint;
 use super::desk::Kept;
 use super::{Accounts, Unsaved};
 
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 /// What changes slowly.
 #[derive(Default)]
