@@ -3,7 +3,7 @@
 use crate::{ByteCount, Digest, Draw, Epoch, Params, Rate, RelayId, RosterRelay, SeatId};
 
 message! {
-    /// What a resident has found lately.
+    /// What a resident has found since it last spoke.
     #[derive(Copy)]
     pub struct Pace {
         /// Where.
@@ -23,10 +23,10 @@ document! {
         pub last: Epoch,
         /// When it was drawn, or last gave a pace.
         pub heard: Epoch,
-        /// That pace, and what the relay was carrying meanwhile, together.
-        pub found_bps: Option<Rate>,
-        /// Whether that was far below what the turns found at the time.
-        pub poor: bool,
+        /// Whether it has ever given one.
+        pub spoken: bool,
+        /// For each of its last three that was poor, that pace and the relay's load together.
+        pub poor_bps: [Option<Rate>; 3],
     }
 
     /// A resident's word in one epoch.
@@ -55,7 +55,7 @@ impl Draw {
             let Digest([roll, ..]) =
                 Digest::of("tollgate/term/1", &(self.randomness(), relay.id, seat));
             let term = params.stay_epochs.saturating_mul(64 + u64::from(roll) * 3 / 2) / 256;
-            Post { seat, last: heard.plus(term), heard, found_bps: None, poor: false }
+            Post { seat, last: heard.plus(term), heard, spoken: false, poor_bps: [None; 3] }
         })
     }
 }

@@ -103,7 +103,7 @@ document! {
         pub audits_bps: Vec<Rate>,
         /// Its residents.
         pub posts: Vec<Post>,
-        /// What it has carried lately, turns aside.
+        /// What it carried in the last epoch, turns aside.
         pub load_bps: Rate,
     }
 

@@ -2,8 +2,8 @@
 //!
 //! A link that wastes no time gives one user what the others leave, so a resident's pace and the
 //! relay's load add up to about its capacity, however busy it is. At a relay that slows its users they
-//! add up to what it lets them have. The sum is noisy, so it counts only when a majority of the
-//! residents find it far below the turns' figure, and then it is the score.
+//! add up to what it lets them have. The sum is noisy, so a resident finds a relay poor only when two
+//! of its last three sums were far below the turns' figure. What a majority of them find so is the score.
 //!
 //! There are three residents. While two find the relay poor there are five, so that two liars are
 //! soon outvoted.
@@ -14,8 +14,8 @@ use super::score::lower;
 
 const USUAL: usize = 3;
 const IN_DOUBT: usize = 5;
-/// One honest finding in thirty is below this share of the link.
-const POOR_PERCENT: u64 = 55;
+/// About one in fifteen of an honest relay's sums is below this share of its figure.
+const POOR_PERCENT: u64 = 50;
 /// A post that has said nothing for this many epochs is given to another seat.
 const SILENT_EPOCHS: u64 = 4;
 
@@ -40,17 +40,19 @@ pub(super) fn weigh(
             track.posts.push(recruit);
         }
     }
-    // Residents forget at this rate too.
-    track.load_bps = Rate(track.load_bps.0 / 2 + row.carried_bps.0 / 2);
+    // A pace is given before its epoch ends, and so reaches back into the one before.
+    let before = std::mem::replace(&mut track.load_bps, row.carried_bps);
+    let load = row.carried_bps.max(Rate(before.0 / 2 + row.carried_bps.0 / 2));
     // A pace is never above what was expected, so it cannot show that a relay has got faster.
     let line = Rate(track.measured_bps[0].min(relay.expected).0 / 100 * POOR_PERCENT);
     for post in &mut track.posts {
         if let Some(said) = row.paces.iter().find(|said| said.seat == post.seat) {
-            let found = said.bps.saturating_add(track.load_bps);
-            *post = Post { heard: epoch, found_bps: Some(found), poor: found < line, ..*post };
+            let ([last, before, _], sum) = (post.poor_bps, said.bps.saturating_add(load));
+            let poor_bps = [(sum < line).then_some(sum), last, before];
+            *post = Post { heard: epoch, spoken: true, poor_bps, ..*post };
         }
     }
-    let heard = track.posts.iter().filter(|post| post.found_bps.is_some()).count();
+    let heard = track.posts.iter().filter(|post| post.spoken).count();
     let mut found: Vec<_> = poor(track).collect();
     found.sort_unstable();
     if let Some(&most) = found.get(heard.max(USUAL) / 2) {
@@ -60,6 +62,11 @@ pub(super) fn weigh(
     track.posts.retain(stays);
 }
 
+/// The middle one of each post's last three sums, where that is poor.
 fn poor(track: &Track) -> impl Iterator<Item = Rate> {
-    track.posts.iter().filter(|post| post.poor).filter_map(|post| post.found_bps)
+    track.posts.iter().filter_map(|post| {
+        let mut sums = post.poor_bps;
+        sums.sort_unstable_by_key(|sum| (sum.is_none(), *sum));
+        sums[1]
+    })
 }

@@ -72,8 +72,10 @@ impl World {
         verdict(&self.epoch(|_, place| mbps.get(place).copied().map(report)).measurements[0])
     }
 
-    /// The same when all vote 100, its residents give these paces, and it carries so much.
+    /// The same when all vote 100, its residents stay on and give these paces, and it carries so much.
     fn reside(&mut self, mbps: &[u64], load_mbps: u64) -> (Option<u64>, Reason) {
+        let standings = Arc::make_mut(&mut self.measurer.standings).values_mut();
+        standings.flat_map(|it| &mut it.track.posts).for_each(|post| post.last = Epoch(u64::MAX));
         for (post, &mbps) in self.posts.iter().zip(mbps) {
             self.measurer
                 .testify(post.seat, Pace { relay: RelayId([0; 32]), bps: Rate::mbps(mbps) });
@@ -180,13 +182,20 @@ fn a_false_audit_is_outvoted_and_the_extra_auditors_go_home() {
 #[test]
 fn one_resident_lowers_nothing_and_two_of_three_do_until_two_more_outvote_them() {
     let mut world = World::established();
-    assert_eq!(world.reside(&[0, 100, 100], 0).0, Some(100));
+    for paces in [[0, 100, 100], [0, 30, 100], [0, 100, 100]] {
+        assert_eq!(world.reside(&paces, 0).0, Some(100));
+    }
     assert_eq!(world.reside(&[20, 30, 100], 0), (Some(30), Reason::Slowed));
     assert_eq!(world.begin().roster().relays[0].vacancies, 2);
     // A seat that is drawn for a second post at one relay leaves it vacant.
     for seat in [SeatId([20; 32]), SeatId([21; 32])] {
         let standing = Arc::make_mut(&mut world.measurer.standings).values_mut().next().unwrap();
-        standing.track.posts.push(Post { seat, found_bps: None, poor: false, ..world.posts[0] });
+        standing.track.posts.push(Post {
+            seat,
+            spoken: false,
+            poor_bps: [None; 3],
+            ..world.posts[0]
+        });
     }
     assert_eq!(world.reside(&[20, 30, 100], 0).0, Some(30));
     assert_eq!(world.reside(&[20, 30, 100, 100, 100], 0).0, Some(100));
@@ -196,9 +205,10 @@ fn one_resident_lowers_nothing_and_two_of_three_do_until_two_more_outvote_them()
 #[test]
 fn a_slow_pace_at_a_busy_relay_is_no_fault_and_at_an_idle_one_it_is() {
     let mut world = World::established();
-    world.reside(&[100; 3], 80);
-    assert_eq!(world.reside(&[10; 3], 80).0, Some(100));
-    assert_eq!(world.reside(&[10; 3], 0), (Some(40), Reason::Slowed));
+    for load_mbps in [80, 80, 80, 20, 20] {
+        assert_eq!(world.reside(&[10; 3], load_mbps).0, Some(100));
+    }
+    assert_eq!(world.reside(&[10; 3], 20), (Some(30), Reason::Slowed));
 }
 
 #[test]

@@ -43,18 +43,6 @@ struct Home {
     last: Epoch,
 }
 
-impl Home {
-    fn update(&self, now: RosterRelay) {
-        let before = std::mem::replace(&mut *self.relay.lock(), now);
-        let mut stopwatch = self.stopwatch.lock();
-        stopwatch.age();
-        // A link that was slow for everyone, and has been mended, starts with a clean sheet.
-        if now.expected.0 / 4 * 3 > before.expected.0 {
-            stopwatch.forget();
-        }
-    }
-}
-
 impl Residents {
     pub fn new(local: Arc<Local>, config: &ResidentConfig) -> Self {
         let mut pool = config.sources.clone();
@@ -69,7 +57,7 @@ impl Residents {
         let mut homes = self.homes.lock();
         homes.retain(|&id, home| {
             match roster.relay_place(id).filter(|_| roster.epoch <= home.last) {
-                Some(place) => home.update(roster.relays[place]),
+                Some(place) => *home.relay.lock() = roster.relays[place],
                 None => home.over.cancel(),
             }
             !home.over.is_cancelled()
@@ -85,11 +73,11 @@ impl Residents {
         }
     }
 
-    /// What each stay has found lately.
+    /// What each stay has found since it was last asked, if that is enough to go by.
     pub fn paces(&self) -> Vec<Pace> {
         let pace = |home: &Arc<Home>| {
             let relay = *home.relay.lock();
-            let bps = home.stopwatch.lock().pace(relay.expected, self.local.link)?;
+            let bps = home.stopwatch.lock().take_pace(relay.expected, self.local.link)?;
             (!relay.newcomer).then_some(Pace { relay: relay.id, bps })
         };
         self.homes.lock().values().filter_map(pace).collect()

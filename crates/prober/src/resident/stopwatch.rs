@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use tollgate_protocol::Rate;
 
-/// Times one resident's downloads. Each epoch halves the weight of what went before.
+/// Times one resident's downloads.
 #[derive(Debug, Default)]
 pub(super) struct Stopwatch {
     bytes: u64,
@@ -25,7 +25,7 @@ pub(super) struct Stopwatch {
 impl Stopwatch {
     /// An origin takes time too, and a relay can make its round trip look as long as it likes.
     const RAMP: (Duration, Duration) = (Duration::from_millis(60), Duration::from_millis(750));
-    /// Less than this much waiting, or this much of the link, shows nothing.
+    /// Less than this much of the link shows nothing, unless it took several times as long.
     const LEAST_MS: u64 = 400;
     /// A finer figure would help the relay to tell which of its users gave it.
     const STEPS: u64 = 32;
@@ -52,24 +52,17 @@ impl Stopwatch {
         self.counted = self.counted.filter(|_| self.flowing > 0);
     }
 
-    pub fn age(&mut self) {
-        (self.bytes, self.waited, self.let_off) =
-            (self.bytes / 2, self.waited / 2, self.let_off / 2);
-    }
-
-    pub fn forget(&mut self) {
-        (self.bytes, self.waited, self.let_off) = Default::default();
-    }
-
     /// At most what is `expected`, which is also the answer when the seat's own `link` was the limit.
-    pub fn pace(&self, expected: Rate, link: Rate) -> Option<Rate> {
+    /// Once it has given one, it starts afresh.
+    pub fn take_pace(&mut self, expected: Rate, link: Rate) -> Option<Rate> {
         let waited_ms = self.waited.as_millis() as u64;
-        if waited_ms < Self::LEAST_MS && self.bytes < expected.over_ms(Self::LEAST_MS).0 {
+        if waited_ms < 4 * Self::LEAST_MS && self.bytes < expected.over_ms(Self::LEAST_MS).0 {
             return None;
         }
         let found = self.bytes.saturating_mul(8_000) / waited_ms.max(1);
         let step = (expected.0 / Self::STEPS).max(1);
         let limited = found > link.0 / 3 * 2 || self.waited < self.let_off;
+        (self.bytes, self.waited, self.let_off) = Default::default();
         Some(if limited { expected } else { Rate((found + step / 2) / step * step).min(expected) })
     }
 }
@@ -91,10 +84,11 @@ mod tests {
     #[test]
     fn a_slow_download_weighs_as_long_as_it_takes_and_the_pause_between_counts_for_nothing() {
         let (mut watch, now) = (Stopwatch::default(), Instant::now());
-        assert_eq!(watch.pace(EXPECTED, LINK), None);
+        assert_eq!(watch.take_pace(EXPECTED, LINK), None);
         download(&mut watch, 32, now);
         download(&mut watch, 2, now + Duration::from_secs(100));
-        assert_eq!(watch.pace(EXPECTED, LINK), Some(Rate::mbps(4)));
+        assert_eq!(watch.take_pace(EXPECTED, LINK), Some(Rate::mbps(4)));
+        assert_eq!(watch.take_pace(EXPECTED, LINK), None);
     }
 
     #[test]
@@ -103,18 +97,18 @@ mod tests {
         watch.begin(Duration::ZERO, now);
         download(&mut watch, 8, now);
         watch.arrived(4_000_000, now + Duration::from_secs(4));
-        assert_eq!(watch.pace(EXPECTED, LINK), Some(Rate::mbps(16)));
+        assert_eq!(watch.take_pace(EXPECTED, LINK), Some(Rate::mbps(16)));
     }
 
     #[test]
     fn an_answer_that_is_held_back_and_then_sent_at_once_is_slow_and_one_from_far_away_is_not() {
         let (now, round_trip) = (Instant::now(), Duration::from_millis(200));
-        for (took_ms, mbps) in [(4_600, 8), (1_100, 1_000)] {
+        for (took_ms, mbps) in [(4_600, 8), (1_190, 80)] {
             let mut watch = Stopwatch::default();
             watch.begin(round_trip, now);
             watch.arrived(4_000_000, now + Duration::from_millis(took_ms));
-            let expected = Rate::mbps(if mbps == 8 { 32 } else { 1_000 });
-            assert_eq!(watch.pace(expected, Rate::mbps(10_000)), Some(Rate::mbps(mbps)));
+            let expected = Rate::mbps(mbps.max(32));
+            assert_eq!(watch.take_pace(expected, Rate::mbps(10_000)), Some(Rate::mbps(mbps)));
         }
     }
 
@@ -122,6 +116,6 @@ mod tests {
     fn a_seat_whose_own_link_is_full_finds_no_fault() {
         let mut watch = Stopwatch::default();
         download(&mut watch, 8, Instant::now());
-        assert_eq!(watch.pace(EXPECTED, Rate::mbps(10)), Some(EXPECTED));
+        assert_eq!(watch.take_pace(EXPECTED, Rate::mbps(10)), Some(EXPECTED));
     }
 }
