@@ -208,8 +208,14 @@ impl ClaimBook {
 
     /// Nobody acknowledged these claims. Their channels are due again, with their newest receipts.
     pub fn handle_failure(&mut self, claims: &Claims) {
-        for channel in claims.receipts.iter().map(|it| &it.channel).chain(&claims.close) {
-            if let Some(entry) = self.entries.get_mut(channel).filter(|entry| !entry.is_due) {
+        let receipts = claims.receipts.iter().map(|it| (&it.channel, Some(it.total)));
+        for (channel, total) in receipts.chain(claims.close.iter().map(|it| (it, None))) {
+            // A newer receipt that is on its way has its own answer coming.
+            let overtaken =
+                |it: &Entry| it.sent.zip(total).is_some_and(|((sent, _), lost)| sent > lost);
+            if let Some(entry) =
+                self.entries.get_mut(channel).filter(|it| !it.is_due && !overtaken(it))
+            {
                 (entry.is_due, entry.sent) = (true, None);
                 self.due.push(*channel);
             }
@@ -329,6 +335,19 @@ mod tests {
         let (mut book, ending) = (book(1), at(EPOCH_MS - 1));
         assert_eq!(book.poll_claims(LedgerTime { now: Timestamp(EPOCH_MS), ..ending }), None);
         book.handle_receipt(receipt(1, 5), ByteCount(5), ending);
+        assert_eq!(book.unsaved().next().unwrap().since, Epoch(1));
+    }
+
+    #[test]
+    fn an_older_claim_that_fails_does_not_make_the_next_epochs_receipts_seem_late() {
+        let mut book = book(1);
+        let [older, last] = [(5, EPOCH_MS - 1), (9, EPOCH_MS)].map(|(total, sweep)| {
+            book.handle_receipt(receipt(1, total), ByteCount(4), at(0));
+            book.poll_claims(at(sweep)).unwrap()
+        });
+        book.handle_receipt(receipt(1, 13), ByteCount(4), at(EPOCH_MS + 1));
+        book.handle_failure(&older);
+        book.handle_saved(&last, &[]);
         assert_eq!(book.unsaved().next().unwrap().since, Epoch(1));
     }
 
