@@ -4,6 +4,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -19,6 +20,7 @@ use tollgate_tunnel::{Denial, Target, Transport};
 
 use super::classifier::{Classifier, Glimpse};
 use super::held::Held;
+use super::lodgers::Lodgers;
 use super::shared_link::Baton;
 use super::{Posture, Ring};
 use crate::live::Timetable;
@@ -49,6 +51,7 @@ pub(super) struct Shared {
 pub(super) struct State {
     pub posture: Posture,
     pub classifier: Option<Arc<Classifier>>,
+    pub lodgers: Lodgers,
     pub baton: Option<Baton>,
     pub glimpses: Vec<Glimpse>,
     /// Honest users' bytes, and the same each divided by the pace at which it was served.
@@ -65,6 +68,9 @@ struct Flow {
     /// From 0 to 1, and fixed: it gets junk if this is below the posture's share.
     luck: f64,
     payer: [f32; 2],
+    address: IpAddr,
+    /// When its channel was opened, or an earlier one from the same address, in epochs.
+    came: f64,
     began: Instant,
     active: Instant,
     streams: u32,
@@ -79,8 +85,8 @@ struct Flow {
 
 impl State {
     pub fn new(posture: Posture) -> Self {
-        let (classifier, baton, glimpses, served, flows) = Default::default();
-        Self { posture, classifier, baton, glimpses, served, flows, free: Instant::now() }
+        let (classifier, lodgers, baton, glimpses, served, flows) = Default::default();
+        Self { posture, classifier, lodgers, baton, glimpses, served, flows, free: Instant::now() }
     }
 
     /// Lets long flows be seen again, and forgets those that are over.
@@ -105,8 +111,13 @@ impl Dial for Exit {
         let (shared, now) = (self.shared.clone(), Instant::now());
         let mut state = self.shared.state.lock();
         let share = state.posture.spared_share;
-        let flow =
-            state.flows.entry(customer.channel).or_insert_with(|| shared.meet(&customer, now));
+        if !state.flows.contains_key(&customer.channel) {
+            let earlier = state.flows.values().find(|it| it.address == customer.address);
+            let flow = shared.meet(&customer, earlier, now);
+            state.flows.insert(customer.channel, flow);
+        }
+        let flow = state.flows.get_mut(&customer.channel).expect("it has just been met");
+        flow.address = customer.address;
         flow.streams += 1;
         flow.open += 1;
         let spared = (flow.spared_bytes as f64) < share * flow.bytes[DOWN] as f64;
@@ -128,7 +139,7 @@ impl Dial for Exit {
 }
 
 impl Shared {
-    fn meet(&self, customer: &Customer, now: Instant) -> Flow {
+    fn meet(&self, customer: &Customer, earlier: Option<&Flow>, now: Instant) -> Flow {
         let visit = self.ring.visit(customer.channel);
         let owner =
             if let std::net::IpAddr::V4(v4) = customer.address { Owner::of(v4) } else { None };
@@ -143,6 +154,8 @@ impl Shared {
             tipped: visit == Some(true),
             luck: rand::random(),
             payer: [customer.deposit.0 as f32, age_s],
+            address: customer.address,
+            came: earlier.map_or(self.timetable.epoch_at(customer.proved), |it| it.came),
             began: now,
             active: now,
             streams: 0,
@@ -289,7 +302,9 @@ impl Tampered {
             ],
         };
         let classifier = state.classifier.as_ref().filter(|_| state.posture.watchful);
-        self.suspected = classifier.is_some_and(|it| it.suspects(&glimpse));
+        let link_s = f64::from(down + up) * 8.0 / self.shared.link_bps;
+        self.suspected = classifier.is_some_and(|it| it.suspects(&glimpse))
+            || state.lodgers.may_be_one(flow.came, glimpse.epoch, link_s);
         if flow.glimpses < GLIMPSES_A_FLOW {
             flow.glimpses += 1;
             state.glimpses.push(glimpse);

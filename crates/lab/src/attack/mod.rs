@@ -39,6 +39,7 @@ mod deed;
 mod exit;
 mod hand;
 mod held;
+mod lodgers;
 mod posture;
 mod quarry;
 mod recruit;
