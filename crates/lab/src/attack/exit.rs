@@ -289,6 +289,7 @@ impl Tampered {
             covert: flow.resident && !flow.tipped,
             address: self.customer.address,
             destination: self.destination.clone(),
+            came: flow.came as f32,
             payer: flow.payer,
             shape: [
                 age_s,
