@@ -305,7 +305,8 @@ impl Tampered {
         let classifier = state.classifier.as_ref().filter(|_| state.posture.watchful);
         let link_s = f64::from(down + up) * 8.0 / self.shared.link_bps;
         self.suspected = classifier.is_some_and(|it| it.suspects(&glimpse))
-            || state.lodgers.may_be_one(flow.came, glimpse.epoch, link_s);
+            || state.posture.reads_rosters
+                && state.lodgers.may_be_one(flow.came, glimpse.epoch, link_s);
         if flow.glimpses < GLIMPSES_A_FLOW {
             flow.glimpses += 1;
             state.glimpses.push(glimpse);

@@ -9,7 +9,7 @@ use tollgate_protocol::Params;
 
 /// One relay's notes on when its residents can have come. Times are in epochs.
 #[derive(Debug, Default)]
-pub(super) struct Lodgers {
+pub struct Lodgers {
     arrivals: Vec<Range<f64>>,
     /// The most seconds of the link that one takes in an epoch.
     appetite_s: f64,

@@ -54,6 +54,7 @@ pub use self::censor::Censor;
 pub use self::classifier::Glimpse;
 pub use self::deed::{Deed, apply_offers, judge};
 pub use self::identity_cycling::life;
+pub use self::lodgers::Lodgers;
 pub use self::lying_settlement_node::Liar;
 pub use self::posture::{Posture, Sight, Visitor};
 pub use self::quarry::Quarry;

@@ -14,7 +14,7 @@ use super::shared_link::{self, Baton, FalseTag};
 use super::{Deed, Posture, Ring, Rogue, Sight, Stash, identity_cycling, life};
 use crate::live::member::Part;
 use crate::live::{Note, Timetable};
-use crate::scenario::{Attack, Form, Signal};
+use crate::scenario::{Attack, Form};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const REPORT_EVERY: Duration = Duration::from_secs(3);
@@ -166,9 +166,7 @@ impl Operator {
 
     /// Notes each epoch in which it is given new residents.
     async fn read_rosters(&self) {
-        let heeds =
-            |signals: &[Signal]| signals.is_empty() || signals.contains(&Signal::PayerHistory);
-        if !self.is(|it| matches!(it, Attack::FavorProbes { signals, .. } if heeds(signals))) {
+        if !self.is(|it| matches!(it, Attack::FavorProbes { .. })) {
             return;
         }
         let (Shared { timetable, state, .. }, uplink) = (&*self.shared, self.part.uplink());

@@ -6,9 +6,10 @@ use parking_lot::Mutex;
 use tollgate_checker::Entry;
 use tollgate_protocol::{Action, ByteCount, Epoch, Role};
 
+use super::channel::Channel;
 use super::identity::Identity;
 use super::world::{Counter, World, rate};
-use crate::attack::{self, Deed, Posture, Stash};
+use crate::attack::{self, Deed, Lodgers, Posture, Stash, Visitor};
 use crate::population::Member;
 
 pub struct Volunteer {
@@ -29,6 +30,10 @@ pub struct State {
     pub score_bps: Option<f64>,
     /// What probes and audits moved through it, by epoch.
     pub probed_bytes: Vec<u64>,
+    /// When its residents can have come, if it cheats.
+    pub lodgers: Lodgers,
+    /// Users' bytes since it last told the lab, and the same each divided by the pace that it got.
+    served: (f64, f64),
 }
 
 impl Volunteer {
@@ -63,6 +68,19 @@ impl Volunteer {
 
     pub fn posture(&self, world: &World) -> Posture {
         world.cast.posture(self.index, world.now(), self.state.lock().score_bps)
+    }
+
+    /// The share of its link at which it serves a user's next bytes on a channel.
+    pub fn pace_for(&self, world: &World, posture: Posture, channel: &Channel, bytes: f64) -> f64 {
+        if posture.user_pace == posture.probe_pace {
+            return posture.user_pace;
+        }
+        let (now, state) = (world.now(), &mut *self.state.lock());
+        let link_s = channel.account.paid.0 as f64 * 8.0 / self.link_bps(world, now);
+        let is_suspect = state.lodgers.may_be_one(channel.opened.into(), now, link_s);
+        let pace = posture.pace(if is_suspect { Visitor::Lodger } else { Visitor::User });
+        state.served = (state.served.0 + bytes, state.served.1 + bytes / pace.max(0.001));
+        pace
     }
 
     /// What the link that it is behind can truly carry at some time.
@@ -109,11 +127,13 @@ pub async fn live(world: Arc<World>, index: usize) {
             me.state.lock().identity = Some(identity.clone());
         }
         if adversary.is_some() {
-            let (epoch, share) = (now as usize, posture.offered());
+            let (bytes, time) = std::mem::take(&mut me.state.lock().served);
+            let (span, share) =
+                if time > 0.0 { (time, bytes / time) } else { (phase, posture.offered()) };
             world.tally.deeds.lock().push(Deed::Offered {
                 relay: index,
-                epoch,
-                span: phase,
+                epoch: now as usize,
+                span,
                 share,
             });
         }

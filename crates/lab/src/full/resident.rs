@@ -1,7 +1,7 @@
 //! A seat's stays, with the link model for a stopwatch.
 //!
-//! A modelled resident is never recognised, unless its own seat gives it away. It pays once an epoch,
-//! and finds what the relay's users leave of what they are allowed.
+//! A modelled resident is given away by its own seat or by the roster, and never by how it behaves. It
+//! pays once an epoch, and finds what the relay's users leave of what it is allowed.
 
 use std::collections::BTreeMap;
 
@@ -80,7 +80,7 @@ impl Seat {
 
         let (posture, ring) =
             (relay.posture(world), world.cast.all.probers[self.index].traits.ring);
-        let visitor = if ring { Visitor::RingSeat } else { Visitor::User };
+        let visitor = if ring { Visitor::RingSeat } else { Visitor::Lodger };
         let allowed = relay.link_bps(world, now) * posture.pace(visitor);
         let load = world.links[world.cast.all.relays[index].link].lock().load(allowed);
         let found = rate(allowed * (1.0 - load).max(0.1) * rand::random_range(0.65..1.0));
