@@ -22,15 +22,19 @@ use crate::live::quirks::true_time;
 use crate::measures::quantile;
 use crate::scenario::Scenario;
 
+/// Stands for the users' origins. With `--tune prober.measurer.files=[]` a seat has only its own hosts.
+const FILES: &str = "https://origins.invalid/";
+
 /// Runs the seat in this place until `stop`.
 pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
-    let all = &part.cast.all;
+    let (all, config) = (&part.cast.all, config(part, index)?);
+    let origins = UsersOrigins(origin::fast(&all.origins, all.probers[index].mbps));
     let hooks = Hooks {
         signed: Some(count_probes(part).await),
         conduct: Some(attack::conduct(part, index)?),
-        origin: Some(Arc::new(UsersOrigins(origin::fast(&all.origins, all.probers[index].mbps)))),
+        origin: (!config.measurer.files.is_empty()).then(|| Arc::new(origins) as _),
     };
-    let prober = tollgate_prober::start(&config(part, index)?, part.key(), part.uplink(), hooks)?;
+    let prober = tollgate_prober::start(&config, part.key(), part.uplink(), hooks)?;
     part.answering();
     tokio::spawn(Rogue::moonlight(part.clone()));
     // Users stop with the last busy epoch. So do residents, or their channels would never be named.
@@ -87,7 +91,12 @@ fn config(part: &Part, index: usize) -> anyhow::Result<Config> {
         data: part.data(),
         stake: Some(Amount((part.cast.network.params().seat_stake.0 as f64 * seat.stake) as u64)),
         listen: Some(SocketAddr::new(part.address(1), part.port(443))),
-        measurer: MeasurerConfig { link_mbps, sources, ..MeasurerConfig::default() },
+        measurer: MeasurerConfig {
+            link_mbps,
+            sources,
+            files: vec![FILES.to_owned()],
+            ..MeasurerConfig::default()
+        },
         residents: ResidentConfig {
             sources: rented.collect(),
             habits: habits(&part.cast.scenario),
