@@ -34,6 +34,10 @@ pub(super) fn weigh(
     row: &mut Measurement,
     track: &mut Track,
 ) {
+    // An epoch with too few seats changes no track, so that it can be checked without its draw.
+    if row.committee.is_empty() {
+        return;
+    }
     let epoch = draw.roster().epoch;
     for recruit in draw.recruits(params, relay) {
         if track.posts.iter().all(|post| post.seat != recruit.seat) {
