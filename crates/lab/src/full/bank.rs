@@ -24,6 +24,8 @@ pub struct Bank {
     pub account: AccountId,
     /// One for each denomination.
     drawers: Vec<Drawer>,
+    /// Notes that newcomers have brought, and that the stock is still to shrink by.
+    gifts: Semaphore,
 }
 
 /// Takers never queue while there is stock. In a queue each would wait for the one before to be
@@ -36,7 +38,8 @@ struct Drawer {
 
 impl Bank {
     /// For each denomination. Each has an account, since an account's orders go one at a time.
-    const TELLERS: usize = 12;
+    /// Each gets about 120 notes a second, and Driftway needs 1,400 besides the stock for its crowd.
+    const TELLERS: usize = 40;
     const NOTES_AT_ONCE: usize = 128;
 
     /// A bank that keeps enough of the commonest notes in stock for so many channels.
@@ -47,11 +50,12 @@ impl Bank {
                 large if large > ChannelSize::FIRST.value() => channels / 8,
                 _ => 0,
             };
-            let room = Semaphore::new(stock.max(Self::TELLERS * Self::NOTES_AT_ONCE / 4));
+            let room = Semaphore::new(stock.max(3 * Self::NOTES_AT_ONCE));
             Drawer { notes: Mutex::default(), stock: Semaphore::new(0), room }
         };
         Self {
             account: keys.of("teller", 0).id(),
+            gifts: Semaphore::new(0),
             drawers: Denomination::all().map(drawer).collect(),
         }
     }
@@ -72,16 +76,24 @@ impl Bank {
         }
     }
 
+    /// A newcomer has arrived. What was kept in stock for it need not be replaced.
+    pub fn welcome(&self) {
+        self.gifts.add_permits(1);
+    }
+
     /// The notes for a channel, once there are any.
     pub async fn take(&self, world: &World, size: ChannelSize) -> Option<Vec<Cash>> {
-        let mut notes = Vec::new();
+        let (mut notes, usual) = (Vec::new(), size == ChannelSize::FIRST);
         for size in size.notes() {
             let drawer = &self.drawers[size.index()];
             let soon = world.cast.params.generation(world.ledger_time().epoch.next());
             notes.push(loop {
                 drawer.stock.acquire().await.ok()?.forget();
                 let cash = drawer.notes.lock().pop_front()?;
-                drawer.room.add_permits(1);
+                match self.gifts.try_acquire().ok().filter(|_| usual) {
+                    Some(gift) => gift.forget(),
+                    None => drawer.room.add_permits(1),
+                }
                 if cash.0.generation.0 + 1 >= soon.0 {
                     break cash;
                 }

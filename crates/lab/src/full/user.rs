@@ -112,6 +112,9 @@ pub async fn live(world: Arc<World>, index: usize, heirlooms: Vec<Heirloom>) {
     let (stream, online) = (scenario.dice.stream("sessions", index), scenario.traffic.online_share);
     let mut user = User { world: &world, index, stream, channels, is_new: traits.arrives > 0.0 };
     world.until(traits.arrives).await;
+    if user.is_new {
+        world.bank.welcome();
+    }
     // A founder is somewhere in the middle of a session, or of the time between two.
     let mut under_way = (!user.is_new).then(|| user.stream.random::<f64>());
     let mut offline = under_way.is_some() && user.stream.random::<f64>() >= online;
