@@ -72,6 +72,11 @@ and the full form's measure a third.
 
 With every validator's clock two epochs ahead, the lab also believed the ledger's timestamps, and ended the run before its last epochs had settled.
 
+Randomly drawn scenarios found two more. A partition that left a relay its quorum, such as a leader cut off for a second, still made all of that relay's receipts a
+backlog, which read as 1.2 epochs if it healed just after an epoch's end. And a user who came back to a standby channel at a relay that had since *left*, and returned at
+another address, was taken to be cut off by whatever partition was then in force elsewhere. That is excused only if the address cannot be reached, and the user has not
+signed to the relay since before it left.
+
 ## A pause that was not one
 
 In one `bad-night` a paused validator died of SIGHUP. The lab had been started in the background, and the shell that started it exited during the pause. That orphans

@@ -1,8 +1,8 @@
 //! When a scenario keeps relays from a quorum, and so what `catch_up_epochs` is counted from.
 //!
 //! Every fault that stops nodes or cuts links has a healing. A relay has caught up once it holds a
-//! payout that covers its backlog: all that it had been given by the healing if the fault was in
-//! the way of settlement, and otherwise all of the epochs that had ended by then. Faults overlap,
+//! payout that covers its backlog: all that it had been given by the healing if the fault had
+//! kept it from a quorum, and otherwise all of the epochs that had ended by then. Faults overlap,
 //! so time in which *another* one still keeps that relay from a quorum is not counted. That fault's
 //! own healing answers for it. The same goes for a validator's `node_rejoin_epochs`.
 
@@ -24,8 +24,8 @@ pub struct Healing<'a> {
     pub event: &'a Event,
     /// When its last victim is back.
     pub at: f64,
-    /// Whether it had kept receipts from being saved, so that all given by now are backlog.
-    pub had_blocked: bool,
+    /// Whether it is of a kind that holds receipts up, rather than one that stops a relay.
+    blocks: bool,
 }
 
 struct Fault<'a> {
@@ -73,17 +73,22 @@ impl<'a> Outages<'a> {
         let in_time = |it: &&Fault| it.until < self.scenario.epochs as f64 + 1.0;
         self.faults.iter().filter(in_time).map(|&Fault { event, until, .. }| {
             let halted = self.with_a_quorum(&self.in_force(until)).is_empty();
-            Healing { event, at: until, had_blocked: halted || event.kind.cuts_settlement() }
+            Healing { event, at: until, blocks: halted || event.kind.cuts_settlement() }
         })
+    }
+
+    /// Whether a fault had kept this relay's receipts from being saved, so that all that it was
+    /// given until the healing are backlog.
+    pub fn had_blocked(&self, relay: usize, healing: &Healing) -> bool {
+        healing.blocks && !self.can_settle(relay, &self.in_force(healing.at))
     }
 
     /// How long a relay took to catch up, if it held the payout that much after a healing.
     pub fn catch_up(&self, relay: usize, healing: &Healing, waited: f64) -> f64 {
-        let (member, traits) = (Member::Relay(relay), &self.all.relays[relay]);
+        let traits = &self.all.relays[relay];
         let away = traits.departure.iter().flat_map(|it| [Some(it.at), it.returns]).flatten();
         self.time_while(healing.at, waited, away, |faults, at| {
-            let mut validators = self.with_a_quorum(faults).into_iter();
-            traits.present_at(at) && validators.any(|it| linked(faults, member, it))
+            traits.present_at(at) && self.can_settle(relay, faults)
         })
     }
 
@@ -118,6 +123,10 @@ impl<'a> Outages<'a> {
             holds(&self.in_force(middle), middle)
         };
         edges.windows(2).filter(counts).fold(0.0, |sum, span| sum + span[1] - span[0])
+    }
+
+    fn can_settle(&self, relay: usize, faults: &[&Effect]) -> bool {
+        self.with_a_quorum(faults).into_iter().any(|it| linked(faults, Member::Relay(relay), it))
     }
 
     /// The validators that can reach a quorum, themselves included.
@@ -209,7 +218,7 @@ mod tests {
         let all = Population::of(&scenario);
         let outages = Outages::of(&scenario, &all);
         let tenths = |it: &Healing| (10.0 * outages.catch_up(0, it, paid - it.at)).round();
-        outages.healings().map(|it| (it.had_blocked, tenths(&it))).collect()
+        outages.healings().map(|it| (outages.had_blocked(0, &it), tenths(&it))).collect()
     }
 
     const RESTART: &str = "kind = 'kill'; at = 1.5; target = 'users'";
@@ -223,7 +232,7 @@ mod tests {
     #[test]
     fn a_partition_that_leaves_a_relay_its_quorum_excuses_nothing() {
         let split = "kind = 'partition'; at = 1; for_epochs = 2; sides = ['settlement:busiest']";
-        assert_eq!(catch_ups(&[split, RESTART], 3.3), [(true, 3.0), (false, 18.0)]);
+        assert_eq!(catch_ups(&[split, RESTART], 3.3), [(false, 3.0), (false, 18.0)]);
     }
 
     #[test]
@@ -243,6 +252,6 @@ mod tests {
         let half = "kind = 'pause'; at = 4; for_epochs = 1; target = 'settlement:all'; share = 0.5";
         let one = "kind = 'pause'; at = 4; for_epochs = 1; target = 'settlement:random'";
         assert_eq!(catch_ups(&[one], 5.5), [(false, 5.0)]);
-        assert_eq!(catch_ups(&[split, half], 5.5), [(true, 15.0), (true, 5.0)]);
+        assert_eq!(catch_ups(&[split, half], 5.5), [(false, 15.0), (true, 5.0)]);
     }
 }

@@ -126,11 +126,11 @@ impl Judge {
             |time: Timestamp| now + (time.0 as f64 - clock.0 as f64) / 1e3 / scenario.size.epoch_s;
         let identities = world.identities.read();
         let slowest = |healing: Healing| {
-            let edge =
-                |it: &EpochSummary| if healing.had_blocked { it.start_ms } else { it.end_ms };
-            let summaries = self.epochs.iter().map(|it| &it.summary);
-            let backlog: Vec<_> = summaries.take_while(|it| at(edge(it)) <= healing.at).collect();
             let catch_up = |identity: &Arc<Identity>| {
+                let blocked = outages.had_blocked(identity.index, &healing);
+                let edge = |it: &EpochSummary| if blocked { it.start_ms } else { it.end_ms };
+                let summaries = self.epochs.iter().map(|it| &it.summary);
+                let backlog = summaries.take_while(|it| at(edge(it)) <= healing.at);
                 let covered = identity.covered_at(backlog.last()?.epoch)?;
                 let waited = at(covered.unwrap_or(clock)) - healing.at;
                 Some(outages.catch_up(identity.index, &healing, waited))

@@ -351,15 +351,17 @@ impl<'a> Judge<'a> {
             let moment = timetable.moment(healing.at);
             let ends = self.seen.settled.iter().map(|it| it.ended);
             let last_end = ends.take_while(|&end| end <= moment).last().unwrap_or(timetable.zero);
-            let cutoff = if healing.had_blocked { moment } else { last_end };
-            let head_start_s = moment.ms_since(cutoff) as f64 / 1e3;
+            let cutoff =
+                |relay| if outages.had_blocked(relay, &healing) { moment } else { last_end };
             let had_receipts = |relay| {
                 let mut given = self.claimed.get(&relay).into_iter().flat_map(BTreeMap::values);
-                given.any(|&given| given < cutoff)
+                given.any(|&given| given < cutoff(relay))
             };
             let relays = (0..all.relays.len())
                 .filter(|&it| all.relays[it].traits.honest() && there(it) && had_receipts(it));
             let catch_up = |relay| {
+                let cutoff = cutoff(relay);
+                let head_start_s = moment.ms_since(cutoff) as f64 / 1e3;
                 let wait_s = self.wait_s(relay, Epoch(0), Timestamp(cutoff.0 - all.lead_ms()));
                 outages.catch_up(relay, &healing, (wait_s - head_start_s) / epoch_s)
             };

@@ -135,7 +135,7 @@ impl<'a> Visit<'a> {
 
     fn hooks(&self) -> Hooks {
         let (user, spent) = (self.user, self.spent.clone());
-        let latest = Arc::new(Mutex::new(HashMap::<RelayId, ChannelId>::new()));
+        let latest = Arc::new(Mutex::new(HashMap::<RelayId, (ChannelId, f64)>::new()));
         let (stage, channels) = (self.stage.clone(), latest.clone());
         let signed = move |terms: &Terms, total| {
             stage.recorder.signed(terms.id, total);
@@ -143,7 +143,7 @@ impl<'a> Visit<'a> {
                 .relays
                 .get(&terms.relay)
                 .inspect(|&&relay| stage.tally.signed(user, relay, terms, total));
-            channels.lock().insert(terms.relay, terms.id);
+            channels.lock().insert(terms.relay, (terms.id, stage.timetable().now()));
             if total >= terms.deposit {
                 spent.notify_one();
             }
@@ -158,11 +158,19 @@ impl<'a> Visit<'a> {
                 matches!(why, Departure::Failed(TunnelError::Silent) | Departure::Stalling);
             let heard = stage.net.internet.weather().passes(Some(me), None)
                 && !(waited && stage.machine(me).is_some_and(Machine::is_just_back));
-            if let Some(channel) = latest.lock().remove(&relay)
+            if let Some((channel, used)) = latest.lock().remove(&relay)
+                && let Some(&relay) = stage.relays.get(&relay)
                 && heard
                 && matches!(why, Departure::Failed(_) | Departure::Stalling)
             {
-                stage.recorder.note(Entry::CutOff { channel, why: why.to_string() });
+                // A relay that left, and is back at another address, is still gone from this one.
+                let departure = stage.cast.all.relays[relay].departure;
+                let moved =
+                    departure.is_some_and(|it| (used..stage.timetable().now()).contains(&it.at));
+                if !(moved && matches!(why, Departure::Failed(TunnelError::Unreachable(_)))) {
+                    let why = format!("user {user} left relay {relay}: {why}");
+                    stage.recorder.note(Entry::CutOff { channel, why });
+                }
             }
         };
         let stage = self.stage.clone();
