@@ -187,9 +187,11 @@ impl Identity {
         for epoch in (world.ledger_time().epoch.0..).map(Epoch) {
             ended.wait_for(|&ended| ended > epoch.0).await.map(drop).ok();
             sleep(pause + Duration::from_millis(rand::random_range(0..200))).await;
-            if world.relays[self.index].is_running(&world) {
-                Box::pin(self.verify_payout(&world, &uplink, epoch)).await;
+            // One that was down fetches what it missed, as soon as it is back.
+            while !world.relays[self.index].is_running(&world) {
+                sleep(world.epochs(0.05)).await;
             }
+            Box::pin(self.verify_payout(&world, &uplink, epoch)).await;
         }
     }
 
