@@ -13,6 +13,10 @@ use tollgate_lab::scenario::{Changes, Form, Scenario};
 use tollgate_lab::{full, live};
 use tracing_subscriber::EnvFilter;
 
+/// The same as the `tollgate` program's, since the nodes that are measured run in this one.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 /// Load, faults and attackers for Tollgate.
 #[derive(Parser)]
 #[command(version)]

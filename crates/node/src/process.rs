@@ -36,28 +36,6 @@ pub fn halt(reason: impl Display) -> ! {
     std::process::exit(1)
 }
 
-/// Has threads share a few of the allocator's heaps. Call it before starting any.
-///
-/// glibc would keep one for nearly every thread, and never shrinks one from the middle. A process whose
-/// large jobs land on any thread then grows to the sum of all their peaks.
-#[allow(unsafe_code, reason = "the call is the C library's, and has no preconditions")]
-pub fn share_heaps() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        unsafe { libc::mallopt(libc::M_ARENA_MAX, (cores / 2).clamp(2, 8) as i32) };
-    }
-}
-
-/// Gives the system back the pages that the allocator holds free. It may block for some milliseconds.
-#[allow(unsafe_code, reason = "the call is the C library's, and has no preconditions")]
-pub fn return_free_memory() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    unsafe {
-        libc::malloc_trim(0);
-    }
-}
-
 /// Starts catching SIGINT and SIGTERM at once, and resolves when one comes.
 pub fn stop_signal() -> io::Result<impl Future<Output = ()> + Send + use<>> {
     let mut interrupt = signal(SignalKind::interrupt())?;

@@ -18,6 +18,10 @@ use tollgate_node::process;
 
 use crate::output::Output;
 
+/// Under a validator's load the system's allocator is slower, and keeps what was freed.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 /// Volunteer relays, paid for the bytes that they really carry.
 #[derive(Parser)]
 #[command(name = "tollgate", version, after_help = EXAMPLES)]
@@ -80,10 +84,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Wallet(arguments) => runtime()?.block_on(wallet::run(arguments, output)),
         Command::Relay(arguments) => relay::run(arguments, output),
         Command::Prober(arguments) => runtime()?.block_on(prober::run(arguments, output)),
-        Command::Validator(arguments) => {
-            process::share_heaps();
-            runtime()?.block_on(validator::run(arguments))
-        }
+        Command::Validator(arguments) => runtime()?.block_on(validator::run(arguments)),
         Command::Found(arguments) => found::run(arguments, output),
         Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),
         Command::Devnet(arguments) => runtime()?.block_on(devnet::run(arguments, output)),

@@ -101,9 +101,6 @@ async fn serve(config: Config, overrides: Overrides) -> anyhow::Result<()> {
     if let Err(error) = rlimit::increase_nofile_limit(1 << 16) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    // Until glibc has seen a large block freed, it hands the heap's top back to the kernel whenever
-    // 128 kB are free there, and a busy stream then faults its buffers in afresh for every read.
-    drop(std::hint::black_box(Vec::<u8>::with_capacity(2 << 20)));
     let stop = process::stop_signal()?;
     let relay = tollgate_relay::start(config)?;
     let page = relay.api_address().map(|address| format!("http://{address}"));

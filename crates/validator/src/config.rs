@@ -5,12 +5,11 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
 use serde::{Deserialize, Serialize};
 use tollgate_engine::wire::Courier;
-use tollgate_engine::{Application, BadFounding, Founding, Host, Stop, Timing, TokioHost};
+use tollgate_engine::{Application, BadFounding, Founding, Stop, Timing, TokioHost};
 use tollgate_ledger::{BadSnapshot, Ledger};
 use tollgate_node::config::anchor;
 use tollgate_node::files::{self, FileError, FolderLock};
@@ -157,16 +156,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     let validator = Validator::start(setup, || config.genesis(&network), launch)?;
     let routes = hooks.api.into_iter().fold(server::routes(&validator), |it, wrap| wrap(it));
     validator.context.spawn(server::serve(listener, routes, validator.context.clone()));
-    validator.context.spawn(return_free_memory(validator.context.host.clone()));
     Ok(Handle { validator, api, _folder: folder })
-}
-
-async fn return_free_memory(host: Arc<dyn Host>) {
-    const EVERY: Duration = Duration::from_secs(10);
-    loop {
-        host.sleep(EVERY).await;
-        host.compute(tollgate_node::process::return_free_memory).await;
-    }
 }
 
 impl Handle {

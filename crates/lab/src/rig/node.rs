@@ -30,7 +30,6 @@ pub(super) enum News {
 /// paths and its condition from its input, a line of JSON each, and ends with that input.
 pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> {
     tollgate_node::process::stop_on_panic();
-    tollgate_node::process::share_heaps();
     let (network, endpoints) = tollgate_node::config::load_network(&folder.join(Rig::NETWORK))?;
     let endpoint = endpoints.get(place).context("there is no such validator")?;
     let listen = |address: &str| -> anyhow::Result<SocketAddr> {
