@@ -45,6 +45,8 @@ pub struct Loss {
     pub sent: u32,
     /// Those that had been sent before.
     pub resent: u32,
+    /// How many it has sent since its last loss while the link was said to be overfull.
+    pub spared: u32,
 }
 
 /// A connection that reports its [`Loss`] twice a second while it is written to, if the system tells.
@@ -71,10 +73,13 @@ impl<Report: Fn(Loss) -> bool> Watched<Report> {
         let (before, at) = self.reported;
         if at.elapsed() >= Self::EVERY {
             let total = total_loss(&self.stream).unwrap_or(before);
-            self.reported = (total, Instant::now());
             let sent = total.sent.wrapping_sub(before.sent);
             let resent = total.resent.wrapping_sub(before.resent);
-            if (self.report)(Loss { sent, resent }) && resent > sent / 8 {
+            let spared = if resent == 0 { before.spared } else { 0 };
+            let is_overfull = (self.report)(Loss { sent, resent, spared });
+            let spared = spared.saturating_add(if is_overfull && resent == 0 { sent } else { 0 });
+            self.reported = (Loss { spared, ..total }, Instant::now());
+            if is_overfull && resent > sent / 8 {
                 if self.yields_until.replace(Instant::now() + Self::YIELDING).is_none() {
                     set_congestion(&self.stream, &[b"cubic", b"reno"]);
                 }
@@ -166,10 +171,39 @@ fn total_loss(stream: &TcpStream) -> Option<Loss> {
         let failed = libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut size);
         (info, failed != 0)
     };
-    (!failed).then_some(Loss { sent: info.tcpi_data_segs_out, resent: info.tcpi_total_retrans })
+    (!failed).then_some(Loss {
+        sent: info.tcpi_data_segs_out,
+        resent: info.tcpi_total_retrans,
+        spared: 0,
+    })
 }
 
 #[cfg(not(target_os = "linux"))]
 fn total_loss(_: &TcpStream) -> Option<Loss> {
     None
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use parking_lot::Mutex;
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_watched_connection_reports_each_segment_once() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = connect(listener.local_addr().unwrap(), None).await.unwrap();
+        let reports = Mutex::new(Vec::new());
+        let mut watched = Watched::new(stream, |loss: Loss| {
+            reports.lock().push((loss.sent - loss.resent, loss.spared > 0 || loss.resent > 0));
+            true
+        });
+        for _ in 0..3 {
+            tokio::time::sleep(Duration::from_millis(510)).await;
+            watched.write_u8(0).await.unwrap();
+        }
+        assert_eq!(reports.lock()[..], [(0, false), (1, false), (1, true)]);
+    }
 }

@@ -6,7 +6,8 @@
 //! relay holds itself a little under what it was getting through, and from there tries for more.
 //!
 //! Loss may also be the users' own, or be staged. Then slowing down does not cure it, so the ceiling
-//! is lifted and that much loss is taken as normal.
+//! is lifted and that much loss is taken as normal. And one busy connection that loses nothing while
+//! the others do shows that the link is not to blame, so they cannot slow it down.
 
 use std::time::{Duration, Instant};
 
@@ -18,6 +19,8 @@ const MOST_WEIGHT: f64 = 20.0;
 const LEAST_WEIGHT: f64 = 90.0;
 /// More than a poor path loses by itself. Five losses in a row, a long silence, are still very rare.
 const HEAVY_LOSS: f64 = 0.08;
+/// A connection clears the link if it has just sent this many segments, and has been spared this many.
+const WITNESS: (u32, u32) = (10, 100);
 const STEP_DOWN: f64 = 0.88;
 /// Each calm period raises the ceiling by this much more than the one before.
 const STEP_UP: f64 = 0.007;
@@ -41,6 +44,7 @@ pub(super) struct Ceiling {
     usual: f64,
     weight: f64,
     lost: f64,
+    is_cleared: bool,
     normal_loss: f64,
     hold: Option<Hold>,
 }
@@ -64,6 +68,7 @@ impl Ceiling {
             usual: 0.0,
             weight: 0.0,
             lost: 0.0,
+            is_cleared: false,
             normal_loss: 0.0,
             hold: None,
         }
@@ -83,7 +88,8 @@ impl Ceiling {
         self.granted += bytes;
     }
 
-    pub fn handle_loss(&mut self, Loss { sent, resent }: Loss) {
+    pub fn handle_loss(&mut self, Loss { sent, resent, spared }: Loss) {
+        self.is_cleared |= sent >= WITNESS.0 && spared >= WITNESS.1;
         let weight = f64::from(sent).min(MOST_WEIGHT);
         self.weight += weight;
         self.lost += weight * f64::from(resent.min(sent)) / f64::from(sent.max(1));
@@ -101,7 +107,7 @@ impl Ceiling {
         self.normal_loss *= MEMORY;
         tracing::trace!(speed, loss, ceiling = self.speed(), "a period of the link");
         self.usual += SMOOTHING * (speed - self.usual);
-        if loss > HEAVY_LOSS + self.normal_loss {
+        if !std::mem::take(&mut self.is_cleared) && loss > HEAVY_LOSS + self.normal_loss {
             self.lower(speed, least, loss);
         } else if let Some(hold) = &mut self.hold {
             hold.calm_periods += 1;
@@ -151,7 +157,7 @@ mod tests {
             let loss = loss_at(second, speed);
             ceiling.handle_grant(speed);
             for _ in 0..2 * connections {
-                ceiling.handle_loss(Loss { sent: 100, resent: (100.0 * loss) as u32 });
+                ceiling.handle_loss(Loss { sent: 100, resent: (100.0 * loss) as u32, spared: 0 });
             }
             ceiling.advance(LIMIT / 8.0, LIMIT, start + Duration::from_secs(second));
             (speed, loss)
@@ -175,6 +181,18 @@ mod tests {
     #[test]
     fn two_lossy_users_cannot_slow_the_rest() {
         assert_eq!(mean(&run(60, 2, |_, _| 0.9)).0, LIMIT);
+    }
+
+    #[test]
+    fn a_crowd_that_stages_loss_cannot_slow_a_user_who_has_none() {
+        let start = Instant::now();
+        let mut ceiling = Ceiling::new(start);
+        for second in 1..60 {
+            (0..100).for_each(|_| ceiling.handle_loss(Loss { sent: 20, resent: 18, spared: 0 }));
+            ceiling.handle_loss(Loss { sent: 50, resent: 0, spared: 100 });
+            ceiling.advance(LIMIT / 8.0, LIMIT, start + Duration::from_secs(second));
+            assert!(ceiling.speed() >= LIMIT);
+        }
     }
 
     #[test]

@@ -192,7 +192,8 @@ impl FairShare {
         let other = self.busy.iter().position(|id| Some(*id) != head);
         let other = other.filter(|_| self.others.is_open(now));
         let is_owed = other.is_some() && self.others_speed.speed(now) < self.others_due(link);
-        let head_place = self.busy.iter().position(|id| Some(*id) == head).filter(|_| !is_owed);
+        let head_place =
+            head.filter(|_| !is_owed).and_then(|head| self.busy.iter().position(|id| *id == head));
         let (id, bytes) = if !is_owed && let Some(id) = self.light.pop_front() {
             (id, self.turn(link, self.light.len()))
         } else if let Some(place) = head_place {

@@ -59,7 +59,7 @@ impl World {
         self.flows.iter_mut().for_each(|flow| flow.delivered = 0.0);
         for tick in 0..ms {
             if tick % 500 == 0 {
-                let loss = Loss { sent: 30, resent: 10 * u32::from(self.is_overfull()) };
+                let loss = Loss { sent: 30, resent: 10 * u32::from(self.is_overfull()), spared: 0 };
                 self.flows.iter().for_each(|_| _ = self.share.handle_loss(loss));
             }
             self.now += Duration::from_millis(1);
