@@ -17,13 +17,13 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// What one report counts for at most, and what a period needs: three connections, in segments.
 const MOST_WEIGHT: f64 = 20.0;
 const LEAST_WEIGHT: f64 = 90.0;
-/// More than a poor path loses by itself. Five losses in a row, a long silence, are still very rare.
-const HEAVY_LOSS: f64 = 0.08;
+/// For a few periods on end. A healthy link loses as much for a second whenever a burst begins.
+const HEAVY_LOSS: f64 = 0.15;
 /// A connection clears the link if it has just sent this many segments, and has been spared this many.
 const WITNESS: (u32, u32) = (10, 100);
 const STEP_DOWN: f64 = 0.88;
 /// Each calm period raises the ceiling by this much more than the one before.
-const STEP_UP: f64 = 0.007;
+const STEP_UP: f64 = 0.012;
 /// Under this share of where loss last began, it rises by this much instead.
 const SAFE: (f64, f64) = (0.8, 0.08);
 /// The lowest ceiling, as a share of what was getting through.
@@ -42,6 +42,7 @@ pub(super) struct Ceiling {
     granted: f64,
     /// Over a few periods. One alone says little: grants pause while sockets drain what they hold.
     usual: f64,
+    usual_loss: f64,
     weight: f64,
     lost: f64,
     is_cleared: bool,
@@ -66,6 +67,7 @@ impl Ceiling {
             began: now,
             granted: 0.0,
             usual: 0.0,
+            usual_loss: 0.0,
             weight: 0.0,
             lost: 0.0,
             is_cleared: false,
@@ -107,6 +109,10 @@ impl Ceiling {
         self.normal_loss *= MEMORY;
         tracing::trace!(speed, loss, ceiling = self.speed(), "a period of the link");
         self.usual += SMOOTHING * (speed - self.usual);
+        self.usual_loss += SMOOTHING * (loss - self.usual_loss);
+        // One period is enough to trim a ceiling that is in force, and not to set a new one.
+        let is_binding = self.usual.max(speed) >= BINDING * self.speed();
+        let loss = if is_binding { loss } else { loss.min(self.usual_loss) };
         if !std::mem::take(&mut self.is_cleared) && loss > HEAVY_LOSS + self.normal_loss {
             self.lower(speed, least, loss);
         } else if let Some(hold) = &mut self.hold {
@@ -172,10 +178,15 @@ mod tests {
 
     #[test]
     fn loss_that_slowing_down_does_not_cure_costs_little() {
-        for loss in [0.02, 0.09, 0.15, 0.5] {
+        for loss in [0.02, 0.09, 0.16, 0.5] {
             let (speed, _) = mean(&run(600, 30, |_, _| loss));
             assert!(speed > 0.9 * LIMIT, "{speed} with a loss of {loss}");
         }
+    }
+
+    #[test]
+    fn the_loss_with_which_each_burst_begins_costs_nothing() {
+        assert_eq!(mean(&run(60, 30, |second, _| f64::from(second % 4 == 0) * 0.3)).0, LIMIT);
     }
 
     #[test]
