@@ -42,5 +42,20 @@ A validator that says "I am behind" may be lying, and one that is honestly behin
 holds the epoch open for two seconds past the last moment when more validators than may lie agreed. By then relays
 have sent the same claims to another validator.
 
+### The backlog that no validator could see
+
+In floods on one machine the last claims often waited 32 s, for the next epoch. We had blamed slow follow-ups by big relays. Polling
+the validators through a flood showed their lanes nearly empty for most of it, with two fifths of the claims still to come at 2.5 s: the
+queue was in sockets and in the senders. A first transaction waited 250 ms only by luck, and without that luck the cutoff stayed at one second.
+
+So the cutoff now also moves while a *crowd* is being executed: a fiftieth of the roster within 800 ms, each relay counted once in
+a grace. Counting receipts would have let one relay hold every epoch open. A tenth of the relays, timing themselves, can now hold one
+for about seven seconds.
+
+| A million receipts from 20,000 relays, all on 8 cores | Longest payout wait, each run |
+| --- | --- |
+| Before | 32.8, 32.6, 32.3, 7.2 s |
+| After | 7.5, 9.6, 7.8, 7.9 s |
+
 What is not defended: thousands of staked relays sending valid claims at once *are* a crowd, and stretch the grace
 up to `max_grace_ms`.

@@ -48,12 +48,50 @@ in three ways.
    was not greeted now only votes to skip, up to one view past the furthest that any peer reports. A
    liar's report is believed for eight views at most. It costs a power cut two skipped views.
 
-## What cannot be fixed
+## The gap that we first called unfixable
 
 Take two runs among four validators. In the first, X votes to finalize a view, the vote reaches only A, X's
 disk is rolled back, and A is cut off. In the second, X crashes just before voting, and A is dead. X, B and
 C see exactly the same. In the second, X must vote to skip that view, or the log halts with only one fault.
 So it does in the first, and contradicts itself.
 
-X is then one of the `f` faults, and the log is safe unless a liar is at work in the same view. The
-simulation does not excuse this case: it fails on any contradiction that reaches anyone.
+The argument is right about what X can do *afterwards*. It assumes that the first run is allowed to happen.
+
+| Option | Verdict |
+| --- | --- |
+| Wait for every member before skipping a doubtful view | Halts after a power cut that one member never wakes from. With a time limit, it only moves the gap. |
+| Have everyone complete the block's notarization instead of skipping | Needs votes that simplex will not cast, and a block that the power cut may have taken. |
+| Have peers sync their copy of each vote before it counts | A round trip and a sync more for every vote. |
+| **Pledge: hold a vote to finalize until a quorum has one in its journals** | Chosen. One trip more and no sync, since the peers' own votes are the record. |
+
+A vote that is held back could not have counted yet, so nothing is lost but the trip. Once it is out, every quorum that X can
+reach has a member who voted to finalize that view too, and X does not skip up to there. It does not need to: that member has the
+certificate which takes everyone past it.
+
+| Proposal to certificate, 1 KiB blocks, one run each | Without | With |
+| --- | --- | --- |
+| Seven validators, 140 ms | 310 ms | 379 ms |
+| Four, loopback | 14 ms | 14 ms |
+
+Blocks a second did not change (6.3 and 38). No storm in 4,000 had ever dealt this case, so `ambushes.rs` aims at it: from the moment of
+its backup the victim's votes reach only members who then die. Of 100 seeds, 68 fail without the pledge, and 55 with it but
+without the limit on skipping. With both, see [simulation.md](simulation.md#results).
+
+Three things went differently from our first sketch:
+
+- **The signer cannot be what refuses to skip.** Simplex journals only its first attempt at that vote. Refused once and allowed later, it
+  would have gone out unjournalled, and the next clean restart would have looked like a lost disk. It is dropped at the wire.
+- **The old limit on voting for blocks was not sound either.** It believed the furthest peer for only eight views beyond the second
+  furthest, who may simply be behind. Both limits now come from the quorum that claims least, and loosen as more peers answer.
+- A report could leave before its sender had read its own journal, and claim view 0.
+
+## What remains
+
+While liars and lost disks are together at most `f`, no honest validator contradicts a vote. Past that, one can: the other pledgers
+who answer must all lie or have forgotten too. That run and a power cut with a dead member really do look the same, and a fork
+needs just those `f + 1` faults. So **the pledge does not raise the number of faults that the log survives.** What it buys is
+that a contradiction now proves more than bad luck, and that an honest validator is never shunned for one. We thought that worth
+70 ms, narrowly.
+
+No stake is at risk in any case. The ledger slashes one thing, a seat's two secrets that are not on one chain, and has no way to
+slash a validator.

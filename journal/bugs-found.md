@@ -12,7 +12,11 @@ Each part's own journal has the bugs that its own tests found. These were found 
 | **A relay that spoils whole channels kept its score.** With 30% of channels spoilt, most of a committee sees a perfect relay, and the median says so. | Worked out while writing `drop_and_pad`. Against the plain majority it scores 1.31 to 1.35 times what it offers. | Shortfalls count, and are remembered for four epochs, `5e23980`. |
 | **A relay can tell every probe from every user.** | `probe_detection_auc` was 1.000 in the first run, by three signals that each sufficed. | Open. See [attackers.md](attackers.md). |
 | **An overloaded relay still stalls a stream now and then**, and **a wallet cloned in a partition** takes the first device's channels. | The checker, in `every-event` and `siege`. | Open. See [final-check.md](final-check.md). |
-| **Catch-up takes 1.7 epochs** if a partition begins between an epoch's end and its settlement. | `siege`, in all three runs. | Open. |
+| **Catch-up takes 1.7 epochs** if a partition begins between an epoch's end and its settlement. | `siege`, in all three runs. | The ended epoch is [stretched instead](epochs-and-caps.md#an-outage-in-a-grace), `f276ade`. |
+| A full disk ended a validator with a panic. | Seen once; then by a sweep of free space. | It was [the node's own log](engine.md#wrong-guesses), `db04449`. |
+| In floods the last claims waited for the next epoch. | Three runs in four on a small machine. | The grace waits for [a crowd](admission.md#the-backlog-that-no-validator-could-see), `e04f702`. |
+| No epoch ended while every clock said 1970. | The checker's scenarios. | The log counts on by itself, `3440b3a`. |
+| `tollgate wallet unstake` failed with an unexpected error, a moment after its client had started. | A test, once. It did not print the error. | Probably the client took the order's nonce. Such an order is now signed again, `ce8f3cc`. |
 | A foreign relay in an invitation could block a newcomer. | A test, in continuous integration. | A spare lane carries ledger requests while it waits for funds. |
 | Honest relays warned that their payout was short, in runs where it was not. | Their logs, in every run. | A seat's report can save a probe's receipt an epoch before the relay claims it, so the warning was false, and is gone. |
 
@@ -34,7 +38,9 @@ Each part's own journal has the bugs that its own tests found. These were found 
 | Purging a relay's full table could drop the record of the very channel being attached, whose old proof was then believed. | That record stays. No test reaches this: it takes 50,000 channels. |
 | A seat that was stopped kept its stock as notes, which expire. | It parks them, as a client does. |
 | One download took every turn of a paced connection, and the same user's other streams waited for it to end. | [Streams take turns](scheduler.md#turns-inside-one-connection). |
-| A liar who hides a vote can make a rolled-back validator contradict itself. | Not fixable without halting whenever one member is dead. It is a stated limit. |
+| A rolled-back validator could contradict a vote that only absent peers held. | Votes to finalize are [pledged first](amnesia-guard.md#the-gap-that-we-first-called-unfixable), `79a122e`. Past `f` faults it is a stated limit. |
+| Reads, orders and replays cost a flooder nothing. | [A toll](toll.md), `91d2a70`. |
+| A liar that answered slowly could keep a validator from catching up. | [Fixed, with four smaller ones](engine.md#read-again-as-an-enemy), `9d80d0a`. |
 | A relay with its own TCP stack can make late bytes seem to arrive at once. | A stated limit. Not acted out. |
 
 We also reported that one pass could be proved again and again to list the whole network. That was wrong: a comment said

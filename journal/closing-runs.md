@@ -78,7 +78,7 @@ A target's bound follows the figure in brackets.
 | `validator_rss_gib` | 0.313 | 0.353 | 1.209 | 0.301 | 0.194 |
 | `victim_score_share` |  | 0.991 (≥ 0.92) | 0.992 (≥ 0.92) |  |  |
 
-- The 62 s payout waits in `busy-honest` are very likely the lab's: all were on the second host, for receipts stamped at most 17 ms before an
+- The 62 s payout waits in `busy-honest` were the lab's clocks: all were on the second host, for receipts stamped at most 17 ms before an
   epoch's end ([live-lab.md](live-lab.md)). That scenario sets no target for them.
 - `goodput_share` and `partition_goodput_share` can pass 1, since a control is another run, with other keys and other choices of relay.
 - `honest_pay_share` can pass 1 where there are two hops, since the first also carries the second's TLS.

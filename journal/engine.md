@@ -98,9 +98,32 @@ two of four runs had a third pause, probably that. Tighter timeouts would trade 
   initialize verified archive`, has lost its cause, and is what a restart on a full disk produces. It
   would have thrown away a good log. A test write now comes first; on a full tmpfs the validator stopped
   within 0.1 s four times out of four, refused to start while full, and kept its log.
+- **That the panic on a full disk was Commonware's.** A restart was once seen to exit with 101, and we could not make it do so again.
+  `scripts/full-disk` leaves from 0 to 64 pages free at a first start, a restart, while running and just before a snapshot: 96 trials.
+  One gave 101, in both of two sweeps: no page free, and the node's own *log* on that disk. `eprintln!` panics when it cannot write, and so does
+  the logger's report that it could not. With those gone, 72 trials ended with status 1, and 24 ran on in what pruning freed. All 96 came
+  back, voted and showed the right epochs, and none set a good log aside.
 - **That only blocks care what time it is.** Commonware times its timeouts and rate limits by the wall
   clock. With the clocks of a devnet stepped back ten minutes, it made one block in ten seconds, and
   none after they were put right. The simulation could not see this, having no sockets and one clock
   for its runtime; we found it by asking what `SystemTime` does in a rate limiter. Commonware now gets a
-  clock that only ticks, and the same trial makes 65 blocks, and then 80.
+  clock that only ticks, and the same trial makes 65 blocks, and then 80. Its test came later, since it has to stand in for
+  `clock_gettime` in a process of its own.
+- **That a log which goes on is enough.** After every validator booted in 1970, blocks came but their time stood still, so no epoch ended
+  until the clocks were set: catch-up took 2.14 epochs. A clock over a day behind the log now counts on from the last final block,
+  less the half second that a liar may have added. The time spent down is still lost until then.
 - **That an empty list of recipients means "not sent".** See seed 1998 in [simulation.md](simulation.md).
+
+## Read again, as an enemy
+
+| What one liar, or a stranger, could do | What became of it |
+| --- | --- |
+| **Keep a wiped validator from catching up for hours**, by answering each chunk just inside the 5 s limit. An epoch's file may have 1,024 chunks, and a snapshot's window waited for its slowest. | Laggards are asked last, and a whole file has a time limit that doubles. The test never finishes without it. |
+| Ask again and again for paid notes or old epochs to be signed, on every thread. Mere candidates could too. | Three threads for each peer. No test. |
+| The same from the public port, in front of everyone's withdrawals. | Waiting notes are shared out by address. No test. |
+| Send 4 MB reports of empty lists 32 times a second, decoded on the task that delivers final blocks. | Dropped unread, unless a floor is wanted. No test. |
+| Fill the public port and hold 512 handshakes on the other, so that the next file cannot be opened and the validator stops. | 2,048 descriptors are kept back, not 512. No test. |
+| Hold those handshakes, so that validators cannot reconnect. | A stated limit: firewall that port. |
+| Have blocks read from disk 8,000 times a second. | Left. Not measured. |
+
+We found nothing in the dealing, the ceremony or the combining of signatures.

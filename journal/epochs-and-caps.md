@@ -31,6 +31,28 @@ grouped in eighths of the horizon, and burn when their youngest byte is due.
 Pausing the horizon while a score is withheld has a hole: a relay that leaves is never scored again, and its row
 would be in every epoch for ever. Its clock runs once its stake is gone.
 
+## An outage in a grace
+
+An outage that began just after an epoch's end settled that epoch at once, and gave the next a whole epoch more, since it had no
+committees yet. So the backlog waited over an epoch: 1.13 and 1.57 in `siege`, once the lab counted it rightly.
+
+| Option | What goes wrong |
+| --- | --- |
+| Give the next epoch only half | It is drawn a grace later, and must be measured in the rest: about six seconds of a 20 s epoch. If its score is withheld, the whole outage has no cap |
+| Settle at once, with the outage added to the ended epoch | Relays that take a few seconds to reconnect miss the grace, and wait an epoch |
+| **Move the ended epoch's end to half an epoch after healing** | Its payout waits that long, as in any other outage |
+
+The ended epoch already has its committees and its reports, so its cap is the surest. Relays needed no change: they work an epoch's end
+out from the next one's. A short outage moves nothing, or a 30 s hiccup would hold a ten-minute epoch's pay for five minutes.
+`siege` then gave 0.95 and 0.90.
+
+Our first version gave the grace three stretches of its own, and a network that stumbles at every block settled four epochs where
+its test asks for five. They now count against the epoch.
+
+Two smaller causes came out with it. A relay whose other validators had all said "not yet" waited 30 s for a silent one, and now
+asks the others again each second. And after a halt too short to be an outage, what was carried meanwhile missed the epoch that was
+still open. A relay that finds the ledger down while it waits for a payout now claims all that it has.
+
 ## The grace
 
 | Rule | One liar can |

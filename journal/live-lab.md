@@ -63,8 +63,12 @@ process of a PID namespace, and its network namespaces have no names. There is n
 - **Payout waits of 42 s that were not there.** With validators' clocks up to 0.5 s fast, an epoch truly ends that much before
   its `end_ms`. Receipts that came in between were rightly counted in the next epoch, and we charged them a whole epoch's wait. The cutoff
   and the start of the wait now both move by the fastest clock's error; the checker's author reviewed that. One record went from 45.5 s to 5.9.
-- **The same again between hosts, and not fixed.** `busy-honest` on two hosts gave 58 waits of 62 s out of 551. We first blamed full
+- **The same again between hosts.** `busy-honest` on two hosts gave 58 waits of 62 s out of 551. We first blamed full
   queues. But all 58 were on the second host, for receipts stamped 1 to 17 ms before the end, which points to that host's clock being behind.
+  The stamp is taken after the relay has booked the receipt, so the relay must have swept before the end by its own host's clock. To be sure, we
+  ran two hosts with 25 s epochs and put the second's clock back. At 1 ms and 40 ms no wait passed 2.8 s, and at 150 ms it was 27.1 s. Hosts now
+  measure themselves against the first, and the same run gave 2.3 s. We do not know the first run's offset, so this shows the cause only by
+  its effect. A relay whose *oscillator* gained could do the same for real, and now counts the ledger's time 200 ppm slow.
 - **We funded 62,500 users in the genesis.** Every invited user downloads the genesis, so each fetched 2.7 MB through a relay. On
   108 hosts that used up the validators' allowance for free requests (18 million refusals each), the mint starved, and users got 1% of
   their demand. Big worlds are now funded from a snapshot (3602f9e). The weakness that it showed is real: a large genesis is expensive.
