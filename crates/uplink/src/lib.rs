@@ -4,8 +4,8 @@
 //! It trusts none of them. Every answer is checked against the network's key and against the
 //! question, and a route that lies, fails or dawdles only costs the time to try the next.
 //!
-//! One call ends when each route has had its say. Every request is safe to repeat, so callers that must
-//! get through simply call again, pausing with [`Backoff`].
+//! One call ends when each route has had its say, or soon after nearly all have said no. Every request
+//! is safe to repeat, so callers that must get through call again, pausing with [`Backoff`].
 
 mod backoff;
 mod calls;

@@ -20,6 +20,8 @@ enum Validator {
     Honest,
     Refusing,
     Down,
+    /// Says that there is no such thing.
+    Denying,
     /// Down until then, and then honest.
     Back(Instant),
     Silent,
@@ -35,6 +37,7 @@ impl Route for Validator {
         let authority = match self {
             Self::Down => return Err(RpcError::Unreachable),
             Self::Back(at) if Instant::now() < *at => return Err(RpcError::Unreachable),
+            Self::Denying => return Ok(rpc::encode(&rpc::Reply::Err(RpcError::NotFound)).into()),
             Self::Silent => std::future::pending().await,
             Self::Foreign => Authority::new(Params::for_epoch_ms(1_000), Vec::<Allocation>::new()),
             _ => Authority::default(),
@@ -107,6 +110,18 @@ async fn a_silent_route_does_not_hide_that_another_has_come_back() {
     let back = Instant::now() + Duration::from_secs(7);
     assert_eq!(read(&uplink(&[Silent, Down, Back(back)])).await, Ok(Fact::Notes(Vec::new())));
     assert!(back.elapsed() <= Duration::from_secs(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_route_does_not_hold_up_a_denial_by_all_the_rest() {
+    use Validator::*;
+    for _ in 0..20 {
+        let start = Instant::now();
+        let denied = read(&uplink(&[Silent, Denying, Denying, Denying])).await;
+        assert_eq!(denied, Err(RpcError::NotFound.into()));
+        assert!(start.elapsed() <= Duration::from_secs(3));
+        assert!(read(&uplink(&[Denying, Denying, Denying, Honest])).await.is_ok());
+    }
 }
 
 #[tokio::test(start_paused = true)]

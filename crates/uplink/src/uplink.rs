@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{Checkpoint, Endpoint, Network, Timestamp, Transaction};
 
@@ -114,6 +115,7 @@ impl Uplink {
         };
         let (mut asked, mut asked_again) = (FuturesUnordered::new(), FuturesUnordered::new());
         let (mut failure, mut unready) = (CallError::Unanswered(RpcError::Unreachable), Vec::new());
+        let (mut denials, mut last_call) = (0, None);
         loop {
             asked.extend(untried.next().map(ask));
             let (place, reply) = tokio::select! {
@@ -127,6 +129,9 @@ impl Uplink {
                     patience = patience.saturating_mul(growth);
                     continue;
                 }
+                () = tokio::time::sleep_until(last_call.unwrap_or_else(Instant::now)), if last_call.is_some() && untried.len() == 0 => {
+                    return Err(failure);
+                }
                 // One silent route must not decide how late the others' recovery is noticed.
                 () = tokio::time::sleep(Self::ASK_AGAIN), if untried.len() == 0 && !unready.is_empty() => {
                     asked_again.extend(unready.drain(..).map(ask));
@@ -138,6 +143,16 @@ impl Uplink {
             )) = reply
             {
                 unready.push(place);
+            }
+            if let Err(CallError::Unanswered(
+                RpcError::NotFound | RpcError::Forbidden | RpcError::NotAdmitted(_),
+            )) = reply
+            {
+                denials += 1;
+                // When nearly all say no, a route that keeps silent is not worth its full time.
+                if 3 * denials > 2 * routes.len() {
+                    last_call = Some(Instant::now() + self.patience.max(Self::ASK_AGAIN));
+                }
             }
             match reply.and_then(|response| accept(response).ok_or(CallError::Forged)) {
                 Ok(answer) => {
@@ -169,7 +184,7 @@ impl Uplink {
                 None => return Err(failure),
             }
         };
-        let deadline = tokio::time::Instant::now() + 2 * self.patience;
+        let deadline = Instant::now() + 2 * self.patience;
         while let Ok(Some(reply)) = tokio::time::timeout_at(deadline, asked.next()).await {
             responses.extend(reply);
         }
