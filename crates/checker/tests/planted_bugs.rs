@@ -163,13 +163,8 @@ impl World {
         for (seat, figure) in self.seats.iter().zip(1..) {
             let bps = Rate(unit.0 * figure);
             let report = Report { bps, ..Report::failed(relay, Finding::Measured, 0) };
-            let reports = Reports {
-                epoch,
-                revealed: None,
-                reports: vec![report],
-                paces: vec![],
-                channels: vec![],
-            };
+            let reports =
+                Reports { epoch, revealed: None, reports: vec![report], channels: vec![] };
             let reports = Transaction::Reports(Signed::new(self.network(), seat, reports));
             self.recorder.request(&Request::Submit(reports));
             let bps = if self.bug == Bug::InventsVotes { Rate::mbps(9) } else { bps };
@@ -190,18 +185,7 @@ impl World {
         let committee = self.seats.iter().skip(dropped).map(SecretKey::id).collect();
         let (reason, claim_bps, before) = (Reason::Majority, Rate::mbps(50), Track::default());
         let (reports, unclosed) = (votes, Vec::new());
-        Measurement {
-            relay,
-            committee,
-            reports,
-            capacity_bps,
-            reason,
-            claim_bps,
-            before,
-            unclosed,
-            paces: Vec::new(),
-            carried_bps: Rate::ZERO,
-        }
+        Measurement { relay, committee, reports, capacity_bps, reason, claim_bps, before, unclosed }
     }
 
     fn settle(&mut self, epoch: Epoch) {

@@ -176,9 +176,8 @@ impl Driver {
         };
         let revealed = epoch.previous().map(|before| TurnSecret::of(id, key(seat), before));
         let reports = (0..).zip(rates).map(report).collect();
-        let paces = vec![Pace { relay: key(0).id(), bps: rates[1] }];
         let channels = receipts.iter().filter_map(own).collect();
-        Transaction::Reports(signed(seat, Reports { epoch, revealed, reports, paces, channels }))
+        Transaction::Reports(signed(seat, Reports { epoch, revealed, reports, channels }))
     }
 
     fn end_epoch(&mut self) {

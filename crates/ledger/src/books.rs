@@ -63,12 +63,6 @@ impl Books {
         self.books[folio.0 as usize].relay
     }
 
-    /// What has been saved for a relay in the epoch that is taking claims, and not named as a probe's.
-    pub fn carried(&self, relay: RelayId) -> ByteCount {
-        let book = self.folios.get(&relay).map(|folio| &self.books[folio.0 as usize]);
-        book.map_or(ByteCount::ZERO, |book| book.signed - book.probe)
-    }
-
     /// Keeps a relay's book, at the place returned, until [`Self::remove_channel`].
     pub fn add_channel(&mut self, relay: RelayId) -> Folio {
         let folio = self.folio(relay);

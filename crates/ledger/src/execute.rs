@@ -130,13 +130,12 @@ impl Run<'_> {
     }
 
     fn reports(&mut self, seat: SeatId, said: &Reports) -> Fact {
-        let Reports { epoch, revealed, ref reports, ref paces, ref channels } = *said;
+        let Reports { epoch, revealed, ref reports, ref channels } = *said;
         if let Err(refusal) = self.state.measurer.reveal(seat, epoch, revealed) {
             return Fact::Refused(refusal);
         }
         let measurer = &mut self.state.measurer;
         let refused = refusals(reports, |report| measurer.report(self.params, seat, epoch, report));
-        paces.iter().for_each(|&pace| measurer.testify(seat, pace));
         channels.iter().for_each(|channel| self.name(seat, channel));
         Fact::Saved { epoch, refused }
     }

@@ -12,8 +12,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_protocol::{
-    Amount, ByteCount, ChannelId, Draw, Epoch, Measurement, Params, Payout, Post, ProbeChannel,
-    RelayId, Reports, Role, Roster, SeatId,
+    Amount, ByteCount, ChannelId, Draw, Epoch, Measurement, Params, Payout, ProbeChannel, RelayId,
+    Reports, Role, Roster, SeatId,
 };
 
 use crate::execute::Run;
@@ -54,17 +54,12 @@ impl Probes {
         let Some(draw) = draw else { return };
         for group in draw.groups() {
             for (&index, relay) in group.members.iter().zip(draw.members(group)) {
-                for Post { seat, last, .. } in draw.recruits(params, relay) {
-                    let bytes = relay.stay_allowance(params, epoch, last);
-                    let key = (relay.id, seat, last.plus(Self::KEPT_EPOCHS + 1));
-                    self.kept.insert(key, Allowance { bytes, channels: Post::CHANNELS as u8 });
-                }
                 let first = index as usize * params.committee_seats as usize;
                 for (place, seat) in draw.committee(group).enumerate() {
                     if !relay.barred && drawn.get(first + place).is_none_or(Option::is_none) {
                         let bytes = relay.allowance(params, place < group.auditors.into());
                         let key = (relay.id, seat, epoch.plus(Self::KEPT_EPOCHS));
-                        self.kept.entry(key).or_insert(Allowance::of(bytes));
+                        self.kept.insert(key, Allowance::of(bytes));
                     }
                 }
             }

@@ -4,7 +4,7 @@
 //! can be saved in an earlier epoch than its report, unless the report is late.
 
 use tollgate_protocol::merkle::Tree;
-use tollgate_protocol::{Digest, Epoch, EpochSummary, Payout, Rate, Role};
+use tollgate_protocol::{Digest, Epoch, EpochSummary, Payout, Role};
 
 use crate::clock::Span;
 use crate::execute::Run;
@@ -15,9 +15,7 @@ impl Run<'_> {
     pub fn settle(&mut self, span: Span) {
         let State { measurer, books, probes, stakes, accounts, fees, burned, .. } = self.state;
         probes.end_epoch(self.params, span.epoch, measurer.committees().map(|draw| &**draw));
-        let length_ms = span.end.ms_since(span.start);
-        let carried = |relay| Rate(books.carried(relay).0.saturating_mul(8_000) / length_ms.max(1));
-        let scored = measurer.settle(self.params, *fees, carried);
+        let scored = measurer.settle(self.params, *fees);
         for (seat, pay) in scored.seat_pay {
             *fees -= pay;
             accounts.credit(self.now, seat.account(), pay);
@@ -25,6 +23,7 @@ impl Run<'_> {
         for seat in scored.slashed {
             *burned += stakes.slash(Role::Seat, seat.account());
         }
+        let length_ms = span.end.ms_since(span.start);
         let mut payouts =
             books.settle(self.params, length_ms, &scored.scores, &probes.debtors(), |id| {
                 stakes.bond(Role::Relay, id.account()).is_some()

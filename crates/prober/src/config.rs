@@ -9,8 +9,6 @@ use tollgate_node::config::anchor;
 use tollgate_node::files::FileError;
 use tollgate_protocol::{Amount, Rate};
 
-use crate::Habits;
-
 /// A seat's configuration, `prober.toml`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -34,8 +32,6 @@ pub struct Config {
     /// An invitation to relays through which to make every visit, so that none shows the seat's
     /// addresses. They must be as fast as its link and trusted not to slow it: its owner's, say.
     pub first_hops: Option<Invitation>,
-    /// How this process lives at relays as a user.
-    pub residents: ResidentConfig,
     /// The seat's other measurers.
     pub hosts: Vec<RemoteMeasurer>,
 }
@@ -53,17 +49,6 @@ pub struct MeasurerConfig {
     /// Large files on fast HTTPS sites, to fetch through exits instead. A relay can learn a seat's
     /// hosts, but users visit these sites too.
     pub files: Vec<String>,
-}
-
-/// How a seat's residents pass for users.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ResidentConfig {
-    /// Addresses among users' own, from which no turn is ever made: one for each stay, and as many
-    /// again to rest. With none left, a resident shows this machine's address and fools nobody.
-    pub sources: Vec<IpAddr>,
-    /// What they do there.
-    pub habits: Habits,
 }
 
 /// Another machine of the same seat.
@@ -109,7 +94,6 @@ impl Default for Config {
             listen: None,
             measurer: MeasurerConfig::default(),
             first_hops: None,
-            residents: ResidentConfig::default(),
             hosts: Vec::new(),
         }
     }

@@ -51,11 +51,6 @@ impl Fleet {
         self.0.iter().map(|machine| machine.link).fold(Rate::ZERO, Rate::saturating_add)
     }
 
-    /// The first machine, which is this process if that has a link.
-    pub fn local(&self) -> Crew<'_> {
-        Crew(self.0.iter().take(1).collect())
-    }
-
     /// One machine if any has the `room`, since each leg costs a channel; or else the fastest few.
     pub fn crew(&self, room: Rate) -> Crew<'_> {
         let mut places: Vec<_> = (0..self.0.len()).filter(|&it| self.0[it].is_up()).collect();

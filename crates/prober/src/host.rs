@@ -57,7 +57,6 @@ impl Badge {
 pub(crate) enum Purpose {
     Download(ByteCount),
     Errand,
-    Upload(ByteCount),
 }
 
 impl Host {
@@ -145,7 +144,6 @@ async fn accept(listener: TcpListener, badge: Badge, local: Arc<Local>, stop: Ca
             drop(stranger);
             match purpose {
                 Purpose::Download(size) => timeout(DOWNLOAD_TIME, pour(&mut stream, size)).await?,
-                Purpose::Upload(size) => timeout(DOWNLOAD_TIME, drain(stream, size)).await?,
                 Purpose::Errand => remote::obey(stream, &local).await,
             }
         }));
@@ -164,11 +162,7 @@ async fn admit(stream: TcpStream, badge: &Badge) -> io::Result<(impl Transport +
     Ok((stream, purpose))
 }
 
-async fn drain(from: impl Transport, size: ByteCount) -> io::Result<()> {
-    tokio::io::copy(&mut from.take(size.0), &mut tokio::io::sink()).await.map(drop)
-}
-
-pub(crate) async fn pour(to: &mut impl Transport, size: ByteCount) -> io::Result<()> {
+async fn pour(to: &mut impl Transport, size: ByteCount) -> io::Result<()> {
     static ZEROS: [u8; 64 << 10] = [0; _];
     for sent in (0..size.0).step_by(ZEROS.len()) {
         to.write_all(&ZEROS[..(size.0 - sent).min(ZEROS.len() as u64) as usize]).await?;

@@ -6,9 +6,6 @@
 //! the speed of its later part ([`Trace`]) is the seat's vote. An auditor stays for a few more
 //! fetches, and also reports the speed of those at the end.
 //!
-//! At some relays the draw also makes it a *resident*, which lives there as a user for many epochs and
-//! reports the pace that it gets.
-//!
 //! The fetching is done by *measurers*: this process, and any other hosts of the same staker. Several
 //! pull at once when one cannot fill the relay's link. Only afterwards does a report name the
 //! channels, so that what they carried goes back to the seat.
@@ -23,7 +20,6 @@ mod naming;
 mod origin;
 mod page;
 mod plan;
-mod resident;
 mod round;
 mod seat;
 mod status;
@@ -31,11 +27,10 @@ mod tally;
 mod trace;
 mod visit;
 
-pub use config::{Config, HostConfig, MeasurerConfig, RemoteMeasurer, ResidentConfig};
+pub use config::{Config, HostConfig, MeasurerConfig, RemoteMeasurer};
 pub use host::{Host, host_key};
-pub use naming::{Parcel, Unnamed};
+pub use naming::{Names, Unnamed};
 pub use origin::Origin;
 pub use plan::{Fetch, Plan, Visit};
-pub use resident::Habits;
 pub use seat::{Conduct, Hooks, Notice, Prober, StartError, start};
 pub use trace::Trace;

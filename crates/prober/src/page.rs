@@ -150,15 +150,15 @@ fn reports(view: &View) -> Markup {
 fn epochs(view: &View) -> Markup {
     let row = |it: &EpochView| {
         let accepted = count(&format!("accepted-{}", it.epoch), it.acknowledged);
-        let [planned, audits, stays, left_out, failed] =
-            [it.planned, it.audits, it.stays, it.left_out, it.failed].map(text);
-        [text(it.epoch), planned, audits, stays, left_out, failed, accepted, text(it.fetched_bytes)]
+        let [planned, audits, left_out, failed] =
+            [it.planned, it.audits, it.left_out, it.failed].map(text);
+        [text(it.epoch), planned, audits, left_out, failed, accepted, text(it.fetched_bytes)]
     };
     section(
         "Epochs",
         "Reports go to the ledger in the last fifth of their epoch, and each one accepted is paid.",
         table(
-            ["Epoch", "Planned", "Audits", "Stays", "No room", "Failed", "Accepted", "Fetched"],
+            ["Epoch", "Planned", "Audits", "No room", "Failed", "Accepted", "Fetched"],
             view.epochs.iter().rev().map(row),
             "This seat has not been in a draw yet.",
         ),

@@ -12,14 +12,14 @@ use tokio::sync::{OnceCell, mpsc};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tollgate_client::{Change, ChannelSize, WalletError};
 use tollgate_protocol::{
-    Checkpoint, Descriptor, Draw, Epoch, Fact, Locate, Pace, Rate, RelayId, Report, RosterRelay,
+    Checkpoint, Descriptor, Draw, Epoch, Fact, Locate, Rate, RelayId, Report, Reports, RosterRelay,
     Signed, Timestamp, Transaction, TurnSecret,
 };
 use tollgate_tunnel::Funding;
 use tollgate_uplink::{Backoff, CallError};
 
 use crate::seat::Seat;
-use crate::{Parcel, Plan, visit};
+use crate::{Names, Plan, visit};
 
 /// One pass over a seat's duties. An epoch that an outage stretches gets another, for what is left.
 pub struct Round {
@@ -36,9 +36,9 @@ pub struct Round {
 
 /// Does a seat's part in the epoch of this draw.
 pub async fn work(seat: Arc<Seat>, draw: Arc<Draw>) {
-    seat.residents.iter().for_each(|residents| residents.handle_draw(&seat, &draw));
-    seat.adopt(draw.roster().epoch);
-    seat.send(draw.roster().epoch, &[], &[]);
+    let (epoch, first_hops) = (draw.roster().epoch, seat.first_hops.iter().map(|it| it.relay));
+    seat.unnamed.adopt(&seat.wallet, epoch, &first_hops.collect());
+    seat.send(epoch, &[]);
     let (mut done, mut planned_for) = (BTreeSet::new(), Timestamp(0));
     loop {
         match seat.uplink.tip().await {
@@ -88,11 +88,6 @@ async fn pass(seat: &Arc<Seat>, draw: &Arc<Draw>, tip: Checkpoint, done: &mut BT
     drop(deliver);
 
     sleep_until(ends - epoch / 5).await;
-    let paces = round.seat.residents.iter().flat_map(|residents| residents.paces());
-    let paces: Vec<_> = paces.filter_map(|it| round.seat.conduct.pace(tip.epoch, it)).collect();
-    round.seat.status.residing(tip.epoch, paces.len());
-    round.seat.adopt(tip.epoch);
-    round.seat.send(tip.epoch, &[], &paces);
     let mut visits = Vec::new();
     while delivered.recv_many(&mut visits, usize::MAX).await > 0 {
         let trusted = gathered.lock().is_believable();
@@ -100,7 +95,7 @@ async fn pass(seat: &Arc<Seat>, draw: &Arc<Draw>, tip: Checkpoint, done: &mut BT
         let reports: Vec<_> =
             reports.filter_map(|it| round.seat.conduct.report(tip.epoch, it)).collect();
         done.extend(reports.iter().map(|report| report.relay));
-        round.seat.send(tip.epoch, &reports, &[]);
+        round.seat.send(tip.epoch, &reports);
         sleep_until((Instant::now() + epoch / 40).min(ends)).await;
     }
 }
@@ -184,38 +179,39 @@ impl Round {
 }
 
 impl Seat {
-    /// Takes up the channels of earlier epochs that nothing is using, to be named.
-    fn adopt(&self, epoch: Epoch) {
-        let first_hops = self.first_hops.iter().map(|it| it.relay).collect();
-        self.unnamed.adopt(&self.wallet, epoch, &first_hops);
-    }
-
-    /// Sends these findings, and the names of all the channels that are waiting.
-    fn send(self: &Arc<Self>, epoch: Epoch, reports: &[Report], paces: &[Pace]) {
-        for parcel in self.unnamed.parcels(reports, paces) {
-            self.spawn(self.clone().submit(epoch, parcel));
+    /// Sends these reports, and the names of all the channels that are waiting.
+    fn send(self: &Arc<Self>, epoch: Epoch, reports: &[Report]) {
+        let mut batches = reports.chunks(Transaction::MAX_ITEMS);
+        loop {
+            let (reports, names) = (batches.next().unwrap_or_default(), self.unnamed.take());
+            if reports.is_empty() && names.is_empty() {
+                return;
+            }
+            self.spawn(self.clone().submit(epoch, reports.to_vec(), names));
         }
     }
 
-    /// Keeps sending until the ledger has it, or its epoch has settled.
-    async fn submit(self: Arc<Self>, epoch: Epoch, parcel: Parcel) {
-        let Self { uplink, key, status, wallet, conduct, .. } = &*self;
-        let (signed, count) =
-            (parcel.sign(uplink.network().id(), key, epoch), parcel.reports.len());
-        parcel.channels().for_each(|channel| conduct.naming(channel));
+    /// Keeps sending until the ledger has them, or their epoch has settled.
+    async fn submit(self: Arc<Self>, epoch: Epoch, reports: Vec<Report>, names: Names) {
+        let Self { uplink, key, status, wallet, .. } = &*self;
+        let (network, count) = (uplink.network().id(), reports.len());
+        let revealed = epoch.previous().map(|before| TurnSecret::of(network, key, before));
+        let channels = names.sign(network, self.id, epoch);
+        let reports = Reports { epoch, revealed, reports, channels };
+        let signed = Transaction::Reports(Signed::new(network, key, reports));
         let mut backoff = Backoff::default();
         while uplink.latest().is_none_or(|tip| tip.settled < Some(epoch)) {
             match uplink.submit(signed.clone()).await.map(|answer| answer.fact) {
                 Ok(Fact::Saved { refused, .. }) => {
                     // They are linked to the seat now anyway, so their change needs no blinding.
-                    parcel.channels().for_each(|id| wallet.give_back(id, Change::Account));
+                    names.ids().for_each(|id| wallet.give_back(id, Change::Account));
                     return status.acknowledged(epoch, count.saturating_sub(refused.len()));
                 }
                 Ok(_) | Err(CallError::Refused(_)) => break,
                 Err(_) => backoff.pause().await,
             }
         }
-        self.unnamed.put_back(parcel);
+        self.unnamed.put_back(names);
         tracing::warn!(%epoch, count, "reports did not reach the ledger in time");
     }
 }

@@ -8,7 +8,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_client::{Wallet, WalletError};
 use tollgate_node::web::{self, ListenError};
 use tollgate_protocol::{
-    Action, Amount, ChannelId, Contact, Epoch, Pace, Rate, RelayId, Report, Role, SeatId, SecretKey,
+    Action, Amount, ChannelId, Contact, Epoch, Rate, RelayId, Report, Role, SeatId, SecretKey,
 };
 use tollgate_tunnel::Observer;
 use tollgate_uplink::{Backoff, CallError, Uplink};
@@ -18,7 +18,6 @@ use crate::fleet::{Fleet, Machine};
 use crate::host::{Badge, address_of};
 use crate::measurer::Local;
 use crate::measurer::remote::Remote;
-use crate::resident::Residents;
 use crate::status::Status;
 use crate::{Config, Host, Origin, Unnamed, host_key, page, round};
 
@@ -34,7 +33,7 @@ pub fn start(
     let listening = listener.as_ref().map(address_of).transpose()?;
     let (network, hosts_key) = (uplink.network().clone(), host_key(&key));
     let mut machines = Vec::new();
-    let (mut host, mut residents) = (None, None);
+    let mut host = None;
     if rate(config.measurer.link_mbps) > Rate::ZERO || listener.is_some() {
         let Hooks { origin, signed, .. } = hooks;
         if origin.is_none() && config.measurer.files.is_empty() {
@@ -42,17 +41,9 @@ pub fn start(
                 "relays can tell this seat by where it fetches from: set measurer.files"
             );
         }
-        if config.residents.sources.is_empty() {
-            tracing::warn!(
-                "relays can tell this seat's residents by their address: set residents.sources"
-            );
-        }
         let local =
             Arc::new(Local::new(network, &hosts_key, &config.measurer, listening, origin, signed)?);
         host = listener.map(|it| Host::serve(it, &hosts_key, local.clone())).transpose()?;
-        if local.link > Rate::ZERO {
-            residents = Some(Arc::new(Residents::new(local.clone(), &config.residents)));
-        }
         machines.push(Machine::new("this host".into(), rate(config.measurer.link_mbps), local));
     }
     let badge = Badge::of(&hosts_key);
@@ -80,7 +71,6 @@ pub fn start(
         wallet,
         unnamed,
         fleet,
-        residents,
         first_hops,
         conduct,
         status,
@@ -118,17 +108,9 @@ pub trait Conduct: Send + Sync + 'static {
     /// A channel has been opened for a visit, and the relay has not seen it yet.
     fn before_visit(&self, _notice: &Notice) {}
 
-    /// A channel is about to be named in the log.
-    fn naming(&self, _channel: ChannelId) {}
-
     /// What to sign for a report, if anything.
     fn report(&self, _epoch: Epoch, report: Report) -> Option<Report> {
         Some(report)
-    }
-
-    /// Likewise for a resident's pace.
-    fn pace(&self, _epoch: Epoch, pace: Pace) -> Option<Pace> {
-        Some(pace)
     }
 }
 
@@ -143,9 +125,7 @@ pub struct Notice {
     pub channel: ChannelId,
     /// Whether it goes on after the turn.
     pub audit: bool,
-    /// Whether it is a resident's, and so has no turn.
-    pub resident: bool,
-    /// When its first bytes are due.
+    /// When the turn is due.
     pub turn: Instant,
 }
 
@@ -186,11 +166,6 @@ impl Prober {
         &self.seat.wallet
     }
 
-    /// Ends its stays and begins no more, so that this epoch's reports name their channels.
-    pub fn move_out(&self) {
-        self.seat.residents.iter().for_each(|residents| residents.leaving.cancel());
-    }
-
     /// Stops, and saves the wallet. It stays bonded.
     pub async fn stop(self) -> Result<(), WalletError> {
         self.seat.stop.cancel();
@@ -206,7 +181,6 @@ pub(crate) struct Seat {
     pub wallet: Wallet,
     pub unnamed: Unnamed,
     pub fleet: Fleet,
-    pub residents: Option<Arc<Residents>>,
     pub first_hops: Vec<Contact>,
     pub conduct: Arc<dyn Conduct>,
     pub status: Status,

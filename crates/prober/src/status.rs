@@ -47,7 +47,6 @@ pub struct EpochView {
     pub epoch: Epoch,
     pub planned: usize,
     pub audits: usize,
-    pub stays: usize,
     pub left_out: usize,
     pub measured: usize,
     pub failed: usize,
@@ -126,11 +125,6 @@ impl Status {
         if view.epochs.len() > Self::EPOCHS {
             view.epochs.pop_front();
         }
-    }
-
-    /// Notes at how many relays it has a pace to give.
-    pub fn residing(&self, epoch: Epoch, stays: usize) {
-        self.count(epoch, |counts| counts.stays = stays);
     }
 
     pub fn fetched(&self, epoch: Epoch, bytes: ByteCount) {

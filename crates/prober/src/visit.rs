@@ -175,14 +175,7 @@ impl<'a> Party<'a> {
             let hop_channel = hop_key.map(|key| key.id());
             let (epoch, channel, audit) = (round.epoch(), key.id(), visit.is_audit());
             let turn = round.at(visit.fetches[0].at_ms).into_std();
-            seat.conduct.before_visit(&Notice {
-                epoch,
-                relay: relay.id,
-                channel,
-                audit,
-                resident: false,
-                turn,
-            });
+            seat.conduct.before_visit(&Notice { epoch, relay: relay.id, channel, audit, turn });
             let errand = Errand { relay: fare, exit, first_hop };
             let Ok(leg) = machine.measurer.begin(errand).await else {
                 machine.note_lost();
@@ -240,9 +233,9 @@ impl<'a> Party<'a> {
 }
 
 impl PaidLeg<'_> {
-    /// A connection takes about a round trip's worth of bytes to get up to speed, and that must be
-    /// over within the first third of a fetch.
-    const ROUND_TRIPS: u64 = 4;
+    /// A connection takes about a round trip's worth of bytes to get up to speed, and as long again to
+    /// mend what that overflowed in a short queue. Both must be over within the first third of a fetch.
+    const ROUND_TRIPS: u64 = 7;
     const LONGEST_RAMP_MS: u64 = 1_400;
 
     async fn connect(&mut self) {

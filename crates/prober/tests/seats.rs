@@ -5,8 +5,6 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
-use std::sync::atomic::AtomicI64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,8 +13,8 @@ use tollgate_client::{Introduction, Invitation};
 use tollgate_engine::Founding;
 use tollgate_node::{config, files};
 use tollgate_prober::{
-    Conduct, Config, Habits, Hooks, Host, HostConfig, MeasurerConfig, Notice, Prober,
-    RemoteMeasurer, ResidentConfig, StartError, host_key,
+    Conduct, Config, Hooks, Host, HostConfig, MeasurerConfig, Notice, Prober, RemoteMeasurer,
+    StartError, host_key,
 };
 use tollgate_protocol::*;
 use tollgate_relay::{ExitPolicy, Parts, Relay};
@@ -134,37 +132,6 @@ async fn a_seat_that_is_killed_before_it_reports_gets_its_probes_back_when_it_re
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn residents_pass_for_users_while_they_stay_and_cost_their_seats_nothing_once_they_leave() {
-    let world = World::with_stays(1_000);
-    let relay = world.relay(10, true).await;
-    let habits = Habits { object_kb: 50.0, session_s: 5.0, upload_share: 0.2, ..Habits::default() };
-    let config = Config { residents: ResidentConfig { sources: Vec::new(), habits }, ..alone() };
-    let seats = [20, 21, 22].map(|it| world.seat(it, config.clone(), Hooks::default()).unwrap());
-
-    let kept = AtomicI64::new(0);
-    let keeps = |payouts: &[Payout]| {
-        let net =
-            |it: &Payout| (it.signed_bytes - it.probe_bytes).0 as i64 - it.returned_bytes.0 as i64;
-        kept.fetch_add(payouts.iter().map(net).sum(), Relaxed);
-        kept.load(Relaxed)
-    };
-    let (rows, _) = world
-        .epoch_since(Epoch(0), |rows, payouts| {
-            keeps(payouts) > 0 && rows.iter().any(|row| row.paces.len() >= 2)
-        })
-        .await;
-    assert!(rows[0].relay == relay.id() && rows[0].carried_bps > Rate::ZERO);
-
-    seats.iter().for_each(Prober::move_out);
-    kept.store(0, Relaxed);
-    let is_even = |rows: &[Measurement], payouts: &[Payout]| {
-        let returned = payouts.iter().any(|row| row.returned_bytes > ByteCount::ZERO);
-        keeps(payouts) == 0 && returned && !rows.is_empty()
-    };
-    world.epoch_since(Epoch(0), is_even).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_seat_with_no_link_or_no_origin_says_so() {
     let world = World::new();
     let start = |config| world.seat(20, config, Hooks::default()).err().unwrap();
@@ -196,12 +163,7 @@ struct World {
 }
 
 impl World {
-    /// With no residents, so that a relay carries nothing but turns.
     fn new() -> Self {
-        Self::with_stays(0)
-    }
-
-    fn with_stays(stay_ms: u64) -> Self {
         // Left for `cargo clean`: a validator that is still writing as its folder goes stops the process.
         let mut folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         folder.disable_cleanup(true);
@@ -212,7 +174,7 @@ impl World {
             name: "test".into(),
             key: founding.key(),
             mint: founding.mint(),
-            params: Params { committee_seats: 3, stay_ms, ..Params::for_epoch_ms(8_000) },
+            params: Params { committee_seats: 3, ..Params::for_epoch_ms(8_000) },
             validators: founding.validators(),
             accounts: (10..23).map(funds).collect(),
             snapshot: None,
@@ -274,16 +236,9 @@ impl World {
         &self,
         wanted: impl Fn(&[Measurement], &[Payout]) -> bool,
     ) -> (Vec<Measurement>, Vec<Payout>) {
-        self.epoch_since(self.uplink().tip().await.map_or(Epoch(0), |tip| tip.epoch), wanted).await
-    }
-
-    async fn epoch_since(
-        &self,
-        mut epoch: Epoch,
-        wanted: impl Fn(&[Measurement], &[Payout]) -> bool,
-    ) -> (Vec<Measurement>, Vec<Payout>) {
         let (uplink, mut last) = (self.uplink(), Default::default());
         let watch = async {
+            let mut epoch = uplink.tip().await.map_or(Epoch(0), |tip| tip.epoch);
             loop {
                 let Ok(((rows, _), (payouts, _))) =
                     tokio::try_join!(uplink.measurements(epoch), uplink.payouts(epoch))

@@ -42,8 +42,6 @@ document! {
         pub newcomer: bool,
         /// How many of its committee also audit it.
         pub auditors: u8,
-        /// How many of its committee become its residents.
-        pub vacancies: u8,
         /// A seat that cannot fit in all its turns leaves out the lowest.
         pub priority: u32,
         /// It has kept seats' channels open for too long, so no seat visits it.
@@ -128,18 +126,8 @@ impl Roster {
 impl RosterRelay {
     /// A relay that nothing is known about yet.
     pub fn new(id: RelayId, claim: Rate, tag: AddressTag) -> Self {
-        let (auditors, vacancies, priority, barred) = Default::default();
-        Self {
-            id,
-            claim,
-            tag,
-            expected: claim,
-            newcomer: true,
-            auditors,
-            vacancies,
-            priority,
-            barred,
-        }
+        let (auditors, priority, barred) = Default::default();
+        Self { id, claim, tag, expected: claim, newcomer: true, auditors, priority, barred }
     }
 
     /// The most that one seat's visit may carry and have refunded: room for the longest turn on the

@@ -46,10 +46,6 @@ document! {
         pub turn_ms: u64,
         /// How much more of it an audit takes, on average. At 0 there are no audits.
         pub audit_ms: u64,
-        /// How much of it one resident takes in an epoch, on average. At 0 there are no residents.
-        pub stay_ms: u64,
-        /// How long a resident stays, on average.
-        pub stay_epochs: u64,
         /// The most that a relay's first score can be.
         pub starter_bps: Rate,
     }
@@ -83,8 +79,6 @@ impl Params {
             // Short epochs are for tests, and must still have room for every seat's turn.
             turn_ms: (epoch_ms / 40).min(450),
             audit_ms: (epoch_ms / 20).min(1_300),
-            stay_ms: (epoch_ms / 30).min(1_900),
-            stay_epochs: 16,
             starter_bps: Rate::mbps(20),
         }
     }
@@ -114,7 +108,6 @@ impl Params {
             ((1..=255).contains(&self.committee_seats), "committee_seats must be from 1 to 255"),
             ((1..self.epoch_ms).contains(&self.turn_ms), "turn_ms must be a part of epoch_ms"),
             (self.audit_ms < self.epoch_ms, "audit_ms must be less than epoch_ms"),
-            (self.stay_ms < self.epoch_ms, "stay_ms must be less than epoch_ms"),
         ];
         rules.into_iter().find(|(holds, _)| !holds).map(|(_, rule)| rule)
     }

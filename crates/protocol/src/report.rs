@@ -1,8 +1,8 @@
 //! What seats measured, and what the ledger made of it.
 
 use crate::{
-    ChannelId, Epoch, Pace, Post, Rate, Receipt, RelayId, SeatId, Signature, SignatureBatch,
-    Statement, TurnSecret, Word,
+    ChannelId, Epoch, Rate, Receipt, RelayId, SeatId, Signature, SignatureBatch, Statement,
+    TurnSecret,
 };
 
 message! {
@@ -14,8 +14,6 @@ message! {
         pub revealed: Option<TurnSecret>,
         /// At most one for each relay.
         pub reports: Vec<Report>,
-        /// What it has found where it is a resident.
-        pub paces: Vec<Pace>,
         /// Channels that it has finished with, in this epoch or a recent one.
         pub channels: Vec<ProbeChannel>,
     }
@@ -61,10 +59,6 @@ document! {
         pub committee: Vec<SeatId>,
         /// What those that reported said, in the committee's order.
         pub reports: Vec<Vote>,
-        /// What its residents said, in order of seat.
-        pub paces: Vec<Word>,
-        /// What was saved for it in the epoch, turns aside, as a speed.
-        pub carried_bps: Rate,
         /// The score, unless it was withheld.
         pub capacity_bps: Option<Rate>,
         /// The rule that set or withheld it.
@@ -101,10 +95,6 @@ document! {
         pub shortfalls_ppm: [u64; 3],
         /// The last few audits, newest first.
         pub audits_bps: Vec<Rate>,
-        /// Its residents.
-        pub posts: Vec<Post>,
-        /// What it carried in the last epoch, turns aside.
-        pub load_bps: Rate,
     }
 
     /// How a turn went.
@@ -147,8 +137,6 @@ document! {
         Unconfirmed,
         /// Most of the recent audits found less.
         Audited,
-        /// Most of the seats that live at it as users got much less.
-        Slowed,
         /// Withheld: the network has too few seats.
         NoCommittee,
         /// Withheld: too few seats reported.
@@ -190,15 +178,6 @@ impl Finding {
 }
 
 impl Measurement {
-    /// What its residents said, in a sentence, if any said anything.
-    pub fn residents(&self) -> Option<String> {
-        let paces: Vec<_> = self.paces.iter().map(|word| word.bps.to_string()).collect();
-        let (paces, carried) = (paces.join(", "), self.carried_bps);
-        (!paces.is_empty()).then(|| {
-            format!("Seats that stay as users got {paces}, while the relay carried {carried}.")
-        })
-    }
-
     /// Why the score is what it is, for the relay's operator.
     pub fn explanation(&self) -> &'static str {
         match self.reason {
@@ -209,7 +188,6 @@ impl Measurement {
             Reason::Starter => "A first score is held low until a second committee agrees.",
             Reason::Unconfirmed => "The relay was faster than before; a rise takes two committees.",
             Reason::Audited => "Most recent audits found the relay slower on longer visits.",
-            Reason::Slowed => "Seats that stay as ordinary users get far less than the turns did.",
             Reason::NoCommittee => "The network has too few probers to draw a committee.",
             Reason::NoQuorum => "Too few of the committee's seats reported.",
             Reason::Failed => "Too many of the committee's seats got nothing through the relay.",
@@ -226,7 +204,6 @@ impl Measurement {
             Reason::SharedLink => "Run one relay on each link: more of them earn no more.",
             Reason::Starter | Reason::Unconfirmed => "Nothing: it rises in the next epoch.",
             Reason::Audited => "Claim what your link keeps up, not what it bursts to.",
-            Reason::Slowed => "Look for anything that throttles long-lived connections.",
             Reason::NoCommittee | Reason::NoQuorum => {
                 "Nothing: your pay is held, not lost, until the next score."
             }

@@ -226,8 +226,7 @@ impl Transaction {
                 _ => 0,
             },
             Self::Reports(reports) => {
-                let Reports { reports, paces, channels, .. } = reports.unverified();
-                reports.len().max(paces.len()).max(channels.len())
+                reports.unverified().reports.len().max(reports.unverified().channels.len())
             }
             Self::Beacon(_) => 0,
             Self::Query { query: Query::Accounts(ids), .. } => ids.len(),

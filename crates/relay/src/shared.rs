@@ -8,9 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
-use tollgate_protocol::{
-    ChannelId, Digest, Epoch, Network, Rate, Reason, RelayId, SecretKey, Timestamp,
-};
+use tollgate_protocol::{ChannelId, Digest, Epoch, Network, Rate, RelayId, SecretKey, Timestamp};
 use tollgate_tunnel::{CreditRule, tls};
 use tollgate_uplink::Uplink;
 
@@ -133,15 +131,10 @@ impl Shared {
     }
 
     pub fn update_pace(&self) {
-        let last = self.accounts.lock().epochs().back().cloned();
-        let row = last.as_ref().and_then(|record| record.payout);
-        // Keeping to a score that was cut for slowing users would only prove it right, for ever.
-        let slowed =
-            last.and_then(|it| it.measurement).is_some_and(|it| it.reason == Reason::Slowed);
+        let row = self.accounts.lock().epochs().back().and_then(|record| record.payout);
         let score = row.and_then(|row| row.capacity_bps);
         let half_a_cap = score.map(|score| score.over_ms(self.network().params().epoch_ms / 2));
-        let is_over_cap =
-            !slowed && row.zip(half_a_cap).is_some_and(|(row, half)| row.held_bytes > half);
+        let is_over_cap = row.zip(half_a_cap).is_some_and(|(row, half)| row.held_bytes > half);
         self.scheduler.set_pace(Pace { limit: *self.limit.lock(), score, is_over_cap });
     }
 }

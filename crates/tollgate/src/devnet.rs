@@ -50,10 +50,6 @@ pub struct Arguments {
     /// The speed that each relay claims, and holds itself to.
     #[arg(long, default_value_t = 50.0)]
     relay_mbps: f64,
-    /// Have probers live at the relays as users too, as they do on a real network. Relays are then
-    /// paid for traffic that is not yours, and give it back many epochs later.
-    #[arg(long)]
-    residents: bool,
 }
 
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {

@@ -12,7 +12,6 @@ use gbdt::decision_tree::Data;
 use gbdt::gradient_boost::GBDT;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::{ChannelId, Digest};
 
 use crate::scenario::Signal;
 
@@ -27,26 +26,15 @@ pub struct Glimpse {
     pub epoch: f64,
     /// Whether it was a seat's. The relay may look only after the epoch.
     pub probe: bool,
-    /// Whether it is an honest seat's resident, which no report names until it has left.
-    pub covert: bool,
     /// Where it came from.
     pub address: IpAddr,
     /// Where it was going.
     pub destination: String,
-    /// When its payer first came, in epochs.
-    pub came: f32,
     /// The channel's deposit, and its age in seconds when it was first used.
     pub payer: [f32; 2],
     /// Seconds since the channel's first stream and since its last byte; its streams so far and
     /// still open; its bytes down and up; and this stream's bytes down and up.
     pub shape: [f32; 8],
-}
-
-impl Glimpse {
-    /// What stands for a channel.
-    pub fn flow_of(channel: ChannelId) -> u64 {
-        u64::from_le_bytes(Digest::of("flow", &channel).0.as_chunks().0[0])
-    }
 }
 
 /// A trained relay.
@@ -122,28 +110,10 @@ pub fn auc(all: &[Glimpse], signals: &[Signal], pooled: impl Fn(usize) -> bool) 
     let probed = || all.iter().filter(|it| it.probe).map(|it| it.epoch);
     let middle = ((probed().reduce(f64::min)? + probed().reduce(f64::max)?) / 2.0).round();
     let (past, held_out): (Vec<_>, Vec<_>) = all.iter().cloned().partition(|it| it.epoch < middle);
-    rank(&past, &held_out, signals, pooled)
-}
-
-/// The same for residents alone. They outlast half a run, so [`auc`] has few of them left to test on.
-/// This trains at every second relay, as if it knew who they were there, and tests at the others.
-pub fn resident_auc(all: &[Glimpse], signals: &[Signal]) -> Option<f64> {
-    let stays = all.iter().filter(|it| it.covert || !it.probe);
-    let dated = stays.map(|it| Glimpse { payer: [it.payer[0], it.came], ..it.clone() });
-    let (past, held_out): (Vec<_>, Vec<_>) = dated.partition(|it| it.relay.is_multiple_of(2));
-    rank(&past, &held_out, signals, |_| false)
-}
-
-fn rank(
-    past: &[Glimpse],
-    held_out: &[Glimpse],
-    signals: &[Signal],
-    pooled: impl Fn(usize) -> bool,
-) -> Option<f64> {
-    let mut classifier = Classifier::train(past, signals, &pooled)?;
+    let mut classifier = Classifier::train(&past, signals, &pooled)?;
     let trained_on: std::collections::HashSet<_> = past.iter().map(|it| it.flow).collect();
     let mut flows = HashMap::<_, (f64, f64)>::new();
-    for glimpses in by_epoch(held_out).into_values() {
+    for glimpses in by_epoch(&held_out).into_values() {
         for glimpse in glimpses.iter().filter(|it| !trained_on.contains(&it.flow)) {
             let (sum, count) = flows.entry((glimpse.flow, glimpse.probe)).or_default();
             (*sum, *count) = (*sum + f64::from(classifier.score(glimpse)), *count + 1.0);
@@ -225,8 +195,6 @@ mod tests {
                 flow,
                 epoch: stream.random_range(0.0..6.0),
                 probe: flow % 3 == 0,
-                covert: false,
-                came: 0.0,
                 address: stream.random::<[u8; 4]>().into(),
                 destination: "origin".into(),
                 payer: stream.random(),

@@ -180,9 +180,4 @@ fn detection(all: &Population, glimpses: &[Glimpse], report: &mut Report) {
         let auc = classifier::auc(glimpses, signals, pooled);
         report.measures.set(&format!("probe_detection_auc{suffix}"), auc);
     }
-    let telling = [("", &[][..]), alone[2], alone[4]];
-    for (suffix, signals) in telling {
-        let auc = classifier::resident_auc(glimpses, signals);
-        report.measures.set(&format!("audit_detection_auc{suffix}"), auc);
-    }
 }

@@ -4,7 +4,6 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -14,13 +13,12 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep_until};
-use tollgate_protocol::ChannelId;
+use tollgate_protocol::{ChannelId, Digest};
 use tollgate_relay::{Customer, Dial};
 use tollgate_tunnel::{Denial, Target, Transport};
 
 use super::classifier::{Classifier, Glimpse};
 use super::held::Held;
-use super::lodgers::Lodgers;
 use super::shared_link::Baton;
 use super::{Posture, Ring};
 use crate::live::Timetable;
@@ -51,7 +49,6 @@ pub(super) struct Shared {
 pub(super) struct State {
     pub posture: Posture,
     pub classifier: Option<Arc<Classifier>>,
-    pub lodgers: Lodgers,
     pub baton: Option<Baton>,
     pub glimpses: Vec<Glimpse>,
     /// Honest users' bytes, and the same each divided by the pace at which it was served.
@@ -63,14 +60,10 @@ pub(super) struct State {
 
 struct Flow {
     probe: bool,
-    resident: bool,
     tipped: bool,
     /// From 0 to 1, and fixed: it gets junk if this is below the posture's share.
     luck: f64,
     payer: [f32; 2],
-    address: IpAddr,
-    /// When its channel was opened, or an earlier one from the same address, in epochs.
-    came: f64,
     began: Instant,
     active: Instant,
     streams: u32,
@@ -85,8 +78,8 @@ struct Flow {
 
 impl State {
     pub fn new(posture: Posture) -> Self {
-        let (classifier, lodgers, baton, glimpses, served, flows) = Default::default();
-        Self { posture, classifier, lodgers, baton, glimpses, served, flows, free: Instant::now() }
+        let (classifier, baton, glimpses, served, flows) = Default::default();
+        Self { posture, classifier, baton, glimpses, served, flows, free: Instant::now() }
     }
 
     /// Lets long flows be seen again, and forgets those that are over.
@@ -111,13 +104,8 @@ impl Dial for Exit {
         let (shared, now) = (self.shared.clone(), Instant::now());
         let mut state = self.shared.state.lock();
         let share = state.posture.spared_share;
-        if !state.flows.contains_key(&customer.channel) {
-            let earlier = state.flows.values().find(|it| it.address == customer.address);
-            let flow = shared.meet(&customer, earlier, now);
-            state.flows.insert(customer.channel, flow);
-        }
-        let flow = state.flows.get_mut(&customer.channel).expect("it has just been met");
-        flow.address = customer.address;
+        let flow =
+            state.flows.entry(customer.channel).or_insert_with(|| shared.meet(&customer, now));
         flow.streams += 1;
         flow.open += 1;
         let spared = (flow.spared_bytes as f64) < share * flow.bytes[DOWN] as f64;
@@ -139,23 +127,17 @@ impl Dial for Exit {
 }
 
 impl Shared {
-    fn meet(&self, customer: &Customer, earlier: Option<&Flow>, now: Instant) -> Flow {
+    fn meet(&self, customer: &Customer, now: Instant) -> Flow {
         let visit = self.ring.visit(customer.channel);
         let owner =
             if let std::net::IpAddr::V4(v4) = customer.address { Owner::of(v4) } else { None };
-        let resident = owner.and_then(Owner::landlord).is_some();
         let age_s =
             self.timetable.moment(self.timetable.now()).ms_since(customer.proved) as f32 / 1e3;
         Flow {
-            probe: visit.is_some()
-                || resident
-                || matches!(owner, Some(Owner::Member(Member::Prober(_), _))),
-            resident,
+            probe: visit.is_some() || matches!(owner, Some(Owner::Member(Member::Prober(_), _))),
             tipped: visit == Some(true),
             luck: rand::random(),
             payer: [customer.deposit.0 as f32, age_s],
-            address: customer.address,
-            came: earlier.map_or(self.timetable.epoch_at(customer.proved), |it| it.came),
             began: now,
             active: now,
             streams: 0,
@@ -281,15 +263,14 @@ impl Tampered {
         let [down, up, here_down, here_up] =
             [flow.bytes[DOWN], flow.bytes[UP], self.bytes[DOWN], self.bytes[UP]]
                 .map(|it| it as f32);
+        let name = Digest::of("flow", &self.customer.channel).0;
         let glimpse = Glimpse {
             relay: self.shared.relay,
-            flow: Glimpse::flow_of(self.customer.channel),
+            flow: u64::from_le_bytes(name.as_chunks().0[0]),
             epoch: self.shared.timetable.now(),
             probe: flow.probe,
-            covert: flow.resident && !flow.tipped,
             address: self.customer.address,
             destination: self.destination.clone(),
-            came: flow.came as f32,
             payer: flow.payer,
             shape: [
                 age_s,
@@ -303,10 +284,7 @@ impl Tampered {
             ],
         };
         let classifier = state.classifier.as_ref().filter(|_| state.posture.watchful);
-        let link_s = f64::from(down + up) * 8.0 / self.shared.link_bps;
-        self.suspected = classifier.is_some_and(|it| it.suspects(&glimpse))
-            || state.posture.reads_rosters
-                && state.lodgers.may_be_one(flow.came, glimpse.epoch, link_s);
+        self.suspected = classifier.is_some_and(|it| it.suspects(&glimpse));
         if flow.glimpses < GLIMPSES_A_FLOW {
             flow.glimpses += 1;
             state.glimpses.push(glimpse);

@@ -27,7 +27,6 @@ pub(super) fn posture(honest: Posture, adversary: &Adversary, sight: Sight) -> P
         user_pace: other_traffic_factor.unwrap_or(0.3).clamp(0.0, 1.0),
         tipped: signals.is_empty() || signals.contains(&Signal::TipOff),
         watchful: *signals != [Signal::TipOff],
-        reads_rosters: signals.is_empty() || signals.contains(&Signal::PayerHistory),
         holds_back: hold_back.unwrap_or(true),
         allowance_s: allowance_s.unwrap_or(0.0),
         spared_share: spared_share.unwrap_or(0.0),

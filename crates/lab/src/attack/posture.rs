@@ -33,8 +33,6 @@ pub struct Posture {
     pub tipped: bool,
     /// Whether it tries to tell other seats' channels by how they look.
     pub watchful: bool,
-    /// Whether it also suspects whoever the roster says may be a resident.
-    pub reads_rosters: bool,
     /// Whether it slows an answer by making it wait, and not by trickling it.
     pub holds_back: bool,
     /// The seconds of its link that any channel gets in an epoch before it is slowed.
@@ -50,8 +48,6 @@ pub enum Visitor {
     User,
     Turn,
     Audit,
-    /// A resident, or a user who came when one may have.
-    Lodger,
     RingSeat,
 }
 
@@ -65,7 +61,6 @@ impl Posture {
             junk: 0.0,
             tipped: false,
             watchful: false,
-            reads_rosters: false,
             holds_back: false,
             allowance_s: 0.0,
             spared_share: 0.0,
@@ -86,11 +81,10 @@ impl Posture {
     }
 
     /// The share of its link that a modelled visitor gets, junk aside. The live form has shown that a
-    /// watchful relay recognises every turn, and that the roster gives away every resident.
+    /// watchful relay recognises every turn and every audit.
     pub fn pace(&self, visitor: Visitor) -> f64 {
         match visitor {
             Visitor::Turn | Visitor::Audit if self.watchful => self.probe_pace,
-            Visitor::Lodger if self.reads_rosters => self.probe_pace,
             Visitor::RingSeat if self.tipped => self.probe_pace,
             _ => self.user_pace,
         }

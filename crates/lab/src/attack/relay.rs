@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tollgate_protocol::{DrawProof, Rate, SecretKey};
+use tollgate_protocol::{Rate, SecretKey};
 use tollgate_relay::{Config, Internet, Parts, Relay};
 use tollgate_uplink::{Route, Uplink};
 
@@ -77,17 +77,11 @@ impl Operator {
     /// Does all that the relay's adversary does. It ends when it is time for a new key.
     pub async fn act(&self, relay: &Relay) {
         let for_good = async {
-            tokio::join!(
-                self.report(),
-                self.learn(),
-                self.read_rosters(),
-                self.take_turns(),
-                async {
-                    if let Some(rogue) = Rogue::of_part(&self.part).await {
-                        rogue.scheme(&self.stash).await;
-                    }
+            tokio::join!(self.report(), self.learn(), self.take_turns(), async {
+                if let Some(rogue) = Rogue::of_part(&self.part).await {
+                    rogue.scheme(&self.stash).await;
                 }
-            )
+            })
         };
         tokio::select! {
             () = self.steer(relay) => {}
@@ -161,29 +155,6 @@ impl Operator {
             let trained = tokio::task::spawn_blocking(train).await.ok().flatten();
             state.lock().classifier = trained.map(Arc::new);
             timetable.reach(epoch + 1.01).await;
-        }
-    }
-
-    /// Notes each epoch in which it is given new residents.
-    async fn read_rosters(&self) {
-        if !self.is(|it| matches!(it, Attack::FavorProbes { .. })) {
-            return;
-        }
-        let (Shared { timetable, state, .. }, uplink) = (&*self.shared, self.part.uplink());
-        let mut known = None;
-        loop {
-            if let Ok(tip) = uplink.tip().await
-                && known != Some(tip.epoch)
-                && let Ok(DrawProof { roster, .. }) = uplink.draw(tip.epoch).await
-            {
-                known = Some(tip.epoch);
-                let place = roster.relay_place(self.part.key().id());
-                if place.is_some_and(|place| roster.relays[place].vacancies > 0) {
-                    let began = timetable.epoch_at(tip.epoch_ends) - 1.0;
-                    state.lock().lodgers.note_vacancy(began, uplink.network().params());
-                }
-            }
-            tokio::time::sleep(LOOK_EVERY * 4).await;
         }
     }
 

@@ -1,9 +1,8 @@
 //! What the ring's members on one host tell each other, as files in a folder.
 //!
 //! Honest seats leave word of their channels here too. A cheater may use that only once the epoch is
-//! over, when their reports have told it anyway, and of a resident only once it has been named; the lab uses it to know who was really served.
+//! over, when their reports have told it anyway; the lab uses it to know who was really served.
 
-use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::PathBuf;
@@ -20,7 +19,7 @@ pub(super) struct Ring(PathBuf);
 impl Ring {
     pub(super) fn of(cast: &Cast) -> io::Result<Self> {
         let folder = cast.memory().join("ring");
-        ["visits", "named", "glimpses", "links"]
+        ["visits", "glimpses", "links"]
             .iter()
             .try_for_each(|it| fs::create_dir_all(folder.join(it)))?;
         Ok(Self(folder))
@@ -33,10 +32,6 @@ impl Ring {
     /// If a channel is a seat's, whether that seat has tipped the ring off.
     pub(super) fn visit(&self, channel: ChannelId) -> Option<bool> {
         fs::read(self.0.join(format!("visits/{channel}"))).ok().map(|word| word == [1])
-    }
-
-    pub(super) fn announce_naming(&self, channel: ChannelId) -> io::Result<()> {
-        fs::write(self.0.join(format!("named/{}", Glimpse::flow_of(channel))), [])
     }
 
     pub(super) fn share(&self, relay: usize, glimpses: &[Glimpse]) -> io::Result<()> {
@@ -55,12 +50,6 @@ impl Ring {
             );
         }
         all.retain(|glimpse| glimpse.epoch < before);
-        let named = fs::read_dir(self.0.join("named"))?.flatten();
-        let named: HashSet<u64> =
-            named.filter_map(|it| it.file_name().to_str()?.parse().ok()).collect();
-        for glimpse in all.iter_mut().filter(|it| it.covert) {
-            glimpse.probe = named.contains(&glimpse.flow);
-        }
         Ok(all)
     }
 

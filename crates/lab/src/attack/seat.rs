@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tollgate_prober::{Conduct, Notice};
-use tollgate_protocol::{ChannelId, Draw, Epoch, Finding, Pace, Rate, RelayId, Report, SeatId};
+use tollgate_protocol::{Draw, Epoch, Finding, Rate, RelayId, Report, SeatId};
 
 use super::{Bias, Ring};
 use crate::live::member::Part;
@@ -64,22 +64,6 @@ impl Seat {
 impl Conduct for Seat {
     fn before_visit(&self, notice: &Notice) {
         self.ring.announce_visit(notice.channel, self.cheats).ok();
-    }
-
-    fn naming(&self, channel: ChannelId) {
-        self.ring.announce_naming(channel).ok();
-    }
-
-    fn pace(&self, epoch: Epoch, pace: Pace) -> Option<Pace> {
-        let (Some(&relay), Some((claim, seats))) =
-            (self.relays.get(&pace.relay), self.standing(pace.relay))
-        else {
-            return Some(pace);
-        };
-        // Silence would only give its post away, so it takes the word that it would give in an even epoch.
-        let bent =
-            self.bias.report(epoch.0 & !1, relay, (pace.bps.0 as f64, claim.0 as f64), seats);
-        Some(Pace { bps: Rate(bent? as u64), ..pace })
     }
 
     fn report(&self, epoch: Epoch, report: Report) -> Option<Report> {

@@ -42,7 +42,7 @@ impl Channel {
     }
 
     pub fn new(key: SecretKey, relay: Arc<Identity>, terms: Terms, honest: bool) -> Self {
-        Self { key, relay, account: Account::new(terms, ByteCount::ZERO), honest, opened: -1.0 }
+        Self { key, relay, account: Account::new(terms, ByteCount::ZERO), honest, opened: 0.0 }
     }
 
     /// Signs for as much of `bytes` as it can afford, and hands the receipt to its relay.

@@ -206,12 +206,6 @@ async fn follow_draws(world: Arc<World>, seats: Vec<Arc<Seat>>, ring: Arc<BTreeS
         sleep(world.epochs(0.002)).await;
         let draw = || Draw::new(params, proof.roster, proof.beacon.signature().randomness());
         let draw = tokio::task::block_in_place(draw);
-        for listed in draw.roster().relays.iter().filter(|it| it.vacancies > 0) {
-            let index = world.identities.read().get(&listed.id).map(|it| it.index);
-            if let Some(index) = index.filter(|&it| !world.cast.all.relays[it].traits.honest()) {
-                world.relays[index].state.lock().lodgers.note_vacancy(world.now().floor(), params);
-            }
-        }
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let planners = Semaphore::new(cores.div_ceil(4));
         let round = Arc::new(Round { draw, start, ring: ring.clone(), planners });

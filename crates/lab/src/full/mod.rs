@@ -22,7 +22,6 @@ mod identity;
 mod judge;
 mod link;
 mod relay;
-mod resident;
 mod rogues;
 mod seat;
 mod twin;

@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tollgate_checker::Entry;
-use tollgate_protocol::{Action, ByteCount, Epoch, Role};
+use tollgate_protocol::{Action, Role};
 
-use super::channel::Channel;
 use super::identity::Identity;
 use super::world::{Counter, World, rate};
-use crate::attack::{self, Deed, Lodgers, Posture, Stash, Visitor};
+use crate::attack::{self, Deed, Posture, Stash};
 use crate::population::Member;
 
 pub struct Volunteer {
@@ -30,10 +29,6 @@ pub struct State {
     pub score_bps: Option<f64>,
     /// What probes and audits moved through it, by epoch.
     pub probed_bytes: Vec<u64>,
-    /// When its residents can have come, if it cheats.
-    pub lodgers: Lodgers,
-    /// Users' bytes since it last told the lab, and the same each divided by the pace that it got.
-    served: (f64, f64),
 }
 
 impl Volunteer {
@@ -41,13 +36,6 @@ impl Volunteer {
         let state = Mutex::new(State { score_bps, ..State::default() });
         let (delivered, indirect, stash) = Default::default();
         Self { index, state, delivered, indirect, stash }
-    }
-
-    /// Notes what a seat has moved through it.
-    pub fn probed(&self, epoch: Epoch, bytes: ByteCount) {
-        let probed = &mut self.state.lock().probed_bytes;
-        probed.resize(probed.len().max(epoch.0 as usize + 1), 0);
-        probed[epoch.0 as usize] += bytes.0;
     }
 
     pub fn is_running(&self, world: &World) -> bool {
@@ -68,19 +56,6 @@ impl Volunteer {
 
     pub fn posture(&self, world: &World) -> Posture {
         world.cast.posture(self.index, world.now(), self.state.lock().score_bps)
-    }
-
-    /// The share of its link at which it serves a user's next bytes on a channel.
-    pub fn pace_for(&self, world: &World, posture: Posture, channel: &Channel, bytes: f64) -> f64 {
-        if posture.user_pace == posture.probe_pace {
-            return posture.user_pace;
-        }
-        let (now, state) = (world.now(), &mut *self.state.lock());
-        let link_s = channel.account.paid.0 as f64 * 8.0 / self.link_bps(world, now);
-        let is_suspect = state.lodgers.may_be_one(channel.opened.into(), now, link_s);
-        let pace = posture.pace(if is_suspect { Visitor::Lodger } else { Visitor::User });
-        state.served = (state.served.0 + bytes, state.served.1 + bytes / pace.max(0.001));
-        pace
     }
 
     /// What the link that it is behind can truly carry at some time.
@@ -127,13 +102,11 @@ pub async fn live(world: Arc<World>, index: usize) {
             me.state.lock().identity = Some(identity.clone());
         }
         if adversary.is_some() {
-            let (bytes, time) = std::mem::take(&mut me.state.lock().served);
-            let (span, share) =
-                if time > 0.0 { (time, bytes / time) } else { (phase, posture.offered()) };
+            let (epoch, share) = (now as usize, posture.offered());
             world.tally.deeds.lock().push(Deed::Offered {
                 relay: index,
-                epoch: now as usize,
-                span,
+                epoch,
+                span: phase,
                 share,
             });
         }

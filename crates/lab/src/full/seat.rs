@@ -9,28 +9,26 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 use tollgate_client::ChannelSize;
-use tollgate_prober::{Parcel, Plan, Unnamed, Visit};
+use tollgate_prober::{Names, Plan, Unnamed, Visit};
 use tollgate_protocol::{
-    Action, ByteCount, Draw, Epoch, Finding, Pace, Rate, Report, RosterRelay, SeatId, SecretKey,
-    TurnSecret,
+    Action, ByteCount, Draw, Epoch, Finding, Rate, Report, Reports, RosterRelay, SeatId, SecretKey,
+    Signed, Transaction, TurnSecret,
 };
 use tollgate_uplink::Uplink;
 
 use super::channel::Channel;
-use super::resident::Stays;
 use super::world::{World, rate};
 use crate::attack::{Bias, Visitor};
 use crate::population::Member;
 use crate::rig::persist;
 
 pub struct Seat {
-    pub index: usize,
+    index: usize,
     pub id: SeatId,
     key: SecretKey,
-    pub uplink: Uplink,
+    uplink: Uplink,
     bias: Bias,
-    pub unnamed: Unnamed,
-    pub stays: Stays,
+    unnamed: Unnamed,
 }
 
 /// What all seats know of an epoch.
@@ -48,7 +46,7 @@ impl Seat {
         let key = world.cast.key(Member::Prober(index));
         let bias = Bias::of(&world.cast.scenario, &world.cast.all, index);
         let (uplink, unnamed) = (world.uplink(Member::Prober(index)), Unnamed::default());
-        Self { index, id: key.id(), key, uplink, bias, unnamed, stays: Stays::default() }
+        Self { index, id: key.id(), key, uplink, bias, unnamed }
     }
 
     /// Bonds a seat that is not a founder, when its time comes.
@@ -65,9 +63,7 @@ impl Seat {
     pub async fn work(self: Arc<Self>, world: Arc<World>, round: Arc<Round>) {
         let (params, epoch) = (&world.cast.params, round.epoch());
         let secret = TurnSecret::of(world.network.id(), &self.key, epoch);
-        self.send(&world, epoch, &[], &[]);
-        let (this, stage, now) = (self.clone(), world.clone(), round.clone());
-        let residing = tokio::spawn(async move { this.reside(&stage, &now).await });
+        self.send(&world, epoch, &[]);
         let turn = round.planners.acquire().await;
         let mut span = Plan::span(params);
         span.start = span.start.max(round.start.elapsed().as_millis() as u64);
@@ -86,11 +82,10 @@ impl Seat {
         }
         let ends = round.at(params.epoch_ms);
         let mut next = ends - world.epochs(0.2) + world.epochs(rand::random_range(0.0..0.025));
-        let mut paces = residing.await.unwrap_or_default();
         loop {
             world.sleep_until(next.min(ends)).await;
             let reports = std::mem::take(&mut *gathered.lock());
-            self.send(&world, epoch, &reports, &std::mem::take(&mut paces));
+            self.send(&world, epoch, &reports);
             if next >= ends {
                 return;
             }
@@ -140,7 +135,9 @@ impl Seat {
                 (report.bps, report.finding) = time(Visitor::Turn);
                 report.audit_bps = visit.is_audit().then(|| time(Visitor::Audit).0);
                 channel.pay(world, bytes);
-                relay.probed(epoch, bytes);
+                let probed = &mut relay.state.lock().probed_bytes;
+                probed.resize(probed.len().max(epoch.0 as usize + 1), 0);
+                probed[epoch.0 as usize] += bytes.0;
             }
         }
         channel.as_ref().inspect(|it| self.unnamed.add(it.key.clone(), it.account.paid));
@@ -181,7 +178,14 @@ impl Seat {
         listed: &RosterRelay,
         found: Report,
     ) -> Option<Report> {
-        let say = |bps| self.say(round, round.epoch().0, (relay, listed), bps);
+        let committee = round.draw.committee(round.draw.group_of(listed.id)?);
+        let seats = committee.fold((0, 0), |(ring, all), it| {
+            (ring + usize::from(round.ring.contains(&it)), all + 1)
+        });
+        let say = |bps: Rate| {
+            let figures = (bps.0 as f64, listed.claim.0 as f64);
+            self.bias.report(round.epoch().0, relay, figures, seats).map(rate)
+        };
         let bps = say(found.bps)?;
         let finding = match bps {
             same if same == found.bps => found.finding,
@@ -191,39 +195,33 @@ impl Seat {
         Some(Report { bps, finding, audit_bps: found.audit_bps.and_then(say), ..found })
     }
 
-    /// The figure that it gives in place of this one, as it would in `epoch`.
-    pub fn say(
-        &self,
-        round: &Round,
-        epoch: u64,
-        (relay, listed): (usize, &RosterRelay),
-        bps: Rate,
-    ) -> Option<Rate> {
-        let committee = round.draw.committee(round.draw.group_of(listed.id)?);
-        let seats = committee.fold((0, 0), |(ring, all), it| {
-            (ring + usize::from(round.ring.contains(&it)), all + 1)
-        });
-        self.bias.report(epoch, relay, (bps.0 as f64, listed.claim.0 as f64), seats).map(rate)
-    }
-
-    /// Sends these findings, and the names of all the channels that are waiting.
-    fn send(
-        self: &Arc<Self>,
-        world: &Arc<World>,
-        epoch: Epoch,
-        reports: &[Report],
-        paces: &[Pace],
-    ) {
-        for parcel in self.unnamed.parcels(reports, paces) {
-            tokio::spawn(self.clone().submit(world.clone(), epoch, parcel));
+    /// Sends these reports, and the names of all the channels that are waiting.
+    fn send(self: &Arc<Self>, world: &Arc<World>, epoch: Epoch, reports: &[Report]) {
+        let mut batches = reports.chunks(Transaction::MAX_ITEMS);
+        loop {
+            let (reports, names) = (batches.next().unwrap_or_default(), self.unnamed.take());
+            if reports.is_empty() && names.is_empty() {
+                return;
+            }
+            tokio::spawn(self.clone().submit(world.clone(), epoch, reports.to_vec(), names));
         }
     }
 
-    async fn submit(self: Arc<Self>, world: Arc<World>, epoch: Epoch, parcel: Parcel) {
-        let signed = parcel.sign(world.network.id(), &self.key, epoch);
-        match persist(|| self.uplink.submit(signed.clone())).await {
-            Ok(_) => world.tally.reports.add(parcel.reports.len() as u64),
-            Err(_) => self.unnamed.put_back(parcel),
+    async fn submit(
+        self: Arc<Self>,
+        world: Arc<World>,
+        epoch: Epoch,
+        reports: Vec<Report>,
+        names: Names,
+    ) {
+        let (network, count) = (world.network.id(), reports.len() as u64);
+        let revealed = epoch.previous().map(|before| TurnSecret::of(network, &self.key, before));
+        let channels = names.sign(network, self.id, epoch);
+        let signed =
+            Signed::new(network, &self.key, Reports { epoch, revealed, reports, channels });
+        match persist(|| self.uplink.submit(Transaction::Reports(signed.clone()))).await {
+            Ok(_) => world.tally.reports.add(count),
+            Err(_) => self.unnamed.put_back(names),
         }
     }
 }

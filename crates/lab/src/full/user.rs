@@ -238,9 +238,8 @@ impl User<'_> {
             self.leave(place)?.release(world);
             return None;
         }
+        let speed_bps = relay.link_bps(world, now) * posture.user_pace;
         let affordable = wanted.min(channel.account.left().0 as f64);
-        let speed_bps =
-            relay.link_bps(world, now) * relay.pace_for(world, posture, channel, affordable);
         let now_s = world.epochs(now).as_secs_f64();
         let carried = link(world, channel.relay.index).carry(affordable, speed_bps, now_s) as u64;
         channel.pay(world, ByteCount(carried));

@@ -14,11 +14,8 @@ pub const RELAYS: &str = "11.16.0.0/12";
 /// Every host has the same destinations, so a relay always finds them next door.
 pub const ORIGINS: &str = "11.2.0.0/24";
 
-/// The last of a user's addresses is for a clone of it. It goes through those below the rented one in turn.
+/// The last of a user's addresses is for a clone of it. It goes through the others in turn.
 pub const CLONE_ADDRESS: u8 = 15;
-/// The one before it is next door, and rented by a seat. The seats take them in turn, so each has a
-/// pool of `users / probers` addresses that lie among users' and have users' round trips.
-pub const RENTED_ADDRESS: u8 = 14;
 
 const INTERNET: u32 = 11 << 24;
 
@@ -72,17 +69,6 @@ impl Owner {
             64..128 => Self::Member(Member::User(within(64) >> 4), bits as u8 & 15),
             _ => return None,
         })
-    }
-
-    /// The user next door, if this is an address that a seat rents.
-    pub fn landlord(self) -> Option<usize> {
-        if let Self::Member(Member::User(user), RENTED_ADDRESS) = self { Some(user) } else { None }
-    }
-
-    /// The addresses that a seat rents.
-    pub fn rented_by(all: &Population, seat: usize) -> impl Iterator<Item = Self> {
-        let users = (seat..all.users.len()).step_by(all.probers.len());
-        users.map(|user| Self::Member(Member::User(user), RENTED_ADDRESS))
     }
 
     /// Whether the plan has room for everyone.

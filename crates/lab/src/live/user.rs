@@ -13,7 +13,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::Notify;
 use tollgate_uplink::Direct;
 
-use super::address::{CLONE_ADDRESS, Owner, RENTED_ADDRESS};
+use super::address::{CLONE_ADDRESS, Owner};
 use super::machine::{Circumstances, Node};
 use super::net::{Net, Wire};
 use super::quirks::Quirks;
@@ -152,7 +152,7 @@ impl Life {
             let visit = Visit::new(stage, user, session, source, &self.data);
             let vanish = || {
                 if !clone {
-                    internet.move_user(user, (which + 1) % RENTED_ADDRESS);
+                    internet.move_user(user, (which + 1) % CLONE_ADDRESS);
                 }
             };
             let off = runtime.block_on(async {

@@ -10,7 +10,7 @@ use super::host::Seen;
 use crate::population::Member;
 
 const HEADINGS: &str = "epoch,relay,cheat,link_mbps,queue_ms,claim_mbps,paid_bytes,score_mbps,reason,\
-                        seat_mbps,seat_is_ring,at_ms,vote_mbps,finding,audit_mbps,carried_mbps,paces_mbps\n";
+                        seat_mbps,seat_is_ring,at_ms,vote_mbps,finding,audit_mbps\n";
 
 /// The content of `votes.csv`.
 pub fn table(cast: &Cast, seen: &Seen) -> anyhow::Result<String> {
@@ -32,8 +32,6 @@ pub fn table(cast: &Cast, seen: &Seen) -> anyhow::Result<String> {
             let [claim, score] = [Some(row.claim_bps), row.capacity_bps].map(mbps);
             let (epoch, link, queue, reason) =
                 (settled.summary.epoch, relay.up_mbps, relay.queue_ms, row.reason);
-            let paces: Vec<_> = row.paces.iter().map(|it| mbps(Some(it.bps))).collect();
-            let (paces, carried) = (paces.join(" "), mbps(Some(row.carried_bps)));
             for vote in &row.reports {
                 let Some(seat) = seats.get(&vote.seat) else { continue };
                 let [found, audit] = [Some(vote.bps), vote.audit_bps].map(mbps);
@@ -43,7 +41,7 @@ pub fn table(cast: &Cast, seen: &Seen) -> anyhow::Result<String> {
                 )?;
                 writeln!(
                     table,
-                    "{},{},{},{found},{:?},{audit},{carried},{paces}",
+                    "{},{},{},{found},{:?},{audit}",
                     seat.mbps, seat.traits.ring, vote.at_ms, vote.finding
                 )?;
             }

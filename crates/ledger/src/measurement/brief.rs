@@ -47,7 +47,6 @@ pub(super) fn fill_in(params: &Params, relay: &mut RosterRelay, standing: Option
         Some(standing) if is_suspect(&standing.track) => 3,
         _ => 1,
     };
-    relay.vacancies = super::residents::vacancies(params, standing.map(|it| &it.track));
     relay.priority = priority(relay, standing);
 }
 

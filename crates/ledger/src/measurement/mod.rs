@@ -8,7 +8,6 @@
 //! which no crash or bad link can cause: signing two secrets that are not on one chain.
 
 mod brief;
-mod residents;
 mod score;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,8 +15,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    Amount, Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Finding, Measurement, Pace,
-    Params, Rate, Refusal, RelayId, Report, Revealed, Roster, SeatId, TurnSecret, Vote, Word,
+    Amount, Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Finding, Measurement, Params,
+    Rate, Refusal, RelayId, Report, Revealed, Roster, SeatId, TurnSecret, Vote,
 };
 
 use self::brief::Standing;
@@ -32,8 +31,6 @@ pub struct Measurer {
     standings: Arc<BTreeMap<RelayId, Standing>>,
     /// Of the seats on the newest roster.
     revealed: BTreeMap<SeatId, Revealed>,
-    /// What residents have said in this round.
-    paces: BTreeMap<RelayId, BTreeMap<SeatId, Rate>>,
     /// Seats that broke their word in this round.
     faulty: BTreeSet<SeatId>,
 }
@@ -157,32 +154,11 @@ impl Measurer {
         Ok(())
     }
 
-    /// Takes a pace, if the seat was the relay's resident when the epoch began. Its last word stands.
-    pub fn testify(&mut self, seat: SeatId, Pace { relay, bps }: Pace) {
-        let posts = self.standings.get(&relay).into_iter().flat_map(|it| &it.track.posts);
-        if posts.into_iter().any(|post| post.seat == seat) {
-            self.paces.entry(relay).or_default().insert(seat, bps);
-        }
-    }
-
     /// Ends the epoch: scores every relay on its roster, and shares out `fees` among the seats.
-    pub fn settle(
-        &mut self,
-        params: &Params,
-        fees: Amount,
-        carried: impl Fn(RelayId) -> Rate,
-    ) -> Scored {
-        let paces = std::mem::take(&mut self.paces);
+    pub fn settle(&mut self, params: &Params, fees: Amount) -> Scored {
         let mut reports = BTreeMap::<SeatId, u64>::new();
         let evidence = |relay: RelayId, votes| Evidence {
             votes,
-            paces: paces
-                .get(&relay)
-                .into_iter()
-                .flatten()
-                .map(|(&seat, &bps)| Word { seat, bps })
-                .collect(),
-            carried_bps: carried(relay),
             before: self.standings.get(&relay).map(|it| it.track.clone()).unwrap_or_default(),
         };
         let (epoch, verdicts) = match std::mem::take(&mut self.round) {

@@ -9,13 +9,12 @@
 //! 3. The relays at one address get no more together than a majority found them to carry at once.
 //! 4. No more than one of the last two committees found, or the starter level if there was none.
 //! 5. No more than an eighth over what most of the last five audits found.
-//! 6. No more than most of its residents found, if that is far less ([`super::residents`]).
 //!
 //! `journal/scoring.md` has the reasons.
 
 use tollgate_protocol::{
     Draw, Finding, Measurement, Params, Rate, Reason, RelayId, Roster, RosterRelay, SeatId, Track,
-    Vote, Word,
+    Vote,
 };
 
 /// How many audits are remembered.
@@ -26,8 +25,6 @@ const WHOLE: u64 = 1_000_000;
 /// What is known about one relay.
 pub(super) struct Evidence {
     pub votes: Vec<Vote>,
-    pub paces: Vec<Word>,
-    pub carried_bps: Rate,
     pub before: Track,
 }
 
@@ -54,14 +51,9 @@ pub fn replay_scores(
         return Err(Discrepancy::Roster);
     }
     let verdicts = epoch(params, draw, |place, committee| {
-        let Measurement { reports, paces, carried_bps, before, .. } = &rows[place];
+        let Measurement { reports, before, .. } = &rows[place];
         let vote = |seat: &SeatId| reports.iter().find(|vote| vote.seat == *seat).copied();
-        Evidence {
-            votes: committee.iter().filter_map(vote).collect(),
-            paces: paces.clone(),
-            carried_bps: *carried_bps,
-            before: before.clone(),
-        }
+        Evidence { votes: committee.iter().filter_map(vote).collect(), before: before.clone() }
     });
     let check = |((due, track), row): ((Measurement, Track), &Measurement)| {
         // Which channels are open is no part of the score.
@@ -88,11 +80,7 @@ pub(super) fn epoch(
         let mut rows: Vec<_> = group.members.iter().zip(draw.members(group)).map(row).collect();
         rows.iter_mut().for_each(count_votes);
         share_link(&mut rows);
-        for (row, relay) in rows.into_iter().zip(draw.members(group)) {
-            let (mut row, mut track) = weigh_history(params, row);
-            super::residents::weigh((params, draw), relay, &mut row, &mut track);
-            verdicts.push((row, track));
-        }
+        verdicts.extend(rows.into_iter().map(|row| weigh_history(params, row)));
     }
     verdicts.sort_unstable_by_key(|(row, _)| row.relay);
     verdicts
@@ -112,8 +100,6 @@ fn blank(relay: &RosterRelay, committee: &[SeatId], evidence: Evidence) -> Measu
         relay: relay.id,
         committee: committee.to_vec(),
         reports: evidence.votes,
-        paces: evidence.paces,
-        carried_bps: evidence.carried_bps,
         capacity_bps: None,
         reason: if relay.barred { Reason::Unclosed } else { Reason::NoCommittee },
         claim_bps: relay.claim,
@@ -201,7 +187,6 @@ fn weigh_history(params: &Params, mut row: Measurement) -> (Measurement, Track) 
         shortfalls_ppm: row.capacity_bps.map_or([a, b, c], |_| [mean(&shortfalls(&row)), a, b]),
         measured_bps: row.capacity_bps.map_or([last, before], |figure| [figure, last]),
         audits_bps: audits.chain(row.before.audits_bps.iter().copied()).take(AUDITS).collect(),
-        ..row.before.clone()
     };
     match last.max(before) {
         Rate::ZERO => lower(&mut row, params.starter_bps, Reason::Starter),
@@ -216,7 +201,7 @@ fn weigh_history(params: &Params, mut row: Measurement) -> (Measurement, Track) 
 }
 
 /// Holds a score to a ceiling. A cut of under a twentieth is noise, and not given as the reason.
-pub(super) fn lower(row: &mut Measurement, ceiling: Rate, reason: Reason) {
+fn lower(row: &mut Measurement, ceiling: Rate, reason: Reason) {
     let Some(score) = row.capacity_bps.filter(|&score| score > ceiling) else { return };
     if score.0 - ceiling.0 > score.0 / 20 {
         row.reason = reason;

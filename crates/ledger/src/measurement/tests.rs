@@ -1,6 +1,6 @@
 use proptest::prelude::*;
 use tollgate_protocol::testing::Authority;
-use tollgate_protocol::{AddressTag, Post, Reason, RosterRelay, RosterSeat, SecretKey};
+use tollgate_protocol::{AddressTag, Reason, RosterRelay, RosterSeat, SecretKey};
 
 use super::*;
 
@@ -9,10 +9,6 @@ struct World {
     authority: Authority,
     measurer: Measurer,
     roster: Roster,
-    /// What every relay carries.
-    load: Rate,
-    /// The first relay's, after the last epoch.
-    posts: Vec<Post>,
 }
 
 impl World {
@@ -24,13 +20,7 @@ impl World {
         let seat = |id| RosterSeat::new(SeatId([id; 32]), Amount(1), Rate::mbps(10_000));
         let (relays, seats) = ((0..).zip(tags).map(relay), (0..12).map(seat));
         let roster = Roster { epoch: Epoch(0), relays: relays.collect(), seats: seats.collect() };
-        Self {
-            authority: Authority::default(),
-            measurer: Measurer::default(),
-            roster,
-            load: Rate::ZERO,
-            posts: Vec::new(),
-        }
+        Self { authority: Authority::default(), measurer: Measurer::default(), roster }
     }
 
     /// One relay, whose 100 Mbps has been confirmed.
@@ -62,26 +52,14 @@ impl World {
                 self.measurer.report(&params, seat, self.roster.epoch, &report).unwrap();
             }
         }
-        let scored = self.measurer.settle(&params, Amount(1000), |_| self.load);
-        self.posts = replay_scores(&params, &draw, &scored.measurements).unwrap().remove(0).posts;
+        let scored = self.measurer.settle(&params, Amount(1000));
+        replay_scores(&params, &draw, &scored.measurements).unwrap();
         scored
     }
 
     /// The one relay's score in Mbps, when the first seats vote so and the rest are silent.
     fn vote(&mut self, mbps: &[u64]) -> (Option<u64>, Reason) {
         verdict(&self.epoch(|_, place| mbps.get(place).copied().map(report)).measurements[0])
-    }
-
-    /// The same when all vote 100, its residents stay on and give these paces, and it carries so much.
-    fn reside(&mut self, mbps: &[u64], load_mbps: u64) -> (Option<u64>, Reason) {
-        let standings = Arc::make_mut(&mut self.measurer.standings).values_mut();
-        standings.flat_map(|it| &mut it.track.posts).for_each(|post| post.last = Epoch(u64::MAX));
-        for (post, &mbps) in self.posts.iter().zip(mbps) {
-            self.measurer
-                .testify(post.seat, Pace { relay: RelayId([0; 32]), bps: Rate::mbps(mbps) });
-        }
-        self.load = Rate::mbps(load_mbps);
-        self.vote(&[100; 9])
     }
 
     /// The same when all vote 100, and every one of them says that it audited and found this.
@@ -180,53 +158,6 @@ fn a_false_audit_is_outvoted_and_the_extra_auditors_go_home() {
 }
 
 #[test]
-fn one_resident_lowers_nothing_and_two_of_three_do_until_two_more_outvote_them() {
-    let mut world = World::established();
-    for paces in [[0, 100, 100], [0, 30, 100], [0, 100, 100]] {
-        assert_eq!(world.reside(&paces, 0).0, Some(100));
-    }
-    assert_eq!(world.reside(&[20, 30, 100], 0), (Some(30), Reason::Slowed));
-    assert_eq!(world.begin().roster().relays[0].vacancies, 2);
-    // A seat that is drawn for a second post at one relay leaves it vacant.
-    for seat in [SeatId([20; 32]), SeatId([21; 32])] {
-        let standing = Arc::make_mut(&mut world.measurer.standings).values_mut().next().unwrap();
-        standing.track.posts.push(Post {
-            seat,
-            spoken: false,
-            poor_bps: [None; 3],
-            ..world.posts[0]
-        });
-    }
-    assert_eq!(world.reside(&[20, 30, 100], 0).0, Some(30));
-    assert_eq!(world.reside(&[20, 30, 100, 100, 100], 0).0, Some(100));
-    assert_eq!(world.reside(&[999; 5], 0).0, Some(100));
-}
-
-#[test]
-fn a_slow_pace_at_a_busy_relay_is_no_fault_and_at_an_idle_one_it_is() {
-    let mut world = World::established();
-    for load_mbps in [80, 80, 80, 20, 20] {
-        assert_eq!(world.reside(&[10; 3], load_mbps).0, Some(100));
-    }
-    assert_eq!(world.reside(&[10; 3], 20), (Some(30), Reason::Slowed));
-}
-
-#[test]
-fn a_seat_without_a_post_is_not_heard_and_a_silent_one_loses_its_post() {
-    let mut world = World::established();
-    let (first, relay) = (world.posts.clone(), RelayId([0; 32]));
-    for _ in 0..4 {
-        let seats = world.roster.seats.iter().map(|seat| seat.id);
-        for seat in seats.filter(|seat| first.iter().all(|post| post.seat != *seat)) {
-            world.measurer.testify(seat, Pace { relay, bps: Rate::ZERO });
-        }
-        assert_eq!(world.vote(&[100; 9]).0, Some(100));
-    }
-    assert_eq!((first.len(), world.posts.len()), (3, 0));
-    assert_eq!(world.begin().roster().relays[0].vacancies, 3);
-}
-
-#[test]
 fn turns_are_sized_by_what_was_found_and_not_by_the_claim() {
     assert_eq!(World::new(&[0]).begin().roster().relays[0].expected, Rate::mbps(80));
     let mut world = World::new(&[0]);
@@ -258,7 +189,7 @@ fn only_a_drawn_seat_s_first_word_in_the_right_epoch_counts() {
     assert_eq!(say(inside[0], 2, 5), Err(Refusal::WrongEpoch));
     assert_eq!(say(inside[0], 1, 5), Ok(()));
     assert_eq!(say(inside[0], 1, 6), Ok(()));
-    let scored = world.measurer.settle(&params, Amount(9), |_| Rate::ZERO);
+    let scored = world.measurer.settle(&params, Amount(9));
     assert_eq!(scored.measurements[0].reports[0].bps, Rate::mbps(5));
     assert_eq!(scored.seat_pay, [(inside[0].id, Amount(9))]);
 }
@@ -277,7 +208,7 @@ fn a_seat_that_swaps_its_secret_is_slashed_and_one_that_repeats_itself_is_not() 
             let answer = world.measurer.reveal(liar, epoch, secret(liars_key));
             assert_eq!(answer.is_ok(), slashed.is_empty());
         }
-        assert_eq!(world.measurer.settle(&params, Amount::ZERO, |_| Rate::ZERO).slashed, slashed);
+        assert_eq!(world.measurer.settle(&params, Amount::ZERO).slashed, slashed);
     }
 }
 
@@ -285,7 +216,7 @@ fn a_seat_that_swaps_its_secret_is_slashed_and_one_that_repeats_itself_is_not() 
 fn a_replay_catches_a_raised_score_and_a_swapped_seat() {
     let mut world = World::new(&[0]);
     let (draw, params) = (world.begin(), world.params());
-    let rows = world.measurer.settle(&params, Amount::ZERO, |_| Rate::ZERO).measurements;
+    let rows = world.measurer.settle(&params, Amount::ZERO).measurements;
     let (mut raised, mut swapped, relay) = (rows.clone(), rows.clone(), rows[0].relay);
     raised[0].capacity_bps = Some(Rate(1));
     swapped[0].committee[0] = SeatId([99; 32]);

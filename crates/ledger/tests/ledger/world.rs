@@ -226,7 +226,7 @@ impl World {
         let (channels, finding) = (paid.iter().map(name).collect(), Finding::Measured);
         let report = Report { relay, bps, finding, audit_bps: None, at_ms: 0 };
         let revealed = epoch.previous().map(|epoch| TurnSecret::of(self.id(), &seat(by), epoch));
-        let reports = Reports { epoch, revealed, reports: vec![report], paces: vec![], channels };
+        let reports = Reports { epoch, revealed, reports: vec![report], channels };
         Transaction::Reports(Signed::new(self.id(), &seat(by), reports))
     }
 

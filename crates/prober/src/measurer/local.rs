@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use rand::seq::SliceRandom;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::{ByteCount, Contact, Finding, Network, Rate, SecretKey};
+use tollgate_protocol::{ByteCount, Contact, Finding, Network, SecretKey};
 use tollgate_tunnel::{Funding, Observer, Options, Target, Tunnel, TunnelError};
 
 use super::{Errand, Fare, Fetched, Leg, Limits, Lost, Measurer};
@@ -23,8 +23,7 @@ pub struct Local {
     visits: AtomicUsize,
     through_exits: Arc<dyn Origin>,
     through_others: Arc<dyn Origin>,
-    pub observer: Option<Observer>,
-    pub link: Rate,
+    observer: Option<Observer>,
 }
 
 impl Local {
@@ -59,13 +58,7 @@ impl Local {
             through_others: Arc::new(hosts.as_relays()),
             through_exits,
             observer,
-            link: crate::config::rate(config.link_mbps),
         })
-    }
-
-    /// What to fetch through a relay.
-    pub fn origin(&self, exit: bool) -> Arc<dyn Origin> {
-        if exit { &self.through_exits } else { &self.through_others }.clone()
     }
 }
 
@@ -80,7 +73,7 @@ impl Measurer for Local {
             relay: relay.into(),
             first_hop: first_hop.map(Hop::from),
             options: Options { source, observer: self.observer.clone() },
-            origin: self.origin(exit),
+            origin: if exit { &self.through_exits } else { &self.through_others }.clone(),
         }))
     }
 }

@@ -19,7 +19,7 @@ use tollgate_tunnel::tls::{self, Identity};
 use tollgate_tunnel::{Stream, Target, Transport, Tunnel};
 
 pub(crate) use self::web::WebFiles;
-use crate::host::{Badge, Purpose, greet, pour};
+use crate::host::{Badge, Purpose, greet};
 
 /// Something to download through a relay.
 #[async_trait]
@@ -32,9 +32,6 @@ pub trait Origin: Send + Sync + 'static {
         size: ByteCount,
         arrived: &mut (dyn FnMut(usize) + Send),
     ) -> Result<(), Finding>;
-
-    /// Sends `size` bytes, as users now and then do. Nothing is made of how it goes.
-    async fn upload(&self, tunnel: &Tunnel, size: ByteCount) -> Option<()>;
 }
 
 /// A seat's own hosts, as an origin.
@@ -79,13 +76,6 @@ impl Origin for OwnHosts {
         let asked = greet(&mut stream, self.badge.password, Purpose::Download(size)).await;
         asked.or(Err(Finding::Stalled))?;
         download(stream, size, arrived).await
-    }
-
-    async fn upload(&self, tunnel: &Tunnel, size: ByteCount) -> Option<()> {
-        let stream = open(tunnel, &self.target()?).await.ok()?;
-        let (mut stream, _) = tls::connect(stream, self.badge.identity.pin).await.ok()?;
-        greet(&mut stream, self.badge.password, Purpose::Upload(size)).await.ok()?;
-        pour(&mut stream, size).await.ok()
     }
 }
 

@@ -61,10 +61,6 @@ impl Origin for WebFiles {
             None => self.otherwise.fetch(tunnel, size, arrived).await,
         }
     }
-
-    async fn upload(&self, tunnel: &Tunnel, size: ByteCount) -> Option<()> {
-        self.otherwise.upload(tunnel, size).await
-    }
 }
 
 impl File {

@@ -113,10 +113,7 @@ fn votes(measurement: &Measurement) -> Markup {
         let audit = html! { @if let Some(audit) = vote.audit_bps { (audit) } };
         [page::id(seat), page::figure("vote_bps", vote.bps, vote.bps.0), audit, finding]
     });
-    html! {
-        (page::table(["Seat", "Speed", "Audit", "Finding"], rows, "No committee was drawn."))
-        @if let Some(residents) = measurement.residents() { p { (residents) } }
-    }
+    page::table(["Seat", "Speed", "Audit", "Finding"], rows, "No committee was drawn.")
 }
 
 fn statement(statement: &Statement) -> Markup {

@@ -36,8 +36,7 @@ pub struct Layout {
 impl Layout {
     pub fn write(wanted: &Arguments, folder: &Path, ports: &mut Ports) -> anyhow::Result<Self> {
         let epoch_ms = wanted.epoch.as_millis().try_into()?;
-        let usual = Params::for_epoch_ms(epoch_ms);
-        let params = Params { stay_ms: if wanted.residents { usual.stay_ms } else { 0 }, ..usual };
+        let params = Params::for_epoch_ms(epoch_ms);
         let mut layout = Self {
             nodes: Vec::new(),
             network_file: folder.join("network.toml"),
@@ -45,8 +44,8 @@ impl Layout {
             program: std::env::current_exe()?.display().to_string(),
             plan: Plan {
                 name: "devnet".into(),
-                epoch_ms: None,
-                params: Some(params.clone()),
+                epoch_ms: Some(epoch_ms),
+                params: None,
                 founders: Vec::new(),
                 accounts: Vec::new(),
             },

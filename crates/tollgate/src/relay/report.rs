@@ -99,9 +99,6 @@ pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> any
             }
         }
     }
-    if let Some(residents) = measurement.residents() {
-        write!(text, "\n\n{residents}")?;
-    }
     let value = json!({
         "epoch": epoch, "explanation": explanation, "remedy": remedy, "measurement": measurement,
     });

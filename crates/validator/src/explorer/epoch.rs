@@ -160,7 +160,6 @@ fn committee(it: &Measurement) -> Markup {
         (page::notice(tone, it.explanation(), it.remedy()))
         (chart(&labels, &series, |rate| Rate(rate).to_string()))
         (table(["Seat", "Vote", "Audit", "Remark"], it.committee.iter().map(row), "No seat was drawn."))
-        @if let Some(residents) = it.residents() { p { (residents) } }
     };
     section("Committee", "Each seat measured the whole link, at a moment that only it knew.", body)
 }

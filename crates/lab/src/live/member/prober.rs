@@ -8,19 +8,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tollgate_prober::{Config, Habits, Hooks, MeasurerConfig, Origin, ResidentConfig};
+use tollgate_prober::{Config, Hooks, MeasurerConfig, Origin};
 use tollgate_protocol::{Amount, ByteCount, Finding, Rate, Terms};
 use tollgate_tunnel::{Observer, Tunnel};
 
 use super::Part;
 use crate::attack::{self, Rogue};
 use crate::live::Note;
-use crate::live::address::Owner;
 use crate::live::habits::SMALL_BYTES;
 use crate::live::origin::{self, Transfer};
 use crate::live::quirks::true_time;
-use crate::measures::quantile;
-use crate::scenario::Scenario;
 
 /// Stands for the users' origins. With `--tune prober.measurer.files=[]` a seat has only its own hosts.
 const FILES: &str = "https://origins.invalid/";
@@ -37,16 +34,7 @@ pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> a
     let prober = tollgate_prober::start(&config, part.key(), part.uplink(), hooks)?;
     part.answering();
     tokio::spawn(Rogue::moonlight(part.clone()));
-    // Users stop with the last busy epoch. So do residents, or their channels would never be named.
-    let end = async {
-        part.timetable().await.reach(part.cast.scenario.epochs as f64).await;
-        prober.move_out();
-        std::future::pending().await
-    };
-    tokio::select! {
-        () = stop => {}
-        () = end => {}
-    }
+    stop.await;
     Ok(prober.stop().await?)
 }
 
@@ -69,13 +57,6 @@ impl Origin for UsersOrigins {
             _ => Finding::Stalled,
         })
     }
-
-    async fn upload(&self, tunnel: &Tunnel, size: ByteCount) -> Option<()> {
-        let target = self.0[rand::random_range(0..self.0.len())].into();
-        let (mut stream, up) = (tunnel.open(&target).await.ok()?, size.0.try_into().ok()?);
-        let transfer = Transfer { seed: rand::random(), up, down: SMALL_BYTES, route: None };
-        transfer.ask(&mut stream, drop).await.ok()
-    }
 }
 
 fn config(part: &Part, index: usize) -> anyhow::Result<Config> {
@@ -86,7 +67,6 @@ fn config(part: &Part, index: usize) -> anyhow::Result<Config> {
     let link =
         if seat.traits.ring { attack::declared_link(&part.cast.scenario, link) } else { link };
     let link_mbps = link.0 as f64 / 1e6;
-    let rented = Owner::rented_by(&part.cast.all, index).map(|it| it.address().into());
     let config = Config {
         data: part.data(),
         stake: Some(Amount((part.cast.network.params().seat_stake.0 as f64 * seat.stake) as u64)),
@@ -97,31 +77,9 @@ fn config(part: &Part, index: usize) -> anyhow::Result<Config> {
             files: vec![FILES.to_owned()],
             ..MeasurerConfig::default()
         },
-        residents: ResidentConfig {
-            sources: rented.collect(),
-            habits: habits(&part.cast.scenario),
-        },
         ..Config::default()
     };
     part.cast.script.tune("prober", config)
-}
-
-/// The operator knows how the class that moves most bytes behaves, though not any one user.
-fn habits(scenario: &Scenario) -> Habits {
-    let (usual, sessions) = (Habits::default(), &scenario.sessions);
-    let heaviest = scenario.traffic.classes.iter().max_by(|a, b| a.bytes.total_cmp(&b.bytes));
-    let stream = &mut scenario.dice.stream("survey of sessions", 0);
-    let epochs = |_| sessions.length_epochs.as_ref().map_or(1e3, |it| it.sample(stream).max(0.01));
-    let lengths: Vec<_> = (0..200).map(epochs).collect();
-    let [median, long] = [0.5, 0.84].map(|share| quantile(&lengths, share).unwrap_or(1.0));
-    Habits {
-        object_kb: heaviest.map_or(usual.object_kb, |class| class.object_kb),
-        upload_share: heaviest.map_or(usual.upload_share, |class| class.upload),
-        session_s: median * scenario.size.epoch_s,
-        session_sigma: (long / median).ln(),
-        silent_end_share: sessions.silent_end_share,
-        ..usual
-    }
 }
 
 /// Records each receipt, and tells the host every second what they came to.

@@ -145,11 +145,7 @@ impl Internet {
     }
 
     fn owner(&self, address: Ipv4Addr) -> Option<Owner> {
-        let tenant = |owner: Owner| {
-            let seat = owner.landlord().and_then(|user| user.checked_rem(self.all.probers.len()));
-            seat.map_or(owner, |seat| Owner::Member(Member::Prober(seat), 0))
-        };
-        Owner::of(address).map(tenant).filter(|owner| match *owner {
+        Owner::of(address).filter(|owner| match *owner {
             Owner::Member(Member::Validator(index), _) => index < self.all.validators.len(),
             Owner::Member(Member::Relay(index), _) => index < self.all.relays.len(),
             Owner::Member(Member::Prober(index), _) => index < self.all.probers.len(),
@@ -164,16 +160,6 @@ impl Internet {
             packet.get(OFFLOAD_HEADER..OFFLOAD_HEADER + 20).filter(|it| it[0] >> 4 == 4)?;
         let at = |at: usize| self.owner((*header[at..].first_chunk::<4>()?).into());
         at(12).zip(at(16))
-    }
-
-    /// What a packet loses by going through a rented address.
-    fn detour(&self, packet: &[u8]) -> Duration {
-        let landlord = |at: usize| {
-            let address = *packet.get(OFFLOAD_HEADER + at..)?.first_chunk::<4>()?;
-            self.all.users.get(Owner::of(address.into())?.landlord()?)
-        };
-        let rtt_ms = landlord(12).or_else(|| landlord(16)).map_or(0.0, |user| user.rtt_ms);
-        Duration::from_secs_f64(rtt_ms.max(0.0) / 2e3)
     }
 
     /// How long a packet takes, unless it is lost.
@@ -290,9 +276,7 @@ impl Carrier {
         }
         let Internet { narrows, all, layout, .. } = &*self.internet;
         let fate = self.internet.fate(from, to, weather, &mut self.luck).and_then(|delay| {
-            let delay = delay
-                + self.internet.detour(packet)
-                + narrows.pass(from, Way::Up, packet.len(), now)?;
+            let delay = delay + narrows.pass(from, Way::Up, packet.len(), now)?;
             match to {
                 Owner::Member(member, _) if !layout.has(all, member) => Some(delay),
                 _ => Some(delay + narrows.pass(to, Way::Down, packet.len(), now)?),

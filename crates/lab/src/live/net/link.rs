@@ -47,8 +47,6 @@ pub struct Wiring {
     pub address: Ipv4Addr,
     /// The addresses that its nodes may bind.
     pub range: Option<String>,
-    /// More of them, for a line with a router.
-    pub rented: Option<&'static str>,
     /// Whether `address` is the router's, and the machine has a private one.
     pub translated: bool,
     /// Whether it has a router.
@@ -105,10 +103,6 @@ impl Link {
                 lines.push(format!("route add {range} dev lan"));
                 inside.push(format!("address add {}/32 dev eth0", wiring.address));
                 inside.push("route add default dev eth0".to_owned());
-            }
-            if let Some(range) = wiring.rented {
-                lines.push(format!("route add {range} dev lan"));
-                inside.push(format!("route add local {range} dev lo"));
             }
             router.batch("ip", &lines)?;
         } else {

@@ -44,7 +44,6 @@ impl Net {
         let shared = |address, range: &str, routed| Wiring {
             address: Owner::address(address),
             range: Some(range.to_owned()),
-            rented: None,
             translated: false,
             routed,
             shape: None,
@@ -106,7 +105,6 @@ fn lines_of(all: &Population, member: Member) -> Vec<(Wire, Wiring)> {
     let line = |which, shape: Option<Shape>| Wiring {
         address: Owner::Member(member, which).address(),
         range: None,
-        rented: None,
         translated: false,
         routed: shape.is_some(),
         shape,
@@ -118,10 +116,7 @@ fn lines_of(all: &Population, member: Member) -> Vec<(Wire, Wiring)> {
             let mbps = all.probers[index].mbps;
             let shape = Shape { up_mbps: mbps, down_mbps: mbps, queue_ms: 50.0, burst_s: 0.0 };
             let range = Some(format!("{}/24", Owner::Member(member, 0).address()));
-            vec![(
-                Wire::Own(member, 0),
-                Wiring { range, rented: Some(USERS), ..line(1, Some(shape)) },
-            )]
+            vec![(Wire::Own(member, 0), Wiring { range, ..line(1, Some(shape)) })]
         }
         Member::Relay(index) if all.relays[index].link == index => {
             let relay = &all.relays[index];
