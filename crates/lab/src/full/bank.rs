@@ -71,7 +71,7 @@ impl Bank {
         let used = Denomination::all().filter(|it| it.value() >= ChannelSize::SMALLEST.value());
         for size in used {
             for teller in (0..Self::TELLERS).map(|it| size.index() * Self::TELLERS + it) {
-                tokio::spawn(restock(world.clone(), size, teller));
+                world.foreman.spawn(teller, restock(world.clone(), size, teller));
             }
         }
     }

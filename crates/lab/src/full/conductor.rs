@@ -12,6 +12,7 @@ use tollgate_checker::{Entry, Reader, Recorder, Span};
 use tollgate_protocol::{Draw, Endpoint, Epoch, SeatId, Timestamp};
 
 use super::bank::Bank;
+use super::crews::{Crews, Foreman};
 use super::faults::{self, Faults};
 use super::goodput::Goodput;
 use super::judge::{Judge, Settled};
@@ -43,8 +44,10 @@ pub async fn conduct(
     for (place, _) in faults::liars(&cast) {
         recorder.note(Entry::Dishonest(rig.endpoints[place].id.key()));
     }
+    let crews = Crews::new()?;
     let first = faults::begin(&cast, rig).await?;
-    let world = Arc::new(create(cast, first, (recorder, goodput), rig, report).await?);
+    let world =
+        Arc::new(create(cast, first, (recorder, goodput, crews.foreman()), rig, report).await?);
     let reader = || Reader::new(rig.network.clone(), rig.endpoints.clone(), world.recorder.clone());
     let (watcher, auditor) = (reader(), reader());
     tokio::spawn(async move { watcher.watch().await });
@@ -84,7 +87,7 @@ pub async fn conduct(
 async fn create(
     cast: Cast,
     first: Timestamp,
-    (recorder, goodput): (Recorder, Arc<Goodput>),
+    (recorder, goodput, foreman): (Recorder, Arc<Goodput>, Foreman),
     rig: &Rig,
     report: &mut Report,
 ) -> anyhow::Result<World> {
@@ -116,6 +119,7 @@ async fn create(
         recorder,
         goodput,
         lines,
+        foreman,
         weather,
         observer,
     })

@@ -16,6 +16,7 @@
 mod bank;
 mod channel;
 mod conductor;
+mod crews;
 mod faults;
 mod goodput;
 mod identity;

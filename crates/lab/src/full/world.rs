@@ -20,6 +20,7 @@ use tollgate_relay::LedgerTime;
 use tollgate_uplink::{Route, Uplink};
 
 use super::bank::Bank;
+use super::crews::Foreman;
 use super::goodput::Goodput;
 use super::identity::Identity;
 use super::link::Link;
@@ -48,6 +49,7 @@ pub struct World {
     pub lines: Lines,
     pub weather: Arc<Weather>,
     pub bank: Bank,
+    pub foreman: Foreman,
     /// In the population's order, as are `links`.
     pub relays: Vec<Volunteer>,
     pub links: Vec<Mutex<Link>>,
@@ -247,14 +249,18 @@ impl World {
         member: Member,
         task: impl Future<Output = ()> + Send + 'static,
     ) {
-        let error_s = self.cast.all.traits(member).clock_error_s;
+        let (place, error_s) =
+            (super::weather::index(member), self.cast.all.traits(member).clock_error_s);
         if error_s == 0.0 && !self.weather.ever_skews(member) {
-            return drop(tokio::spawn(task));
+            return self.foreman.spawn(place, task);
         }
         let (weather, mut task) = (self.weather.clone(), Box::pin(task));
-        tokio::spawn(std::future::poll_fn(move |context| {
-            quirks::skewed(error_s + weather.skew_s(member), || task.as_mut().poll(context))
-        }));
+        self.foreman.spawn(
+            place,
+            std::future::poll_fn(move |context| {
+                quirks::skewed(error_s + weather.skew_s(member), || task.as_mut().poll(context))
+            }),
+        );
     }
 
     /// A member's own way to the validators, through whatever weather it has.
