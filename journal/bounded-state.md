@@ -54,8 +54,8 @@ We then gave the validators of one run of `long-day.toml` different allocators. 
 | **The same, with four heaps** | 262 | 376 | 411 |
 | jemalloc | 278 | 419 | 416 |
 
-Trimming alone was our first guess, and was not enough. jemalloc is as good as few heaps, but would be in the relay too, which has 3 MiB
-to spare when idle.
+Trimming alone was our first guess, and was not enough. We chose few heaps (8b617ce), since jemalloc would be in the relay too, which had 3 MiB
+to spare when idle. Then jemalloc proved a fifth cheaper in the flood, and replaced both (636c4d0).
 
 ## Closed channels
 

@@ -1,0 +1,53 @@
+# The end of an epoch, at full size
+
+## The problem
+
+At 30% of Driftway every target was met. At full size the run was void, relays waited 618 s and more, and a killed validator took
+14 minutes to answer again. We blamed the 8-core load generator. On 32 cores it turned out to be the system's fault too.
+
+A full epoch takes ten minutes, so for these experiments a private patch began the first epoch 80 to 450 s before its end, and logged
+every block. All had 2 million users and 40,000 relays, with a validator killed a second before the end. Other work shared the machine,
+often heavily, and each row is one run.
+
+| Change | MB of claims at the end | Settled and signed, s | 97% paid, s |
+| --- | --- | --- | --- |
+| As it was | 130 | 7.3 | 8.5 |
+| One more sweep, 2 to 10 s before the end; payouts asked for later | 38 | 5.4 | 6.6 |
+| A window of 16 MiB; rows hashed on eight threads | 36 | 5.3 | 6.4 |
+| Two such sweeps; 4 MiB in flight; late copies kept out of the log | 24 | 4.3 | 5.3 |
+| A shorter wait after the crowd; a much busier machine, and a later stall | 24 | 5.3 | 5.9 |
+
+The 97th percentile of that epoch is the 99th of a run.
+
+## What it was
+
+**Too much was left for the end.** A relay's last sweep before it came 18 to 78 s early, and 1.25 million channels were used after that. Three
+validators took 4.5 s to pass them round. Sweeping *at* the end cannot be avoided, but what it finds can: a sweep 8 to 20 s before, and another
+1.5 to 5 s before, leave a fifth. They cost about a tenth more claims an epoch.
+
+**The long waits were claims that missed the grace**, each paid an epoch later. The 2,435 s, as far as we can reconstruct, was a relay that left
+before that next payout, which the lab charges with the rest of the run. Reading the code for other ways to miss it, we found two. A receipt whose
+time was read just before the last sweep, and entered just after, was booked to an epoch that would not be swept again. And the failure of an
+older claim made the book forget that a newer one was on its way.
+
+**Copies.** A relay asks a second validator after 0.6 s. One that arrived between a block's execution and its certificate went through the log again.
+
+**Forgetting.** From the seventh epoch on, the settling block would have dropped two million records. No run at full size has been that long.
+They are now dropped 8,192 a block.
+
+What is left is close to the floor of this design: 1.3 s for the lost leader, a second for claims, a second to be sure that they are all in, two blocks and
+their finality, 0.35 s to settle, a round trip to sign, and 40,000 answers.
+
+## Catching up
+
+At 40% of the load, a validator that was down for 135 s took 86 s to answer again. It replayed its own log at five times the real pace, nearly all
+of it pairings. The blocks that it had missed went at only three times, since it asked for 2 MiB, waited, executed, and asked again; at full size, with
+claims carried twice as they then were, that is little faster than the log grows. With that fault gone, the same code took 85 s at full size, from a snapshot
+made just before the kill. Now it reads ahead of the executor, and does not check again the notes in a final block.
+
+## The generator
+
+- **The bank could not stock up for the crowd.** Its twelve tellers withdrew 1,500 notes a second, and the world uses 1,400. It has forty.
+- **Tokio has one lock for all timers.** With the crowd, the generator used five cores and fell 6 s behind. Members are now shared among a runtime for every three cores.
+- **A wrong guess.** When it first stalled at 1.3 cores we blamed its own locks, and removed three. The cause was the kernel, which gives each
+  login session an equal share of the processors, whatever `nice` says.
