@@ -46,7 +46,7 @@ Three traps turned up in the design:
 In a run at 40% of Driftway, glibc's own count said that each validator was using 0.61 GB. They held 0.98 and 1.02 GB, and one that had
 caught up after a kill held 1.56. There is a heap for nearly every thread, and snapshots, settlements and bursts land on any thread.
 
-We then gave the validators of one run of `long-day.toml` different allocators. Each had 290 MB in use at the end.
+We then gave the validators of one run of `long-day.toml` different allocators. By glibc's count, 290 MB were in use at the end.
 
 | MiB held | Epoch 2 | 10 | 19 |
 | --- | --- | --- | --- |
@@ -65,7 +65,7 @@ again, but such a relay would book as refused what was saved.
 
 ## What is not solved
 
-- Channels that users abandon stay until they expire, a day later. In the lab's model that is a quarter of a million an epoch, so memory still rises by about
-  20 MB an epoch for the first day or two. Relays could close idle channels, at the price of another opening fee for whoever comes back.
-- The disk grows by 6 GB a day at Driftway's peak load, for a year. A wiped validator must fetch all of it before it answers.
-- The register has been run with millions of marks, not billions. A generation's last merge would write 45 GB, and hold up that snapshot.
+- Channels that users abandon stay until they expire, a day later. In the lab's model that is 200,000 an epoch, so memory still rises by about
+  15 MB an epoch for the first day or two. Relays could close idle channels, at the price of another opening fee for whoever comes back.
+- The disk grows by 6 GB a day at Driftway's peak load, for a year, and by more where wallets take their change as many small notes, which the lab's do not. A wiped validator must fetch all of it before it answers.
+- The register has been run with millions of marks, not billions. A generation's last merge would write 38 GB, and hold up that snapshot.

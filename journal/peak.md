@@ -15,15 +15,17 @@ often heavily, and each row is one run.
 | One more sweep, 2 to 10 s before the end; payouts asked for later | 38 | 5.4 | 6.6 |
 | A window of 16 MiB; rows hashed on eight threads | 36 | 5.3 | 6.4 |
 | Two such sweeps; 4 MiB in flight; late copies kept out of the log | 24 | 4.3 | 5.3 |
-| A shorter wait after the crowd; a much busier machine, and a later stall | 24 | 5.3 | 5.9 |
+| A shorter wait after the crowd; a much busier machine, and a later stall | 23 | 5.3 | 5.9 |
+| The generator on eleven runtimes, and jemalloc; an early stall | 27 | 3.2 | 3.7 |
 
-The 97th percentile of that epoch is the 99th of a run.
+The 97th percentile of that epoch is the 99th of a run. A killed validator stalls the log for 1.3 s when its turn comes, and
+where that falls against the end moves the result by about a second, so the last row is not all gain.
 
 ## What it was
 
 **Too much was left for the end.** A relay's last sweep before it came 18 to 78 s early, and 1.25 million channels were used after that. Three
 validators took 4.5 s to pass them round. Sweeping *at* the end cannot be avoided, but what it finds can: a sweep 8 to 20 s before, and another
-1.5 to 5 s before, leave a fifth. They cost about a tenth more claims an epoch.
+1.5 to 5 s before, leave a fifth. By our estimate they cost a tenth more claims an epoch.
 
 **The long waits were claims that missed the grace**, each paid an epoch later. The 2,435 s, as far as we can reconstruct, was a relay that left
 before that next payout, which the lab charges with the rest of the run. Reading the code for other ways to miss it, we found two. A receipt whose
@@ -43,7 +45,8 @@ their finality, 0.35 s to settle, a round trip to sign, and 40,000 answers.
 At 40% of the load, a validator that was down for 135 s took 86 s to answer again. It replayed its own log at five times the real pace, nearly all
 of it pairings. The blocks that it had missed went at only three times, since it asked for 2 MiB, waited, executed, and asked again; at full size, with
 claims carried twice as they then were, that is little faster than the log grows. With that fault gone, the same code took 85 s at full size, from a snapshot
-made just before the kill. Now it reads ahead of the executor, and does not check again the notes in a final block.
+made just before the kill. Now it reads ahead of the executor, and does not check again the notes in a final block. At full size it then took 66 s,
+although it had 45 s of log to replay before the 180 s that it had missed. That is one run, and not a like-for-like one.
 
 ## The generator
 
