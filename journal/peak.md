@@ -46,7 +46,7 @@ At 40% of the load, a validator that was down for 135 s took 86 s to answer agai
 of it pairings. The blocks that it had missed went at only three times, since it asked for 2 MiB, waited, executed, and asked again; at full size, with
 claims carried twice as they then were, that is little faster than the log grows. With that fault gone, the same code took 85 s at full size, from a snapshot
 made just before the kill. Now it reads ahead of the executor, and does not check again the notes in a final block. At full size it then took 66 s,
-although it had 45 s of log to replay before the 180 s that it had missed. That is one run, and not a like-for-like one.
+although it had a minute of log to replay before the 180 s that it had missed. That is one run, and not a like-for-like one.
 
 ## The generator
 

@@ -67,7 +67,7 @@ gets its origin ignored for a minute (`25c8802`). The same attack then left a pa
 
 ## What is left
 
-- At 200 ms the windows bind (2 MiB unspread and 8 MiB unexecuted for each validator), and the flood runs at 149,000-188,000 a
+- At 200 ms the windows bind (2 MiB unspread and 8 MiB unexecuted for each validator; both were later doubled, see `peak.md`), and the flood runs at 149,000-188,000 a
   second. That is three times Driftway's peak, so we left them: larger ones would lengthen the queue on slow links.
 - Four uplinks of 100 Mbit/s could spread 160,000 receipts a second, and we reach 57,000. We suspect copies again, and did not
   count them.
