@@ -144,6 +144,19 @@ impl History {
         }
     }
 
+    /// How much there is to check, for people.
+    pub fn size(&self) -> String {
+        let acks: usize = self.channels.values().map(|it| it.acks.len()).sum();
+        let reads: usize = self.channels.values().map(|it| it.reads.len()).sum();
+        let accounts: usize = self.accounts.values().map(BTreeMap::len).sum();
+        let (channels, notes) = (self.channels.len(), self.notes.len());
+        let (blocks, epochs) = (self.checkpoints.len(), self.paid_epochs().count());
+        format!(
+            "{acks} acknowledgements and {reads} reads of {channels} channels, {notes} notes, \
+             {accounts} reads of accounts, {blocks} blocks and {epochs} epochs"
+        )
+    }
+
     /// The moment that a read's answer has to be newer than.
     pub fn began(&self, read: &Read) -> Timestamp {
         let seen = read.question.and_then(|it| self.questions.get(&it));

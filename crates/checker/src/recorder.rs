@@ -138,6 +138,11 @@ impl Recorder {
         self.study(|history| promises::check(history, network))
     }
 
+    /// Says how much that is, since silence about a thin record means little.
+    pub fn size(&self) -> io::Result<String> {
+        self.study(History::size)
+    }
+
     pub(crate) fn study<T>(&self, look: impl FnOnce(&History) -> T) -> io::Result<T> {
         let (history, waiting) = &mut *self.0.history.lock();
         add(history, waiting.try_iter().take(WAITING_AT_MOST));

@@ -80,6 +80,7 @@ pub async fn conduct(
     report.measures.set("node_rejoin_epochs", faults.longest_rejoin(&world.cast, world.now()));
     report.violations.extend(audits.await?);
     auditor.sweep().await?;
+    eprintln!("{:6.2}  the checker saw {}", world.now(), world.recorder.size()?);
     report.violations.extend(world.recorder.check(&rig.network)?.iter().map(ToString::to_string));
     rig.check().map(|()| seen)
 }

@@ -110,6 +110,7 @@ pub fn act(
         return Ok(Some(seen));
     }
     let violations = stage.recorder.check(&stage.cast.network).context("cannot read the record")?;
+    stage.say(format!("the checker saw {}", stage.recorder.size()?));
     seen.notes.extend(violations.iter().map(|violation| Note::Violation(violation.to_string())));
     Ok(Some(seen))
 }
