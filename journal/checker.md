@@ -77,6 +77,9 @@ backlog, which read as 1.2 epochs if it healed just after an epoch's end. And a 
 another address, was taken to be cut off by whatever partition was then in force elsewhere. That is excused only if the address cannot be reached, and the user has not
 signed to the relay since before it left.
 
+One full run reported all 60 scores of its newest epoch as having no committee. That epoch had settled after the run's end, and the check came between the reading of its payouts
+and of its probes. Now the newest epoch alone may be half read; a missing table in any other is still two violations.
+
 ## A pause that was not one
 
 In one `bad-night` a paused validator died of SIGHUP. The lab had been started in the background, and the shell that started it exited during the pause. That orphans

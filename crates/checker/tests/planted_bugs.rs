@@ -38,6 +38,8 @@ planted! {
     votes_that_no_seat_signed_are_no_majority: InventsVotes => [ScoreWithoutMajority];
     a_committee_of_one_is_no_majority: ShrinksCommittee => [ScoreWithoutMajority];
     a_score_kept_after_a_missed_quorum_is_a_guess: KeepsOldScore => [ScoreWithoutMajority];
+    an_epoch_with_no_probe_table_has_no_majority: HidesProbes => [ScoreWithoutMajority, Unproven];
+    the_newest_epoch_may_be_half_read: LastIsHalfRead => [];
     a_relay_that_needs_the_ledger_cuts_off_a_channel: RefusesInPartition => [CutOff];
     a_partition_with_no_traffic_cut_everyone_off: StallsInPartition => [CutOff];
     a_relay_that_was_down_is_excused: DownInPartition => [];
@@ -231,7 +233,9 @@ impl World {
         let certified = self.authority.certify(summary.clone());
         self.answer(Request::Payouts(epoch), Response::Payouts(certified.clone(), vec![row]));
         let probes = Response::Measurements(certified, vec![measurement]);
-        self.answer(Request::Measurements(epoch), probes);
+        if !matches!((self.bug, epoch.0), (Bug::HidesProbes, 1) | (Bug::LastIsHalfRead, 2)) {
+            self.answer(Request::Measurements(epoch), probes);
+        }
         if self.bug == Bug::Resettles {
             let other = self.authority.certify(EpochSummary { payouts: Digest::ZERO, ..summary });
             self.answer(Request::Epoch(epoch), Response::Epoch(other));

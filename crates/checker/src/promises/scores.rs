@@ -17,14 +17,17 @@ pub(super) fn check(history: &History, params: &Params, findings: &mut Findings)
             scores.insert((epoch, row.relay), row.capacity_bps);
         }
     }
+    let newest = history.epochs.iter().rfind(|(_, it)| !it.summaries.is_empty()).map(|it| *it.0);
     // In bits times milliseconds a second, so that nothing is rounded.
     let mut caps = HashMap::<RelayId, u128>::new();
     for (summary, rows) in history.paid_epochs() {
         let (epoch, length_ms) = (summary.epoch, summary.end_ms.ms_since(summary.start_ms));
+        // The ledger runs on while the record is checked, so its newest epoch may be half read.
+        let half_read = history.epochs[&epoch].measurements.is_none() && Some(epoch) == newest;
         for &Payout { relay, capacity_bps, measured_epoch, paid_bytes, .. } in rows {
             let live = |it: &Epoch| *it == epoch;
             let measured = measured_epoch.filter(live).and_then(|it| *scores.get(&(it, relay))?);
-            if capacity_bps > measured {
+            if capacity_bps > measured && !half_read {
                 let detail = format_args!("epoch {epoch}: no committee gave {relay:.12} its score");
                 findings.add(Breach::ScoreWithoutMajority, detail);
             }

@@ -117,8 +117,8 @@ impl Placement {
         }
         // Below the ports that the system hands to outgoing connections, which could take one of
         // these while its validator is down.
-        let first = rand::random_range(10_000..30_000);
-        let free = (first..32_000).filter(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+        let first = rand::random_range(10_000..16_000);
+        let free = (first..16_384).filter(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
         let free: Vec<_> = free.take(2 * count).map(|port| format!("127.0.0.1:{port}")).collect();
         ensure!(free.len() == 2 * count, "there are too few free ports");
         Ok(free.chunks(2).map(|pair| [pair[0].clone(), pair[1].clone()]).collect())
