@@ -28,6 +28,15 @@ pub(crate) struct Best {
     left: Option<Rate>,
 }
 
+/// What the latest laps show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    Fine,
+    /// Much less than the user has had, but about what the relay scores.
+    Small,
+    Slow,
+}
+
 impl Impression {
     const LAPS: usize = 24;
     /// So that one slow site cannot push out what the others showed.
@@ -40,8 +49,8 @@ impl Impression {
     /// The share of recent bytes that may have been held up by their sites, or by a crowd.
     const EXCUSED: f64 = 0.85;
 
-    /// Takes a lap, and says whether to leave. A relay that is left starts afresh the next time.
-    pub fn condemns(&mut self, lap: Lap, score: Rate, best: &mut Best, now: Epoch) -> bool {
+    /// Takes a lap. A relay that is found slow starts afresh the next time.
+    pub fn judge(&mut self, lap: Lap, score: Rate, best: &mut Best, now: Epoch) -> Verdict {
         let same = || (0..self.laps.len()).filter(|&it| self.laps[it].site == lap.site);
         let oldest = same().next().filter(|_| same().count() >= Self::LAPS_OF_A_SITE);
         if let Some(place) = oldest.or((self.laps.len() >= Self::LAPS).then_some(0)) {
@@ -49,17 +58,19 @@ impl Impression {
         }
         self.laps.push(lap);
         if self.laps.len() < Self::LEAST_LAPS {
-            return false;
+            return Verdict::Fine;
         }
         best.raise(self.quantile(0.5, 1.0), now);
         let sites: BTreeSet<_> = self.laps.iter().map(|it| it.site).collect();
         let pace = self.quantile(Self::EXCUSED, Self::FADE);
-        let is_slow = sites.len() >= Self::LEAST_SITES && pace.0 < score.min(best.pace).0 / 2;
-        if is_slow {
-            self.laps.clear();
-            best.leave(pace);
+        if sites.len() < Self::LEAST_SITES || pace.0 >= best.pace.0 / 2 {
+            return Verdict::Fine;
+        } else if pace.0 >= score.0 / 2 {
+            return Verdict::Small;
         }
-        is_slow
+        self.laps.clear();
+        best.leave(pace);
+        Verdict::Slow
     }
 
     /// The pace at or under which this share of the bytes came.
@@ -115,7 +126,8 @@ mod tests {
             mbps.iter().cycle().take(60).enumerate().position(|(turn, &mbps)| {
                 let lap =
                     Lap { pace: Rate::mbps(mbps), bytes: 1 << 20, site: (turn % sites) as u8 };
-                self.relays[relay].condemns(lap, Rate::mbps(20), &mut self.best, self.now)
+                self.relays[relay].judge(lap, Rate::mbps(20), &mut self.best, self.now)
+                    == Verdict::Slow
             })
         }
     }

@@ -9,6 +9,9 @@
 mod impression;
 mod stopwatch;
 
+use tokio::time::sleep;
+
+use self::impression::Verdict;
 pub(crate) use self::impression::{Best, Impression};
 pub(crate) use self::stopwatch::{Lap, Reading, Stopwatch};
 use crate::path::{Health, Path};
@@ -20,18 +23,33 @@ impl Path {
         if self.health() != Health::Good {
             return;
         }
-        let (shared, exit) = (self.shared(), self.exit().hold.relay());
+        let shared = self.shared();
         let epoch = shared.wallet.epoch().unwrap_or_default();
-        let is_slow = {
+        let verdict = {
             let known = &mut shared.access.roster.lock().known;
             let scores = self.hops().map(|hop| known.relays.get(&hop.hold.relay())?.score);
             // With a hop that has no score, nothing was promised.
             let promised = scores.min().flatten().unwrap_or_default();
-            let impression = known.relays.get_mut(&exit).map(|entry| &mut entry.impression);
-            impression.is_some_and(|it| it.condemns(lap, promised, &mut known.best, epoch))
+            let Some(exit) = known.relays.get_mut(&self.exit().hold.relay()) else { return };
+            exit.impression.judge(lap, promised, &mut known.best, epoch)
         };
-        if is_slow {
-            self.shun_as_slow();
+        match verdict {
+            Verdict::Slow => self.shun_as_slow(),
+            Verdict::Small => self.traffic.disappointed.notify_one(),
+            Verdict::Fine => {}
         }
+    }
+}
+
+/// Reads a path's scores again when they are all that excuses it, at most once in four epochs. A client
+/// with short sessions may know only the scores that its relays had when it met them.
+pub(crate) async fn check_excuses(path: &Path) {
+    loop {
+        path.traffic.disappointed.notified().await;
+        for hop in path.hops() {
+            path.shared().read_score(hop.hold.relay()).await.ok();
+        }
+        path.shared().roster_changed.notify_one();
+        sleep(4 * path.shared().epoch_length()).await;
     }
 }

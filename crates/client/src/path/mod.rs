@@ -24,7 +24,7 @@ use tollgate_tunnel::Tunnel;
 
 use crate::client::Shared;
 use crate::relays::roster::{Entry, Place};
-use crate::{Change, Departure, Session};
+use crate::{Change, Departure, Session, pace};
 
 /// How a path is doing, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -71,6 +71,8 @@ pub(crate) struct Traffic {
     pub emptied: Notify,
     /// When a ping last took over a second.
     pub laboured: Mutex<Option<Instant>>,
+    /// Downloads are much slower than the user is used to.
+    pub disappointed: Notify,
     pub round_trip: Mutex<Option<Duration>>,
     /// The best speed of late, and when it was reached.
     pub peak: Mutex<Option<(Rate, Instant)>>,
@@ -189,6 +191,7 @@ impl Path {
         tokio::select! {
             _ = funding => {}
             () = watch::run(self) => {}
+            () = pace::check_excuses(self) => {}
             () = self.until(|it| it.condemned.is_some()) => {}
             () = self.drained() => {}
             () = shared.stopping.cancelled() => {}
