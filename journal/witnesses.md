@@ -84,7 +84,7 @@ We looked for a way round, and found none.
   relays, so a ticket to one of its own tenth costs 2.5 MiB and lasts a day. Outvoting fifty users is 125 MiB a day, where the fee on filling
   a 20 Mbps link is 3 GB. To bite, passes would have to cost about as much as users' traffic. Tickets would also tie a user's channels together. Not built.
 
-A witness has to be someone whom the ring cannot multiply. Here that means a seat, drawn by stake.
+A witness has to be someone whom the ring cannot multiply, and whom the relay cannot pick out. A seat is the first and a user the second, and we know of nobody who is both.
 
 ## What we kept
 
