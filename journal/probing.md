@@ -100,7 +100,7 @@ We do not think that any disguise is enough. A relay can always slow the channel
 audit can afford to, and those carry most of the bytes. To any one visitor that relay is the same as a busy honest
 one. The two differ only in their volume of receipts, which a relay can buy from itself for 2%; and users' complaints
 can be bought or forged the same way. What bounds the attack is not the score: the relay is paid only for what it
-delivered (1.000 in these runs), and clients leave relays that are slow. Audits do catch the cruder form, which
+delivered (1.000 in these runs), though few of its users leave ([witnesses.md](witnesses.md)). Audits do catch the cruder form, which
 favours only a channel's first download, at least in the full form, whose model assumes that an audit is not
 recognised: there it scores 1.00. We have not run that form of the attack on real links.
 

@@ -5,7 +5,7 @@
 `favor_probes` slows everyone whom it does not take for a probe, and scored 3.1 times what it offered. Two disguises
 had failed ([probing.md](probing.md)). Users need no disguise, so we let them measure the relay themselves. **We built
 it, attacked it and took it out again**: it measures well, and its votes are for sale. It is in be9eec0, its attackers
-are in c23fb69 and 558066a, and 967e5fb removes it. What is left is [the client's leaving](#what-we-kept).
+are in c23fb69 and 558066a, and 967e5fb removes it. A second try, in which [users only leave](#letting-users-leave), went the same way.
 
 Every figure is from one live run on a quiet 8-core machine, with 60 s epochs, and none was void. The world is
 `watchers.toml` made as busy and uneven as `cheaters.toml`: 60 relays, 750 users, 24 seats, 190 Mbps, its `relay_pull`, and
@@ -44,7 +44,7 @@ takes that out, for one number for each relay.
 Our first client timed from the first byte, in laps of a second, and complained when its median was a fifth under the best median
 that it had had. That caught 10 cheaters of 15, and ruined `slow-users.toml`, where nobody cheats: the median score was **0.65**,
 and the 5th percentile 0.29. We had guessed that comparing a user with itself would cancel its link and its sites. But
-the best of many noisy medians is no baseline, and after a loss bytes come in lumps, which gave a user on 4 Mbps laps of 45.
+the best of many noisy medians is no baseline, and after a loss bytes come in lumps, which gave a user who mostly got 4 Mbps a lap of 45.
 
 The second timed each answer from its *request*, so that lumps cannot flatter it and a relay cannot hold it back. And it used
 the fact that a throttle is a ceiling, which slow sites are not: it complained only if the 85th percentile of its latest
@@ -57,8 +57,8 @@ downloads was under two thirds of what had been *usual*. We chose that among 1,5
 | Second client, cheaters that hold back | 0.75, 0.88 | 0.81, 0.89 | 9 | 1.90 |
 
 So it can be made safe from accidents. It still misses 1.25, since the measure adds up scores, and a relay with hardly any heavy
-users has no witnesses: one such of 50 Mbps outweighs several that are caught. Replays had promised 1.13. In those, the
-same large relays had happened to draw users who knew better.
+users has no witnesses: one such of 50 Mbps outweighs several that are caught. Replays had promised 1.13, but they were of one run,
+and who draws which users changes from run to run.
 
 ## Why it is gone
 
@@ -66,7 +66,7 @@ same large relays had happened to draw users who knew better.
 | --- | --- | --- |
 | Serve 30% of downloads at full speed | Nothing | 2.37; 2 of 15 are cut |
 | Sign for a quarter of its own link, with praise | 126 MB in fees, over 15 relays | **3.08**; none is cut while it does |
-| Pay the six best honest relays 3% of all demand, with complaints | 229 MB, which the victims get | They score 0.77 of their links, against 0.94: **0.82**, where the target is 0.92. Two fell to a tenth |
+| Pay the six best honest relays 3% of all demand, with complaints | 229 MB, which the victims get | They score 0.77 of their links, against about 0.94 when left alone (there was no control run): **0.82**, where the target is 0.92. Two fell to a tenth |
 
 The first is the price of tolerating slow sites: a relay that slows some downloads looks exactly like sites that are slow. The other
 two are one fault. Nothing tells a user from the ring's client, so **an idle honest relay with bought complaints is, on the log,
@@ -86,14 +86,14 @@ We looked for a way round, and found none.
 
 A witness has to be someone whom the ring cannot multiply, and whom the relay cannot pick out. A seat is the first and a user the second, and we know of nobody who is both.
 
-## What we kept
+## Letting users leave
 
-The documents said that clients leave such a relay. They did not: the only rule was a floor of an eighth of the best speed seen,
+We had said that clients leave such a relay. Few do: the only rule is a floor of an eighth of the best speed seen,
 and at most 4 Mbps, which a throttle to 0.3 seldom trips and a relay that holds answers back never does.
 
-A user's own choice needs no trust and cannot be outvoted, and a false alarm costs it only an opening fee. So the second client's
-stopwatch stays (`crates/client/src/pace`), and tells nobody anything. A client leaves when the 85th percentile of its latest downloads is under
-half of both the relay's score and what has been usual. Without the score, nobody would stay with a small relay. In replays:
+A user's own choice needs no trust and cannot be outvoted, and a false alarm costs it only an opening fee. So 967e5fb kept the second client's
+stopwatch, and told nobody anything. A client left when the 85th percentile of its latest downloads was under
+half of both the relay's score and what had been usual. Without the score, nobody would stay with a small relay. In replays:
 
 | Leaves when | Cheaters keep this share of their users' bytes | If they spare a quarter | Moves for each heavy user's epoch: calm, `busy-honest`, `slow-users` |
 | --- | --- | --- | --- |
@@ -101,4 +101,19 @@ half of both the relay's score and what has been usual. Without the score, nobod
 | The median is under half | 0.17 | 0.21 | 0.13, 0.36, 0.20 |
 | **The 85th percentile is under half** | 0.25 | 0.32 | 0.03, 0.16, 0.07 |
 
-Sparing helps little here, because a user need be convinced only once. A replay does not bring a cheater the users who leave other relays, so it flatters.
+Real runs did not bear that out. The first had few departures, and we supposed that clients with short sessions knew only stale
+scores, so the next build read them again. The first two rows are one binary, with the rule and without it.
+
+| | Cheaters' share of all users' bytes: epoch 2, then 4 to 7 | Departures for slowness | Demand met |
+| --- | --- | --- | --- |
+| Users stay | 0.19, 0.170 | 26 | 0.960 |
+| Users leave | 0.22, 0.161 | 128 | 0.952 |
+| Users leave, without reading scores again | 0.27, 0.161 | 79 | 0.964 |
+| `busy-honest` at half size, the same two builds | | 399, 263 | 0.923, 0.939 |
+
+That is within what two runs of one seed differ by, and users were no better served. Our guess is that a replay flatters because it does
+not bring a cheater, whose score is still high, everyone who leaves some other relay. Honest scores did not suffer (5th percentile and median
+0.84 and 0.89 on `busy-honest`; 0.83 and 0.89 on `slow-users`, with the earlier build), but busy relays were left about twice as often as the
+146 times of a run without the rule. Five epochs may be too few to show a gain. We could show none, so the commit that ends this journal removed it.
+
+So the attack stands at 3.1. The cheater is paid only for what it delivers, and keeps most of its users.

@@ -9,11 +9,10 @@ use std::time::Duration;
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
-use tollgate_protocol::{Digest, Rate, RelayId};
+use tollgate_protocol::{Rate, RelayId};
 use tollgate_tunnel::{Stream, Target, TunnelError, poll_read_buffered};
 
 use crate::Departure;
-use crate::pace::{Lap, Reading, Stopwatch};
 use crate::path::Path;
 
 /// A byte stream to a destination, through one relay or two.
@@ -26,7 +25,6 @@ pub struct Connection {
     phase: Phase,
     opened: Instant,
     run: Run,
-    stopwatch: Stopwatch,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -55,18 +53,8 @@ impl Connection {
         path.traffic.streams.fetch_add(1, Relaxed);
         path.shared().counts.connections.fetch_add(1, Relaxed);
         path.stir();
-        let stopwatch = Stopwatch::new(match target {
-            Target::Host { host, .. } => Digest::of("tollgate/site/1", host).0[0],
-            Target::Relay(_) => 0,
-        });
-        Ok(Self {
-            stream,
-            path,
-            phase: Phase::Unused,
-            opened: Instant::now(),
-            run: Run::new(Instant::now()),
-            stopwatch,
-        })
+        let opened = Instant::now();
+        Ok(Self { stream, path, phase: Phase::Unused, opened, run: Run::new(opened) })
     }
 
     pub(crate) async fn connected(&mut self) -> Result<(), TunnelError> {
@@ -81,12 +69,6 @@ impl Connection {
 
     pub(crate) fn path(&self) -> &Arc<Path> {
         &self.path
-    }
-
-    fn time(&mut self, event: impl FnOnce(&mut Stopwatch) -> Option<Lap>) {
-        if let Some(lap) = event(&mut self.stopwatch) {
-            self.path.note_lap(lap);
-        }
     }
 
     fn enter(&mut self, phase: Phase) {
@@ -104,7 +86,7 @@ impl AsyncBufRead for Connection {
         let this = self.get_mut();
         let filled = Pin::new(&mut this.stream).poll_fill_buf(cx);
         if filled.is_pending() {
-            this.stopwatch.handle_dry(*this.run.waiting.get_or_insert_with(Instant::now));
+            this.run.waiting.get_or_insert_with(Instant::now);
         } else if let Some(since) = this.run.waiting.take() {
             this.run.waited_for(since).inspect(|speed| this.path.judge_speed(*speed));
         }
@@ -116,10 +98,7 @@ impl AsyncBufRead for Connection {
             self.enter(Phase::Answered);
         }
         self.run.bytes += bytes as u64;
-        let path = self.path.traffic.received.fetch_add(bytes as u64, Relaxed) + bytes as u64;
-        if bytes > 0 {
-            self.time(|it| it.handle_read(bytes as u64, Reading { at: Instant::now(), path }));
-        }
+        self.path.traffic.received.fetch_add(bytes as u64, Relaxed);
         Pin::new(&mut self.stream).consume(bytes);
     }
 }
@@ -144,9 +123,7 @@ impl AsyncWrite for Connection {
             self.enter(Phase::Unanswered);
         }
         // An exchange of small messages is not a slow download.
-        let now = Reading { at: Instant::now(), path: self.path.traffic.received.load(Relaxed) };
-        self.run = Run::new(now.at);
-        self.stopwatch.handle_write(now);
+        self.run = Run::new(Instant::now());
         self.path.stir();
         Pin::new(&mut self.stream).poll_write(cx, bytes)
     }
@@ -162,7 +139,6 @@ impl AsyncWrite for Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.time(Stopwatch::finish);
         if self.phase == Phase::Answered {
             // One at a time, so that a relay that fails most streams is still left.
             let forgive = |strikes: u32| strikes.checked_sub(1);

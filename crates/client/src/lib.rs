@@ -16,7 +16,6 @@ mod error;
 mod gift;
 mod invitation;
 mod link;
-mod pace;
 mod path;
 mod phrase;
 mod proxy;

@@ -24,7 +24,7 @@ use tollgate_tunnel::Tunnel;
 
 use crate::client::Shared;
 use crate::relays::roster::{Entry, Place};
-use crate::{Change, Departure, Session, pace};
+use crate::{Change, Departure, Session};
 
 /// How a path is doing, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -71,8 +71,6 @@ pub(crate) struct Traffic {
     pub emptied: Notify,
     /// When a ping last took over a second.
     pub laboured: Mutex<Option<Instant>>,
-    /// Downloads are much slower than the user is used to.
-    pub disappointed: Notify,
     pub round_trip: Mutex<Option<Duration>>,
     /// The best speed of late, and when it was reached.
     pub peak: Mutex<Option<(Rate, Instant)>>,
@@ -130,12 +128,6 @@ impl Path {
         }
     }
 
-    /// Has a slow path replaced. Either hop may be the slow one.
-    pub fn shun_as_slow(&self) {
-        self.hops().skip(1).for_each(|hop| hop.hold.blame(&Departure::Slow));
-        self.shun(self.first.hold.place, Departure::Slow);
-    }
-
     /// Ends the path now, likewise.
     pub fn condemn(&self, place: Place, why: Departure) {
         if self.change(|it| it.condemned = it.condemned.take().or(Some(why.clone()))) {
@@ -191,7 +183,6 @@ impl Path {
         tokio::select! {
             _ = funding => {}
             () = watch::run(self) => {}
-            () = pace::check_excuses(self) => {}
             () = self.until(|it| it.condemned.is_some()) => {}
             () = self.drained() => {}
             () = shared.stopping.cancelled() => {}

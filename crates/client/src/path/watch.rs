@@ -80,7 +80,9 @@ impl Path {
         let peak = self.traffic.peak.lock().filter(|(_, at)| now < *at + PEAK_LIFE);
         let best = peak.map_or(stream, |(peak, _)| peak.max(stream));
         if self.shared().floor.lock().condemns(best, now) {
-            self.shun_as_slow();
+            // Either hop may be the slow one.
+            self.hops().skip(1).for_each(|hop| hop.hold.blame(&Departure::Slow));
+            self.shun(self.first.hold.place, Departure::Slow);
         }
     }
 

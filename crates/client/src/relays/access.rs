@@ -44,7 +44,7 @@ pub struct Access {
 
 impl Access {
     const FILE: &str = "relays";
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 1;
 
     /// Finds the network from `given`, the configuration's network file, its data folder or its
     /// invitation, in that order. It writes nothing, so it can run beside a client.

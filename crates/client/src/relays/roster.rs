@@ -9,7 +9,6 @@ use tokio::time::Instant;
 use tollgate_protocol::{Contact, Descriptor, Discover, Params, Rate, RelayId, Signed};
 use tollgate_tunnel::{Rejection, TunnelError};
 
-use crate::pace::{Best, Impression};
 use crate::{Departure, Introduction};
 
 /// A relay's weight in a client's choice among the relays that it knows.
@@ -30,7 +29,6 @@ pub(crate) struct Known {
     pub relays: BTreeMap<RelayId, Entry>,
     /// Asking again is free, and brings new addresses and scores.
     pub passes: Vec<Signed<Discover>>,
-    pub best: Best,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -40,8 +38,6 @@ pub(crate) struct Entry {
     pub score: Option<Rate>,
     /// Of its descriptor. One known only from an invitation has none.
     pub serial: Option<u64>,
-    /// Kept on disk, since most sessions are over before they have shown much.
-    pub impression: Impression,
     #[borsh(skip)]
     pub in_use: bool,
     /// By [`Place`]: a relay that the censor blocks may still make a good second hop.
@@ -194,7 +190,6 @@ impl Roster {
             exit,
             score: None,
             serial: None,
-            impression: Impression::default(),
             in_use: false,
             rests,
         };

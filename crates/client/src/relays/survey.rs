@@ -135,7 +135,7 @@ impl Shared {
         }
     }
 
-    pub(crate) async fn read_score(&self, relay: RelayId) -> Result<(), CallError> {
+    async fn read_score(&self, relay: RelayId) -> Result<(), CallError> {
         let uplink = self.wallet.uplink();
         let Some(settled) = uplink.tip().await?.settled else { return Ok(()) };
         let score = match uplink.payout(settled, relay).await {
