@@ -102,7 +102,7 @@ half of both the relay's score and what had been usual. Without the score, nobod
 | **The 85th percentile is under half** | 0.25 | 0.32 | 0.03, 0.16, 0.07 |
 
 Real runs did not bear that out. The first had few departures, and we supposed that clients with short sessions knew only stale
-scores, so the next build read them again. The first two rows are one binary, with the rule and without it.
+scores, so 5407bb7 read them again. The first two rows are one binary, with the rule and without it.
 
 | | Cheaters' share of all users' bytes: epoch 2, then 4 to 7 | Departures for slowness | Demand met |
 | --- | --- | --- | --- |
@@ -114,6 +114,6 @@ scores, so the next build read them again. The first two rows are one binary, wi
 That is within what two runs of one seed differ by, and users were no better served. Our guess is that a replay flatters because it does
 not bring a cheater, whose score is still high, everyone who leaves some other relay. Honest scores did not suffer (5th percentile and median
 0.84 and 0.89 on `busy-honest`; 0.83 and 0.89 on `slow-users`, with the earlier build), but busy relays were left about twice as often as the
-146 times of a run without the rule. Five epochs may be too few to show a gain. We could show none, so the commit that ends this journal removed it.
+146 times of a run without the rule. Five epochs may be too few to show a gain. We could show none, so fde7b0a removed it.
 
 So the attack stands at 3.1. The cheater is paid only for what it delivers, and keeps most of its users.
