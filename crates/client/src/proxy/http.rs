@@ -71,7 +71,7 @@ async fn connect(
     shared.clone().serve(async move {
         let upgraded = hyper::upgrade::on(request).await.ok();
         if let Some(parts) = upgraded.and_then(|it| it.downcast::<TokioIo<TcpStream>>().ok()) {
-            promise.keep(&shared, parts.io.into_inner(), &parts.read_buf).await.ok();
+            promise.keep(&shared, parts.io.into_inner(), &parts.read_buf, &[]).await.ok();
         }
     });
     Ok(Response::new(Either::Right(Full::default())))

@@ -9,9 +9,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
+use tokio::task::yield_now;
 use tollgate_tunnel::Target;
 
 use crate::client::Shared;
@@ -35,6 +36,8 @@ pub(crate) async fn serve<F>(
             Ok((application, _)) => {
                 let connection = handle(application, shared.clone());
                 shared.serve(async move { drop((connection.await, permit)) });
+                // It is answered before the next is looked for, which is seldom there.
+                yield_now().await;
             }
             // Out of file descriptors, most likely, until some connection ends.
             Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
@@ -59,22 +62,31 @@ impl Promise {
     }
 
     /// Carries the connection to its end. `early` was read from the application along with its
-    /// request. Any failure resets it, so that a cut download cannot pass for a whole one.
+    /// request, and `reply` is what it has yet to be told. Any failure resets it, so that a cut
+    /// download cannot pass for a whole one.
     async fn keep(
         self,
         shared: &Shared,
         mut application: TcpStream,
         early: &[u8],
+        reply: &[u8],
     ) -> io::Result<()> {
         let carried = async {
-            let (reader, writer) = application.split();
+            let (reader, mut writer) = application.split();
             let mut opening = Opening::new(early.chain(reader));
-            let connection = match self {
-                Self::Connected(connection) => *connection,
-                Self::Optimistic(target) => {
-                    shared.dial(&target, &mut opening).await.map_err(io::Error::other)?
+            let dialled = async {
+                match self {
+                    Self::Connected(connection) => Ok(*connection),
+                    Self::Optimistic(target) => shared.dial(&target, &mut opening).await,
                 }
             };
+            // The request to the relay has much further to go, so it leaves first.
+            let told = async {
+                yield_now().await;
+                writer.write_all(reply).await
+            };
+            let (connection, told) = tokio::join!(dialled, told);
+            let connection = told.and(connection.map_err(io::Error::other))?;
             let (reader, said) = opening.into_parts();
             pipe::carry(reader, writer, connection, &said).await
         };

@@ -38,11 +38,12 @@ pub(crate) async fn serve(application: TcpStream, shared: Arc<Shared>) -> io::Re
         Ok(target) => Promise::make(&shared, target).await.map_err(|error| Reply::to(&error)),
         Err(reply) => Err(reply),
     };
-    let reply = promise.as_ref().err().copied().unwrap_or(Reply::Succeeded);
-    application.write_all(&[VERSION, reply as u8, 0, 1, 0, 0, 0, 0, 0, 0]).await?;
-    let Ok(promise) = promise else { return Ok(()) };
+    let promise = match promise {
+        Ok(promise) => promise,
+        Err(refusal) => return application.write_all(&refusal.encode()).await,
+    };
     let early = application.buffer().to_vec();
-    promise.keep(&shared, application.into_inner(), &early).await
+    promise.keep(&shared, application.into_inner(), &early, &Reply::Succeeded.encode()).await
 }
 
 /// Where a SOCKS5 request wants to go, if it is one that the proxy would act on.
@@ -83,6 +84,10 @@ async fn read_counted(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u
 }
 
 impl Reply {
+    fn encode(self) -> [u8; 10] {
+        [VERSION, self as u8, 0, 1, 0, 0, 0, 0, 0, 0]
+    }
+
     fn to(error: &ConnectError) -> Self {
         match error {
             ConnectError::Relay(TunnelError::Denied(denial)) => match denial {
