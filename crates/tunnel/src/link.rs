@@ -37,7 +37,6 @@ impl Link {
     /// The relay's credit window is what really limits a stream, so these only have to be larger.
     const STREAM_WINDOW: u32 = 32 << 20;
     const CONNECTION_WINDOW: u32 = 128 << 20;
-    const LARGEST_FRAME: u32 = 256 << 10;
     const UNSENT_BYTES: u32 = 64 << 10;
     const READ_BYTES: usize = 64 << 10;
 
@@ -171,7 +170,7 @@ impl Link {
         let (requests, connection) = h2::client::Builder::new()
             .initial_window_size(Self::STREAM_WINDOW)
             .initial_connection_window_size(Self::CONNECTION_WINDOW)
-            .max_frame_size(Self::LARGEST_FRAME)
+            .max_frame_size(wire::FRAME_BYTES)
             .max_send_buffer_size(Self::UNSENT_BYTES as usize)
             .max_header_list_size(16 << 10)
             .enable_push(false)

@@ -42,6 +42,10 @@ pub const MAX_LEDGER_REPLY_BYTES: usize = 2 << 20;
 pub const MAX_CHANNELS: usize = 8;
 /// The most streams on one connection.
 pub const MAX_STREAMS: u32 = 256;
+/// The largest HTTP/2 frame that a client takes. Each frame is one write to the relay's socket, which
+/// the kernel cuts into units of just under 64 KiB and paces one by one. With its header and TLS's, a
+/// frame of this size fills two. One of 128 KiB leaves a third with almost nothing, at half as much CPU again.
+pub const FRAME_BYTES: u32 = 127 << 10;
 
 /// Where a stream goes.
 #[derive(Clone, Debug, PartialEq, Eq)]

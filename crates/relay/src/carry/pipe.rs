@@ -14,7 +14,7 @@ use http::{Request, Response};
 use tokio::io::AsyncWrite;
 use tokio::time::timeout;
 use tokio_util::io::poll_read_buf;
-use tollgate_tunnel::{Denial, Target, Transport, poll_drained};
+use tollgate_tunnel::{Denial, Target, Transport, poll_drained, wire};
 
 use super::meter::Flow;
 use super::session::{Session, deny};
@@ -23,7 +23,7 @@ use super::session::{Session, deny};
 const CHANNEL_PATIENCE: Duration = Duration::from_secs(3);
 const DIAL_PATIENCE: Duration = Duration::from_secs(15);
 /// Larger reads save no more system calls worth having, and fall out of the cache.
-const LARGEST_READ: usize = 256 << 10;
+const LARGEST_READ: usize = 2 * wire::FRAME_BYTES as usize;
 
 pub(super) async fn serve(
     session: &Session,
