@@ -60,3 +60,23 @@ wait for its turns in a list. Each joined the list before asking, so as to miss 
 turn stayed there, at the head, for the next. So on a busy relay one download shut out the same user's others until
 it ended. A stream now leaves the list when it carries something
 (`on_a_paced_connection_no_download_waits_for_another_to_end`, which failed before).
+
+## What a probe adds to a stall
+
+The 99th percentile of stalls was 4.2 s against 2.5 s unprobed in one run and 1.65 s in another, which showed nothing either way.
+Sorting whole transfers by whether they met a probe would mislead too, since long ones do both. `scripts/probe-stalls` judges each
+wait for bytes alone, and counts those over a second for each minute that users spent waiting. These are `busy-honest` at
+`--scale 0.4 --epochs 5`, one run each, with some 1,300 probes:
+
+| Waits over a second, a minute | In a download: probed | not | For a first byte: probed | not | Scores: p5 | p50 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Rounds of 0.3 s | 9.2 | 5.2 | 7.1 | 7.0 | 0.861 | 0.902 |
+| **Rounds of 0.08 s while squeezed** (d83b16e) | 1.4 | 1.0 | 3.1 | 4.6 | 0.870 | 0.903 |
+| The same, with the [ceiling](overload.md) made less eager (5a8fe73) | 0.7 | 1.2 | 3.0 | 6.0 | 0.835 | 0.882 |
+
+A void run just before the last had scores of 0.757 and 0.874. We do not know why probed waits now look better than the rest.
+
+So probes did stall users. A round was short enough for a connection, but up to six streams share its turns, and with a packet
+only now and then each loss waits for a timeout. The model had neither. Users' own bursts did the same, which is why the unprobed
+figure fell too. "Never over a second" is still not true, with probes or without: round trips here reach 0.4 s, and queues 0.4 s more.
+The longest wait during a probe was 3.7 s, and the 99th percentile of all transfers' stalls is 2.3 s.
