@@ -43,9 +43,16 @@ that is never made.
 Nine visits for seven epochs are 4.2 GB for each relay, shared among all seats. If a tenth of Driftway's relays do it, a
 seat needs 42 GB where it needed 1.7 TB, and those relays have no score meanwhile. That is arithmetic, not a run.
 
+## In the lab
+
+`scenarios/lost-seats.toml` kills three tenths of the seats, cuts their power, and cuts them off, each time between their
+visits and their reports. In its first run relays gave back 169 MB, and the ring still gained 3.8 MB. Our explanation:
+a seat that was back within the epoch named its old channels at once, with totals that had not all reached its disk, and
+the relays claimed the rest afterwards. Such a seat now names nothing until that epoch has settled.
+
 ## What is left
 
 - A closed channel is forgotten after `closed_epochs`, and cannot be named after that.
 - A seat that is killed may not have saved its last total. It names what the ledger has, and a relay that has held back a
-  higher receipt is paid the difference.
+  higher receipt for an epoch is paid the difference.
 - A run's last epoch has no later one, so the lab still counts a report lost there as the ring's gain.

@@ -18,6 +18,7 @@ use tollgate_protocol::{
 pub struct Unnamed(Mutex<BTreeMap<ChannelId, (SecretKey, ByteCount)>>);
 
 /// Some of them, on their way to the ledger.
+#[derive(Default)]
 pub struct Names(Vec<(SecretKey, ByteCount)>);
 
 impl Unnamed {

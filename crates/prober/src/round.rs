@@ -183,7 +183,9 @@ impl Seat {
     fn send(self: &Arc<Self>, epoch: Epoch, reports: &[Report]) {
         let mut batches = reports.chunks(Transaction::MAX_ITEMS);
         loop {
-            let (reports, names) = (batches.next().unwrap_or_default(), self.unnamed.take());
+            let may_name = Some(epoch) > self.interrupted;
+            let names = if may_name { self.unnamed.take() } else { Names::default() };
+            let reports = batches.next().unwrap_or_default();
             if reports.is_empty() && names.is_empty() {
                 return;
             }

@@ -60,6 +60,9 @@ pub fn start(
         config.first_hops.iter().flat_map(|it| &it.relays).map(|it| it.contact.clone()).collect();
     let wallet = Wallet::open(key.clone(), &config.data, uplink.clone())?;
     // A channel serves one visit. Any that a crash left open is of no more use.
+    let life = wallet.network().params().channel_epochs;
+    let open = wallet.channels().into_iter().filter(|channel| channel.open);
+    let interrupted = open.map(|channel| Epoch(channel.expires.0.saturating_sub(life))).max();
     let unnamed = Unnamed::default();
     unnamed.adopt(&wallet, Epoch(u64::MAX), &first_hops.iter().map(|it| it.relay).collect());
     let (stop, status) = (CancellationToken::new(), Status::default());
@@ -70,6 +73,7 @@ pub fn start(
         uplink,
         wallet,
         unnamed,
+        interrupted,
         fleet,
         first_hops,
         conduct,
@@ -180,6 +184,9 @@ pub(crate) struct Seat {
     pub uplink: Uplink,
     pub wallet: Wallet,
     pub unnamed: Unnamed,
+    /// The last epoch in which an earlier run left a visit unnamed. Its last total may not have reached
+    /// the disk, so nothing is named until that epoch has settled and the ledger has the relay's.
+    pub interrupted: Option<Epoch>,
     pub fleet: Fleet,
     pub first_hops: Vec<Contact>,
     pub conduct: Arc<dyn Conduct>,
