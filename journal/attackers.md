@@ -116,6 +116,44 @@ alone from 1.000 to 0.987, and changed the gain not at all. The third row is the
 history has an AUC of about 0.85) is nearly as good as a perfect one. It need not tell all users from probes, only the few who carry
 most of the bytes.
 
+## Against residents and reviews
+
+Two more defences were built against `favor_probes`, and both are gone: seats that lived at a relay as users
+([covert-audits.md](covert-audits.md)), and users' reviews on receipts ([witnesses.md](witnesses.md)). We read each as it was
+written, and attacked what it assumed. None of the tricks below needed a better classifier.
+
+- **Hold the answer back.** Both began by timing a download from its first byte. So the relay fetches each answer whole, waits,
+  and sends it at full speed: the user waits as long as ever, and the stopwatch sees a fast link. Both defences were changed to
+  time from the request before this was ever run against them. It is now the default, and `hold_back = false` is the old trickle.
+- **Read the roster** (9945a42, removed with the residents). It said when a relay's posts were filled, and a resident came within
+  two and a half epochs. Whoever came at any other time was a user.
+- **Fake the load.** Both added a relay's load to a pace, so as not to punish a busy one. Load costs the ring its fee.
+- **Spare some downloads**, for a rule that excuses slow sites; and **rest**, for a rule that needs several bad epochs.
+
+`watchers.toml` with 30 s epochs, one live run each, none void. The first rule for residents caught more, and held the worst-off
+twentieth of *honest* relays to 0.38-0.48 of their links in all four runs. The second did not (0.86-0.88).
+
+| The relay | First rule | Second rule |
+| --- | ---: | ---: |
+| Trains on turns and its own seats' residents, and holds back | 1.16 | 2.05 |
+| The same, and gives everyone 1.2 s of the link an epoch | 0.77 | |
+| The same, and spares 30% of everyone's bytes | 1.25 | |
+| The same, and cheats in one epoch of four | | 2.52 |
+| The same, against seats with no public files | | 2.22 |
+| **Reads the roster** | 2.10 | **2.99** |
+| The same from epoch 20, when posts no longer fall vacant together (20 s epochs) | | 2.18 |
+| **Fakes a load of 0.45 of its link** (`claque.toml`) | | **3.08** |
+
+We had expected the allowance to win, and it lost: with links a sixth full, it serves most users at full speed. The faked load
+cost 72 MB on about 1,500 MB faked, beside some 400 MB of real pay. Over half of that was opening fees, which real epochs would make trifling.
+
+`probe_detection_auc` said nothing about residents. It holds out flows that begin in the second half of a run, and nearly all of
+them began in the first. Trained at every second relay and tested at the others, they were told from users with an AUC of 0.94 to
+0.985, and 0.84 to 0.91 by the shape of their traffic alone, though their seats were given the users' true habits.
+
+The full form used to assume that a relay recognises no audit, and so passed `cheaters.toml` while the live form failed it. It now
+assumes what the live form found, and fails it too.
+
 ## A mistake in a measure
 
 `ring_net_gain` was a few megabytes above zero in runs with no self-dealing. It counted the probes of the epoch in which the run ends,
