@@ -85,6 +85,28 @@ against targets of 0.85 and 0.7. The loss is all on links with a 40 ms queue (me
 400 ms), where we suppose that a new connection's start overflows the queue. Turns of 1300 ms meet both targets, and
 leave no budget for audits.
 
+## Shorter near, longer far
+
+Two misses were left: the budget, and far seats. They pull opposite ways only if every turn is the same length. The
+poor votes from far away were not spread out, but fell at about 0.6 or 0.9 of the link, and nearly all on 40 ms queues.
+We took the lower ones for turns that ended while the connection was still mending its start. So the least length went
+from four round trips to seven, and near turns, which never needed 700 ms, went to 450. Audits went from 3 s to 1.3:
+a relay that looks for probes knows them anyway, and what is left is about one fetch of twice a turn, for burst allowances.
+
+| One run each | Link-seconds | 5th percentile | Median | Pay |
+| --- | ---: | ---: | ---: | ---: |
+| `busy-honest` at 0.35 of its size, before | 8.2 | 0.83 | 0.90 | 0.999 |
+| **the same, now** | 4.9 | 0.86 | 0.91 | 0.995 |
+| `far-seats`, before | 8.9 | 0.63 | 0.85 | 0.993 |
+| **the same, now** | 7.7 | 0.74 | 0.86 | 0.998 |
+| the same, with a burst allowance of half a second | 9.1 | 0.83 | 0.94 | 0.996 |
+
+The relay's scheduler changed between some of these runs, and a 5th percentile of 20 relays moves by 0.1 by itself, so
+`far-seats` meets its targets only narrowly. Far seats still cost more than the aim of 6. With the burst allowance the
+highest score was 1.11, over the target of 1.05 as before; from near seats, whose fetches are now shorter, we expect worse
+and have not measured it. In `cheaters` at a fifth of its size the other attacks were unmoved: `drop_and_pad` 1.18, and the
+rest at most 0.99.
+
 ## The attack that still wins
 
 `favor_probes` slows everyone that it does not take for a probe. Reports name their channels, so it can train on the
@@ -96,13 +118,14 @@ last epoch, and it scores about 3.2 times what it offers, against a target of 1.
    addresses would: 3.18. Destination fell to chance (AUC 0.50), and flow shape alone was enough. Part of that was the
    lab's probes asking in fewer bytes than its users; `docs/threat-model.md` has the runs since that was put right.
 
+A third, in which audits were long-lived users, has [a page of its own](covert-audits.md).
+
 We do not think that any disguise is enough. A relay can always slow the channels that have carried more than an
 audit can afford to, and those carry most of the bytes. To any one visitor that relay is the same as a busy honest
 one. The two differ only in their volume of receipts, which a relay can buy from itself for 2%; and users' complaints
 can be bought or forged the same way. What bounds the attack is not the score: the relay is paid only for what it
-delivered (1.000 in these runs), though few of its users leave ([witnesses.md](witnesses.md)). Audits do catch the cruder form, which
-favours only a channel's first download, at least in the full form, whose model assumes that an audit is not
-recognised: there it scores 1.00. We have not run that form of the attack on real links.
+delivered (1.000 in these runs), though few of its users leave ([witnesses.md](witnesses.md)). The full form once assumed that an audit
+is not recognised, and so scored this attack 1.00. It no longer does.
 
 ## At full size
 
