@@ -97,6 +97,7 @@ a relay that looks for probes knows them anyway, and what is left is about one f
 | --- | ---: | ---: | ---: | ---: |
 | `busy-honest` at 0.35 of its size, before | 8.2 | 0.83 | 0.90 | 0.999 |
 | **the same, now** | 4.9 | 0.86 | 0.91 | 0.995 |
+| the same, on a later build | 5.0 | 0.82 | 0.91 | 0.996 |
 | `far-seats`, before | 8.9 | 0.63 | 0.85 | 0.993 |
 | **the same, now** | 7.7 | 0.74 | 0.86 | 0.998 |
 | the same, with a burst allowance of half a second | 9.1 | 0.83 | 0.94 | 0.996 |
