@@ -179,7 +179,12 @@ impl World {
             accounts: (10..23).map(funds).collect(),
             snapshot: None,
         };
-        let port = || TcpListener::bind(loopback()).unwrap().local_addr().unwrap();
+        // Each on an address of its own, where no other test's socket can take it meanwhile.
+        let port = || {
+            let [a, b, c, ..] = SecretKey::generate().seed();
+            let any = SocketAddr::from(([127, a | 1, b, c % 250 + 1], 0));
+            TcpListener::bind(any).unwrap().local_addr().unwrap()
+        };
         let home = |key: &SecretKey| folder.path().join(key.public().to_string());
         let config = |key| tollgate_validator::Config::new(&home(key), port(), port());
         let validators: Vec<_> = founders.iter().map(|key| (key, config(key))).collect();

@@ -99,10 +99,9 @@ impl Disk {
 
     /// Gives the space back.
     pub fn free(&self) -> anyhow::Result<()> {
-        match fs::remove_file(self.ballast()) {
-            Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
-            _ => Ok(()),
-        }
+        // Deleting it would free nothing while a program that is being started holds a copy of it.
+        File::create(self.ballast())?;
+        Ok(())
     }
 
     /// Removes every copy of the data. A file system's room is free once it is no longer mounted.
