@@ -116,8 +116,12 @@ async fn next_ended(relay: &Shared, pause: Duration) -> Epoch {
 
 async fn fetch(relay: &Shared, uplink: &Uplink, epoch: Epoch) -> (Option<Payout>, EpochSummary) {
     let mut backoff = Backoff::default();
-    let mut denials = 0;
+    let (mut denials, mut halted) = (0, false);
     loop {
+        // The ledger halted with this epoch open. If it is back, its grace waits for what came since.
+        if std::mem::take(&mut halted) {
+            relay.desk.lock().book.flush();
+        }
         match uplink.payout(epoch, relay.id).await {
             Ok((payout, summary)) => return (Some(payout), summary),
             Err(error) if error == NO_ROW => {
@@ -128,9 +132,8 @@ async fn fetch(relay: &Shared, uplink: &Uplink, epoch: Epoch) -> (Option<Payout>
                     return found;
                 }
             }
-            // The ledger has halted with this epoch open, and its grace will wait for what has come since.
             Err(CallError::Unanswered(RpcError::Unreachable | RpcError::CatchingUp)) => {
-                relay.desk.lock().book.flush();
+                halted = true
             }
             Err(error) => tracing::debug!(%epoch, %error, "no payout yet"),
         }
