@@ -50,6 +50,18 @@ That says less than it seems to. The two targets that matter most are the slow o
 and verify: `ledger` ran 46 inputs a second. And the bugs that mattered were not panics at all. They were in
 what a well-formed message is allowed to cost, and reading found them: see [bugs-found.md](bugs-found.md).
 
+### Again, after the formats changed
+
+All thirteen ran for ten minutes at d9fcdb4, on a starved machine that gave most of them a quarter of the inputs above, or fewer. After the last change
+of the formats, eight ran again at 10ddbdf, on a core each. Neither run found anything. One input took `relay` 15 s in the first, and 76 ms when replayed.
+
+| Target | Inputs | Target | Inputs |
+| --- | ---: | --- | ---: |
+| `request` | 5.9 M | `snapshot` | 4.0 M |
+| `reply` | 9.7 M | `engine` | 2.2 M |
+| `relay` | 14,900 | `letter` | 11.8 M |
+| `ledger` | 23,700 | `epoch` | 3.0 M |
+
 ## What went wrong
 
 The `relay` target died at once and left no report. libFuzzer supplies its own `main`, so the Rust runtime never
