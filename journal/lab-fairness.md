@@ -48,3 +48,13 @@ SOCKS can. They now sit behind the proxy's own copying loop. One run each, of `w
 
 So the money was flattered a little, and the user a great deal: a client that is never told of junk stays with the relay that
 sends it. The lab's bytes have no TLS framing, so the proxy's check on that never fires, as against a cheat who forges it.
+
+The client was then taught to leave after three such hang-ups in a row (55ebc9d). The same scenario gave 1.003, and 321 transfers
+with junk. Four runs of `cheaters.toml` at a quarter of its size gave that attack 1.005, 1.016, 1.006 and 1.005.
+
+## Seats that fetch from where users do
+
+The lab's seats fetch from the users' origins. A real seat does so only if its operator lists public `files`, and we can ship no such
+list: the sites would not thank us, and every relay would know it. So the seat now warns when it has none, and the lab can run both
+kinds. What is still kind is that the lab's seats know all the origins, and its users favour none. It hardly matters, since a
+probe's address or its shape gives it away without help.
