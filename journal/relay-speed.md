@@ -46,7 +46,7 @@ Of the rest, the cipher and one copy are the same for both programs. Ours then h
 TLS records, which are 16 KiB where shadowsocks's chunks are 64, and over framing. Removing that means sealing records
 ourselves, or kernel TLS, which our kernel lacks. Looking like a web server is worth that tenth.
 
-## Where it stands
+## Where that left it
 
 `4f2745a`, on an otherwise idle machine of 8 EPYC cores. Each row is the median of five turns, over shadowsocks-rust's.
 
@@ -59,7 +59,7 @@ ourselves, or kernel TLS, which our kernel lacks. Looking like a web server is w
 | 5 | 0.99x | 1.11x | 0.98x |
 | Target | at least 1 | at most 1 | at most 1 |
 
-That is level with it, and meets all three targets in two runs of five, so **the target is not reliably met**. On the same
+That is level with it, and meets all three targets in two runs of five, so the target was not reliably met. On the same
 machine the four-thread relay took 1.17-2.07 times the CPU in five runs. On a Xeon that was twice oversubscribed, builds from
 just before this one took 1.2-1.4 times.
 
@@ -68,3 +68,83 @@ An idle relay had 15-18 MiB resident in all builds, and one with 2,000 clients m
 On 50 Mbit/s at 150 ms with 1% loss, a metered 60 MB download gets 0.95-1.00 of the same transport unmetered.
 [The credit window's entry](credit-window.md) has those runs. `scripts/relay-bench` repeats them and the figures
 for memory.
+
+## A second look
+
+Everything below was measured on an otherwise idle virtual machine of 8 EPYC cores, whose kernel uses BBR by default. Its host is
+shared, and the bare cipher's speed varied twofold within a second, so builds were always timed in turns.
+
+We expected the next gain in the TLS records, and planned to seal them ourselves. The profile said otherwise. On the relay the
+copy that this would save was 3.5% of the samples, and allocation about 1%. Nor was the relay what bounded the speed.
+
+**The client was the slower end**, at 1.2 CPU-s/GB on its one thread. It had never been given the relay's cure for glibc's
+trimming, and faulted its buffers in for every frame. With trimming off it took 0.75, and a download went from 812 MB/s to 1,146.
+Both programs now allocate with jemalloc, which does as well without coaxing.
+
+**Round sizes were the relay's largest avoidable cost.** A frame is one write, which the kernel cuts into units of just under
+64 KiB: 65,160 bytes on Ethernet, 65,483 on loopback. Each unit costs an acknowledgement, a wake-up and, under BBR, often a
+pacing timer. A frame of a power of two, with HTTP/2's nine bytes and TLS's 22 a record, ends in a record of nine bytes and a
+unit of a few hundred. We saw the timers in the profile and the effect of the size; that the one explains the other is our reading.
+
+Medians of seven or eight gigabytes. Figures compare only within a column.
+
+| Relay's read | Largest frame | Relay CPU-s/GB | Another run | With an MTU of 1,500 |
+| --- | --- | --- | --- | --- |
+| 256 KiB, as it was | 256 KiB | 0.91 | | 1.10 |
+| 128 KiB | 256 KiB | | 1.01 | 1.30 |
+| 255 KiB | 256 KiB | 0.87 | | |
+| 63.75 KiB | 256 KiB | 0.80 | | |
+| 127 or 127.5 KiB | 256 KiB | 0.74 | 0.70 | |
+| **254 KiB** | **127 KiB** | | **0.63** | **0.74** |
+| 508 KiB, with a queue of 1 MiB | 127 KiB | | 0.64 | |
+| shadowsocks-rust | | 0.83 | 0.82 | 0.95 |
+
+So one kilobyte less saves 30%. The first look had tried only powers of two, and concluded that size did not matter.
+
+**The first byte hardly moved.** The client now sends `CONNECT` before its SOCKS reply, and serves a new connection before it looks
+for another, which by the timeline saves about 0.05 ms, too little to show in the runs below. Timing every system call of 300 fetches shows why there is little more. Of 2.2 ms, curl and the
+origin take 1.2 with no proxy at all, and the SOCKS handshake and the wake-ups are the same for both programs. About 0.4 ms is ours,
+spread evenly over HTTP/2, TLS and the runtime, all running on cold caches: no function has 3% of it. That is about what
+shadowsocks spends on its new TCP connection, which on loopback costs no round trip. On a real path it costs one, and we pay none.
+
+### Tried and left out
+
+| Idea | Result | Why not |
+| --- | --- | --- |
+| CUBIC instead of BBR | 0.63 CPU-s/GB against 0.84, before the frames were resized | BBR is what carries a lossy path. Choosing by round trip would help only on loopback, where no user is. |
+| Sealing records ourselves | At most 5%, by the profile. Not built. | A second TLS record layer is too much risk for that. |
+| Aligning records for the cipher | None. It already uses VAES. | |
+| A 512 KiB read buffer in the client | None | |
+| A small first read, to spare the allocator | First byte 1.01 of shadowsocks's either way | |
+| One codegen unit for the tunnel, relay and client | First byte 1.03 against 1.05 | Within the noise, and slower to build. |
+
+Not tried, and the next things to try for the first byte: link-time optimisation, which would also be paid for by every test
+program, and keeping a spare stream open so that only its destination has to be sent. Neither could save a user more than 0.2 ms.
+
+## Where it stands
+
+Old (`1a5f124`) and new in turns. Each row is the median of five turns, over shadowsocks-rust's.
+
+| Run | Speed, old | new | Relay CPU, old | new | First byte, old | new |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.83x | 1.50x | 1.18x | 0.78x | 0.99x | 1.16x |
+| 2 | 0.92x | 1.57x | 1.04x | 0.84x | 1.07x | 1.00x |
+| 3 | 0.87x | 1.60x | 1.13x | 0.72x | 1.08x | 1.03x |
+| 4 | 0.87x | 1.47x | 1.11x | 0.79x | 1.07x | 1.02x |
+| 5 | 0.88x | 1.52x | 1.07x | 0.73x | 1.04x | 1.11x |
+| 6 | 1.20x | 1.57x | 1.04x | 0.82x | 0.98x | 1.00x |
+| 7 | 0.99x | 1.51x | 1.17x | 0.79x | 1.03x | 1.00x |
+| 8 | 0.92x | 1.62x | 1.14x | 0.76x | 1.09x | 1.05x |
+| MTU 1,500 | 0.79x | 1.04x | 1.24x | 1.00x | 1.06x | 1.04x |
+| MTU 1,500 | 0.74x | 1.46x | 1.27x | 0.75x | 0.99x | 1.07x |
+| Target | | at least 1 | | at most 1 | | at most 1 |
+
+Four more runs, of `672f960` alone, gave 1.47-1.55x, 0.76-0.82x and 0.97-1.08x. Speed and CPU are met with room, but for one run at the
+smaller MTU. **The first byte is not**: it is level or a few percent behind, as before, so most runs miss one target of three.
+We could not measure on a host whose default is CUBIC. There shadowsocks would pay for no pacing and we would, so expect less room in CPU.
+
+An idle relay has 16.0-16.1 MiB, and one with 2,000 clients 184-192, up from 166 with the system's allocator.
+
+On the lossy link, ten metered downloads of 60 MB got 0.79 once, and otherwise 0.92-1.02 of the unmetered speed. Ten of 5 MB got 0.75-1.13,
+with a median of 0.89. Both are worse than the first look's. We did not find out why. Frame sizes should not matter there, since a turn on
+that link is 25 kB; the scheduler's new reaction to loss is the first suspect. On a machine four times oversubscribed, ten more of 60 MB got 0.72-1.04.
