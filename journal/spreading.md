@@ -51,8 +51,8 @@ allocation. The counters said otherwise: 78,000 transactions had been executed w
 | A relay's own signature is checked with its batch; relays wait twice as long before each further validator | 7.2 | 2.8 |
 | Claims are signed by digest | 7.1, 7.0, 6.5 | 2.9, 2.4, 2.4 |
 
-Telling glibc to keep its memory (7.9) and to use huge pages (7.1) made no difference that we could tell from noise, so the
-allocator is the default. About half of what remains is signatures, a quarter the kernel, and the rest the ledger, HTTP and copies.
+Telling glibc to keep its memory (7.9) and to use huge pages (7.1) made no difference that we could tell from noise, so we
+kept it, [wrongly](allocator.md). About half of what remains is signatures, a quarter the kernel, and the rest the ledger, HTTP and copies.
 Across 80 ms the cost is back at 10-11 µs: a batch takes longer to arrive than a relay waits, so more is carried twice.
 
 ## The bug that mattered most
