@@ -57,4 +57,5 @@ with junk. Four runs of `cheaters.toml` at a quarter of its size gave that attac
 The lab's seats fetch from the users' origins. A real seat does so only if its operator lists public `files`, and we can ship no such
 list: the sites would not thank us, and every relay would know it. So the seat now warns when it has none, and the lab can run both
 kinds. What is still kind is that the lab's seats know all the origins, and its users favour none. It hardly matters, since a
-probe's address or its shape gives it away without help.
+probe's address or its shape gives it away without help. With no files, `watchers.toml` gave destinations an AUC of 1.000 in place
+of about 0.5, and `favor_probes` 2.9.
