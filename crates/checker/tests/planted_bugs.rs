@@ -46,6 +46,8 @@ planted! {
     a_missing_unit_is_unconserved: LeaksUnit => [Unconserved];
     pay_that_never_reaches_the_account_is_unconserved: KeepsPay => [Unconserved];
     pay_that_reaches_the_account_twice_is_unconserved: CreditsTwice => [Unconserved];
+    an_idle_balance_under_the_smallest_note_may_be_burned: BurnsDust => [];
+    burning_a_whole_note_is_unconserved: BurnsNote => [Unconserved];
     a_note_taken_twice_is_unconserved: TakesNoteTwice => [Unconserved];
     slashing_an_honest_relay_loses_its_stake: Slashes => [LostStake];
     an_empty_record_proves_nothing: NeverSettles => [Unproven];
@@ -100,7 +102,11 @@ impl World {
             height: 0,
             saved: 0,
             counted: 0,
-            balance: Amount(0),
+            balance: match bug {
+                Bug::BurnsDust => Amount(65_535),
+                Bug::BurnsNote => Amount(65_536),
+                _ => Amount(0),
+            },
             previous: Digest::ZERO,
         }
     }
@@ -213,6 +219,9 @@ impl World {
             capacity_bps: measurement.capacity_bps.or(Some(Rate::mbps(5))),
             measured_epoch: measurement.capacity_bps.map_or(epoch.previous(), |_| Some(epoch)),
         };
+        if matches!(self.bug, Bug::BurnsDust | Bug::BurnsNote) && epoch == Epoch(0) {
+            self.balance = Amount(0);
+        }
         self.balance += match (self.bug, epoch.0) {
             (Bug::KeepsPay, 1) => Amount(0),
             (Bug::CreditsTwice, 1) => row.amount + row.amount,

@@ -2,11 +2,14 @@
 //!
 //! Between two reads of an honest relay's account, with no order of its own run in between, the
 //! balance must have moved by exactly the rows of the epochs that settled. It may have risen by more
-//! only if somebody was seen to send it money.
+//! only if somebody was seen to send it money. A balance under the smallest note may be burned, but
+//! only whole.
 
 use std::collections::HashMap;
 
-use tollgate_protocol::{AccountId, AccountState, Epoch, Params, Payout, Role};
+use tollgate_protocol::{
+    AccountId, AccountState, Amount, Denomination, Epoch, Params, Payout, Role,
+};
 
 use super::Findings;
 use crate::Breach;
@@ -33,7 +36,8 @@ pub(super) fn check(history: &History, params: &Params, findings: &mut Findings)
             let got = i128::from(after.balance.0) - i128::from(before.balance.0);
             let is_right =
                 got >= due && (got <= due + rounding || history.credited.contains(account));
-            if !is_right && only_earned(before, after) {
+            let swept = is_dust(before.balance) && i128::from(after.balance.0) == due;
+            if !is_right && !swept && only_earned(before, after) {
                 let detail = format_args!(
                     "{account:.12} was due {due} from epoch {from} until {until}, and got {got}"
                 );
@@ -58,6 +62,10 @@ fn unsettled(history: &History, height: u64) -> Option<Epoch> {
     let mut blocks = history.checkpoints.range(..=height).rev().filter_map(|(_, it)| it.first());
     let (this, earlier) = (blocks.next()?, blocks.next()?);
     (this.settled == earlier.settled).then(|| this.settled.map_or(Epoch(0), Epoch::next))
+}
+
+fn is_dust(balance: Amount) -> bool {
+    Denomination::all().all(|note| balance < note.value())
 }
 
 /// Whether nothing but a relay's pay can have moved the balance.
