@@ -61,7 +61,9 @@ async fn what_is_carried_while_the_ledger_halts_in_a_grace_is_claimed_as_soon_as
     let moved = world.download(&tunnel, MB).await;
     let signed = || (relay.overview().statement.signed_bytes.0 == moved).then_some(());
     until("the last receipt", signed).await;
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    // A relay leaves the ledger alone for most of a grace, and so cannot know of a shorter halt.
+    let pause = tollgate_relay::PayoutPace::new(world.network().params()).pause;
+    tokio::time::sleep(pause + Duration::from_secs(1)).await;
     world.chain.cut(false);
     until("the claim", || (world.on_ledger(&funding).saved.0 == moved).then_some(())).await;
 }
