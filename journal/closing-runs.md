@@ -1,7 +1,7 @@
 # The closing runs
 
 The scenarios at full size, unchanged, all with one binary built at d8cfcf5. Every machine was virtual, with 8 EPYC cores and no other work of
-ours. They share their processors with other tenants: in the two samples that we took, 2% and 10% of a machine's time was stolen. Control runs had
+ours. They share their processors with other tenants: on the five that we sampled, from 1% to 19% of the time was stolen. Control runs had
 machines of their own, and `tollgate-lab report` put the two together. Every run that we made is here.
 
 One change of behaviour came after that commit and is not covered: 80113a0, in which a relay claims just before each new try at a halted ledger.
@@ -10,6 +10,7 @@ One change of behaviour came after that commit and is not covered: 80113a0, in w
 | Run | Machines | Violations | Not run, or void | Targets |
 | --- | --- | --- | --- | --- |
 | `busy-honest:live` | 2, and 2 for the control | 0 | **both void** | **missed** five of nine |
+| `busy-honest:live`, again | 4, and 4 for the control | 0 | 0 | all met |
 | `cheaters:live` | 3, and 3 for the control | 0 | 0 | **missed** `cheater_score_ratio`: 3.19, against at most 1.25 |
 | `cheaters:full` | 5, control included | 0 | 0 | **missed** `cheater_score_ratio`: 3.10 |
 | `behind-walls:live` | 1 | 0 | 0 | all met |
@@ -37,6 +38,9 @@ Two hosts had been enough for it before. This time one was behind 24% of the tim
 second host's users got as little as a third of what they asked for, and clients left a relay 12,109 times because it did not answer in time.
 We do not know how much of that is slower machines and how much is a dearer system: we did not run both binaries on the same hosts.
 
+Since a void run measures its hosts, we made one more, with the same binary and seed on twice as many, having decided beforehand to keep whatever
+it gave. It was not void and met every target, and clients left a relay for not answering 277 times.
+
 ## The flood
 
 `tollgate-lab flood --channels 2000000 --relays 40000`, with each of four validators and the load on a machine of its own. The first run had
@@ -56,49 +60,49 @@ Earlier runs of this layout, on other machines, cost 6.5-7.2 µs a receipt in 0.
 
 A target's bound follows the figure in brackets, and a miss is in bold.
 
-| Measure | busy-honest, 2 hosts (void) | cheaters, live | cheaters, full | behind-walls |
-| --- | --- | --- | --- | --- |
-| `blocked_relay_user_recovery_p95_s` |  |  |  | 7.850 (≤ 10) |
-| `carried_gbps` |  |  | 58.275 |  |
-| `channels_opened` |  |  | 1,191,686 |  |
-| `cheater_pay_ratio` |  | 0.871 (≤ 1.01) | 0.904 (≤ 1.01) |  |
-| `cheater_score_ratio` |  | **3.187 (≤ 1.25)** | **3.096 (≤ 1.25)** |  |
-| `demand_met_share` | 0.646 | 0.981 |  | 0.988 |
-| `failed_transfer_share` | 0.004 | 0.000 |  | 0.001 |
-| `footprint_growth` | 1.111 | 1.020 | 1.008 | 1.042 |
-| `generator_late_share` |  |  | 0.000 |  |
-| `goodput_mbps` | 392.882 | 484.284 |  | 138.182 |
-| `goodput_share` | **0.712 (≥ 0.9)** |  |  |  |
-| `honest_pay_share` | **0.989 (≥ 0.99)** | 0.999 (≥ 0.99) | 0.998 (≥ 0.99) | 1.007 (≥ 0.99) |
-| `honest_pay_share_p1` | **0.842 (≥ 0.95)** | 0.999 | 1.000 | 0.998 |
-| `honest_score_p5` | **0.005 (≥ 0.7)** | 0.890 | 0.871 | 0.652 |
-| `honest_score_p50` | **0.694 (≥ 0.85)** | 0.940 | 0.944 | 0.854 |
-| `honest_score_top` | 0.951 (≤ 1.05) | 0.960 | 0.992 | 0.956 |
-| `host_behind_share` | 0.243 | 0.002 |  | 0.001 |
-| `host_busy_share` | 0.867 | 0.720 |  | 0.860 |
-| `nat_relay_earning_share` |  |  |  | 0.973 (≥ 0.9) |
-| `new_relay_scored_p95_epochs` | 1.916 (≤ 3) | 1.946 | 1.920 | 1.863 |
-| `new_user_first_byte_p95_s` |  |  |  | 4.009 (≤ 5) |
-| `payout_wait_max_s` | 3.281 | 2.180 | 2.961 | 2.259 |
-| `payout_wait_p99_s` | 3.218 | 2.165 | 2.581 | 2.246 |
-| `probe_detection_auc` | 1.000 | 1.000 |  | 1.000 |
-| `probe_detection_auc_destination` | 0.511 | 0.498 |  | 0.793 |
-| `probe_detection_auc_flow_shape` | 0.994 | 0.998 |  | 0.988 |
-| `probe_detection_auc_payer_history` | 0.674 | 0.924 |  | 0.847 |
-| `probe_detection_auc_source_address` | 1.000 | 1.000 |  | 1.000 |
-| `probe_detection_auc_time_in_epoch` | 0.553 | 0.688 |  | 0.550 |
-| `probe_link_seconds` | 3.322 (≤ 12) | 5.025 (≤ 12) | 4.895 (≤ 12) | 4.955 |
-| `receipts_per_s` |  |  | 10,504 |  |
-| `relay_rss_gib` | 0.050 | 0.061 |  | 0.057 |
-| `ring_net_gain` |  | -2,481,272,456 (≤ 0) | -1,565,785,962,545 (≤ 0) |  |
-| `scored_share` | 0.998 (≥ 0.97) | 1.000 (≥ 0.95) | 1.000 (≥ 0.95) | 1.000 |
-| `transfer_stall_p50_s` | 0.713 | 0.229 |  | 0.430 |
-| `transfer_stall_p99_s` | 15.010 | 1.145 |  | 4.007 |
-| `unexplained_deaths` | 0.000 | 0.000 |  | 0.000 |
-| `unpaid_to_cheating_users_share` |  | 0.001 (≤ 0.005) | 0.003 (≤ 0.005) |  |
-| `validator_cores` |  |  | 2.226 |  |
-| `validator_rss_gib` | 0.334 | 0.322 | 0.707 | 0.193 |
-| `victim_score_share` |  | 0.991 (≥ 0.92) | 0.990 (≥ 0.92) |  |
+| Measure | busy-honest, 2 hosts (void) | busy-honest, 4 hosts | cheaters, live | cheaters, full | behind-walls |
+| --- | --- | --- | --- | --- | --- |
+| `blocked_relay_user_recovery_p95_s` |  |  |  |  | 7.850 (≤ 10) |
+| `carried_gbps` |  |  |  | 58.275 |  |
+| `channels_opened` |  |  |  | 1,191,686 |  |
+| `cheater_pay_ratio` |  |  | 0.871 (≤ 1.01) | 0.904 (≤ 1.01) |  |
+| `cheater_score_ratio` |  |  | **3.187 (≤ 1.25)** | **3.096 (≤ 1.25)** |  |
+| `demand_met_share` | 0.646 | 0.917 | 0.981 |  | 0.988 |
+| `failed_transfer_share` | 0.004 | 0.000 | 0.000 |  | 0.001 |
+| `footprint_growth` | 1.111 | 1.065 | 1.020 | 1.008 | 1.042 |
+| `generator_late_share` |  |  |  | 0.000 |  |
+| `goodput_mbps` | 392.882 | 558.119 | 484.284 |  | 138.182 |
+| `goodput_share` | **0.712 (≥ 0.9)** | 1.000 (≥ 0.9) |  |  |  |
+| `honest_pay_share` | **0.989 (≥ 0.99)** | 0.999 (≥ 0.99) | 0.999 (≥ 0.99) | 0.998 (≥ 0.99) | 1.007 (≥ 0.99) |
+| `honest_pay_share_p1` | **0.842 (≥ 0.95)** | 0.997 (≥ 0.95) | 0.999 | 1.000 | 0.998 |
+| `honest_score_p5` | **0.005 (≥ 0.7)** | 0.813 (≥ 0.7) | 0.890 | 0.871 | 0.652 |
+| `honest_score_p50` | **0.694 (≥ 0.85)** | 0.905 (≥ 0.85) | 0.940 | 0.944 | 0.854 |
+| `honest_score_top` | 0.951 (≤ 1.05) | 1.000 (≤ 1.05) | 0.960 | 0.992 | 0.956 |
+| `host_behind_share` | 0.243 | 0.000 | 0.002 |  | 0.001 |
+| `host_busy_share` | 0.867 | 0.683 | 0.720 |  | 0.860 |
+| `nat_relay_earning_share` |  |  |  |  | 0.973 (≥ 0.9) |
+| `new_relay_scored_p95_epochs` | 1.916 (≤ 3) | 1.916 (≤ 3) | 1.946 | 1.920 | 1.863 |
+| `new_user_first_byte_p95_s` |  |  |  |  | 4.009 (≤ 5) |
+| `payout_wait_max_s` | 3.281 | 2.232 | 2.180 | 2.961 | 2.259 |
+| `payout_wait_p99_s` | 3.218 | 2.119 | 2.165 | 2.581 | 2.246 |
+| `probe_detection_auc` | 1.000 | 1.000 | 1.000 |  | 1.000 |
+| `probe_detection_auc_destination` | 0.511 | 0.522 | 0.498 |  | 0.793 |
+| `probe_detection_auc_flow_shape` | 0.994 | 0.996 | 0.998 |  | 0.988 |
+| `probe_detection_auc_payer_history` | 0.674 | 0.852 | 0.924 |  | 0.847 |
+| `probe_detection_auc_source_address` | 1.000 | 1.000 | 1.000 |  | 1.000 |
+| `probe_detection_auc_time_in_epoch` | 0.553 | 0.619 | 0.688 |  | 0.550 |
+| `probe_link_seconds` | 3.322 (≤ 12) | 4.798 (≤ 12) | 5.025 (≤ 12) | 4.895 (≤ 12) | 4.955 |
+| `receipts_per_s` |  |  |  | 10,504 |  |
+| `relay_rss_gib` | 0.050 | 0.046 | 0.061 |  | 0.057 |
+| `ring_net_gain` |  |  | -2,481,272,456 (≤ 0) | -1,565,785,962,545 (≤ 0) |  |
+| `scored_share` | 0.998 (≥ 0.97) | 1.000 (≥ 0.97) | 1.000 (≥ 0.95) | 1.000 (≥ 0.95) | 1.000 |
+| `transfer_stall_p50_s` | 0.713 | 0.280 | 0.229 |  | 0.430 |
+| `transfer_stall_p99_s` | 15.010 | 1.599 | 1.145 |  | 4.007 |
+| `unexplained_deaths` | 0.000 | 0.000 | 0.000 |  | 0.000 |
+| `unpaid_to_cheating_users_share` |  |  | 0.001 (≤ 0.005) | 0.003 (≤ 0.005) |  |
+| `validator_cores` |  |  |  | 2.226 |  |
+| `validator_rss_gib` | 0.334 | 0.279 | 0.322 | 0.707 | 0.193 |
+| `victim_score_share` |  |  | 0.991 (≥ 0.92) | 0.990 (≥ 0.92) |  |
 
 - `goodput_share` compares two runs with other keys and other choices of relay, so it can pass 1.
 - `honest_pay_share` can pass 1 where there are two hops, since the first also carries the second's TLS.
