@@ -22,6 +22,7 @@ Each had a virtual machine of 8 cores to itself, unless it says otherwise. Catch
 | `every-event` | ff770c6 | 0.988 | 0.63 | 0.80 | 0.07 | Nothing |
 | `bad-night`, **void** | d8cfcf5 | 1.006 | **1.25** | 1.24 | 0.31 | **Promise 5: 323 channels** |
 | `bad-night` | ff770c6 | 1.000 | 0.60 | 0.59 | 0.14 | **Promise 5: one channel** |
+| `bad-night`, on three machines | ff770c6 | 1.000 | 0.58 | 0.57 | 0.10 | Nothing |
 | `epoch-edges` | d8cfcf5 | 0.999 | 0.77 | 0.76 | 0.15 | Nothing |
 | `epoch-edges` | ff770c6 | 0.999 | 0.77 | 0.77 | 0.24 | Nothing |
 | `bad-disks` | d8cfcf5 | 0.991 | 0.83 | 0.81 | 0.26 | Nothing |
@@ -56,7 +57,7 @@ Only `long-dark` passes by the correction: the old rule charges faults inside it
 | One liar cannot hold a payout up for long | The longest wait beside one was 8.6 s live, and 18.8 s in the full form |
 | The backlog is paid within an epoch of healing | Held in every valid run, but by as little as 0.01. See below |
 | No user's address or destination is logged | None in some 4,800 lines of nodes' logs, 2,000 of them at the default level |
-| A crash loses at most a second's earnings | Held where only processes died or lost power (0.26 s of a link at most). With old, wiped or garbled disks, up to 4.9 s |
+| A crash loses at most a second's earnings | Held where only processes died or lost power (0.62 s of a link at most). With old, wiped or garbled disks, up to 4.9 s |
 
 Privacy from relays, the censor's costs, founding and the pages are not things that a fault run shows. They rest on [their tests](../docs/promises.md).
 A score that cannot be inflated is promised too, and is [missed](../docs/threat-model.md).
@@ -66,16 +67,17 @@ A score that cannot be inflated is promised too, and is [missed](../docs/threat-
 **Overload still costs users their relay.** With every link at a tenth (`collapse`) 18 users gave up on funded channels, and in `crush` one did.
 [It is far rarer than it was](overload.md). In `overload` nobody was cut off and all was saved, but 12% of honest pay had not been paid when the run ended.
 
-**`bad-night` did not pass, and barely fits one 8-core machine.** The first run's was 91% busy, where the first check's was 52%, and the lab's own network was behind 23% of the time.
+**`bad-night` did not pass on one 8-core machine, which it barely fits.** The first run's was 91% busy, where the first check's was 52%, and the lab's own network was behind 23% of the time.
 Such a run measures the machine. Some of that is slower machines, and some is ours: `siege` on one and the same machine went from 56% to 63% busy in this round.
 The second run, 78% busy, was just valid, and one user left a 7.6 Mbps relay whose streams brought nothing, at 4.93. One validator was paused and the quorum stood; the relay
-was carrying about 60% of its link. We did not trace it. Neither run had a control, so neither gives `partition_goodput_share`.
+was carrying about 60% of its link. We did not trace it. A third run, shared among three machines because the first was void, was clean,
+which does not undo the second. None had a control, so none gives `partition_goodput_share`.
 
 **A refused connection in `long-dark`.** The relay had left six epochs before and come back at another address, and the user probably tried the old one. The lab excuses that
 only if the user had not signed to the relay since it began to leave. We did not widen the excuse to fit.
 
 **Catch-up has no margin, and can pass 1.** It is the half epoch by which an outage stretches an epoch, the time to restart, and a grace that a liar can draw out.
-Before the last builds we ran 20 scenarios of nine faults drawn at random. No promise was broken, but in about half of them it read between 1.03 and 1.8. Most had
+Before the last builds we ran 21 scenarios of nine faults drawn at random. No promise was broken, but in about half of them it read between 1.03 and 1.8. Most had
 a second outage before the first was settled, or one that healed within seconds of an epoch's end. One found a real bug, since fixed. With two of four validators wiped at once it is 1.4.
 
 **One false alarm came after these runs.** The new check of balances took the burning of 275 units of idle dust for a loss, in a 20-epoch full run. It now allows
