@@ -123,3 +123,19 @@ At ce14b85, on other machines of the same size, with no violation and none void.
 
 Just after, at e450956 on one machine of 32 Xeon cores, `bad-night` and `behind-walls` (3.3 s, 8.9 s) met every target again. The flood there saved
 292,584 receipts a second and **missed** its cost, at 3.1 times bare verification.
+
+## Afterwards, on one machine of 32 Xeon cores
+
+At 6d5e753, which has every change of behaviour, unless it says otherwise. Every run is here.
+
+| Run | Result |
+| --- | --- |
+| `bad-night:live`, with its control, beside the test suite | Every target met and no violation: wait 6.4 s, catch-up 0.63, goodput in the partition 1.006. This does not undo [the run that lost a channel](final-check.md) |
+| `driftway:full`, at 290da0d | Every target met: [figures](../docs/performance.md#driftways-day-in-the-full-form) |
+| The flood, three times | Met each time: 464,000-486,000 a second, 2.1-2.7 times bare verification, 1.5 GiB |
+| Against shadowsocks-rust, three times | Met each time, once with nothing to spare: speed 1.16-1.45x, CPU 0.72-0.83x, first byte 0.92-1.00x |
+| On a devnet at 982ac89: bytes moved, signed and paid; four crashes; every page | All right |
+
+Two tests failed on the way, both by their own fault. One took a port that it had only seen to be free. The other halted the ledger for 1.7 s, all of it
+inside the pause in which a relay asks nothing, and passed only when the relay had started too late to pause. Its halt is now longer (6d5e753). A second
+reader checked that: it failed 36 times in 36 without the code that it guards, and never with it.
