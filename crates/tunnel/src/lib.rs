@@ -9,7 +9,6 @@
 //! signatures it may run. [`Tunnel`] is a [`Link`] driven by a `Payer`; the relay crate drives the
 //! `Tab`.
 
-mod ear;
 mod error;
 mod link;
 mod payer;

@@ -12,11 +12,11 @@ use h2::{RecvStream, SendStream};
 use http::{HeaderValue, Method, Request, Response, header};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
+use tokio_util::io::InspectReader;
 use tokio_util::task::AbortOnDropHandle;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{Contact, Digest, Knock, Meeting};
 
-use crate::ear::Ear;
 use crate::wire::{self, Binding};
 use crate::{Denial, Target, Transport, TunnelError, punch, tcp, tls};
 
@@ -162,7 +162,12 @@ impl Link {
         knock: Knock,
     ) -> Result<Self, TunnelError> {
         let heard = Arc::<AtomicU64>::default();
-        let transport = Ear { transport, heard: heard.clone() };
+        // TLS hands nothing over until a whole record is there, which on an overloaded link can take
+        // many seconds. Counting beneath it tells a slow relay from one that has gone.
+        let count = heard.clone();
+        let transport = InspectReader::new(transport, move |bytes: &[u8]| {
+            count.fetch_add(bytes.len() as u64, Relaxed);
+        });
         // TLS asks for a few kilobytes at a time, and each asking would be a system call.
         let transport = tokio::io::BufReader::with_capacity(Self::READ_BYTES, transport);
         let handshake = timeout(Self::PATIENCE, tls::connect_to_relay(transport, pin, knock));
