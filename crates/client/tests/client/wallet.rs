@@ -54,6 +54,11 @@ impl World {
         Self { chain, key, relay, gift, folder: tempfile::tempdir().unwrap() }
     }
 
+    fn keep_only_the_phrase(&mut self) {
+        self.folder = tempfile::tempdir().unwrap();
+        Wallet::restore_later(self.folder.path()).unwrap();
+    }
+
     async fn wallet(&self) -> Wallet {
         self.wallet_in(self.folder.path(), self.chain.uplink()).await
     }
@@ -395,8 +400,7 @@ async fn parked_notes_survive_a_long_absence_with_the_record_or_without() {
         drop(wallet);
         sleep(6 * GENERATION_EPOCHS * EPOCH).await;
         if !keeps_record {
-            world.folder = tempfile::tempdir().unwrap();
-            Wallet::restore_later(world.folder.path()).unwrap();
+            world.keep_only_the_phrase();
         }
         let wallet = world.wallet().await;
         assert_eq!(world.audit(&wallet).await, Amount::ZERO);
@@ -418,8 +422,7 @@ async fn a_killed_wallet_has_all_its_notes_after_a_long_absence_from_its_record_
         drop(wallet);
         sleep(9 * GENERATION_EPOCHS * EPOCH).await;
         if !keeps_record {
-            world.folder = tempfile::tempdir().unwrap();
-            Wallet::restore_later(world.folder.path()).unwrap();
+            world.keep_only_the_phrase();
         }
         let wallet = world.wallet().await;
         world.open(&wallet).await.unwrap();
