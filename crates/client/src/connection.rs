@@ -12,8 +12,8 @@ use tokio::time::Instant;
 use tollgate_protocol::{Rate, RelayId};
 use tollgate_tunnel::{Stream, Target, TunnelError, poll_read_buffered};
 
-use crate::Departure;
 use crate::path::Path;
+use crate::{Departure, Stall};
 
 /// A byte stream to a destination, through one relay or two.
 ///
@@ -64,7 +64,7 @@ impl Connection {
     /// The application hung up while more was coming. A path on which that keeps happening is replaced.
     pub(crate) fn abandon(mut self) {
         self.enter(Phase::Abandoned);
-        self.path.let_down(self.opened);
+        self.path.let_down(self.opened, Stall::Unwanted);
     }
 
     pub(crate) fn path(&self) -> &Arc<Path> {

@@ -11,7 +11,7 @@ use tollgate_tunnel::{Denial, Target, TunnelError};
 use crate::client::Shared;
 use crate::path::{Health, Path};
 use crate::proxy::framing;
-use crate::{ConnectError, Connection};
+use crate::{ConnectError, Connection, Stall};
 
 /// How long a connection waits for there to be a path.
 const PATH_PATIENCE: Duration = Duration::from_secs(20);
@@ -62,21 +62,22 @@ impl Shared {
         target: &Target,
         opening: &mut Opening<R>,
     ) -> Result<Connection, ConnectError> {
-        let (mut tried, mut asked) = (Vec::new(), Vec::new());
+        let (mut tried, mut failures) = (Vec::new(), Vec::new());
         let mut path = self.wait_for_path().await?;
         let error = loop {
             tried.push(path.clone());
-            let began = *asked.push_mut(Instant::now());
+            let began = Instant::now();
             let error = match self.attempt(&tried, target, opening).await {
                 Ok(connection) => {
                     // The destination was there, so the others had no excuse.
-                    let others = tried[..tried.len() - 1].iter().zip(asked);
-                    others.for_each(|(path, asked)| path.let_down(asked));
+                    let others = tried.iter().zip(failures);
+                    others.for_each(|(path, (asked, stall))| path.let_down(asked, stall));
                     return Ok(connection);
                 }
                 Err(ConnectError::Relay(error)) => error,
                 Err(error) => return Err(error),
             };
+            failures.push((began, Stall::of(&error)));
             let denied = matches!(error, TunnelError::Denied(_));
             if tried.len() == ATTEMPTS
                 || error == Denial::BadTarget.into()
@@ -90,7 +91,7 @@ impl Shared {
                 Some(other) => other,
                 None if final_word => break error,
                 None => {
-                    path.let_down(began);
+                    path.let_down(began, Stall::of(&error));
                     sleep(Duration::from_millis(250)).await;
                     self.wait_for_path().await?
                 }

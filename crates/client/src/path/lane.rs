@@ -15,7 +15,7 @@ use tollgate_uplink::{Backoff, CallError};
 use super::{Condition, Hold, Hop, Path, Traffic, fund};
 use crate::client::Shared;
 use crate::relays::roster::{Entry, Place};
-use crate::{ConnectError, Departure, Hops, Session, WalletError};
+use crate::{ConnectError, Departure, Hops, Session, Stall, WalletError};
 
 /// A relay gets this long to itself before the next is tried as well: a handshake on a long path.
 const HEAD_START: Duration = Duration::from_millis(1200);
@@ -208,7 +208,7 @@ async fn extend(first: &Hop) -> Result<Hop, ConnectError> {
             }
         }
     }
-    first.hold.blame(&Departure::Stalling);
+    first.hold.blame(&Departure::Stalling(Stall::NoExit));
     Err(failure)
 }
 

@@ -24,7 +24,7 @@ use tollgate_tunnel::Tunnel;
 
 use crate::client::Shared;
 use crate::relays::roster::{Entry, Place};
-use crate::{Change, Departure, Session};
+use crate::{Change, Departure, Session, Stall};
 
 /// How a path is doing, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -137,20 +137,19 @@ impl Path {
 
     /// Counts the failure of a stream that was asked for at this time. Those that were waiting
     /// together met one mishap, and count once.
-    pub fn let_down(&self, asked: Instant) {
+    pub fn let_down(&self, asked: Instant, stall: Stall) {
         let mut struck = self.traffic.struck.lock();
         if struck.is_none_or(|struck| asked >= struck) {
             *struck = Some(Instant::now());
             drop(struck);
-            self.strike();
+            self.strike(stall);
         }
     }
 
     /// Counts a failure that may have been the destination's.
-    pub fn strike(&self) {
+    pub fn strike(&self, stall: Stall) {
         if self.traffic.strikes.fetch_add(1, Relaxed) + 1 >= Self::STRIKES {
-            tracing::debug!("one stream after another has failed");
-            self.shun(self.exit().hold.place, Departure::Stalling);
+            self.shun(self.exit().hold.place, Departure::Stalling(stall));
         }
     }
 

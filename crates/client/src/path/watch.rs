@@ -22,7 +22,7 @@ use tollgate_protocol::{ByteCount, Rate};
 use tollgate_tunnel::TunnelError;
 
 use super::Path;
-use crate::Departure;
+use crate::{Departure, Stall};
 
 const TICK: Duration = Duration::from_millis(600);
 const WONDER: Duration = Duration::from_secs(1);
@@ -152,8 +152,11 @@ pub(super) async fn run(path: &Path) {
             if traffic.unanswered.load(Relaxed) == 0 {
                 fruitful = Instant::now();
             } else if answered && fruitful.elapsed() >= patience {
-                tracing::debug!(backlog = backlog.0, "no stream has been answered for a long time");
-                path.shun(path.exit().hold.place, Departure::Stalling);
+                let (streams, waited) = (traffic.unanswered.load(Relaxed), fruitful.elapsed());
+                path.shun(
+                    path.exit().hold.place,
+                    Departure::Stalling(Stall::Barren { streams, waited, backlog }),
+                );
                 break;
             }
         }

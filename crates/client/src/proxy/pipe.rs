@@ -11,7 +11,7 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader};
 
 use super::framing::Framing;
-use crate::Connection;
+use crate::{Connection, Stall};
 
 const UPLOAD_BUFFER: usize = 32 << 10;
 
@@ -47,8 +47,8 @@ pub(super) async fn carry(
     if framing.is_broken() {
         // A destination could do this too, to chase its visitors from relay to relay. So the relay
         // is left and goes unpaid for it, but is not branded a cheat.
-        connection.path().strike();
-        connection.path().strike();
+        connection.path().strike(Stall::Garbled);
+        connection.path().strike(Stall::Garbled);
     } else if download.is_refused {
         // Usually a user who has lost interest. It is also all that TLS does about forged records.
         connection.abandon();

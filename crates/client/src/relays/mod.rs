@@ -7,6 +7,9 @@ mod links;
 pub(crate) mod roster;
 pub(crate) mod survey;
 
+use std::time::Duration;
+
+use tollgate_protocol::ByteCount;
 use tollgate_tunnel::TunnelError;
 
 /// Why a client passed a relay over, or left it.
@@ -17,8 +20,8 @@ pub enum Departure {
     Failed(#[from] TunnelError),
     #[error("it is crowded or stopping, and has asked its users to move on")]
     Draining,
-    #[error("it answers, but its streams keep failing or bring nothing")]
-    Stalling,
+    #[error("it answers, but {0}")]
+    Stalling(Stall),
     #[error("it is much slower than other relays have been")]
     Slow,
     #[error("it delivered data that the application found to be wrong")]
@@ -29,6 +32,32 @@ pub enum Departure {
     Unfunded,
     #[error("the ledger could not be reached through it, or does not know it")]
     NoLedger,
+}
+
+/// How a relay that answers pings has let its streams down. Of a run of failures, this is the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum Stall {
+    /// `backlog` is what it had not passed on of their uploads.
+    #[error("its streams bring nothing")]
+    Barren { streams: usize, waited: Duration, backlog: ByteCount },
+    #[error("it is slow to reach destinations")]
+    Hesitant,
+    #[error("it fails to reach destinations")]
+    Failing,
+    #[error("applications keep hanging up on what it brings")]
+    Unwanted,
+    #[error("it brings junk in place of TLS records")]
+    Garbled,
+    #[error("no exit could be reached through it")]
+    NoExit,
+}
+
+impl Stall {
+    /// The stall that a stream's failure to open would be, if the relay is to blame.
+    pub(crate) fn of(error: &TunnelError) -> Self {
+        if *error == TunnelError::Silent { Self::Hesitant } else { Self::Failing }
+    }
 }
 
 impl Departure {

@@ -158,7 +158,9 @@ impl Roster {
         let (doubled, second) = (1 << strikes.min(8), Duration::from_secs(1));
         let (length, least) = match why {
             _ if why.is_cheating() => (144 * epoch, 144 * epoch),
-            Departure::Slow | Departure::Stalling | Departure::Outscored => (3 * epoch, 2 * second),
+            Departure::Slow | Departure::Stalling(_) | Departure::Outscored => {
+                (3 * epoch, 2 * second)
+            }
             Departure::Draining
             | Departure::Failed(TunnelError::Rejected(Rejection::Full | Rejection::Resting)) => {
                 (epoch / 2, 2 * second)

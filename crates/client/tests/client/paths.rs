@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tollgate_client::{ChannelSize, Client, Config, Departure, Hooks, Hops};
+use tollgate_client::{ChannelSize, Client, Config, Departure, Hooks, Hops, Stall};
 use tollgate_protocol::{ByteCount, Params, Terms};
 use tollgate_tunnel::{Denial, Target, TunnelError};
 
@@ -134,7 +134,7 @@ async fn a_relay_whose_downloads_the_application_keeps_hanging_up_on_is_left() {
     for _ in 0..3 {
         hang_up().await;
     }
-    assert_eq!(world.why_left(forger), Some(Departure::Stalling));
+    assert_eq!(world.why_left(forger), Some(Departure::Stalling(Stall::Unwanted)));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -145,8 +145,9 @@ async fn a_relay_that_answers_pings_and_carries_nothing_is_left() {
     *stalling.conduct.act.lock() = Act::Swallow;
     tokio::select! {
         fetched = world.fetch(&client, 1000) => panic!("{fetched:?}"),
-        () = until("it to be left", || world.why_left(stalling) == Some(Departure::Stalling)) => {}
+        () = until("it to be left", || world.why_left(stalling).is_some()) => {}
     }
+    assert!(matches!(world.why_left(stalling), Some(Departure::Stalling(Stall::Barren { .. }))));
     world.fetch(&client, 1000).await.unwrap();
 }
 
@@ -211,7 +212,7 @@ async fn a_relay_that_blames_destinations_that_others_reach_is_left_and_no_conne
     for _ in 0..3 {
         world.fetch(&client, 1000).await.unwrap();
     }
-    assert_eq!(world.why_left(liar), Some(Departure::Stalling));
+    assert_eq!(world.why_left(liar), Some(Departure::Stalling(Stall::Failing)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -29,6 +29,7 @@ mod stage;
 mod tally;
 mod timetable;
 mod tool;
+mod underway;
 mod user;
 mod visit;
 mod votes;

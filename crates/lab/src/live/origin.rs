@@ -24,6 +24,8 @@ const PORT: u16 = 443;
 const CHUNK: usize = 16 << 10;
 const MAGIC: u32 = u32::from_be_bytes(*b"lab1");
 const NOBODY: u32 = u32::MAX;
+/// A wait for a user's bytes that is worth a line in the log.
+const LONG_SILENCE: Duration = Duration::from_secs(3);
 
 /// One request and its answer.
 #[derive(Clone, Copy, Debug)]
@@ -133,14 +135,32 @@ impl Transfer {
     }
 }
 
+impl std::fmt::Display for Transfer {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { seed, up, down, route } = self;
+        write!(f, "transfer {seed:016x} ({up} up, {down} down")?;
+        let relays = route.iter().flat_map(|it| [Some(it.entry), it.exit]).flatten();
+        relays.into_iter().try_for_each(|relay| write!(f, ", by relay {relay}"))?;
+        write!(f, ")")
+    }
+}
+
 async fn answer<S>(stream: S, origin: Origin, credit: Credit) -> Result<()>
 where
     S: AsyncRead + AsyncWrite + Unpin,
 {
-    let mut stream = BufReader::with_capacity(CHUNK, stream);
+    let (mut stream, mut heard) = (BufReader::with_capacity(CHUNK, stream), Instant::now());
     loop {
         let transfer = Transfer::read(&mut stream).await?;
-        let checked = |bytes| transfer.route.into_iter().for_each(|route| credit(route, bytes));
+        let mut checked = |bytes| {
+            let silence = std::mem::replace(&mut heard, Instant::now()).elapsed();
+            if let Some(route) = transfer.route {
+                credit(route, bytes);
+                if silence >= LONG_SILENCE {
+                    tracing::warn!("an origin waited {silence:.1?} for more of {transfer}");
+                }
+            }
+        };
         checked(Transfer::HEADER);
         receive(&mut stream, transfer.seed, transfer.up, checked).await?;
         if origin.wait_ms > 0.0 {

@@ -28,6 +28,7 @@ use super::habits::{Session, Wish};
 use super::machine::Machine;
 use super::origin::{self, Route, Transfer};
 use super::quirks::true_time;
+use super::underway::Underway;
 use super::{Note, Stage};
 use crate::population::Member;
 
@@ -50,6 +51,7 @@ pub struct Visit<'a> {
     data: &'a Path,
     /// Told when a deposit has been spent to the end.
     spent: Arc<Notify>,
+    underway: Arc<Underway>,
 }
 
 impl<'a> Visit<'a> {
@@ -61,7 +63,7 @@ impl<'a> Visit<'a> {
         source: IpAddr,
         data: &'a Path,
     ) -> Self {
-        Self { stage, user, session, source, data, spent: Arc::default() }
+        Self { stage, user, session, source, data, spent: Arc::default(), underway: Arc::default() }
     }
 
     /// Waits for the session to begin, and sees it through. `vanish` takes the user off the network.
@@ -81,6 +83,7 @@ impl<'a> Visit<'a> {
         tokio::select! {
             () = timetable.reach(session.ends) => {}
             () = self.spent.notified(), if !session.tops_up => {}
+            () = self.underway.take_pulse() => {}
             _ = futures::future::join(self.browse(&client, since), self.knock(&client)) => {}
         }
         if session.silent {
@@ -148,27 +151,32 @@ impl<'a> Visit<'a> {
                 spent.notify_one();
             }
         };
-        let stage = self.stage.clone();
+        let (stage, underway) = (self.stage.clone(), self.underway.clone());
         let left = move |relay, why: &Departure| {
             tracing::debug!(user, relay = stage.relays.get(&relay), %why, "left a relay");
             stage.tally.left_relay(why);
             // Silence is no fault of the relay's while it is the user who could not hear.
             let me = Member::User(user);
             let waited =
-                matches!(why, Departure::Failed(TunnelError::Silent) | Departure::Stalling);
+                matches!(why, Departure::Failed(TunnelError::Silent) | Departure::Stalling(_));
             let heard = stage.net.internet.weather().passes(Some(me), None)
                 && !(waited && stage.machine(me).is_some_and(Machine::is_just_back));
             if let Some((channel, used)) = latest.lock().remove(&relay)
                 && let Some(&relay) = stage.relays.get(&relay)
                 && heard
-                && matches!(why, Departure::Failed(_) | Departure::Stalling)
+                && matches!(why, Departure::Failed(_) | Departure::Stalling(_))
             {
                 // A relay that left, and is back at another address, is still gone from this one.
                 let departure = stage.cast.all.relays[relay].departure;
                 let moved =
                     departure.is_some_and(|it| (used..stage.timetable().now()).contains(&it.at));
                 if !(moved && matches!(why, Departure::Failed(TunnelError::Unreachable(_)))) {
-                    let why = format!("user {user} left relay {relay}: {why}");
+                    let now = stage.timetable().now();
+                    let why = format!(
+                        "user {user} left relay {relay} at {now:.2}: {why} ({why:?}); \
+                         it last signed there at {used:.2}; {underway}"
+                    );
+                    tracing::warn!("{why}");
                     stage.recorder.note(Entry::CutOff { channel, why });
                 }
             }
@@ -239,9 +247,11 @@ impl<'a> Visit<'a> {
         let transfer =
             Transfer { seed: rand::random(), up: wish.up, down: wish.down, route: Some(route) };
 
+        let listed = self.underway.begin(transfer);
         let (heard, stall) = (Cell::new(began), Cell::new(Duration::ZERO));
         let checked = |bytes| {
             stage.tally.received(route, bytes);
+            listed.received(bytes);
             let since = heard.replace(Instant::now());
             stall.set(stall.get().max(since.elapsed()));
             if transfer.up <= transfer.down {
