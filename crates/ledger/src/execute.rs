@@ -188,7 +188,7 @@ impl Run<'_> {
             return Err(Refusal::UnknownRelay);
         }
         let worth = self.redeem(notes, Purpose::Channel(relay), fee.saturating_add(Amount(1)))?;
-        let expires = self.now.epoch.plus(self.params.channel_epochs);
+        let expires = self.params.expiry(self.now.epoch);
         let terms = Terms { id, relay, deposit: (worth - fee).buys(), expires };
         self.state.fees += fee;
         self.state.channels.open(self.params, &mut self.state.books, terms);

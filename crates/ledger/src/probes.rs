@@ -117,7 +117,7 @@ impl Run<'_> {
         let State { measurer, probes, channels, books, accounts, clock, .. } = self.state;
         let Some(draw) = measurer.committees() else { return };
         let (id, relay, epoch) = (receipt.channel, channel.terms.relay, clock.claiming());
-        let older = channel.terms.expires < epoch.plus(self.params.channel_epochs);
+        let older = channel.terms.expires < self.params.expiry(epoch);
         let allowance = probes.allowance((self.params, draw), (relay, seat), older);
         let Some(allowance) = allowance.filter(|it| it.channels > 0) else { return };
         let named = channels.name_as_probe(books, epoch, id, allowance.bytes);

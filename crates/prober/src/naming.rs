@@ -44,8 +44,8 @@ impl Unnamed {
     /// Adds the wallet's open channels that were opened `before` an epoch. Those to `first_hops` have
     /// paid for a service, and are only given back.
     pub(crate) fn adopt(&self, wallet: &Wallet, before: Epoch, first_hops: &BTreeSet<RelayId>) {
-        let limit = before.0.saturating_add(wallet.network().params().channel_epochs);
-        for channel in wallet.channels().iter().filter(|it| it.expires.0 < limit) {
+        let limit = wallet.network().params().expiry(before);
+        for channel in wallet.channels().iter().filter(|it| it.expires < limit) {
             match wallet.funding(channel.id) {
                 Some(_) if first_hops.contains(&channel.relay) => {
                     wallet.give_back(channel.id, Change::Notes);

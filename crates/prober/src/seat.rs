@@ -60,9 +60,8 @@ pub fn start(
         config.first_hops.iter().flat_map(|it| &it.relays).map(|it| it.contact.clone()).collect();
     let wallet = Wallet::open(key.clone(), &config.data, uplink.clone())?;
     // A channel serves one visit. Any that a crash left open is of no more use.
-    let life = wallet.network().params().channel_epochs;
     let open = wallet.channels().into_iter().filter(|channel| channel.open);
-    let interrupted = open.map(|channel| Epoch(channel.expires.0.saturating_sub(life))).max();
+    let interrupted = open.map(|channel| wallet.network().params().opening(channel.expires)).max();
     let unnamed = Unnamed::default();
     unnamed.adopt(&wallet, Epoch(u64::MAX), &first_hops.iter().map(|it| it.relay).collect());
     let (stop, status) = (CancellationToken::new(), Status::default());

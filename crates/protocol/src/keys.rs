@@ -148,13 +148,13 @@ impl SignatureBatch {
         Self { network, checks: Vec::new() }
     }
 
-    /// Adds a signature, and returns its place in [`Self::verify`]'s answer.
-    pub fn push<T: Statement>(&mut self, key: PublicKey, said: &T, signature: &Signature) -> usize {
+    /// Adds a signature.
+    pub fn push<T: Statement>(&mut self, key: PublicKey, said: &T, signature: &Signature) {
         self.checks.push(Check::new(key, self.network, said, signature));
-        self.checks.len() - 1
     }
 
-    /// Whether each signature is valid. Bad ones cost time, and never sink good ones.
+    /// Whether each signature is valid, in the order added. Bad ones cost time, and never sink
+    /// good ones.
     pub fn verify(&self) -> Vec<bool> {
         let mut valid = vec![true; self.checks.len()];
         if !Self::all_hold(&self.checks) {

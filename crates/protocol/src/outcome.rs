@@ -143,6 +143,13 @@ impl Statement for Checkpoint {
     const DOMAIN: &'static str = "tollgate/checkpoint/1";
 }
 
+impl Checkpoint {
+    /// The epoch that has ended and is not settled, if there is one.
+    pub fn closing(&self) -> Option<Epoch> {
+        self.epoch.previous().filter(|ended| self.settled < Some(*ended))
+    }
+}
+
 impl Proof {
     /// Puts a proof together.
     pub fn new(outcome: Outcome, path: Path, checkpoint: Certified<Checkpoint>) -> Self {

@@ -62,7 +62,7 @@ impl Params {
             max_grace_ms: (epoch_ms / 3).clamp(grace_ms, 25_000),
             channel_epochs: DAY,
             claim_epochs: DAY,
-            // An hour. With the short epochs of tests, people still get minutes to look.
+            // An hour. Short epochs get more of them, so that a test still has minutes to look.
             closed_epochs: (180_000 / epoch_ms.max(1)).clamp(6, 24),
             cap_epochs: 6,
             hold_epochs: 7 * DAY,
@@ -86,6 +86,16 @@ impl Params {
     /// The generation of the notes that are made in this epoch.
     pub fn generation(&self, epoch: Epoch) -> Generation {
         Generation(epoch.0 / self.generation_epochs)
+    }
+
+    /// The first epoch in which a relay no longer serves a channel that is opened in this one.
+    pub fn expiry(&self, opened: Epoch) -> Epoch {
+        opened.plus(self.channel_epochs)
+    }
+
+    /// The epoch in which a channel with this [expiry](Self::expiry) was opened.
+    pub fn opening(&self, expires: Epoch) -> Epoch {
+        Epoch(expires.0.saturating_sub(self.channel_epochs))
     }
 
     /// The first rule that makes no sense, if there is one.

@@ -34,9 +34,9 @@ impl Receipt {
         Ok(Verified(self))
     }
 
-    /// Leaves the check to a batch, and returns its place there.
-    pub fn verify_in(&self, batch: &mut SignatureBatch) -> usize {
-        batch.push(self.channel.key(), &self.statement(), &self.signature)
+    /// Leaves the check to a batch.
+    pub fn verify_in(&self, batch: &mut SignatureBatch) {
+        batch.push(self.channel.key(), &self.statement(), &self.signature);
     }
 
     fn statement(&self) -> Total {

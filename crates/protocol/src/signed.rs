@@ -25,9 +25,9 @@ impl<T: Statement> Signed<T> {
         Ok(&self.statement)
     }
 
-    /// Leaves the check to a batch, and returns its place there.
-    pub fn verify_in(&self, batch: &mut SignatureBatch) -> usize {
-        batch.push(self.signer, &self.statement, &self.signature)
+    /// Leaves the check to a batch.
+    pub fn verify_in(&self, batch: &mut SignatureBatch) {
+        batch.push(self.signer, &self.statement, &self.signature);
     }
 }
 

@@ -21,7 +21,7 @@ message! {
 impl Stamp {
     /// How long a stamp is good for: a slow telephone's time for the largest withdrawal.
     pub const LIFE_MS: u64 = 120_000;
-    /// For each microsecond of a validator's. One takes about 30 ns.
+    /// Hashes asked for each microsecond of a validator's work. One takes about 30 ns.
     const HASHES_PER_US: u64 = 1024;
 
     /// Searches for a stamp. It blocks, for about 2 ms if the transaction is a small read.

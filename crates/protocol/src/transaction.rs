@@ -296,9 +296,7 @@ impl Transaction {
                 }
                 notes.extend(&spend.notes);
             }
-            Self::Order(order) => {
-                order.verify_in(batch);
-            }
+            Self::Order(order) => order.verify_in(batch),
             Self::Reports(reports) => {
                 reports.verify_in(batch);
                 reports.unverified().gather(reports.signer(), batch);
