@@ -7,4 +7,5 @@ pub mod config;
 pub mod files;
 pub mod page;
 pub mod process;
+pub mod testing;
 pub mod web;

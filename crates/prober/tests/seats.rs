@@ -3,7 +3,7 @@
 
 #![allow(clippy::unwrap_used, reason = "helpers of tests")]
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 use tollgate_client::{Introduction, Invitation};
 use tollgate_engine::Founding;
+use tollgate_node::testing::spare_address;
 use tollgate_node::{config, files};
 use tollgate_prober::{
     Conduct, Config, Hooks, Host, HostConfig, MeasurerConfig, Notice, Prober, RemoteMeasurer,
@@ -179,14 +180,9 @@ impl World {
             accounts: (10..23).map(funds).collect(),
             snapshot: None,
         };
-        // Each on an address of its own, where no other test's socket can take it meanwhile.
-        let port = || {
-            let [a, b, c, ..] = SecretKey::generate().seed();
-            let any = SocketAddr::from(([127, a | 1, b, c % 250 + 1], 0));
-            TcpListener::bind(any).unwrap().local_addr().unwrap()
-        };
         let home = |key: &SecretKey| folder.path().join(key.public().to_string());
-        let config = |key| tollgate_validator::Config::new(&home(key), port(), port());
+        let config =
+            |key| tollgate_validator::Config::new(&home(key), spare_address(), spare_address());
         let validators: Vec<_> = founders.iter().map(|key| (key, config(key))).collect();
         let endpoints = validators.iter().map(|(key, config)| Endpoint {
             id: key.id(),

@@ -1,11 +1,11 @@
 //! Validators come and go by stake, and nobody else has to be told.
 
 use std::fs;
-use std::net::TcpListener;
 
 use rustix::process::Signal;
 use serde_json::Value;
 use tollgate_node::config;
+use tollgate_node::testing::spare_address;
 
 use crate::devnet::{Devnet, Node, list, tollgate, total, wait};
 use crate::origin::{Origin, Proxy};
@@ -26,10 +26,7 @@ fn a_relay_goes_on_claiming_when_the_only_validator_in_its_file_has_left() {
         succeed(&[&["wallet", "--network", &network, "--key", key], arguments].concat())
     };
 
-    // A host of this process's own, so that no other test takes the ports meanwhile.
-    let [.., high, low] = std::process::id().to_be_bytes();
-    let spare = [(); 2].map(|()| TcpListener::bind(format!("127.{high}.{low}.9:0")).unwrap());
-    let [peers, api] = spare.map(|listener| listener.local_addr().unwrap());
+    let (peers, api) = (spare_address(), spare_address());
     let config = tollgate_validator::Config {
         founding: "validator-1/founding.bin".into(),
         key: key.clone().into(),

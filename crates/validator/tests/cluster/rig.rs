@@ -1,6 +1,5 @@
 //! Real validators in this process, on real sockets and files, and a user and a relay to serve.
 
-use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -9,6 +8,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tollgate_engine::Founding;
+use tollgate_node::testing::spare_address;
 use tollgate_node::{config, files};
 use tollgate_protocol::{
     Action, AddressTag, Allocation, Amount, Blank, ByteCount, Claims, Denomination, Endpoint,
@@ -68,7 +68,9 @@ impl Rig {
             snapshot: None,
         };
         let configs: Vec<_> = (0..keys.len())
-            .map(|it| Config::new(&folder.path().join(it.to_string()), address(), address()))
+            .map(|it| {
+                Config::new(&folder.path().join(it.to_string()), spare_address(), spare_address())
+            })
             .collect();
         let endpoint = |(key, config): (&SecretKey, &Config)| Endpoint {
             id: key.id(),
@@ -225,11 +227,4 @@ impl Rig {
         let path = format!("/v1/epochs/{epoch}");
         eventually(&path, async || self.get(validator, &path).await).await;
     }
-}
-
-/// A free port, on an address of its own so that nobody takes it while its validator is down.
-fn address() -> SocketAddr {
-    let [a, b, c, ..] = SecretKey::generate().seed();
-    let any = SocketAddr::from(([127, a | 1, b, c % 250 + 1], 0));
-    TcpListener::bind(any).unwrap().local_addr().unwrap()
 }
