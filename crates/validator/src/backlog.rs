@@ -138,7 +138,7 @@ impl Backlog {
     }
 
     /// Takes note of a committee member's [`Self::word`].
-    pub fn hear(&mut self, peer: ValidatorId, (epoch, behind): (Epoch, bool), now: Duration) {
+    pub fn hear(&mut self, peer: ValidatorId, epoch: Epoch, behind: bool, now: Duration) {
         if let Some(closing) = self.closing.as_mut().filter(|closing| closing.epoch == epoch) {
             if behind {
                 closing.peers.insert(peer, now)
@@ -273,7 +273,7 @@ mod tests {
         let drained_at = |peers: u8, now| {
             let mut backlog = closing();
             for peer in 0..peers {
-                backlog.hear(ValidatorId([peer; 32]), (EPOCH, true), ms(now));
+                backlog.hear(ValidatorId([peer; 32]), EPOCH, true, ms(now));
             }
             backlog.drained(1, ms(now)).is_some()
         };

@@ -40,17 +40,17 @@ struct Acknowledgements {
 /// An [`Answer`] whose certificate may still be on its way.
 #[derive(Clone)]
 struct Acknowledgement {
-    block: Arc<Watch<Option<Sealed>>>,
+    block: Arc<Watch<Option<CertifiedBlock>>>,
     place: usize,
     outcome: Outcome,
 }
 
-type Sealed = Arc<(Tree, Certified<Checkpoint>)>;
+type CertifiedBlock = Arc<(Tree, Certified<Checkpoint>)>;
 
 /// One transaction's place in a certified block. Its proof is put together by whoever waits for it.
 #[derive(Clone)]
 pub struct Answer {
-    block: Sealed,
+    block: CertifiedBlock,
     place: usize,
     outcome: Outcome,
 }
@@ -75,7 +75,8 @@ impl Certifier {
         self: &Arc<Self>,
         before: &Checkpoint,
         checkpoint: Checkpoint,
-        (outcomes, tree): (Vec<Outcome>, Tree),
+        outcomes: Vec<Outcome>,
+        tree: Tree,
         replies: Vec<(usize, Reply)>,
     ) {
         let beat = |it: &Checkpoint| (it.time.0 / HEARTBEAT_MS, it.epoch, it.settled);
@@ -92,7 +93,7 @@ impl Certifier {
         if replies.is_empty() && !self.context.engine.status().caught_up {
             return;
         }
-        let (this, sealed) = (self.clone(), self.remember(&outcomes));
+        let (this, awaited) = (self.clone(), self.remember(&outcomes));
         self.context.spawn(async move {
             let (context, limit) = (&this.context, Duration::from_millis(rpc::WAIT_MS));
             let Some(certified) = context.host.within(limit, context.engine.sign(checkpoint)).await
@@ -109,7 +110,7 @@ impl Certifier {
             for (place, reply) in replies {
                 reply.send(Ok(answer(place, outcomes[place].clone()))).ok();
             }
-            sealed.set(Some(block));
+            awaited.set(Some(block));
         });
     }
 
@@ -138,7 +139,7 @@ impl Certifier {
     }
 
     /// Keeps a block's acknowledgements, and returns the place for its certificate.
-    fn remember(&self, outcomes: &[Outcome]) -> Arc<Watch<Option<Sealed>>> {
+    fn remember(&self, outcomes: &[Outcome]) -> Arc<Watch<Option<CertifiedBlock>>> {
         let (block, now, mut saved) = (Arc::default(), self.context.now(), self.saved.lock());
         if now >= saved.since + ACKNOWLEDGEMENTS_KEPT {
             let older = std::mem::take(&mut saved.newer);

@@ -7,7 +7,7 @@ use tokio::sync::{RwLock, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tollgate_engine::{Committee, Engine, Host, Watch};
 use tollgate_ledger::Ledger;
-use tollgate_protocol::{Checkpoint, Epoch, Network, ValidatorId};
+use tollgate_protocol::{Checkpoint, Network, ValidatorId};
 
 use crate::Disk;
 use crate::letter::Letter;
@@ -88,9 +88,4 @@ impl Context {
     pub fn send(&self, to: &[ValidatorId], letter: &Letter) {
         self.engine.send(to, letter.encode());
     }
-}
-
-/// The epoch that has ended and is not settled, if there is one.
-pub fn closing(tip: &Checkpoint) -> Option<Epoch> {
-    tip.epoch.previous().filter(|ended| tip.settled < Some(*ended))
 }

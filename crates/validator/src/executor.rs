@@ -12,7 +12,7 @@ use tollgate_protocol::{Body, Checkpoint, Digest, Epoch, RelayId, Role, Timestam
 
 use crate::Validator;
 use crate::batch::Payload;
-use crate::context::{self, Progress};
+use crate::context::Progress;
 use crate::snapshot::{Loaded, Manifest, Position};
 use crate::snapshots;
 use crate::spread::Transactions;
@@ -54,12 +54,14 @@ impl Executor {
                 let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
                 let batches = validator.spread.gather(&block, &payload).await;
                 let recalled = recall(&validator, &batches).await;
-                Ok((block, payload, (batches, recalled)))
+                Ok((block, payload, batches, recalled))
             };
             tokio::select! {
                 biased;
                 next = next => match next {
-                    Ok((block, payload, input)) => self.execute(block, payload, input).await,
+                    Ok((block, payload, batches, recalled)) => {
+                        self.execute(block, payload, batches, recalled).await;
+                    }
                     Err(stop) => return stop,
                 },
                 (manifest, loaded) = rescue(&validator) => self.jump(manifest, loaded).await,
@@ -71,11 +73,12 @@ impl Executor {
         &mut self,
         block: Block,
         payload: Payload,
-        (batches, recalled): (Vec<Transactions>, Recalled),
+        batches: Vec<Transactions>,
+        recalled: Recalled,
     ) {
         let Validator { context, spread, intake, certifier, snapshots, .. } = &*self.validator;
         let (before, committee) = (context.tip(), context.committee().members().len());
-        let backlog = payload.drained.is_none() || payload.drained != context::closing(&before);
+        let backlog = payload.drained.is_none() || payload.drained != before.closing();
         let (mut ledger, began) = (context.ledger.clone().write_owned().await, context.now());
         let Block { height, time, proposer, .. } = block;
         let claimants = bonded_claimants(&ledger, &batches);
@@ -96,7 +99,7 @@ impl Executor {
 
         intake.backlog(|backlog| backlog.saw_claims(&claimants, relays, context.now()));
         let replies = intake.claim(outcomes.iter().map(|outcome| outcome.transaction));
-        certifier.certify(&before, checkpoint, (outcomes, tree), replies);
+        certifier.certify(&before, checkpoint, outcomes, tree, replies);
         let expired = spread.executed(height, &payload.batches);
         let lost = expired.iter().flat_map(|batch| batch.iter().map(|checked| checked.digest));
         drop(intake.claim(lost));
@@ -157,7 +160,7 @@ impl Executor {
     fn publish(&self, tip: Checkpoint) {
         let Validator { context, intake, .. } = &*self.validator;
         let (committee, now) = (self.log.bookmark().committee().clone(), context.now());
-        let (params, closing) = (context.network.params(), context::closing(&tip));
+        let (params, closing) = (context.network.params(), tip.closing());
         // An outage in a grace can put the closing epoch's end ahead again, and its cutoff with it.
         let closing = closing.filter(|_| tip.time.plus_ms(params.epoch_ms) >= tip.epoch_ends);
         intake.backlog(|backlog| {

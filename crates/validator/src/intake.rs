@@ -75,7 +75,8 @@ impl Intake {
         context: Arc<Context>,
         spread: Arc<Spread>,
         certifier: Arc<Certifier>,
-        (workers, allowance): (usize, Allowance),
+        workers: usize,
+        allowance: Allowance,
     ) -> Arc<Self> {
         let (open, parked, suspects, wary_until, backlog) = Default::default();
         let (lanes, forgiven) = (Class::ALL.map(Lane::new), Limit::new(1, 10));
@@ -269,7 +270,7 @@ impl Intake {
     async fn seal(&self, taken: Vec<Waiting>) {
         let (network, me) = (self.context.network.clone(), self.context.me);
         let (height, wary) = (self.context.tip().height, self.is_wary());
-        let seal = move || seal::seal(&network, (me, height), taken, wary);
+        let seal = move || seal::seal(&network, me, height, taken, wary);
         let Sealed { batch, admitted, offences } = self.context.host.compute(seal).await;
         if !admitted.is_empty() {
             self.spread.publish(batch, admitted).await;

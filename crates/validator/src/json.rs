@@ -1,10 +1,7 @@
 //! The JSON API, for people and their scripts. `docs/validator.md` lists its paths.
 //!
-//! What can change, and any claim that something does not exist, is read behind the
-//! [barrier](crate::barrier). So an answer is never older than the question, and a validator that
-//! cannot reach a quorum says 503 instead.
-
-use std::time::Duration;
+//! An answer is [never older than the question](crate::fresh). A validator that cannot reach a
+//! quorum says 503 instead.
 
 use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
@@ -16,12 +13,9 @@ use serde_json::{Value, json};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{ChannelId, Epoch, Line, Measurement, Payout};
 
-use crate::server::Desk;
+use crate::Settled;
+use crate::desk::Desk;
 use crate::settled::Listed;
-use crate::{Settled, Validator};
-
-/// Several blocks across the widest network, and less than a script's usual patience.
-const PATIENCE: Duration = Duration::from_millis(2500);
 
 /// Which rows of a table are wanted. By default, all.
 #[derive(Default, Deserialize)]
@@ -94,35 +88,6 @@ impl Selection {
     fn of<'a, R: Listed>(&self, settled: &'a Settled) -> &'a [R] {
         let rest = R::of(settled).search(&self.relay).get(self.offset..).unwrap_or_default();
         self.limit.and_then(|limit| rest.get(..limit)).unwrap_or(rest)
-    }
-}
-
-impl Validator {
-    /// Waits until the ledger here has all that was saved anywhere before now.
-    pub(crate) async fn freshen(&self) -> Result<(), RpcError> {
-        let status = self.status();
-        if !status.caught_up || status.stalled {
-            return Err(RpcError::CatchingUp);
-        }
-        let passed = self.context.host.within(PATIENCE, self.barrier.pass()).await;
-        passed.and_then(Result::ok).ok_or(RpcError::CatchingUp)
-    }
-
-    /// Reads something of an epoch, unless that is surely not settled yet.
-    pub(crate) async fn if_settled<T>(
-        &self,
-        epoch: Epoch,
-        read: impl Future<Output = Result<T, RpcError>>,
-    ) -> Result<T, RpcError> {
-        let status = self.status();
-        if !status.caught_up || status.settled_epoch < Some(epoch) {
-            self.freshen().await?;
-            if self.context.ledger.read().await.checkpoint().and_then(|it| it.settled) < Some(epoch)
-            {
-                return Err(RpcError::NotFound);
-            }
-        }
-        self.context.host.within(PATIENCE, read).await.unwrap_or(Err(RpcError::CatchingUp))
     }
 }
 

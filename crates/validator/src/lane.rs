@@ -174,7 +174,8 @@ impl Lane {
 }
 
 /// Roughly the microseconds that a transaction costs each validator. It bounds a batch, so all
-/// validators must reckon it alike.
+/// validators must reckon it alike. That is why it is not [`Transaction::work_us`], which prices
+/// what the one validator that takes a transaction in has to do.
 pub fn cost_us(transaction: &Transaction) -> u64 {
     const SIGNATURE: usize = 7;
     const NOTE: usize = 200;

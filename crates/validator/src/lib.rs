@@ -21,6 +21,7 @@
 //! and disk, such as a seeded simulation's. `docs/validator.md` describes the whole.
 
 mod addresses;
+mod allowance;
 mod application;
 mod archive;
 mod backlog;
@@ -30,11 +31,14 @@ mod budget;
 mod certifier;
 mod config;
 mod context;
+mod desk;
 mod disk;
 mod draws;
 mod executor;
 mod explorer;
 mod fetcher;
+mod fresh;
+mod history;
 mod intake;
 mod json;
 mod lane;
@@ -60,9 +64,9 @@ mod toll;
 mod validator;
 mod volume;
 
+pub use allowance::Allowance;
 pub use config::{Config, Handle, Hooks, StartError, Wrapper, start};
 pub use disk::{Disk, Folder, MemoryDisk};
-pub use rpc::Allowance;
 pub use settled::{Settled, Table};
 pub use validator::{Setup, Status, Validator};
 

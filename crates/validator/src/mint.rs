@@ -25,7 +25,7 @@ pub struct Mint {
     context: Arc<Context>,
     register: Arc<Register>,
     signings: Semaphore,
-    /// The newer generation, and the older.
+    /// What was signed lately: the newer signatures, and the older.
     signed: Mutex<[BTreeMap<Blinded, BlindSignature>; 2]>,
 }
 
@@ -38,11 +38,13 @@ impl Mint {
     /// What was paid for each of these notes, as far as the ledger here knows.
     pub async fn paid(&self, notes: &[(Generation, Blinded)]) -> Vec<Option<NoteRequest>> {
         let ledger = self.context.ledger.read().await;
-        let recent: Vec<_> = notes.iter().map(|(era, it)| ledger.issued_note(*era, it)).collect();
+        let recent: Vec<_> =
+            notes.iter().map(|(generation, it)| ledger.issued_note(*generation, it)).collect();
         drop(ledger);
         // In this order, a mark that is being filed is in one place or the other.
         let others = notes.iter().zip(&recent).filter(|(_, size)| size.is_none());
-        let lookups: Vec<_> = others.map(|((era, it), _)| Lookup::issued(*era, it)).collect();
+        let lookups: Vec<_> =
+            others.map(|((generation, it), _)| Lookup::issued(*generation, it)).collect();
         let mut filed = self.register.look_up(&lookups).await.into_iter();
         let paid = |(&(_, blinded), recent): (_, Option<_>)| {
             let denomination = recent.or_else(|| Some(filed.next()??.1))?;
@@ -97,7 +99,7 @@ impl Mint {
 
     fn recall(&self, note: &NoteRequest) -> Option<BlindSignature> {
         let signed = self.signed.lock();
-        let found = signed.iter().find_map(|generation| generation.get(&note.blinded));
+        let found = signed.iter().find_map(|signed| signed.get(&note.blinded));
         found.copied().filter(|signature| signature.denomination == note.denomination)
     }
 }

@@ -33,7 +33,7 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
             Ok(Letter::Answer(serial, answer)) => peers.answered(from, serial, answer),
             Ok(Letter::Behind(epoch, behind)) => {
                 if context.committee().contains(from) {
-                    intake.backlog(|backlog| backlog.hear(from, (epoch, behind), context.now()));
+                    intake.backlog(|backlog| backlog.hear(from, epoch, behind, context.now()));
                 }
             }
             Ok(Letter::Missing(digests)) => {

@@ -16,14 +16,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as Turn, OwnedMutexGuard};
+use tokio::sync::OwnedMutexGuard;
 use tollgate_ledger::{Filing, Lookup};
 use tollgate_protocol::{Checked, Denomination, Epoch, Generation, Params, Verified};
 
 use crate::Disk;
 use crate::context::Context;
 use crate::letter::{CHUNK_BYTES, Want};
-use crate::peers::{self, Peers};
+use crate::peers::{Peers, Turn};
 use crate::snapshot::SYNC_BYTES;
 use crate::volume::{self, Damaged, Source, Span, Volume};
 
@@ -45,7 +45,7 @@ pub struct Register {
     /// How far the newest finished snapshot had filed.
     kept: Mutex<Epoch>,
     /// Held by whoever writes a file, until the last write is over even if it was cancelled.
-    pen: Arc<Turn<()>>,
+    pen: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Default)]
@@ -94,7 +94,7 @@ impl Register {
     }
 
     /// Does a batch's reading on one thread, as part of checking it. Then its block need not wait for
-    /// the disk, and whoever sends costly lookups uses up his own share of the checking.
+    /// the disk, and whoever sends costly lookups uses up their own share of the checking.
     pub async fn read_ahead(&self, batch: &[Verified<Checked>]) {
         let lookups = Lookup::all(self.context.network.params(), self.context.tip().epoch, batch);
         // Damage is for the executor to find, which must wait for it to be mended.
@@ -221,7 +221,7 @@ impl Register {
 
     /// Whether the peer's file was the right one. Pages of a wrong one must never be read, since a
     /// liar can make their checksums, so it has another name until it is known to be right.
-    async fn download(&self, turn: peers::Turn, volume: Volume, pen: &Pen) -> Option<bool> {
+    async fn download(&self, turn: Turn, volume: Volume, pen: &Pen) -> Option<bool> {
         let (span, mut hasher, mut unsynced) = (volume.span, blake3::Hasher::new(), Vec::new());
         self.change(pen, |disk| disk.remove(volume::INCOMING)).await;
         let ask = |chunk| self.peers.ask_in(turn, Want::Notes { span, chunk });
@@ -307,7 +307,7 @@ impl Catalogue {
         let wanted = spans.into_iter().filter(|(span, _)| span.is_wanted(params, filed));
         let volumes = wanted.map(|(span, (marks, sources))| {
             let kept = self.volumes.iter().find(|volume| volume.span == span);
-            kept.map_or_else(|| Volume::write(disk, (span, marks), sources), |it| Ok(*it))
+            kept.map_or_else(|| Volume::write(disk, span, marks, sources), |it| Ok(*it))
         });
         Ok(Self { filed, volumes: volumes.collect::<Result<_, _>>()? })
     }

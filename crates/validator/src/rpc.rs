@@ -12,45 +12,16 @@ use tollgate_protocol::{
 use crate::budget::Budget;
 use crate::limit::Limit;
 use crate::settled::Listed;
-use crate::{Settled, Validator};
+use crate::{Allowance, Settled, Validator};
 
 /// A few seconds' work.
 const WAITING_NOTES: usize = 16 * Transaction::MAX_ITEMS;
-
-/// How much one line may ask for without paying. Of rows and lookups, all lines together get three times as much.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Allowance {
-    /// Rows of whole tables, of about 100 bytes each.
-    pub rows_per_s: NonZeroU32,
-    /// Requests to the directory, each of which costs a signature check or a pairing.
-    pub lookups_per_s: NonZeroU32,
-    /// Microseconds of work on transactions, beyond which each needs a stamp.
-    pub work_us_per_s: NonZeroU32,
-    /// The same, for all lines together.
-    pub all_work_us_per_s: NonZeroU32,
-}
 
 pub struct Limits {
     rows: Limit<Line>,
     lookups: Limit<Line>,
     /// Notes that wait for the mint, which will sign a paid one as often as it is asked.
     notes: Budget,
-}
-
-impl Default for Allowance {
-    /// Generous, since a relay or a carrier's NAT speaks for many.
-    fn default() -> Self {
-        let rate = |per_s| NonZeroU32::new(per_s).expect("the defaults are not zero");
-        Self {
-            rows_per_s: rate(2_000_000),
-            lookups_per_s: rate(6_000),
-            // Four new channels a second, each with its withdrawal and its reads.
-            work_us_per_s: rate(5_000),
-            // Twice what Driftway's users ask of each of four validators.
-            all_work_us_per_s: rate(1_000_000),
-        }
-    }
 }
 
 impl Limits {

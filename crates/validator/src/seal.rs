@@ -27,7 +27,8 @@ pub struct Offence {
 /// A `wary` validator expects unproven senders to be forged, and keeps them from spoiling the batch.
 pub fn seal(
     network: &Network,
-    (origin, height): (ValidatorId, u64),
+    origin: ValidatorId,
+    height: u64,
     taken: Vec<Waiting>,
     wary: bool,
 ) -> Sealed {
@@ -121,7 +122,7 @@ mod tests {
             ];
             let passing = [taken[2].digest, taken[3].digest];
             let Sealed { batch, offences, .. } =
-                seal(network, (ValidatorId([0; 32]), 0), taken, wary);
+                seal(network, ValidatorId([0; 32]), 0, taken, wary);
             assert_eq!(batch.contents(), passing);
             assert_eq!(open(network, &batch).unwrap().len(), 2);
             let verdicts: Vec<_> =

@@ -3,7 +3,6 @@
 //! Connections, and the memory of requests and answers on their way, each come out of a [`Budget`].
 //! A connection that asks nothing is closed, and sooner when they are scarce.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,10 +24,11 @@ use tollgate_node::web::{self, Audience};
 use tollgate_protocol::Line;
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 
-use crate::budget::{Budget, Grant};
+use crate::budget::Budget;
 use crate::context::Context;
-use crate::explorer::{self, History};
-use crate::{Validator, json};
+use crate::desk::Desk;
+use crate::history::History;
+use crate::{Validator, explorer, json};
 
 /// Twice Driftway's relays, or as many as the system allows.
 const MAX_CONNECTIONS: u64 = 80_000;
@@ -44,31 +44,6 @@ const SLOW: Duration = Duration::from_secs(10);
 const QUIET: Duration = Duration::from_millis(rpc::WAIT_MS + 5_000);
 /// So many quiet spells are allowed while connections are plentiful.
 const QUIET_SPELLS: usize = 8;
-
-/// What every handler has.
-#[derive(Clone)]
-pub struct Desk {
-    pub validator: Arc<Validator>,
-    pub history: History,
-    memory: Budget,
-}
-
-/// An answer, charged to its asker until the last byte has left.
-struct Charged(Vec<u8>, #[expect(dead_code, reason = "it is only held")] Grant);
-
-impl AsRef<[u8]> for Charged {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
-}
-
-impl Desk {
-    /// An answer's bytes, unless the asker already has too many that it is not reading.
-    pub fn charge(&self, to: Line, bytes: Vec<u8>) -> Result<Bytes, RpcError> {
-        let grant = self.memory.take(to, bytes.len()).ok_or(RpcError::Busy)?;
-        Ok(Bytes::from_owner(Charged(bytes, grant)))
-    }
-}
 
 pub async fn serve(listener: TcpListener, routes: Router, context: Arc<Context>) {
     let files = rlimit::increase_nofile_limit(MAX_CONNECTIONS + RESERVED_FILES).unwrap_or(1024);
@@ -143,7 +118,7 @@ async fn exchange(
     State(desk): State<Desk>,
     Extension(from): Extension<Line>,
     body: Body,
-) -> Result<(StatusCode, Bytes), Infallible> {
+) -> (StatusCode, Bytes) {
     let reply = async {
         let _waiting = desk.memory.take(from, REQUEST_BYTES).ok_or(RpcError::Busy)?;
         let request = timeout(SLOW, read(&desk, from, body)).await;
@@ -155,7 +130,7 @@ async fn exchange(
     let malformed = matches!(reply, Err(RpcError::Malformed(_)));
     let bytes = desk.charge(from, rpc::encode(&reply));
     let bytes = bytes.unwrap_or_else(|busy| rpc::encode(&Reply::Err(busy)).into());
-    Ok((if malformed { StatusCode::BAD_REQUEST } else { StatusCode::OK }, bytes))
+    (if malformed { StatusCode::BAD_REQUEST } else { StatusCode::OK }, bytes)
 }
 
 /// Memory is charged as bytes arrive, so that merely announcing a large body costs nothing.

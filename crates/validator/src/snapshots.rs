@@ -15,7 +15,7 @@ use tollgate_ledger::Snapshot;
 use tollgate_protocol::{Checkpoint, Epoch, Params, ValidatorId};
 
 use crate::archive::Archive;
-use crate::context::{self, Context};
+use crate::context::Context;
 use crate::letter::Want;
 use crate::peers::Peers;
 use crate::register::{Catalogue, Register};
@@ -47,14 +47,17 @@ pub fn is_due(params: &Params, before: &Checkpoint, after: &Checkpoint, bytes: u
     let is_late = |it: &Checkpoint| it.epoch_ends.ms_since(it.time) <= params.epoch_ms / 2;
     let crossed = is_late(after) && !(is_late(before) && before.epoch == after.epoch);
     (crossed && after.epoch.0.is_multiple_of(LEAST_GAP_MS.div_ceil(params.epoch_ms)))
-        || (bytes >= REPLAY_BYTES && context::closing(after).is_none())
+        || (bytes >= REPLAY_BYTES && after.closing().is_none())
 }
 
 impl Snapshots {
     pub fn start(
         context: Arc<Context>,
-        (peers, archive, spread): (Arc<Peers>, Arc<Archive>, Arc<Spread>),
-        (kept, register): (Vec<Manifest>, Arc<Register>),
+        peers: Arc<Peers>,
+        archive: Arc<Archive>,
+        spread: Arc<Spread>,
+        register: Arc<Register>,
+        kept: Vec<Manifest>,
     ) -> Arc<Self> {
         let (due, kept) = (Watch::new(None), Mutex::new(kept));
         let this = Arc::new(Self { context, peers, register, due, kept });
@@ -93,13 +96,13 @@ impl Snapshots {
         let manifest = offers.filter(|it| it.height() > above).max_by_key(Manifest::height)?;
         let height = manifest.height();
         tracing::info!(height, chunks = manifest.chunks.len(), "fetching a snapshot");
-        let mut unfinished = Unfinished(context, Some(height));
+        let unfinished = Unfinished::new(context, height);
         self.download(&manifest, &peers).await?;
         let (disk, network) = (context.disk.clone(), context.network.clone());
         let load = move || Some((manifest.load(&network, &*disk)?, manifest));
         let (loaded, manifest) = context.host.compute(load).await?;
         self.register.fetch(&loaded.1).await?;
-        unfinished.1 = None;
+        unfinished.keep();
         Some((manifest, loaded))
     }
 
@@ -163,7 +166,7 @@ impl Snapshots {
                 snapshot::write(&*disk, position, &catalogue)
             };
             let chunks = host.compute(write).await;
-            let mut unfinished = Unfinished(context, Some(height));
+            let unfinished = Unfinished::new(context, height);
             tracing::debug!(height, took = ?context.now() - began, "wrote a snapshot");
             let certify = async {
                 // The blocks that settled them are about to be pruned.
@@ -175,7 +178,7 @@ impl Snapshots {
                 seal = certify => seal,
                 _ = async { futures::join!(self.due.until(Option::is_some), host.sleep(LAST_CALL)) } => continue,
             };
-            unfinished.1 = None;
+            unfinished.keep();
             if let Some(oldest) = self.finish(Manifest { seal, chunks }, filed).await {
                 context.engine.prune(oldest);
                 spread.prune(oldest).await;
@@ -206,12 +209,25 @@ impl Snapshots {
 }
 
 /// Deletes the state at a height when it is given up on.
-struct Unfinished<'a>(&'a Context, Option<u64>);
+struct Unfinished<'a> {
+    context: &'a Context,
+    height: Option<u64>,
+}
+
+impl<'a> Unfinished<'a> {
+    fn new(context: &'a Context, height: u64) -> Self {
+        Self { context, height: Some(height) }
+    }
+
+    fn keep(mut self) {
+        self.height = None;
+    }
+}
 
 impl Drop for Unfinished<'_> {
     fn drop(&mut self) {
-        if let Some(height) = self.1.filter(|_| !self.0.stop.is_cancelled()) {
-            snapshot::delete(&*self.0.disk, height);
+        if let Some(height) = self.height.filter(|_| !self.context.stop.is_cancelled()) {
+            snapshot::delete(&*self.context.disk, height);
         }
     }
 }

@@ -136,11 +136,17 @@ impl Validator {
         let spread = Spread::start(context.clone(), peers.clone(), store, register.clone());
         let certifier = Certifier::new(context.clone());
         let intake =
-            Intake::start(context.clone(), spread.clone(), certifier.clone(), (workers, allowance));
+            Intake::start(context.clone(), spread.clone(), certifier.clone(), workers, allowance);
         let archive = Archive::start(context.clone(), peers.clone());
-        let pruned = (peers.clone(), archive.clone(), spread.clone());
+        let snapshots = Snapshots::start(
+            context.clone(),
+            peers.clone(),
+            archive.clone(),
+            spread.clone(),
+            register.clone(),
+            kept,
+        );
         let validator = Arc::new(Self {
-            snapshots: Snapshots::start(context.clone(), pruned, (kept, register.clone())),
             draws: Draws::start(&context, intake.clone()),
             addresses: Addresses::start(context.clone(), archive.clone()),
             mint: Mint::new(context.clone(), register.clone()),
@@ -154,6 +160,7 @@ impl Validator {
             certifier,
             archive,
             register,
+            snapshots,
         });
         validator.draws.set(draw, awaited);
         deputy.stand_for(&validator);

@@ -95,7 +95,8 @@ impl Volume {
     /// Merges sources that have so many `marks` in all into a new file. It blocks.
     pub fn write(
         disk: &dyn Disk,
-        (span, marks): (Span, u64),
+        span: Span,
+        marks: u64,
         sources: Vec<Source>,
     ) -> Result<Self, Damaged> {
         let volume = Self { span, marks, pages: 0, digest: Digest::ZERO };
@@ -261,7 +262,7 @@ mod tests {
     fn write(disk: &MemoryDisk, span: Span, mut marks: Vec<Mark>) -> Volume {
         marks.sort();
         let count = marks.len() as u64;
-        Volume::write(disk, (span, count), vec![Box::new(marks.into_iter().map(Ok))]).unwrap()
+        Volume::write(disk, span, count, vec![Box::new(marks.into_iter().map(Ok))]).unwrap()
     }
 
     #[test]
@@ -287,7 +288,7 @@ mod tests {
         let first = write(&disk, SPAN, marks(0..19_000));
         let second = write(&disk, Span { start: Epoch(1), ..both }, marks(19_000..20_000));
         let sources = vec![first.source(&disk), second.source(&disk)];
-        assert_eq!(Volume::write(&disk, (both, 20_000), sources), Ok(at_once));
+        assert_eq!(Volume::write(&disk, both, 20_000, sources), Ok(at_once));
         assert!(at_once.is_whole(&disk));
     }
 

@@ -7,11 +7,11 @@ use tollgate_node::page::{self, Markup, Tone, exact, html, section, table, text,
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Epoch, Finding, Measurement, Payout, Rate, RelayId, SeatId};
 
-use super::history::Totals;
 use super::{bytes, frame_or_excuse, money, score, speed};
 use crate::Settled;
+use crate::desk::Desk;
+use crate::history::Totals;
 use crate::json::Selection;
-use crate::server::Desk;
 
 const PAGE_ROWS: usize = 50;
 

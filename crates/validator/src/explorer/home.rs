@@ -7,10 +7,10 @@ use tollgate_node::chart::{Series, chart};
 use tollgate_node::page::{self, Markup, Tone, badge, exact, html, section, table, text, tiles};
 use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, Supply, ValidatorId};
 
-use super::history::Totals;
 use super::{bytes, frame, money, speed};
 use crate::Status;
-use crate::server::Desk;
+use crate::desk::Desk;
+use crate::history::Totals;
 
 pub async fn show(desk: State<Desk>) -> Html<String> {
     let (validator, epochs) = (&desk.validator, desk.history.epochs());

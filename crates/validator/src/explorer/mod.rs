@@ -4,7 +4,6 @@
 //! a relay's id, which their order makes a binary search.
 
 mod epoch;
-mod history;
 mod home;
 
 use axum::Router;
@@ -15,9 +14,8 @@ use tollgate_node::page::{self, Markup, Tone, badge};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Amount, ByteCount, Rate};
 
-pub use self::history::History;
 use crate::Validator;
-use crate::server::Desk;
+use crate::desk::Desk;
 
 pub fn routes() -> Router<Desk> {
     Router::new()

@@ -11,7 +11,7 @@ use tollgate_protocol::{
     Spend, Transaction,
 };
 
-use crate::town::{RELAY, Seat, Town, USER, key};
+use crate::town::{RELAY, Site, Town, USER, key};
 
 pub struct Customers<'a> {
     town: &'a Town,
@@ -127,8 +127,8 @@ impl<'a> Customers<'a> {
 
     /// Promise 3: whatever a validator shows of an epoch is certified, and what all others showed.
     /// Returns the bytes newly saved in it.
-    pub async fn read_epoch(&self, seat: &Seat, epoch: Epoch) -> Option<u64> {
-        let Response::Payouts(summary, rows) = seat.ask(Request::Payouts(epoch)).await? else {
+    pub async fn read_epoch(&self, site: &Site, epoch: Epoch) -> Option<u64> {
+        let Response::Payouts(summary, rows) = site.ask(Request::Payouts(epoch)).await? else {
             return None;
         };
         let shown = (summary.verify(&self.town.network).unwrap().clone(), rows);

@@ -64,9 +64,9 @@ async fn story(simulation: Simulation, seed: u64) -> Tale {
     let check = async {
         while !calm.get() {
             customers.check_channels().await;
-            let seat = &town.hosts[simulation.roll(..town.hosts.len())];
-            let newest = seat.status().settled_epoch.unwrap_or_default();
-            customers.read_epoch(seat, Epoch(simulation.roll(0..=newest.0))).await;
+            let site = &town.hosts[simulation.roll(..town.hosts.len())];
+            let newest = site.status().settled_epoch.unwrap_or_default();
+            customers.read_epoch(site, Epoch(simulation.roll(0..=newest.0))).await;
             pause(3_000).await;
         }
     };
@@ -92,21 +92,21 @@ async fn story(simulation: Simulation, seed: u64) -> Tale {
     let ended = simulation.host().uptime();
     soon(&simulation, "the clients' last answers", clients).await;
     let honest = town.honest(&committee);
-    let well = || honest.iter().all(|seat| seat.machine.is_well() && seat.status().caught_up);
+    let well = || honest.iter().all(|site| site.machine.is_well() && site.status().caught_up);
     simulation.expect("everyone to be well", IN_CALM, well).await;
     let recovery = simulation.host().uptime() - ended;
-    let seated = || honest.iter().all(|seat| seat.status().committee == committee);
+    let seated = || honest.iter().all(|site| site.status().committee == committee);
     simulation.expect("the new committee", 2 * IN_CALM, seated).await;
 
     soon(&simulation, "a last payment", customers.pay()).await;
     let saved = soon(&simulation, "a last read", customers.check_channels()).await;
     let last = customers.last_epoch.get();
-    let settled = || honest.iter().all(|seat| seat.status().settled_epoch >= Some(last));
+    let settled = || honest.iter().all(|site| site.status().settled_epoch >= Some(last));
     simulation.expect("the last epoch to settle", IN_CALM, settled).await;
-    for seat in honest {
+    for site in honest {
         let mut counted = 0;
         for epoch in (0..=last.0).map(Epoch) {
-            counted += customers.read_epoch(seat, epoch).await.expect("a settled epoch was lost");
+            counted += customers.read_epoch(site, epoch).await.expect("a settled epoch was lost");
         }
         assert_eq!(counted, saved, "the epochs must count each saved byte exactly once");
     }

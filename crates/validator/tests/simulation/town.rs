@@ -25,11 +25,11 @@ pub const RELAY: usize = 9;
 pub struct Town {
     pub simulation: Simulation,
     pub network: Network,
-    pub hosts: Vec<Seat>,
+    pub hosts: Vec<Site>,
     founding: Founding,
 }
 
-pub struct Seat {
+pub struct Site {
     pub machine: Machine,
     running: Arc<Mutex<Option<Running>>>,
 }
@@ -102,13 +102,13 @@ impl Town {
         });
         machine.disk().set_sync_time(Duration::from_millis(1));
         machine.boot();
-        self.hosts.push(Seat { machine, running });
+        self.hosts.push(Site { machine, running });
     }
 
     /// The machines whose word should be true. A validator that has left is no longer told anything.
-    pub fn honest(&self, committee: &[ValidatorId]) -> Vec<&Seat> {
+    pub fn honest(&self, committee: &[ValidatorId]) -> Vec<&Site> {
         let counts = |id| self.simulation.is_honest(id) && committee.contains(&id);
-        self.hosts.iter().filter(|seat| counts(seat.machine.id())).collect()
+        self.hosts.iter().filter(|site| counts(site.machine.id())).collect()
     }
 
     /// Asks one validator after another, at random, until one gives something of use.
@@ -118,11 +118,11 @@ impl Town {
         mut take: impl FnMut(Response) -> Option<T>,
     ) -> T {
         loop {
-            let seat = &self.hosts[self.simulation.roll(..self.hosts.len())];
+            let site = &self.hosts[self.simulation.roll(..self.hosts.len())];
             let answer = self
                 .simulation
                 .host()
-                .within(Duration::from_secs(3), seat.ask(request.clone()))
+                .within(Duration::from_secs(3), site.ask(request.clone()))
                 .await;
             if let Some(taken) = answer.flatten().and_then(&mut take) {
                 return taken;
@@ -132,7 +132,7 @@ impl Town {
     }
 }
 
-impl Seat {
+impl Site {
     /// The request is handled on the machine, and so dies with it.
     pub async fn ask(&self, request: Request) -> Option<Response> {
         let (host, validator) = self.running.lock().clone()?;

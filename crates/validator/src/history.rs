@@ -1,4 +1,4 @@
-//! The latest epochs' totals, so that the front page reads no table.
+//! The latest epochs' totals, so that the explorer's front page reads no table.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
