@@ -1,0 +1,78 @@
+# The journal
+
+One entry for each decision: the problem and how we knew, the options with their numbers, the choice, and what we
+guessed wrong. An entry tells how things stood when it was written, so its commits, paths and figures may be old.
+[The documents](../docs/README.md) say how they stand now.
+
+With an hour to spare, read [scoring](scoring.md), [epochs and caps](epochs-and-caps.md),
+[certified outcomes](certified-outcomes.md) and [the last check](final-check.md).
+
+## Measuring relays
+
+| Entry | The question |
+| --- | --- |
+| [probing](probing.md) | How is a link probed, and how little of it is enough? |
+| [scoring](scoring.md) | How do nine votes become a score? ([The model](scoring_model.py)) |
+| [probe-money](probe-money.md) | How does a seat get back what its probes paid? |
+| [witnesses](witnesses.md) | Could users measure a relay that favours probes? Built, and removed. |
+| [covert-audits](covert-audits.md) | Could audits pass for users' sessions? Built, and removed. |
+
+## Money and the ledger
+
+| Entry | The question |
+| --- | --- |
+| [credit-window](credit-window.md) | How do strangers trade bytes for money with no referee? |
+| [epochs-and-caps](epochs-and-caps.md) | When does an epoch settle, and what becomes of a backlog? |
+| [certified-outcomes](certified-outcomes.md) | How does anyone outside learn what the ledger did? |
+| [channel-state](channel-state.md) | Where are millions of channels kept? |
+| [bounded-state](bounded-state.md) | How does a validator's memory stay flat? |
+
+## Validators
+
+| Entry | The question |
+| --- | --- |
+| [engine](engine.md) | What did we take from Commonware, and what did we leave? |
+| [amnesia-guard](amnesia-guard.md) | How does a validator with an old disk avoid voting twice? |
+| [keys](keys.md) | How are the threshold keys made and handed on, with no dealer? |
+| [spreading](spreading.md) | Should receipts travel in the leader's blocks, or in everyone's batches? |
+| [admission](admission.md) | Who gets into the log when everybody wants to? |
+| [toll](toll.md) | How is a flood of reads made to cost its sender? |
+| [snapshots](snapshots.md) | How is the log pruned without losing an epoch? |
+| [stale-reads](stale-reads.md) | What does a validator answer when it cannot know that it is behind? |
+| [peak](peak.md) | What went wrong at the end of an epoch, at full size? |
+| [allocator](allocator.md) | Which allocator? |
+
+## Relays and clients
+
+| Entry | The question |
+| --- | --- |
+| [scheduler](scheduler.md) | How does a busy relay share its link, and still get its score? |
+| [overload](overload.md) | Why did funded channels go silent on an overloaded relay? |
+| [relay-speed](relay-speed.md) | Can a paid relay cost a volunteer no more than an unpaid one? |
+| [nat](nat.md) | How is a volunteer behind NAT reached, with no central server? |
+| [directory](directory.md) | Who learns a relay's address? |
+| [invitations](invitations.md) | How does a newcomer get in, and look like a browser? |
+| [relay-choice](relay-choice.md) | How does a client choose relays, and when does it leave one? |
+| [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |
+| [clones](clones.md) | What if one wallet runs on two devices? |
+
+## How we test it
+
+| Entry | The question |
+| --- | --- |
+| [checker](checker.md) | How is a run held to the promises, by a judge that knows only the wire? |
+| [live-lab](live-lab.md) | How are thousands of real links made on one machine? |
+| [full-form](full-form.md) | How are two million users played against real validators? |
+| [attackers](attackers.md) | Are our cheats strong enough to prove anything? |
+| [lab-fairness](lab-fairness.md) | What did the lab pass over, and what did it flatter? |
+| [simulation](simulation.md) | What did seeded storms find? |
+| [fuzzing](fuzzing.md) | How does a fuzzer get past the signatures? |
+
+## What the runs showed
+
+| Entry | What is in it |
+| --- | --- |
+| [baseline](baseline.md) | The first commit that did the main job, and its figures |
+| [closing-runs](closing-runs.md) | Every scenario at full size, the misses included |
+| [final-check](final-check.md) | The last check of the promises, with what did not hold |
+| [bugs-found](bugs-found.md) | Bugs found from outside each part, and what became of them |
