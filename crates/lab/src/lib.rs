@@ -4,9 +4,11 @@
 //! notes, from outside the system, what really happened. The [`measures`] follow from those notes
 //! alone, and end in a [`report`]. `docs/lab.md` is the guide.
 
+mod api;
 pub mod attack;
 mod child;
 pub mod dice;
+mod disk;
 pub mod flood;
 pub mod full;
 pub mod html;
@@ -14,7 +16,10 @@ pub mod live;
 pub mod measures;
 pub mod outages;
 pub mod population;
+mod quirks;
+mod reading;
 pub mod report;
 pub mod rig;
 pub mod scenario;
+mod tool;
 pub mod usage;

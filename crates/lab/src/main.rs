@@ -84,7 +84,8 @@ impl Run {
             Form::Live => live::run(text, self.changes, &self.live, &self.out),
             Form::Full => full::run(
                 &scenario,
-                (&self.live.tune, !self.live.no_control),
+                &self.live.tune,
+                !self.live.no_control,
                 &self.placement,
                 &self.out,
             ),

@@ -5,7 +5,6 @@
 //! A measure with nothing to go on is left out, never guessed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -130,10 +129,6 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
-    fn judged(&self) -> Range<usize> {
-        self.scenario.warmup_epochs as usize..self.scenario.epochs as usize
-    }
-
     fn honest(&self) -> impl Iterator<Item = (&Relay, &RelayHistory)> {
         self.all.relays.iter().zip(self.seen).filter(|(relay, _)| relay.traits.honest())
     }
@@ -141,7 +136,7 @@ impl Run<'_> {
     fn honest_scores(&self, measures: &mut Measures) {
         let (mut scores, mut due, mut first_scores) = (Vec::new(), 0.0, Vec::new());
         for (relay, history) in self.honest() {
-            for epoch in self.judged().filter(|&epoch| history.seasoned(epoch)) {
+            for epoch in self.scenario.judged().filter(|&epoch| history.seasoned(epoch)) {
                 let RelayEpoch { link_bps, score_bps, .. } = history.epochs[epoch];
                 due += 1.0;
                 scores.extend(score_bps.map(|score| score / link_bps.min(relay.claim_mbps * 1e6)));
@@ -174,7 +169,7 @@ impl Run<'_> {
             if relay.departure.is_none_or(|departure| departure.returns.is_some()) {
                 shares.extend(ratio(pay, bytes));
             }
-            let seasoned = self.judged().any(|epoch| history.seasoned(epoch));
+            let seasoned = self.scenario.judged().any(|epoch| history.seasoned(epoch));
             if seasoned && matches!(relay.nat, Nat::Mapped | Nat::Cone) {
                 let scored = history.epochs.iter().any(|epoch| epoch.score_bps.is_some());
                 behind_nat += 1.0;
@@ -189,7 +184,9 @@ impl Run<'_> {
     fn costs(&self, measures: &mut Measures) {
         let (mut probed_bits, mut links_bps) = (0.0, 0.0);
         for (index, (relay, history)) in self.all.relays.iter().zip(self.seen).enumerate() {
-            for (epoch, seen) in self.judged().filter_map(|n| Some((n, history.epochs.get(n)?))) {
+            for (epoch, seen) in
+                self.scenario.judged().filter_map(|n| Some((n, history.epochs.get(n)?)))
+            {
                 probed_bits += seen.probed_bytes as f64 * 8.0;
                 if relay.link == index && relay.present_at(epoch as f64 + 0.5) {
                     links_bps += seen.link_bps;
@@ -198,7 +195,8 @@ impl Run<'_> {
         }
         measures.set("probe_link_seconds", ratio(probed_bits, links_bps));
 
-        let counted = self.judged().filter(|&epoch| self.scenario.targets.waits_for(epoch as u64));
+        let counted =
+            self.scenario.judged().filter(|&epoch| self.scenario.targets.waits_for(epoch as u64));
         let waits: Vec<_> = counted
             .flat_map(|epoch| self.honest().filter_map(move |(_, it)| it.epochs.get(epoch)))
             .filter_map(|epoch| epoch.payout_wait_s)
@@ -224,8 +222,9 @@ impl Run<'_> {
             };
             let suspects = (0..self.seen.len()).filter(|&it| !self.all.relays[it].traits.honest());
             let relays: Vec<_> = suspects.filter(belongs).collect();
-            let first = (adversary.from.floor() as usize + 3).max(self.judged().start);
-            let ratios = (first..self.judged().end).filter_map(|it| self.score_ratio(&relays, it));
+            let first = (adversary.from.floor() as usize + 3).max(self.scenario.judged().start);
+            let ratios =
+                (first..self.scenario.judged().end).filter_map(|it| self.score_ratio(&relays, it));
             let (members, worst) = kinds.entry(&adversary.name).or_default();
             *worst = ratios.chain(*worst).reduce(f64::max);
             members.extend(relays);

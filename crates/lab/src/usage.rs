@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// Reports give memory in these.
+pub const GIB: f64 = (1u64 << 30) as f64;
+
 /// What a process is using.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Usage {

@@ -57,7 +57,8 @@ impl Bias {
         &self,
         epoch: u64,
         relay: usize,
-        (bps, claim_bps): (f64, f64),
+        bps: f64,
+        claim_bps: f64,
         (ring_seats, committee): (usize, usize),
     ) -> Option<f64> {
         let waits = self.waiting.iter().any(|&(it, from)| it == relay && from <= epoch as f64);

@@ -67,14 +67,13 @@ impl Censor {
             };
             let outcomes: Vec<_> = keys.iter().map(pass).collect();
             let tree = Tree::new(&outcomes);
-            let (epoch, outcomes_root) = (Epoch(0), tree.root());
             let block = Checkpoint {
                 height: 1,
                 time: now,
-                epoch,
+                epoch: Epoch(0),
                 epoch_ends: now,
                 settled: None,
-                outcomes: outcomes_root,
+                outcomes: tree.root(),
             };
             let block = authority.certify(block);
             let discover = |(place, (key, outcome))| {

@@ -60,51 +60,7 @@ pub fn judge<'a>(
     deeds: impl IntoIterator<Item = &'a Deed>,
     report: &mut Report,
 ) {
-    let mut counts = BTreeMap::<(&str, &str), f64>::new();
-    let mut wins = BTreeSet::new();
-    let (mut unpaid, mut taken_in_all) = (0.0, 0.0);
-    let (mut dealt, mut glimpses) = (BTreeMap::<usize, (f64, f64)>::new(), Vec::new());
-    for deed in deeds {
-        match deed {
-            Deed::Tried { kind, trick, worked } => {
-                *counts.entry((kind, "tricks_tried")).or_default() += 1.0;
-                *counts.entry((kind, "tricks_worked")).or_default() += f64::from(*worked);
-                wins.extend(worked.then(|| format!("{kind} got away with {trick}")));
-            }
-            Deed::Flooded { kind, receipts } => {
-                *counts.entry((kind, "receipts_sent")).or_default() += *receipts as f64;
-            }
-            Deed::Lied { kind, lie } => {
-                let name = match lie {
-                    Lie::AckThenDrop => "false_acknowledgements",
-                    Lie::IgnoreVictims => "requests_ignored",
-                    Lie::StallBelowTimeout => "blocks_stalled",
-                    Lie::Equivocate => "double_votes",
-                    Lie::ServeFalsePayouts => "false_payouts",
-                    Lie::ForgeBatches => "forged_batches",
-                };
-                *counts.entry((kind, name)).or_default() += 1.0;
-            }
-            // A round that lost money is one that a thief would not have played.
-            Deed::Took { taken, paid } => {
-                unpaid += taken.saturating_sub(*paid) as f64;
-                taken_in_all += *taken as f64;
-            }
-            Deed::Dealt { relay, signed, fees } => {
-                let (bytes, spent) = dealt.entry(*relay).or_default();
-                (*bytes, *spent) = (*bytes + *signed as f64, *spent + (signed + fees) as f64);
-            }
-            &Deed::Ground { places, hoped, got } => {
-                for (name, count) in
-                    [("places", places), ("places_hoped", hoped), ("places_got", got)]
-                {
-                    *counts.entry(("steer_draw", name)).or_default() += count as f64;
-                }
-            }
-            Deed::Offered { .. } => {}
-            Deed::Saw(more) => glimpses.extend_from_slice(more),
-        }
-    }
+    let Sums { counts, wins, unpaid, taken, dealt, glimpses } = Sums::of(deeds);
     report.violations.extend(wins);
     for (&(kind, name), &count) in &counts {
         report.by_adversary.entry(kind.into()).or_default().set(name, Some(count));
@@ -116,7 +72,7 @@ pub fn judge<'a>(
             Attack::SelfDeal { .. } | Attack::FavorProbes { self_deal_share: Some(_), .. } => {
                 !dealt.is_empty()
             }
-            Attack::TakeAndRun => taken_in_all > 0.0,
+            Attack::TakeAndRun => taken > 0.0,
             Attack::LyingSettlementNode { .. } => counted,
             kind => !kind.is_scheme() || counted,
         };
@@ -126,14 +82,77 @@ pub fn judge<'a>(
             report.not_run.push(format!("{name}: it never got to try"));
         }
     }
-    if taken_in_all > 0.0 {
+    if taken > 0.0 {
         let honest: f64 = seen.iter().map(|relay| relay.delivered_bytes as f64).sum();
-        report.measures.set("unpaid_to_cheating_users_share", ratio(unpaid, honest + taken_in_all));
+        report.measures.set("unpaid_to_cheating_users_share", ratio(unpaid, honest + taken));
         let measures = report.by_adversary.entry("take_and_run".into()).or_default();
-        measures.set("discount", ratio(unpaid, taken_in_all));
+        measures.set("discount", ratio(unpaid, taken));
     }
     report.measures.set("ring_net_gain", ring_net_gain(all, seen, fee_ppm as f64 / 1e6, &dealt));
     detection(all, &glimpses, report);
+}
+
+/// A run's deeds, added up.
+#[derive(Default)]
+struct Sums<'a> {
+    /// By the adversary's name, and the measure's.
+    counts: BTreeMap<(&'a str, &'static str), f64>,
+    wins: BTreeSet<String>,
+    /// Bytes that cheating users got, and those of them that they did not pay for.
+    taken: f64,
+    unpaid: f64,
+    /// For each relay, the bytes that the ring signed for and never sent, and what that cost it.
+    dealt: BTreeMap<usize, (f64, f64)>,
+    glimpses: Vec<Glimpse>,
+}
+
+impl<'a> Sums<'a> {
+    fn of(deeds: impl IntoIterator<Item = &'a Deed>) -> Self {
+        let mut sums = Self::default();
+        deeds.into_iter().for_each(|deed| sums.add(deed));
+        sums
+    }
+
+    fn add(&mut self, deed: &'a Deed) {
+        let mut count = |kind, name, more| *self.counts.entry((kind, name)).or_default() += more;
+        match deed {
+            Deed::Tried { kind, trick, worked } => {
+                count(kind, "tricks_tried", 1.0);
+                count(kind, "tricks_worked", f64::from(*worked));
+                self.wins.extend(worked.then(|| format!("{kind} got away with {trick}")));
+            }
+            Deed::Flooded { kind, receipts } => count(kind, "receipts_sent", *receipts as f64),
+            Deed::Lied { kind, lie } => count(kind, measure_of(*lie), 1.0),
+            // A round that lost money is one that a thief would not have played.
+            Deed::Took { taken, paid } => {
+                self.unpaid += taken.saturating_sub(*paid) as f64;
+                self.taken += *taken as f64;
+            }
+            Deed::Dealt { relay, signed, fees } => {
+                let (bytes, spent) = self.dealt.entry(*relay).or_default();
+                *bytes += *signed as f64;
+                *spent += (signed + fees) as f64;
+            }
+            &Deed::Ground { places, hoped, got } => {
+                count("steer_draw", "places", places as f64);
+                count("steer_draw", "places_hoped", hoped as f64);
+                count("steer_draw", "places_got", got as f64);
+            }
+            Deed::Offered { .. } => {}
+            Deed::Saw(more) => self.glimpses.extend_from_slice(more),
+        }
+    }
+}
+
+fn measure_of(lie: Lie) -> &'static str {
+    match lie {
+        Lie::AckThenDrop => "false_acknowledgements",
+        Lie::IgnoreVictims => "requests_ignored",
+        Lie::StallBelowTimeout => "blocks_stalled",
+        Lie::Equivocate => "double_votes",
+        Lie::ServeFalsePayouts => "false_payouts",
+        Lie::ForgeBatches => "forged_batches",
+    }
 }
 
 /// What the ring's relays were paid for that no user had signed, less what the ring spent on it. It

@@ -45,6 +45,7 @@ mod recruit;
 mod relay;
 mod ring;
 mod rogue;
+mod scheme;
 mod seat;
 mod stash;
 
@@ -60,6 +61,5 @@ pub use self::relay::Operator;
 use self::ring::Ring;
 pub use self::rogue::{Mark, Rogue};
 pub use self::seat::conduct;
-pub use self::self_deal::fake_bytes;
 pub use self::stash::Stash;
-pub use self::steer_draw::{declared_link, grind};
+pub use self::steer_draw::declared_link;

@@ -17,8 +17,10 @@ pub struct Quarry {
 impl Quarry {
     /// For a member of the adversary in this place, given the name of the relay in each place.
     pub fn of(
-        (scenario, all): (&Scenario, &Population),
-        (member, place): (Member, usize),
+        scenario: &Scenario,
+        all: &Population,
+        member: Member,
+        place: usize,
         name: impl Fn(usize) -> RelayId,
     ) -> Self {
         let bytes = |mbps: f64| mbps * 1e6 / 8.0 * scenario.size.epoch_s;

@@ -19,7 +19,7 @@ impl Rogue {
         let teller = part.clone();
         let tell = Arc::new(move |deed| teller.note(&Note::Deed(deed)));
         let (timetable, recorder) = (part.timetable().await, part.recorder.clone());
-        Self::of(&part.cast, part.member, timetable, (recorder, part.routes()), tell)
+        Self::of(&part.cast, part.member, timetable, recorder, part.routes(), tell)
     }
 
     /// Acts out the scheme of a seat or validator, if it has one, beside its usual work.
@@ -34,7 +34,7 @@ impl Rogue {
         let (teller, guide) = (stage.clone(), stage.clone());
         let tell = Arc::new(move |deed| teller.note(Note::Deed(deed)));
         let (member, recorder) = (Member::User(user), stage.recorder.clone());
-        let rogue = Self::of(&stage.cast, member, stage.timetable(), (recorder, routes), tell)?;
+        let rogue = Self::of(&stage.cast, member, stage.timetable(), recorder, routes, tell)?;
         let marks = move || {
             let is_exit = |it: &Contact| {
                 guide.relays.get(&it.relay).is_some_and(|&it| guide.cast.all.relays[it].exit)
@@ -56,7 +56,8 @@ impl Rogue {
         cast: &Cast,
         member: Member,
         timetable: Timetable,
-        (recorder, routes): (Recorder, Vec<Arc<dyn Route>>),
+        recorder: Recorder,
+        routes: Vec<Arc<dyn Route>>,
         tell: Arc<dyn Fn(Deed) + Send + Sync>,
     ) -> Option<Self> {
         let Cast { scenario, all, .. } = cast;
@@ -70,9 +71,7 @@ impl Rogue {
         Some(Self {
             member,
             accomplices: if adversary.target == Target::Ring { 1 } else { all.groups[place].len() },
-            quarry: Quarry::of((scenario, all), (member, place), |it| {
-                cast.key(Member::Relay(it)).id()
-            }),
+            quarry: Quarry::of(scenario, all, member, place, |it| cast.key(Member::Relay(it)).id()),
             adversary,
             key: cast.key(member),
             until: scenario.epochs as f64,
@@ -90,33 +89,12 @@ impl Rogue {
     }
 }
 
-impl Attack {
-    /// Whether a [`Rogue`] acts it out.
-    pub fn is_scheme(&self) -> bool {
-        use Attack::*;
-        matches!(
-            self,
-            SelfDeal { .. }
-                | FavorProbes { self_deal_share: Some(_), .. }
-                | SteerDraw { .. }
-                | DoubleSpend { .. }
-                | EarlyRefund
-                | TakeAndRun
-                | DustChannels { .. }
-                | OddReceipts
-                | Replay
-                | Hoard { .. }
-                | PoisonSubmissions { .. }
-        )
-    }
-}
-
 /// What the ring as a whole is to do falls to its members that have no scheme of their own, one each,
 /// seats and relays first.
 fn errand(cast: &Cast, member: Member) -> Option<usize> {
     let Cast { scenario, all, .. } = cast;
     let is_free = |it: &Member| {
-        let own = all.traits(*it).adversary.map(|place| &scenario.adversaries[place].kind);
+        let own = all.traits(*it).adversary_in(scenario).map(|it| &it.kind);
         !matches!(it, Member::Validator(_)) && !own.is_some_and(Attack::is_scheme)
     };
     let turn = all.pool(Target::Ring).into_iter().filter(is_free).position(|it| it == member)?;

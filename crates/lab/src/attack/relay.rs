@@ -30,7 +30,7 @@ pub struct Operator {
 impl Operator {
     /// The operator of the relay in this place.
     pub async fn new(part: &Part, relay: usize) -> anyhow::Result<Self> {
-        let (timetable, ring) = (part.timetable().await, Ring::of(&part.cast)?);
+        let (timetable, ring) = (part.timetable().await, Ring::under(&part.cast.memory())?);
         let posture = posture(part, relay, timetable, None);
         let link_bps = part.cast.all.relays[relay].up_mbps * 1e6;
         let state = Mutex::new(State::new(posture));

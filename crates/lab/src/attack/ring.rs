@@ -5,20 +5,20 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use tollgate_protocol::ChannelId;
 
 use super::classifier::Glimpse;
-use crate::live::Cast;
 
 /// The ring's pooled knowledge.
 #[derive(Clone, Debug)]
 pub(super) struct Ring(PathBuf);
 
 impl Ring {
-    pub(super) fn of(cast: &Cast) -> io::Result<Self> {
-        let folder = cast.memory().join("ring");
+    /// The ring whose members all use this folder.
+    pub(super) fn under(shared: &Path) -> io::Result<Self> {
+        let folder = shared.join("ring");
         ["visits", "glimpses", "links"]
             .iter()
             .try_for_each(|it| fs::create_dir_all(folder.join(it)))?;

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -16,12 +15,9 @@ use tollgate_protocol::{
 };
 use tollgate_uplink::{Backoff, CallError, Route, Uplink};
 
-use super::{
-    Deed, Stash, double_spend, dust_channels, early_refund, hoard, odd_receipts,
-    poison_submissions, replay, self_deal, steer_draw, take_and_run,
-};
+use super::{Deed, Quarry};
 use crate::population::Member;
-use crate::scenario::{Adversary, Attack};
+use crate::scenario::Adversary;
 
 /// One member of an adversary's group.
 #[derive(Clone)]
@@ -47,7 +43,7 @@ pub struct Rogue {
     /// The relays that it knows of now.
     pub marks: Arc<dyn Fn() -> Vec<Mark> + Send + Sync>,
     /// Whom it is to go for.
-    pub quarry: super::Quarry,
+    pub quarry: Quarry,
     /// The scenario's time, in epochs.
     pub clock: Arc<dyn Fn() -> f64 + Send + Sync>,
     /// What it would have used as an honest user.
@@ -78,48 +74,6 @@ pub(super) struct Channel {
 }
 
 impl Rogue {
-    /// Acts out its adversary from the appointed time, if that is done by talking to
-    /// relays and validators. `stash` is what its own node has submitted, if it has one.
-    pub async fn scheme(&self, stash: &Stash) {
-        let pause = Duration::from_millis(250);
-        while (self.clock)() < self.adversary.from {
-            tokio::time::sleep(pause).await;
-        }
-        let rounds = async {
-            while let Some(outcome) = self.round(stash).await {
-                if let Err(error) = outcome {
-                    tracing::debug!(member = %self.member, "a round of cheating failed: {error:#}");
-                    tokio::time::sleep(8 * pause).await;
-                }
-            }
-        };
-        let left = self.epoch_length().mul_f64((self.until - (self.clock)()).max(0.0));
-        tokio::time::timeout(left, rounds).await.ok();
-        stash.withholding.store(false, Relaxed);
-    }
-
-    async fn round(&self, stash: &Stash) -> Option<anyhow::Result<()>> {
-        Some(match self.adversary.kind {
-            Attack::SelfDeal { .. } | Attack::FavorProbes { .. } => self_deal::round(self).await,
-            Attack::DoubleSpend { relays_at_once } => {
-                double_spend::round(self, relays_at_once).await
-            }
-            Attack::SteerDraw { tries_per_epoch } => steer_draw::round(self, tries_per_epoch).await,
-            Attack::EarlyRefund => early_refund::round(self).await,
-            Attack::TakeAndRun => take_and_run::round(self).await,
-            Attack::DustChannels { channels_each_epoch, .. } => {
-                dust_channels::round(self, channels_each_epoch).await
-            }
-            Attack::OddReceipts => odd_receipts::round(self).await,
-            Attack::Replay => replay::round(self, stash).await,
-            Attack::Hoard { hold_epochs } => hoard::round(self, stash, hold_epochs).await,
-            Attack::PoisonSubmissions { volume_factor, invalid_share, last_s } => {
-                poison_submissions::round(self, volume_factor, invalid_share, last_s).await
-            }
-            _ => return None,
-        })
-    }
-
     pub(super) fn uplink(&self) -> Uplink {
         Uplink::new(self.network.clone(), self.routes.clone())
     }

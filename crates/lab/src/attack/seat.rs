@@ -14,7 +14,7 @@ use crate::live::member::Part;
 pub fn conduct(part: &Part, seat: usize) -> anyhow::Result<Arc<dyn Conduct>> {
     let cast = &part.cast;
     let seat = Arc::new(Seat {
-        ring: Ring::of(cast)?,
+        ring: Ring::under(&cast.memory())?,
         cheats: !cast.all.probers[seat].traits.honest(),
         bias: Bias::of(&cast.scenario, &cast.all, seat),
         relays: cast.relays_by_id(),
@@ -73,7 +73,7 @@ impl Conduct for Seat {
             return Some(report);
         };
         let bend =
-            |bps: Rate| self.bias.report(epoch.0, relay, (bps.0 as f64, claim.0 as f64), seats);
+            |bps: Rate| self.bias.report(epoch.0, relay, bps.0 as f64, claim.0 as f64, seats);
         let bps = Rate(bend(report.bps)? as u64);
         if bps == report.bps {
             return Some(report);

@@ -23,7 +23,7 @@ pub fn declared_link(scenario: &Scenario, true_link: Rate) -> Rate {
 
 /// Of so many random tags, the one whose committee would have had the most ring seats in this
 /// draw, and how many.
-pub fn grind(
+fn grind(
     params: &Params,
     known: &Draw,
     relay: RosterRelay,

@@ -23,6 +23,7 @@ use crate::measures::quantile;
 use crate::report::Report;
 use crate::rig::{Charter, Lines, Paths, Placement, Rig, persist};
 use crate::scenario::Targets;
+use crate::usage::GIB;
 
 /// What to flood with.
 #[derive(Clone, Debug, clap::Args)]
@@ -69,8 +70,7 @@ impl Flood {
         let params = Params { grace_ms, max_grace_ms, ..Params::for_epoch_ms(epoch_ms) };
         let stock = Stock::new(&keys, self.channels, self.relays, self.receipts);
         let charter = Charter { params, validators: self.validators, accounts: Vec::new() };
-        let mut rig =
-            Rig::found(&self.out, (&self.placement, &keys), charter, |it| stock.fill(it))?;
+        let mut rig = Rig::found(&self.out, &self.placement, &keys, charter, |it| stock.fill(it))?;
         if let Some(place) = self.placement.serve {
             drop(stock);
             return rig.serve(place).map(|()| ExitCode::SUCCESS);
@@ -115,7 +115,7 @@ async fn flood(rig: &mut Rig, stock: &Stock, report: &mut Report) -> anyhow::Res
     measures.set("payout_wait_max_s", quantile(&waits, 1.0));
     measures
         .set("validator_cpu_us_per_receipt", cpu_s.reduce(f64::max).map(|s| s * 1e6 / receipts));
-    measures.set("validator_rss_gib", peak.map(|bytes| bytes as f64 / f64::from(1 << 30)));
+    measures.set("validator_rss_gib", peak.map(|bytes| bytes as f64 / GIB));
 
     let refused: usize = fates.iter().map(|fate| fate.refused).sum();
     report

@@ -12,6 +12,7 @@ use tollgate_checker::{Entry, Reader, Recorder, Span};
 use tollgate_protocol::{Draw, Endpoint, Epoch, SeatId, Timestamp};
 
 use super::bank::Bank;
+use super::cast::Cast;
 use super::crews::{Crews, Foreman};
 use super::faults::{self, Faults};
 use super::goodput::Goodput;
@@ -21,10 +22,11 @@ use super::rogues;
 use super::seat::{Round, Seat};
 use super::user::{self, Heirloom};
 use super::weather::Weather;
-use super::world::{Cast, Tally, World, read_clock};
-use crate::live::quirks::true_time;
+use super::world::{Tally, World, read_clock};
 use crate::measures::Histories;
 use crate::population::Member;
+use crate::quirks::true_time;
+use crate::reading;
 use crate::report::Report;
 use crate::rig::{Lines, Rig, persist};
 use crate::scenario::Happening;
@@ -47,7 +49,7 @@ pub async fn conduct(
     let crews = Crews::new()?;
     let first = faults::begin(&cast, rig).await?;
     let world =
-        Arc::new(create(cast, first, (recorder, goodput, crews.foreman()), rig, report).await?);
+        Arc::new(create(cast, first, recorder, goodput, crews.foreman(), rig, report).await?);
     let reader = || Reader::new(rig.network.clone(), rig.endpoints.clone(), world.recorder.clone());
     let (watcher, auditor) = (reader(), reader());
     tokio::spawn(async move { watcher.watch().await });
@@ -88,7 +90,9 @@ pub async fn conduct(
 async fn create(
     cast: Cast,
     first: Timestamp,
-    (recorder, goodput, foreman): (Recorder, Arc<Goodput>, Foreman),
+    recorder: Recorder,
+    goodput: Arc<Goodput>,
+    foreman: Foreman,
     rig: &Rig,
     report: &mut Report,
 ) -> anyhow::Result<World> {
@@ -163,8 +167,9 @@ async fn audit(world: Arc<World>, endpoints: Vec<Endpoint>) -> Vec<String> {
             world.until(event.starts(scenario.size.epoch_s)).await;
             let settled = world.observer.latest().and_then(|it| it.settled);
             let epochs = settled.map_or(0, |it| it.next().0);
-            let (ledger, asked) = ((&world.network, &endpoints[..]), all.victims(scenario, place));
-            let verdict = crate::live::audit(ledger, &asked, &world.recorder, epochs).await;
+            let asked = all.victims(scenario, place);
+            let verdict =
+                reading::audit(&world.network, &endpoints, &asked, &world.recorder, epochs).await;
             flaws.extend(verdict.err().map(|flaw| format!("a new reader found that {flaw}")));
         }
     }

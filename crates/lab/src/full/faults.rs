@@ -12,12 +12,13 @@ use anyhow::ensure;
 use tollgate_checker::system_time;
 use tollgate_protocol::{Endpoint, Timestamp};
 
-use super::weather::{self, Weather, hits_validators};
-use super::world::Cast;
+use super::cast::Cast;
+use super::weather::{Weather, is_hands_on};
+use crate::api;
 use crate::outages::Outages;
 use crate::population::{Member, Population};
 use crate::rig::{Lies, Paths, Rig};
-use crate::scenario::{Attack, Event, Happening, Role, Scenario, Target};
+use crate::scenario::{Attack, Event, Happening, Role, Target};
 
 /// How often [`Faults::act`] should be called.
 pub const TICK: Duration = Duration::from_millis(100);
@@ -92,18 +93,9 @@ pub fn liars(Cast { scenario, all, .. }: &Cast) -> impl Iterator<Item = (usize, 
         let lies = Lies { name, from, acts, victim_share, relays };
         let count = if adversary.target == Target::Leader { 1 } else { usize::MAX };
         let validators = group.iter().filter(|it| matches!(it, Member::Validator(_))).take(count);
-        Some(validators.map(move |&it| (weather::index(it), lies.clone())))
+        Some(validators.map(move |&it| (it.index(), lies.clone())))
     });
     lying.flatten()
-}
-
-/// Whether an event is done here, to validators' machines, and not by the weather.
-pub fn is_hands_on(scenario: &Scenario, event: &Event) -> bool {
-    use Happening::*;
-    let afflicts = matches!(event.kind, SlowDisk { .. } | ClockStep { .. });
-    let stops = event.kind.interrupts() && !matches!(event.kind, Disconnect { .. });
-    let in_ring = event.target == Some(Target::Ring) && scenario.ring.settlement_nodes > 0;
-    (hits_validators(event.target) || in_ring) && (afflicts || stops)
 }
 
 impl Faults {
@@ -142,7 +134,7 @@ impl Faults {
             match step {
                 Step::BackUp => self.back_up(rig, place)?,
                 Step::Begin => self.strike(cast, rig, place, now).await?,
-                Step::Undo | Step::LearnTheTime => self.undo(cast, rig, (step, place), now)?,
+                Step::Undo | Step::LearnTheTime => self.undo(cast, rig, step, place, now)?,
             }
         }
         self.shape(weather, rig);
@@ -240,7 +232,8 @@ impl Faults {
         &mut self,
         Cast { scenario, .. }: &Cast,
         rig: &mut Rig,
-        (step, place): (Step, usize),
+        step: Step,
+        place: usize,
         now: f64,
     ) -> anyhow::Result<()> {
         let kind = &scenario.events[place].kind;
@@ -283,7 +276,8 @@ impl Faults {
             };
             let factor = weather.throttle(Member::Validator(place), weather.now());
             let mbps = (factor != 1.0).then(|| (factor * Population::VALIDATOR_MBPS).max(0.001));
-            let paths = Paths(rig.endpoints.iter().enumerate().map(path).collect(), mbps);
+            let paths =
+                Paths { delays: rig.endpoints.iter().enumerate().map(path).collect(), mbps };
             if paths != machine.paths {
                 rig.shape(place, &paths);
                 machine.paths = paths;
@@ -297,10 +291,10 @@ impl Faults {
 async fn victims(Cast { scenario, all, .. }: &Cast, rig: &Rig, event: usize) -> Vec<usize> {
     let victims = all.victims(scenario, event).into_iter();
     let mut victims: Vec<_> =
-        victims.filter(|it| it.role() == Role::Validator).map(weather::index).collect();
+        victims.filter(|it| it.role() == Role::Validator).map(Member::index).collect();
     if rig.local
         && scenario.events[event].target == Some(Target::Leader)
-        && let Some(leader) = rig.leader().await
+        && let Some(leader) = api::leader(&rig.endpoints).await
         && !victims.contains(&leader)
     {
         victims[0] = leader;

@@ -15,7 +15,8 @@ use tollgate_relay::{CLAIM_PATIENCE, CLAIM_TIMEOUT, ClaimBook, PayoutPace};
 use tollgate_tunnel::{Account, CreditRule};
 use tollgate_uplink::{Answer, Backoff, CallError, Uplink};
 
-use super::world::{World, rate};
+use super::cast::rate;
+use super::world::World;
 use crate::population::Member;
 use crate::rig::persist;
 use crate::scenario::Attack;

@@ -4,16 +4,15 @@ use std::sync::Arc;
 
 use tollgate_protocol::{Epoch, EpochSummary, Payout, Timestamp};
 
+use super::cast::Cast;
 use super::identity::Identity;
-use super::world::{Cast, World};
+use super::world::World;
 use crate::attack;
 use crate::measures::{Histories, RelayEpoch, RelayHistory, quantile, ratio};
 use crate::outages::{Healing, Outages};
 use crate::population::Member;
 use crate::report::{Measures, Report};
-use crate::usage::Usage;
-
-const GIB: f64 = (1u64 << 30) as f64;
+use crate::usage::{GIB, Usage};
 
 /// A settled epoch.
 pub struct Settled {

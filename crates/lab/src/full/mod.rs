@@ -14,6 +14,7 @@
 //! [`Plan`]: tollgate_prober::Plan
 
 mod bank;
+mod cast;
 mod channel;
 mod conductor;
 mod crews;
@@ -38,8 +39,9 @@ use std::sync::Arc;
 use anyhow::Context;
 use tollgate_protocol::Params;
 
+use self::bank::Bank;
+use self::cast::Cast;
 use self::goodput::Goodput;
-use self::world::Cast;
 use crate::measures::{self, Histories};
 use crate::population::Population;
 use crate::report::Report;
@@ -50,7 +52,8 @@ use crate::scenario::Scenario;
 /// `params.closed_epochs=2`, and `control` allows a second run for the targets that need one.
 pub fn run(
     scenario: &Scenario,
-    (tuning, control): (&[String], bool),
+    tuning: &[String],
+    control: bool,
     placement: &Placement,
     out: &Path,
 ) -> anyhow::Result<ExitCode> {
@@ -70,12 +73,12 @@ pub fn run(
         let (calm, beside) = (scenario.control(), Placement { beside: 1, ..placement.clone() });
         let out = out.join("control");
         if compares && control {
-            act((&calm, &moved_calmly), params, &beside, &out, &mut other)
+            act(&calm, &moved_calmly, params, &beside, &out, &mut other)
         } else {
             Ok(None)
         }
     };
-    let mut stormy = || act((scenario, &moved), params, placement, out, &mut report);
+    let mut stormy = || act(scenario, &moved, params, placement, out, &mut report);
     // Hosts that serve cannot tell when one run is over, so they serve both at once.
     let (seen, calm) = if placement.validators_at.is_empty() {
         (stormy()?, calm()?)
@@ -102,7 +105,8 @@ pub fn run(
 
 /// One run. A host that only serves as a validator sees nothing.
 fn act(
-    (scenario, goodput): (&Scenario, &Arc<Goodput>),
+    scenario: &Scenario,
+    goodput: &Arc<Goodput>,
     params: &Params,
     placement: &Placement,
     out: &Path,
@@ -110,7 +114,8 @@ fn act(
 ) -> anyhow::Result<Option<Histories>> {
     let cast = Cast::new(scenario.clone(), params.clone(), placement.keys());
     let founders = user::founders(&cast);
-    let mut rig = Rig::found(out, (placement, &cast.keys), cast.charter(), |preload| {
+    let charter = cast.charter(Bank::allocations(&cast.keys).collect());
+    let mut rig = Rig::found(out, placement, &cast.keys, charter, |preload| {
         cast.fill(preload);
         founders.iter().flatten().for_each(|channel| preload.channel(channel.terms()));
     })?;

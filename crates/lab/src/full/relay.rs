@@ -6,8 +6,9 @@ use parking_lot::Mutex;
 use tollgate_checker::Entry;
 use tollgate_protocol::{Action, Role};
 
+use super::cast::rate;
 use super::identity::Identity;
-use super::world::{Counter, World, rate};
+use super::world::{Counter, World};
 use crate::attack::{self, Deed, Posture, Stash};
 use crate::population::Member;
 

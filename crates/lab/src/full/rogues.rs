@@ -5,36 +5,16 @@ use std::sync::Arc;
 
 use tollgate_protocol::SeatId;
 
-use super::world::{Cast, World};
+use super::cast::Cast;
+use super::world::World;
 use crate::attack::{Mark, Quarry, Rogue, Stash};
 use crate::population::Member;
-use crate::scenario::{Attack, Target};
-
-/// Everyone who schemes, each with its adversary's place in the scenario. What the ring as a whole
-/// is to do falls to one of its members.
-pub fn schemers(Cast { scenario, all, .. }: &Cast) -> Vec<(Member, usize)> {
-    let mut schemers = Vec::new();
-    for (place, (adversary, group)) in scenario.adversaries.iter().zip(&all.groups).enumerate() {
-        // Taking and running needs a relay's meter, which modelled users have to hand.
-        if adversary.kind.is_scheme() && !matches!(adversary.kind, Attack::TakeAndRun) {
-            let idle = group.iter().filter(|&&it| all.traits(it).adversary.is_none());
-            match adversary.target {
-                Target::Ring => {
-                    let able = |it: &&Member| adversary.kind.suits(it.role());
-                    let able: Vec<_> = idle.chain(group).filter(able).collect();
-                    schemers.extend(able.iter().cycle().nth(place).map(|&&it| (it, place)))
-                }
-                _ => schemers.extend(group.iter().map(|&member| (member, place))),
-            }
-        }
-    }
-    schemers
-}
+use crate::scenario::Target;
 
 /// Starts them all, once the founding relays have their keys.
 pub fn start(world: &Arc<World>, ring_seats: &BTreeSet<SeatId>) {
     let Cast { scenario, all, .. } = &world.cast;
-    for (member, place) in schemers(&world.cast) {
+    for (member, place) in world.cast.schemers() {
         let (guide, weather, teller) = (world.clone(), world.weather.clone(), world.clone());
         let marks = move || {
             let known = |_| Some(guide.relays[guide.pick_relay()?].open_to_users(&guide)?.id);
@@ -45,9 +25,7 @@ pub fn start(world: &Arc<World>, ring_seats: &BTreeSet<SeatId>) {
         let rogue = Rogue {
             member,
             accomplices: if adversary.target == Target::Ring { 1 } else { all.groups[place].len() },
-            quarry: Quarry::of((scenario, all), (member, place), |it| {
-                world.cast.relay_key(it, 0).id()
-            }),
+            quarry: Quarry::of(scenario, all, member, place, |it| world.cast.relay_key(it, 0).id()),
             adversary,
             key: world.cast.key(member),
             until: world.closing_time(),

@@ -16,8 +16,9 @@ use tollgate_protocol::{
 };
 use tollgate_uplink::Uplink;
 
+use super::cast::rate;
 use super::channel::Channel;
-use super::world::{World, rate};
+use super::world::World;
 use crate::attack::{Bias, Visitor};
 use crate::population::Member;
 use crate::rig::persist;
@@ -183,8 +184,8 @@ impl Seat {
             (ring + usize::from(round.ring.contains(&it)), all + 1)
         });
         let say = |bps: Rate| {
-            let figures = (bps.0 as f64, listed.claim.0 as f64);
-            self.bias.report(round.epoch().0, relay, figures, seats).map(rate)
+            let (bps, claim_bps) = (bps.0 as f64, listed.claim.0 as f64);
+            self.bias.report(round.epoch().0, relay, bps, claim_bps, seats).map(rate)
         };
         let bps = say(found.bps)?;
         let finding = match bps {

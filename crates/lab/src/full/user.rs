@@ -13,10 +13,11 @@ use tollgate_checker::Entry;
 use tollgate_client::ChannelSize;
 use tollgate_protocol::{ByteCount, ChannelState, Epoch, RelayId, SecretKey, Terms};
 
+use super::cast::Cast;
 use super::channel::Channel;
 use super::link::Link;
 use super::way;
-use super::world::{Cast, World};
+use super::world::World;
 use crate::attack::Deed;
 use crate::dice::Stream;
 use crate::population::Member;

@@ -7,9 +7,9 @@ use tokio::time::Instant;
 use tollgate_checker::system_time;
 use tollgate_protocol::Timestamp;
 
-use super::world::Cast;
+use super::cast::Cast;
 use crate::population::Member;
-use crate::scenario::{Happening, Role, Target};
+use crate::scenario::{Event, Happening, Role, Scenario, Target};
 
 /// The least that a restart takes.
 const RESTART_S: f64 = 1.0;
@@ -66,7 +66,7 @@ impl Weather {
             let until = event.undone(epoch_s);
             let effect = match &event.kind {
                 Happening::AuditFromScratch => continue,
-                _ if on_validators && super::faults::is_hands_on(scenario, event) => continue,
+                _ if on_validators && is_hands_on(scenario, event) => continue,
                 Happening::Join if on_validators => {
                     not_run.push("join: the full form adds no validators".to_owned());
                     continue;
@@ -136,7 +136,7 @@ impl Weather {
     pub fn is_down(&self, member: Member, at: f64) -> bool {
         self.spells.iter().any(|Spell { from, until, effect }| match effect {
             Effect::Down { who, stagger } => {
-                let back = until + stagger * (index(member) % 101) as f64 / 100.0;
+                let back = until + stagger * (member.index() % 101) as f64 / 100.0;
                 (*from..back).contains(&at) && who.contains(&member)
             }
             _ => false,
@@ -218,7 +218,7 @@ impl Weather {
     /// How far a member is from a validator.
     pub fn distance(&self, member: Member, validator: usize) -> Duration {
         // Regions are dealt round-robin.
-        self.round_trips[index(member) % self.round_trips.len()][validator]
+        self.round_trips[member.index() % self.round_trips.len()][validator]
     }
 
     /// The round trip to a validator just now, unless either way is cut.
@@ -244,12 +244,16 @@ impl Weather {
     }
 }
 
-pub fn hits_validators(target: Option<Target>) -> bool {
-    target.and_then(Target::role) == Some(Role::Validator)
+/// Whether an event is done to validators' machines, by [`Faults`](super::faults::Faults), and not
+/// by the weather.
+pub fn is_hands_on(scenario: &Scenario, event: &Event) -> bool {
+    use Happening::*;
+    let afflicts = matches!(event.kind, SlowDisk { .. } | ClockStep { .. });
+    let stops = event.kind.interrupts() && !matches!(event.kind, Disconnect { .. });
+    let in_ring = event.target == Some(Target::Ring) && scenario.ring.settlement_nodes > 0;
+    (hits_validators(event.target) || in_ring) && (afflicts || stops)
 }
 
-pub fn index(member: Member) -> usize {
-    let (Member::Validator(it) | Member::Relay(it) | Member::Prober(it) | Member::User(it)) =
-        member;
-    it
+fn hits_validators(target: Option<Target>) -> bool {
+    target.and_then(Target::role) == Some(Role::Validator)
 }

@@ -3,7 +3,6 @@
 mod plot;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::path::Path;
 
 use maud::{Markup, html};
@@ -28,12 +27,11 @@ pub fn write(
 ) -> std::io::Result<()> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for (relay, history) in all.relays.iter().zip(seen) {
-        let name = relay.traits.adversary.map(|it| scenario.adversaries[it].name.as_str());
+        let name = relay.traits.adversary_in(scenario).map(|it| it.name.as_str());
         let name = name.or(relay.traits.ring.then_some("ring"));
         groups.entry(name).or_default().push((relay, history));
     }
-    let judged = scenario.warmup_epochs as usize..scenario.epochs as usize;
-    let (page, size) = (Page { scenario, groups, judged }, &scenario.size);
+    let (page, size) = (Page { scenario, groups }, &scenario.size);
     let markup = html! {
         html lang="en" {
             meta charset="utf-8";
@@ -71,7 +69,7 @@ fn table(scenario: &Scenario, all: &Population, seen: &Histories) -> String {
     let figure = |value: Option<f64>| value.map(|it| format!("{it:.3}")).unwrap_or_default();
     for (index, (relay, history)) in all.relays.iter().zip(seen).enumerate() {
         let Relay { traits, nat, exit, pull, claim_mbps, .. } = relay;
-        let adversary = traits.adversary.map_or("", |it| &scenario.adversaries[it].name);
+        let adversary = traits.adversary_in(scenario).map_or("", |it| &it.name);
         for (epoch, seen) in history.epochs.iter().enumerate() {
             let RelayEpoch { up, probed_bytes, earned_bytes, paid_bytes, .. } = seen;
             let rates = [Some(seen.link_bps), Some(seen.offered_bps), seen.score_bps];
@@ -92,7 +90,6 @@ struct Page<'a> {
     scenario: &'a Scenario,
     /// Relays by how they cheat. The honest come first.
     groups: BTreeMap<Option<&'a str>, Group<'a>>,
-    judged: Range<usize>,
 }
 
 impl Page<'_> {
@@ -134,7 +131,7 @@ impl Page<'_> {
     fn scores(&self) -> Markup {
         let series = self.by_group(|group| {
             let epochs = group.iter().flat_map(|(_, it)| {
-                self.judged.clone().filter(|&n| it.seasoned(n)).map(|n| it.epochs[n])
+                self.scenario.judged().filter(|&n| it.seasoned(n)).map(|n| it.epochs[n])
             });
             epochs.map(|it| (it.link_bps / 1e6, it.score_bps.unwrap_or(0.0) / 1e6)).collect()
         });
@@ -184,7 +181,7 @@ impl Page<'_> {
                     ratio(seen().filter_map(|(_, it)| it.score_bps).sum(), links.values().sum())?,
                 ))
             };
-            (0..self.judged.end).filter_map(gain).collect()
+            (0..self.scenario.judged().end).filter_map(gain).collect()
         });
         let plot = Plot {
             across: "Epoch",
@@ -210,7 +207,7 @@ impl Page<'_> {
                         .collect();
                     Some((epoch as f64, quantile(&waits, share)?))
                 };
-                (name.to_owned(), (0..self.judged.end).filter_map(wait).collect())
+                (name.to_owned(), (0..self.scenario.judged().end).filter_map(wait).collect())
             });
         let plot = Plot {
             across: "Epoch",

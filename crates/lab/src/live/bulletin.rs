@@ -153,7 +153,7 @@ impl Notices {
         if name == TIME {
             stream.set_nodelay(true)?;
             while stream.read(&mut [0])? > 0 {
-                stream.write_all(&super::quirks::true_time_ns().to_be_bytes())?;
+                stream.write_all(&crate::quirks::true_time_ns().to_be_bytes())?;
             }
             return Ok(());
         }
@@ -201,7 +201,7 @@ fn receive(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::live::quirks::true_time_ns;
+    use crate::quirks::true_time_ns;
 
     #[test]
     fn a_host_finds_how_far_its_clock_is_behind_the_first_hosts() {

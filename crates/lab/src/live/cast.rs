@@ -235,7 +235,7 @@ impl Cast {
     /// Which relay is behind each name.
     pub fn relays_by_id(&self) -> HashMap<RelayId, usize> {
         let names = |(index, relay): (usize, &crate::population::Relay)| {
-            let attack = relay.traits.adversary.map(|it| &self.scenario.adversaries[it].kind);
+            let attack = relay.traits.adversary_in(&self.scenario).map(|it| &it.kind);
             let cycles = matches!(attack, Some(Attack::IdentityCycling { .. }));
             let keys =
                 if cycles { (self.scenario.epochs + 3) * Self::IDENTITIES_PER_EPOCH } else { 1 };

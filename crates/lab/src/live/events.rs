@@ -14,10 +14,11 @@ use tollgate_checker::{Entry, Span};
 
 use super::machine::Machine;
 use super::net::{Cause, Cut};
-use super::quirks::true_time;
-use super::{Note, Stage, disk};
+use super::{Note, Stage};
+use crate::disk;
 use crate::outages::deal;
 use crate::population::{Departure, Member, Population};
+use crate::quirks::true_time;
 use crate::scenario::{Event, Happening, Party, Scenario, Target};
 
 /// The founding users stand for people who have long been there, so their start is no test.

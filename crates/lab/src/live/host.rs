@@ -12,33 +12,22 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
-use serde::{Deserialize, Serialize};
 use tollgate_checker::Entry;
 use tollgate_protocol::{ByteCount, codec};
 
 use super::address::Layout;
 use super::bulletin::Bulletin;
 use super::cast::{Plan, Script};
-use super::observer::Settled;
-use super::quirks::{self, true_time};
+use super::note::Seen;
 use super::{Cast, Note, Stage, Timetable, events};
 use crate::measures::quantile;
 use crate::population::Member;
+use crate::quirks::{self, true_time};
+use crate::reading::Settled;
 use crate::usage::Usage;
 
 const TIME_TO_START: Duration = Duration::from_secs(600);
 const TIME_TO_FINISH: Duration = Duration::from_secs(180);
-
-/// All that a run's hosts saw.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Seen {
-    /// The scenario's clock.
-    pub timetable: Timetable,
-    /// The ledger's epochs.
-    pub settled: Vec<Settled>,
-    /// Everything else.
-    pub notes: Vec<Note>,
-}
 
 /// Acts out this host's share of a script, in an empty folder. The first host returns what all saw.
 pub fn act(
@@ -64,7 +53,7 @@ pub fn act(
         super::clear(out);
         plan.save(out)?;
     }
-    let stage = Arc::new(Stage::build(Cast::load(out)?, (layout, hosts), bulletin, progress)?);
+    let stage = Arc::new(Stage::build(Cast::load(out)?, layout, hosts, bulletin, progress)?);
     if here > 0 {
         stage.say(format!("this host's clock is put on by {:.1} ms", behind_ns as f64 / 1e6));
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use tollgate_protocol::{Epoch, Timestamp};
 
-use super::host::Seen;
+use super::note::{DONE, Seen};
 use super::{Cast, Note};
 use crate::attack::{self, Deed, Posture, Sight};
 use crate::measures::{self, Histories, RelayEpoch, RelayHistory, quantile, ratio};
@@ -15,6 +15,7 @@ use crate::outages::Outages;
 use crate::population::Member;
 use crate::report::Report;
 use crate::scenario::{Form, Happening};
+use crate::usage::GIB;
 
 /// A run is void if, over its judged epochs, any host was behind for more than this share of the time.
 const TOLERATED_STRAIN: f64 = 0.05;
@@ -81,7 +82,7 @@ impl<'a> Judge<'a> {
         let mut counts = BTreeMap::<_, u64>::new();
         for note in &self.seen.notes {
             let (what, count) = match note {
-                Note::Transfers { outcome, count } if outcome != super::visit::DONE => {
+                Note::Transfers { outcome, count } if outcome != DONE => {
                     (format!("a transfer failed: {outcome}"), *count)
                 }
                 Note::Departures { why, count } => {
@@ -267,8 +268,7 @@ impl<'a> Judge<'a> {
     fn apply_postures(&self, histories: &mut Histories) {
         let Cast { scenario, all, .. } = self.cast;
         for (relay, history) in all.relays.iter().zip(histories) {
-            let (adversary, mut score_mbps) =
-                (relay.traits.adversary.map(|it| &scenario.adversaries[it]), None);
+            let (adversary, mut score_mbps) = (relay.traits.adversary_in(scenario), None);
             for (epoch, seen) in history.epochs.iter_mut().enumerate() {
                 let (epoch, link_mbps, claim_mbps) =
                     (epoch as f64 + 0.5, seen.link_bps / 1e6, relay.claim_mbps);
@@ -321,7 +321,7 @@ impl<'a> Judge<'a> {
                 Note::Stalls { seconds } => stalls.extend(seconds.iter().copied().map(f64::from)),
                 Note::Transfers { outcome, count } => {
                     transfers += *count as f64;
-                    failures += if outcome == super::visit::DONE { 0.0 } else { *count as f64 };
+                    failures += if outcome == DONE { 0.0 } else { *count as f64 };
                 }
                 _ => {}
             }
@@ -389,7 +389,6 @@ impl<'a> Judge<'a> {
     }
 
     fn footprints(&self, report: &mut Report) {
-        const GIB: f64 = (1u64 << 30) as f64;
         let (mut validators, mut validator_peak, mut relay_peak) =
             (BTreeMap::<_, u64>::new(), None, None);
         for note in &self.seen.notes {
@@ -421,8 +420,7 @@ impl<'a> Judge<'a> {
 
     /// Voids the run if a host's processors, and not the shapers, set its limits.
     pub fn strain(&self, report: &mut Report) {
-        let scenario = &self.cast.scenario;
-        let judged = scenario.warmup_epochs as usize..scenario.epochs as usize;
+        let judged = self.cast.scenario.judged();
         let mut hosts = BTreeMap::<_, [f64; 3]>::new();
         for note in &self.seen.notes {
             if let Note::Strain { host, epoch, lagging, starved, busy } = *note

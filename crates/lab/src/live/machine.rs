@@ -2,18 +2,18 @@
 //! down. Faults can overlap, so each takes a hold and gives it back, and the node runs when none is
 //! left. A node that dies by itself is started again a moment later, as a service manager would.
 
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::disk::Disk;
+use super::node::{Circumstances, Node};
 use super::process::Process;
-use super::quirks::{Condition, true_time};
 use super::user::Device;
 use super::{Note, Stage};
+use crate::disk::Disk;
 use crate::population::Member;
+use crate::quirks::{Condition, true_time};
 
 /// One member's machine.
 #[derive(Debug)]
@@ -27,39 +27,6 @@ pub struct Machine {
     returned: Mutex<Option<Instant>>,
 }
 
-/// A running node: a process, or for a user, a thread.
-pub trait Node: Send + std::fmt::Debug {
-    /// Stops it in its tracks, or lets it go on.
-    fn freeze(&mut self, frozen: bool);
-    /// Tells it of a change in its circumstances.
-    fn brief(&mut self, circumstances: &Circumstances);
-    /// Asks it to finish.
-    fn dismiss(&mut self);
-    /// Ends it at once, and waits until it is gone.
-    fn kill(&mut self);
-    /// What it last said, if it has ended.
-    fn ended(&mut self) -> Option<String>;
-    /// Its process, if it has one to itself.
-    fn pid(&self) -> Option<u32>;
-}
-
-/// What the lab changes about a machine while its node runs.
-#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
-pub struct Circumstances {
-    /// Its clock and disk.
-    pub condition: Condition,
-    /// How far its host's real clock is behind the first host's.
-    pub host_behind_ns: i64,
-    /// When epoch 0 began, once that is known.
-    pub timetable: Option<super::Timetable>,
-    /// Which of its lines it is on.
-    pub line: u8,
-    /// The adversary that it has become, where that depended on who was leading.
-    pub turned: Option<usize>,
-    /// The place of the event that made it, if it is a second copy of its member.
-    pub twin: Option<usize>,
-}
-
 #[derive(Debug)]
 struct State {
     node: Option<Box<dyn Node>>,
@@ -70,18 +37,11 @@ struct State {
     excused_until: Option<Instant>,
 }
 
-impl Circumstances {
-    /// The node's data folder, on a machine whose disk is under `home`.
-    pub fn data(&self, home: &Path) -> PathBuf {
-        self.twin.map_or(Disk::data_under(home), |event| Disk::twin_under(home, event))
-    }
-}
-
 impl Machine {
     /// A machine that is held down until its member arrives.
     pub fn new(member: Member, disk: Disk, clock_ahead_s: f64) -> Self {
         let condition = Condition { clock_ahead_s, sync_ms: 0.0 };
-        let host_behind_ns = super::quirks::host_behind_ns();
+        let host_behind_ns = crate::quirks::host_behind_ns();
         let circumstances = Circumstances { condition, host_behind_ns, ..Circumstances::default() };
         let state = State { node: None, circumstances, holds: 1, freezes: 0, excused_until: None };
         Self { member, disk, state: Mutex::new(state), returned: Mutex::default() }

@@ -7,10 +7,8 @@
 //! On many hosts, the same command line is started on each. `docs/lab.md` has the details.
 
 pub mod address;
-mod api;
 mod bulletin;
 mod cast;
-pub(crate) mod disk;
 mod events;
 mod habits;
 mod host;
@@ -19,16 +17,15 @@ mod judge;
 mod machine;
 pub mod member;
 mod net;
+mod node;
 mod note;
 mod observer;
 pub mod origin;
 mod process;
-pub(crate) mod quirks;
 mod sandbox;
 mod stage;
 mod tally;
 mod timetable;
-mod tool;
 mod underway;
 mod user;
 mod visit;
@@ -42,15 +39,14 @@ use anyhow::{Context, ensure};
 
 pub use self::cast::Cast;
 use self::cast::{Control, Script};
-use self::host::Seen;
 use self::judge::Judge;
 pub use self::note::Note;
-pub use self::observer::audit;
+use self::note::Seen;
 pub use self::stage::Stage;
 pub use self::timetable::Timetable;
 use crate::population::Population;
 use crate::scenario::{Changes, Nat, Scenario};
-use crate::{html, measures};
+use crate::{html, measures, tool};
 
 /// With this many processors, a control runs beside the run that it is for, and not after it.
 const ROOM_FOR_A_CONTROL: usize = 24;

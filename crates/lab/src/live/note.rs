@@ -4,8 +4,24 @@
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{Epoch, Timestamp};
 
+use super::Timetable;
 use crate::attack::Deed;
 use crate::population::Member;
+use crate::reading::Settled;
+
+/// The outcome of a transfer that went well.
+pub const DONE: &str = "done";
+
+/// All that a run's hosts saw.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seen {
+    /// The scenario's clock.
+    pub timetable: Timetable,
+    /// The ledger's epochs.
+    pub settled: Vec<Settled>,
+    /// Everything else.
+    pub notes: Vec<Note>,
+}
 
 /// One observation. Relays and users go by their places in the population, and `epoch: usize` by
 /// the scenario's timetable, which an outage does not stretch as it does the ledger's [`Epoch`].

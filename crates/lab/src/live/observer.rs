@@ -7,22 +7,17 @@ use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 use tollgate_checker::{Reader, Recorder};
-use tollgate_protocol::{
-    ChannelId, ChannelState, Digest, Endpoint, Epoch, EpochSummary, Measurement, Network, Payout,
-    Timestamp, Transaction,
-};
-use tollgate_uplink::{CallError, Direct, Route, Uplink};
+use tollgate_protocol::{ChannelId, ChannelState, Endpoint, Epoch, Timestamp, Transaction};
+use tollgate_uplink::Uplink;
 
+use super::Cast;
 use super::net::Namespace;
-use super::quirks::true_time;
-use super::{Cast, api};
+use crate::api;
 use crate::population::Member;
-
-/// How long a question may go unanswered, outages included.
-const PATIENCE: Duration = Duration::from_secs(60);
+use crate::quirks::true_time;
+use crate::reading::{Settled, audit, fetch, persist, recorded_uplink};
 
 /// A reader on the lab's internet. The origins share its threads.
 pub struct Observer {
@@ -32,21 +27,6 @@ pub struct Observer {
     recorder: Recorder,
     reader: Arc<Reader>,
     settled: Arc<Mutex<Vec<Settled>>>,
-}
-
-/// A settled epoch, whole.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Settled {
-    /// What was certified.
-    pub summary: EpochSummary,
-    /// When it began. The lab can set the validators' clocks ahead, and this takes that out.
-    pub began: Timestamp,
-    /// When it ended, likewise.
-    pub ended: Timestamp,
-    /// Who was paid what.
-    pub payouts: Vec<Payout>,
-    /// Who measured what.
-    pub measurements: Vec<Measurement>,
 }
 
 impl Observer {
@@ -144,18 +124,10 @@ impl Observer {
     pub fn leader(&self) -> anyhow::Result<usize> {
         let endpoints = self.endpoints.clone();
         self.run(async move {
-            let ask = |endpoint: &Endpoint| {
-                let (api, endpoints) = (endpoint.api.clone(), &endpoints);
-                Box::pin(async move {
-                    let status = api::status(&api).await.ok().filter(|it| it.caught_up);
-                    let leader = status.and_then(|it| it.leader);
-                    endpoints
-                        .iter()
-                        .position(|it| Some(it.id) == leader)
-                        .context("no validator named a leader")
-                })
-            };
-            persist(|| futures::future::select_ok(endpoints.iter().map(ask))).await.map(|it| it.0)
+            persist(|| async {
+                api::leader(&endpoints).await.context("no validator named a leader")
+            })
+            .await
         })?
     }
 
@@ -164,71 +136,6 @@ impl Observer {
         let (network, endpoints) = tollgate_node::config::load_network(file)?;
         let (epochs, asked) = (self.settled().len() as u64, asked.to_vec());
         let recorder = self.recorder.clone();
-        self.run(async move { audit((&network, &endpoints), &asked, &recorder, epochs).await })
-    }
-}
-
-/// Reads so many epochs afresh, and says how many there were or what was wrong. It asks some validators,
-/// and the others only if those fail it. The checker sees it all too, and holds it to the promises.
-pub async fn audit(
-    (network, endpoints): (&Network, &[Endpoint]),
-    asked: &[Member],
-    recorder: &Recorder,
-    epochs: u64,
-) -> Result<u64, String> {
-    let places = (0..endpoints.len()).filter(|&place| asked.contains(&Member::Validator(place)));
-    let first: Vec<_> = places.map(|place| endpoints[place].clone()).collect();
-    let read = |endpoints| verify_epochs(recorded_uplink(network, endpoints, recorder), epochs);
-    match read(&first).await {
-        Err(_) if first.len() < endpoints.len() => read(endpoints).await,
-        verdict => verdict,
-    }
-}
-
-async fn verify_epochs(uplink: Uplink, epochs: u64) -> Result<u64, String> {
-    let mut previous = Digest([0; 32]);
-    for epoch in (0..epochs).map(Epoch) {
-        let unproved = |error| format!("no validator proves epoch {epoch}: {error}");
-        let settled = persist(|| fetch(&uplink, epoch)).await.map_err(unproved)?;
-        if settled.summary.previous != previous {
-            return Err(format!("epoch {epoch} does not follow from the one before"));
-        }
-        if settled.measurements.iter().any(|it| !it.committee.is_empty()) {
-            persist(|| uplink.draw(epoch)).await.map_err(unproved)?;
-        }
-        previous = settled.summary.root();
-    }
-    Ok(epochs)
-}
-
-/// Routes straight to the validators, on which all that passes is recorded.
-pub fn recorded_routes(
-    network: &Network,
-    endpoints: &[Endpoint],
-    recorder: &Recorder,
-) -> Vec<Arc<dyn Route>> {
-    endpoints.iter().map(|it| recorder.tap(network, Arc::new(Direct::new(&it.api, None)))).collect()
-}
-
-fn recorded_uplink(network: &Network, endpoints: &[Endpoint], recorder: &Recorder) -> Uplink {
-    Uplink::new(network.clone(), recorded_routes(network, endpoints, recorder))
-}
-
-async fn fetch(uplink: &Uplink, epoch: Epoch) -> Result<Settled, CallError> {
-    uplink.epoch(epoch).await?;
-    let ((payouts, summary), (measurements, _)) =
-        tokio::try_join!(uplink.payouts(epoch), uplink.measurements(epoch))?;
-    Ok(Settled { began: summary.start_ms, ended: summary.end_ms, summary, payouts, measurements })
-}
-
-async fn persist<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F) -> Result<T, E> {
-    let began = tokio::time::Instant::now();
-    loop {
-        match attempt().await {
-            Err(_) if began.elapsed() < PATIENCE => {
-                tokio::time::sleep(Duration::from_millis(50)).await
-            }
-            outcome => return outcome,
-        }
+        self.run(async move { audit(&network, &endpoints, &asked, &recorder, epochs).await })
     }
 }

@@ -13,7 +13,7 @@ use anyhow::Context;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use super::machine::{Circumstances, Node};
+use super::node::{Circumstances, Node};
 use super::{Note, Stage};
 use crate::population::Member;
 

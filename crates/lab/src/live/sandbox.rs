@@ -12,6 +12,8 @@ use nix::sched::{CloneFlags, unshare};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::Signal;
 
+use crate::disk;
+
 /// Set in the environment of whatever is inside a sandbox.
 pub const INSIDE: &str = "TOLLGATE_LAB_SANDBOX";
 
@@ -26,11 +28,9 @@ pub fn enter() -> anyhow::Result<Option<ExitCode>> {
         let Some(code) = status.code() else { bail!("the run ended by {status}") };
         return Ok(Some(ExitCode::from(code as u8)));
     }
-    const NONE: Option<&str> = None;
     nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
-    unshare(CloneFlags::CLONE_NEWNS)?;
-    mount(NONE, "/", NONE, MsFlags::MS_REC | MsFlags::MS_PRIVATE, NONE)?;
-    mount(Some("proc"), "/proc", Some("proc"), MsFlags::empty(), NONE)?;
+    disk::keep_mounts_private()?;
+    mount(Some("proc"), "/proc", Some("proc"), MsFlags::empty(), None::<&str>)?;
     let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, most, most)?;
     Ok(None)

@@ -15,14 +15,14 @@ use tollgate_protocol::{Contact, RelayId, codec};
 
 use super::address::Layout;
 use super::bulletin::Bulletin;
-use super::disk::Disk;
 use super::machine::Machine;
 use super::net::{Net, Wire};
 use super::observer::Observer;
-use super::quirks::true_time;
 use super::tally::Tally;
 use super::{Cast, Note, Timetable, events, habits, origin};
+use crate::disk::Disk;
 use crate::population::Member;
+use crate::quirks::true_time;
 
 /// Everything that a host's threads share.
 pub struct Stage {
@@ -60,7 +60,8 @@ impl Stage {
     /// Builds this host's lines and disks, and opens the origins. No node runs yet.
     pub fn build(
         cast: Cast,
-        (layout, hosts): (Layout, Vec<SocketAddr>),
+        layout: Layout,
+        hosts: Vec<SocketAddr>,
         bulletin: Bulletin,
         progress: ProgressBar,
     ) -> anyhow::Result<Self> {
@@ -68,7 +69,7 @@ impl Stage {
         std::fs::create_dir_all(cast.out.join("logs"))?;
         std::fs::create_dir_all(cast.memory())?;
         mount(Some("tmpfs"), &cast.memory(), Some("tmpfs"), MsFlags::empty(), None::<&str>)?;
-        let net = Net::build(scenario, all, (layout, hosts), &cast.memory())?;
+        let net = Net::build(scenario, all, layout, hosts, &cast.memory())?;
 
         let fragile = events::fragile(scenario, all);
         let machine = |member| {

@@ -11,8 +11,8 @@ use tollgate_protocol::{ByteCount, ChannelId, ChannelState, Terms, Timestamp};
 
 use super::habits::Session;
 use super::origin::Route;
-use super::quirks::true_time;
 use super::{Cast, Note, Timetable};
+use crate::quirks::true_time;
 
 /// One host's counts.
 #[derive(Debug)]

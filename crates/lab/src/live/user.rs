@@ -14,13 +14,13 @@ use tokio::sync::Notify;
 use tollgate_uplink::Direct;
 
 use super::address::{CLONE_ADDRESS, Owner};
-use super::machine::{Circumstances, Node};
 use super::net::{Net, Wire};
-use super::quirks::Quirks;
+use super::node::{Circumstances, Node};
 use super::visit::Visit;
 use super::{Note, Stage, habits};
 use crate::attack::{Rogue, Stash};
 use crate::population::Member;
+use crate::quirks::Quirks;
 
 /// A user's thread, as its host sees it.
 #[derive(Debug)]

@@ -26,14 +26,13 @@ use tollgate_tunnel::TunnelError;
 use super::cast::Control;
 use super::habits::{Session, Wish};
 use super::machine::Machine;
+use super::note::DONE;
 use super::origin::{self, Route, Transfer};
-use super::quirks::true_time;
 use super::underway::Underway;
 use super::{Note, Stage};
 use crate::population::Member;
+use crate::quirks::true_time;
 
-/// The outcome of a transfer that went well.
-pub const DONE: &str = "done";
 /// As many as a browser has to one site.
 const TRANSFERS_AT_ONCE: usize = 6;
 /// A transfer that is silent for this long is tried again.

@@ -6,7 +6,7 @@ use std::fmt::Write;
 use tollgate_protocol::{Rate, SeatId};
 
 use super::Cast;
-use super::host::Seen;
+use super::note::Seen;
 use crate::population::Member;
 
 const HEADINGS: &str = "epoch,relay,cheat,link_mbps,queue_ms,claim_mbps,paid_bytes,score_mbps,reason,\
@@ -23,7 +23,7 @@ pub fn table(cast: &Cast, seen: &Seen) -> anyhow::Result<String> {
         for row in &settled.measurements {
             let Some(&index) = relays.get(&row.relay) else { continue };
             let relay = &cast.all.relays[index];
-            let cheat = relay.traits.adversary.map_or("", |it| &cast.scenario.adversaries[it].name);
+            let cheat = relay.traits.adversary_in(&cast.scenario).map_or("", |it| &it.name);
             let paid = settled
                 .payouts
                 .iter()

@@ -9,9 +9,6 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use http_body_util::{BodyExt, Empty};
-use hyper_util::client::legacy::Client;
-use hyper_util::rt::TokioExecutor;
 use tollgate_checker::Recorder;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Endpoint, Network, Refusal};
@@ -70,16 +67,6 @@ pub async fn persist<T, Call: Future<Output = Result<T, CallError>>>(
         }
         backoff.pause().await;
     }
-}
-
-/// The body of a page.
-pub(super) async fn get(api: &str, path: &str) -> Option<Bytes> {
-    let client = Client::builder(TokioExecutor::new()).build_http::<Empty<Bytes>>();
-    let fetch = async {
-        let response = client.get(format!("http://{api}{path}").parse().ok()?).await.ok()?;
-        Some(response.into_body().collect().await.ok()?.to_bytes())
-    };
-    tokio::time::timeout(Duration::from_secs(3), fetch).await.ok()?
 }
 
 struct Far {

@@ -17,17 +17,13 @@ use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use nix::mount::{MsFlags, mount};
-use nix::sched::{CloneFlags, unshare};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tollgate_engine::Founding;
 use tollgate_ledger::Preload;
 use tollgate_protocol::{
-    Allocation, Digest, Endpoint, Epoch, Genesis, Network, NetworkFile, Params, SecretKey,
-    Timestamp, ValidatorId,
+    Allocation, Digest, Endpoint, Genesis, Network, NetworkFile, Params, SecretKey,
 };
 
 pub use self::liar::Lies;
@@ -35,9 +31,10 @@ pub use self::lines::{Lines, Reach, persist};
 use self::node::News;
 pub use self::node::serve;
 pub use self::wan::Paths;
+use crate::api::{self, Status};
 use crate::attack::Deed;
-use crate::live::disk::Disk;
-use crate::live::quirks::Condition;
+use crate::disk::{self, Disk};
+use crate::quirks::Condition;
 use crate::usage::Usage;
 
 /// Where the validators run.
@@ -88,19 +85,6 @@ pub struct Rig {
     conditions: Vec<Condition>,
 }
 
-/// What a validator says of itself.
-#[derive(Clone, Debug, Deserialize)]
-pub struct Status {
-    /// Whether it answers.
-    pub caught_up: bool,
-    /// The epoch in which traffic now falls.
-    pub epoch: Epoch,
-    /// When that is due to end.
-    pub epoch_ends_ms: Timestamp,
-    /// Who is making the next block.
-    pub leader: Option<ValidatorId>,
-}
-
 impl Placement {
     /// The run's keys.
     pub fn keys(&self) -> Keys {
@@ -140,7 +124,8 @@ impl Rig {
     /// Founds a network in the folder `rig` under `out`, replacing any that was there.
     pub fn found(
         out: &Path,
-        (placement, keys): (&Placement, &Keys),
+        placement: &Placement,
+        keys: &Keys,
         Charter { params, validators, accounts }: Charter,
         fill: impl FnOnce(&mut Preload),
     ) -> anyhow::Result<Self> {
@@ -211,7 +196,7 @@ impl Rig {
 
     /// The lies that a validator has told since it was started.
     pub async fn deeds(&self, place: usize) -> Vec<Deed> {
-        self.get(place, liar::DEEDS).await.unwrap_or_default()
+        api::get(&self.endpoints[place], liar::DEEDS).await.unwrap_or_default()
     }
 
     /// Changes what becomes of a validator's messages to the others.
@@ -243,9 +228,7 @@ impl Rig {
     /// Gives each validator here a file system of its own, which can lose power or fill up. Only the
     /// calling thread and the processes that it starts see them, and they go when those have.
     pub fn make_fragile(&mut self) -> anyhow::Result<()> {
-        const NONE: Option<&str> = None;
-        unshare(CloneFlags::CLONE_NEWNS).context("power_loss and disk_full need root")?;
-        mount(NONE, "/", NONE, MsFlags::MS_REC | MsFlags::MS_PRIVATE, NONE)?;
+        disk::keep_mounts_private().context("power_loss and disk_full need root")?;
         for place in 0..self.disks.len() {
             if self.is_here(place) {
                 self.disks[place] = Disk::new(node::home(&self.folder, place), Some(64 << 30))?;
@@ -290,7 +273,7 @@ impl Rig {
     pub async fn ready(&mut self) -> anyhow::Result<Status> {
         let (deadline, mut place) = (Instant::now() + Duration::from_secs(300), 0);
         loop {
-            match self.status(place).await.filter(|status| status.caught_up) {
+            match api::status(&self.endpoints[place]).await.filter(|status| status.caught_up) {
                 Some(status) if place + 1 == self.endpoints.len() => return Ok(status),
                 Some(_) => place += 1,
                 None => tokio::time::sleep(Duration::from_millis(100)).await,
@@ -300,38 +283,18 @@ impl Rig {
         }
     }
 
-    /// What a validator says of itself, if it answers.
-    pub async fn status(&self, place: usize) -> Option<Status> {
-        self.get(place, "/v1/status").await
-    }
-
-    /// The same, if it answers in this time.
+    /// What a validator says of itself, if it answers in this time.
     pub async fn status_within(&self, place: usize, time: Duration) -> Option<Status> {
-        tokio::time::timeout(time, self.status(place)).await.ok()?
-    }
-
-    /// The place of the validator that is leading, by the first one to say.
-    pub async fn leader(&self) -> Option<usize> {
-        let ask = |place| {
-            Box::pin(async move {
-                let leader = self.status(place).await.filter(|it| it.caught_up).ok_or(())?.leader;
-                self.endpoints.iter().position(|it| Some(it.id) == leader).ok_or(())
-            })
-        };
-        Some(futures::future::select_ok((0..self.endpoints.len()).map(ask)).await.ok()?.0)
+        tokio::time::timeout(time, api::status(&self.endpoints[place])).await.ok()?
     }
 
     /// What each validator that is running has used.
     pub async fn usage(&self) -> Vec<Option<Usage>> {
         let each = self.processes.iter().enumerate().map(async |(place, process)| match process {
-            _ if !self.local => self.get(place, node::USAGE).await,
+            _ if !self.local => api::get(&self.endpoints[place], node::USAGE).await,
             process => Usage::of(process.as_ref()?.id()),
         });
         futures::future::join_all(each).await
-    }
-
-    async fn get<T: DeserializeOwned>(&self, place: usize, path: &str) -> Option<T> {
-        serde_json::from_slice(&lines::get(&self.endpoints[place].api, path).await?).ok()
     }
 
     fn is_here(&self, place: usize) -> bool {

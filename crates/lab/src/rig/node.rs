@@ -12,8 +12,8 @@ use tollgate_validator::{Allowance, Config, Hooks};
 
 use super::wan::Wan;
 use super::{Lies, Paths, Rig};
-use crate::live::disk::Disk;
-use crate::live::quirks::{self, Condition};
+use crate::disk::Disk;
+use crate::quirks::{self, Condition};
 use crate::usage::Usage;
 
 /// Where a validator on another host says what it has used.

@@ -13,10 +13,14 @@ use tokio::time::Instant;
 use tollgate_engine::wire::{Courier, Lane, Transport};
 use tollgate_protocol::ValidatorId;
 
-/// How long one validator's messages take to each other one, or `None` if they are lost. Those not
-/// listed are next door. And the speed of its line in megabits a second, if that has a limit.
+/// What becomes of one validator's messages to the others.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Paths(pub BTreeMap<ValidatorId, Option<Duration>>, pub Option<f64>);
+pub struct Paths {
+    /// How long they take to each, or `None` if they are lost. Those not listed are next door.
+    pub delays: BTreeMap<ValidatorId, Option<Duration>>,
+    /// The speed of its line, if that has a limit.
+    pub mbps: Option<f64>,
+}
 
 /// Holds each message back for as long as its path takes, and keeps them in order.
 pub(super) struct Wan {
@@ -64,8 +68,8 @@ impl Courier for Wan {
     fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
         let (paths, mut near) = (self.paths.read(), Vec::new());
         for &peer in to {
-            let path = paths.0.get(&peer).copied().unwrap_or(Some(Duration::ZERO));
-            match path.and_then(|path| Some(path + self.queue(body.len(), paths.1)?)) {
+            let path = paths.delays.get(&peer).copied().unwrap_or(Some(Duration::ZERO));
+            match path.and_then(|path| Some(path + self.queue(body.len(), paths.mbps)?)) {
                 Some(Duration::ZERO) => near.push(peer),
                 Some(delay) => {
                     let mut pipes = self.pipes.lock();

@@ -13,6 +13,7 @@ mod target;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -198,6 +199,11 @@ impl Scenario {
     /// The same world, in which nothing happens and nobody cheats.
     pub fn control(&self) -> Self {
         Self { events: Vec::new(), adversaries: Vec::new(), ..self.clone() }
+    }
+
+    /// The epochs for which targets hold: from the end of the warm-up to the last busy one.
+    pub fn judged(&self) -> Range<usize> {
+        self.warmup_epochs as usize..self.epochs as usize
     }
 
     fn check(&self) -> Result<(), BadScenario> {

@@ -216,7 +216,7 @@ mod tests {
     fn every_key_that_is_read_is_used_by_both_forms() {
         let keys = keys();
         assert!(["queue_ms", "aim", "flap_s", "top_up_share"].iter().all(|it| keys.contains(*it)));
-        let shared = code(&["population.rs", "scenario"]);
+        let shared = code(&["population", "scenario"]);
         for form in [&["live", "attack"][..], &["full", "rig", "attack"]] {
             let code = code(form);
             let used: BTreeSet<_> = words(&code).collect();

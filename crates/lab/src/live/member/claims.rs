@@ -14,7 +14,7 @@ use tollgate_uplink::Route;
 
 use super::Part;
 use crate::live::Note;
-use crate::live::quirks::true_time;
+use crate::quirks::true_time;
 
 /// One relay's receipts.
 #[derive(Clone)]

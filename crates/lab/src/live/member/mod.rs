@@ -21,11 +21,11 @@ use tollgate_protocol::SecretKey;
 use tollgate_uplink::{Route, Uplink};
 
 use super::address::Owner;
-use super::machine::Circumstances;
-use super::observer::recorded_routes;
-use super::quirks::{self, true_time};
+use super::node::Circumstances;
 use super::{Cast, Note, Timetable};
 use crate::population::Member;
+use crate::quirks::{self, true_time};
+use crate::reading::recorded_routes;
 use crate::scenario::Adversary;
 
 /// What one member's process knows.
@@ -113,11 +113,7 @@ impl Part {
 
     /// The adversary that it belongs to from the start, if any.
     pub fn adversary(&self) -> Option<&Adversary> {
-        self.cast
-            .all
-            .traits(self.member)
-            .adversary
-            .map(|place| &self.cast.scenario.adversaries[place])
+        self.cast.all.traits(self.member).adversary_in(&self.cast.scenario)
     }
 
     /// Waits until it is made a member of an adversary, for being the leader at that moment.

@@ -17,7 +17,7 @@ use crate::attack::{self, Rogue};
 use crate::live::Note;
 use crate::live::habits::SMALL_BYTES;
 use crate::live::origin::{self, Transfer};
-use crate::live::quirks::true_time;
+use crate::quirks::true_time;
 
 /// Stands for the users' origins. With `--tune prober.measurer.files=[]` a seat has only its own hosts.
 const FILES: &str = "https://origins.invalid/";

@@ -73,7 +73,8 @@ impl Internet {
     pub fn start(
         scenario: &Scenario,
         all: Arc<Population>,
-        (layout, hosts): (Layout, Vec<SocketAddr>),
+        layout: Layout,
+        hosts: Vec<SocketAddr>,
         wires: HashMap<Wire, Vec<File>>,
         threads: usize,
     ) -> anyhow::Result<Arc<Self>> {

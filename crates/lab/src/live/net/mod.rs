@@ -37,7 +37,8 @@ impl Net {
     pub fn build(
         scenario: &Scenario,
         all: &Arc<Population>,
-        (layout, hosts): (Layout, Vec<SocketAddr>),
+        layout: Layout,
+        hosts: Vec<SocketAddr>,
         folder: &Path,
     ) -> anyhow::Result<Self> {
         let threads = (std::thread::available_parallelism()?.get() / 4).clamp(1, 8);
@@ -73,7 +74,7 @@ impl Net {
         };
         let built: anyhow::Result<(_, _)> = plan.into_par_iter().map(build).collect();
         let (links, wires) = built.context("cannot build the network")?;
-        let internet = Internet::start(scenario, all.clone(), (layout, hosts), wires, threads)?;
+        let internet = Internet::start(scenario, all.clone(), layout, hosts, wires, threads)?;
         Ok(Self { internet, links })
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use nix::sched::{CloneFlags, setns, unshare};
 
-use crate::live::tool;
+use crate::tool;
 
 /// One machine's view of the network.
 #[derive(Clone, Debug)]

@@ -15,7 +15,7 @@ const PROBER: Member = Member::Prober(0);
 fn world(rest: &str) -> Net {
     let scenario = live(&format!("users = 1\nrelays = 1\nprobers = 1\n{rest}"));
     let (all, folder) = (Arc::new(Population::of(&scenario)), tempfile::tempdir().unwrap());
-    Net::build(&scenario, &all, (Layout { hosts: 1, here: 0 }, Vec::new()), folder.path()).unwrap()
+    Net::build(&scenario, &all, Layout { hosts: 1, here: 0 }, Vec::new(), folder.path()).unwrap()
 }
 
 fn inside<T: Send>(

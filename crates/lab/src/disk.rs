@@ -12,10 +12,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use nix::libc;
+use nix::mount::{MsFlags, mount, umount};
+use nix::sched::{CloneFlags, unshare};
 use rand::RngExt;
 
-use super::tool;
 use crate::dice::Stream;
+use crate::tool;
 
 const BLOCK: u64 = 4096;
 
@@ -74,7 +76,7 @@ impl Disk {
     pub fn power_on(&self) -> anyhow::Result<()> {
         // A program that another thread is starting holds copies of our files for an instant.
         for _ in 0..200 {
-            match nix::mount::umount(&self.root()) {
+            match umount(&self.root()) {
                 Err(nix::Error::EBUSY) => std::thread::sleep(std::time::Duration::from_millis(10)),
                 unmounted => return unmounted.map_err(Into::into).and_then(|()| self.mount()),
             }
@@ -167,6 +169,14 @@ impl Disk {
     }
 }
 
+/// Gives the calling thread, and the processes that it starts, mounts of their own. Nobody else sees
+/// them, and they go when those have.
+pub fn keep_mounts_private() -> nix::Result<()> {
+    const NONE: Option<&str> = None;
+    unshare(CloneFlags::CLONE_NEWNS)?;
+    mount(NONE, "/", NONE, MsFlags::MS_REC | MsFlags::MS_PRIVATE, NONE)
+}
+
 /// Copies a folder, if there is one.
 pub fn copy(from: &Path, to: &Path) -> anyhow::Result<()> {
     let Ok(entries) = fs::read_dir(from) else { return Ok(()) };
@@ -199,17 +209,13 @@ fn list(folder: &Path, files: &mut Vec<(PathBuf, u64)>) -> anyhow::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use nix::mount::{MsFlags, mount};
-
     use super::*;
 
     /// Its mounts are the test thread's own, and go with it.
     fn with_disk(test: impl FnOnce(&Disk) + Send) {
         let home = tempfile::tempdir().unwrap();
         let alone = || {
-            nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNS).expect("this test needs root");
-            let private = MsFlags::MS_REC | MsFlags::MS_PRIVATE;
-            mount(None::<&str>, "/", None::<&str>, private, None::<&str>).unwrap();
+            keep_mounts_private().expect("this test needs root");
             let disk = Disk::new(home.path().to_owned(), Some(128 << 20)).unwrap();
             fs::create_dir(disk.data()).unwrap();
             test(&disk);
