@@ -70,6 +70,10 @@ pub enum Entry {
     Supply { by: ValidatorId, issued: Amount, parts: Vec<Amount> },
     /// A validator's JSON was not what the interface describes.
     Garbled { by: ValidatorId, path: String, why: String },
+    /// This key asked to close a channel, whether or not that arrived.
+    Released { channel: ChannelId, by: RelayId },
+    /// The log said in `epoch` that a channel was closed.
+    Shut { channel: ChannelId, epoch: Epoch },
 }
 
 /// Whose word a read is.

@@ -4,7 +4,8 @@
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Action, Checkpoint, Digest, Fact, Network, Purpose, Query, Spend, Timestamp, Transaction,
+    Action, Checkpoint, Digest, Fact, Network, Purpose, Query, Refusal, Spend, Timestamp,
+    Transaction,
 };
 
 use crate::{Entry, Question, Source};
@@ -21,6 +22,9 @@ pub(crate) fn sent(request: &Request) -> Vec<Entry> {
                 .chain(named.map(|it| Entry::Named(it.receipt.channel)))
                 .collect()
         }
+        Some(Transaction::Claims(claims)) => (claims.unverified().close.iter())
+            .map(|&channel| Entry::Released { channel, by: claims.signer() })
+            .collect(),
         Some(Transaction::Order(order)) => match order.unverified().action {
             Action::Unbond(role) => vec![Entry::Unbonded { account: order.signer(), role }],
             Action::Transfer { to, .. } => vec![Entry::Credited(to)],
@@ -79,10 +83,15 @@ fn outcomes(sent: &Transaction, fact: &Fact, block: &Checkpoint, asked: Timestam
         (_, Fact::Refused(_)) => Vec::new(),
         (Transaction::Claims(claims), Fact::Saved { epoch, refused }) => {
             let kept = |place| !refused.iter().any(|(at, _)| usize::from(*at) == place);
-            (claims.unverified().receipts.iter().enumerate())
+            let receipts = &claims.unverified().receipts;
+            let too_late = (refused.iter().filter(|(_, why)| *why == Refusal::ClosedChannel))
+                .filter_map(|(at, _)| receipts.get(usize::from(*at)))
+                .map(|it| Entry::Shut { channel: it.channel, epoch: block.epoch });
+            (receipts.iter().enumerate())
                 .filter(|(place, _)| kept(*place))
                 .map(|(_, it)| (it.channel, it.total))
                 .map(|(channel, total)| Entry::Saved { channel, total, epoch: *epoch, height })
+                .chain(too_late)
                 .collect()
         }
         (Transaction::Spend(spend), _) => {
@@ -101,6 +110,8 @@ fn outcomes(sent: &Transaction, fact: &Fact, block: &Checkpoint, asked: Timestam
             for (&channel, state) in ids.iter().zip(channels) {
                 let saved = state.map(|it| it.saved);
                 entries.extend(state.map(|it| Entry::Opened(it.terms)));
+                entries
+                    .extend(state.filter(|it| it.closed).map(|_| Entry::Shut { channel, epoch }));
                 entries.push(Entry::Read { channel, saved, epoch, asked, by, question });
             }
             entries

@@ -1,6 +1,7 @@
 //! The record, sorted by what it is about. A channel costs about 250 bytes however many receipts
 //! it carried, so a run with millions of them fits in memory.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use tollgate_protocol::{
@@ -23,6 +24,10 @@ pub(crate) struct History {
     /// The seconds in which some receipt was signed.
     pub busy_seconds: BTreeSet<u64>,
     pub cut_offs: Vec<(Timestamp, ChannelId, String)>,
+    /// The first epoch in which each was seen closed, unless its relay was known to have asked.
+    pub shut: HashMap<ChannelId, Epoch>,
+    /// Who asked to close channels whose terms were not yet known.
+    early_releases: HashSet<(ChannelId, RelayId)>,
     pub notes: HashMap<PublicKey, Digest>,
     pub respent: BTreeSet<PublicKey>,
     pub reopened: BTreeSet<ChannelId>,
@@ -41,6 +46,10 @@ pub(crate) struct Channel {
     /// Saved before the first epoch.
     pub preloaded: ByteCount,
     pub signed: ByteCount,
+    /// When that total was first signed.
+    pub signed_at: Timestamp,
+    /// Whether its own relay asked to close it.
+    released: bool,
     /// Whether some seat said that it was a probe.
     pub named: bool,
     pub acks: Vec<Ack>,
@@ -91,7 +100,9 @@ impl History {
             Entry::Opened(terms) => _ = self.open(terms),
             Entry::Signed { channel, total } => {
                 let channel = self.channel(channel);
-                channel.signed = channel.signed.max(total);
+                if (total, Reverse(heard)) > (channel.signed, Reverse(channel.signed_at)) {
+                    (channel.signed, channel.signed_at) = (total, heard);
+                }
                 self.busy_seconds.insert(heard.0 / 1000);
             }
             Entry::CutOff { channel, why } => self.cut_offs.push((heard, channel, why)),
@@ -133,6 +144,18 @@ impl History {
             }
             Entry::Supply { by, issued, parts } => _ = self.supplies.insert((by, issued, parts)),
             Entry::Garbled { by, path, why } => _ = self.garbled.insert((by, path, why)),
+            Entry::Released { channel: id, by } => match self.channels.get_mut(&id) {
+                Some(Channel { terms: Some(terms), released, .. }) => {
+                    *released |= terms.relay == by
+                }
+                _ => _ = self.early_releases.insert((id, by)),
+            },
+            Entry::Shut { channel, epoch } => {
+                if !self.channel(channel).released {
+                    let first = self.shut.entry(channel).or_insert(epoch);
+                    *first = epoch.min(*first);
+                }
+            }
         }
     }
 
@@ -142,6 +165,12 @@ impl History {
             Source::Log(_) => true,
             Source::Validator(id) => !self.dishonest.contains(&id.key()),
         }
+    }
+
+    /// Whether a channel's own relay asked to close it.
+    pub fn was_released(&self, terms: Terms) -> bool {
+        self.channels.get(&terms.id).is_some_and(|it| it.released)
+            || self.early_releases.contains(&(terms.id, terms.relay))
     }
 
     /// How much there is to check, for people.

@@ -22,12 +22,20 @@ pub enum Breach {
     Overpayment,
     /// More was saved on a channel than was deposited, or its terms changed.
     Overdraft,
+    /// A channel was closed while its relay could still claim on it, and had not asked.
+    EarlyRefund,
+    /// An honest relay's pay was held though it had cap, or was burned too soon.
+    Underpayment,
     /// A relay was paid more than its scores allow.
     OverCap,
     /// Two readings of one epoch or block differ.
     ChangedEpoch,
+    /// An epoch ended before its time.
+    ShortEpoch,
     /// A score is above what a majority of its committee measured.
     ScoreWithoutMajority,
+    /// A score is above the claim, or rose on one committee's word.
+    UnconfirmedScore,
     /// A funded channel stopped working in a partition.
     CutOff,
     /// Money appeared or vanished, or a note was spent twice.
@@ -42,10 +50,12 @@ impl Breach {
     /// Which promise it breaks.
     pub const fn promise(self) -> &'static str {
         match self {
-            Self::LostReceipt | Self::DoubleCount => "promise 1",
+            Self::LostReceipt | Self::DoubleCount | Self::EarlyRefund | Self::Underpayment => {
+                "promise 1"
+            }
             Self::Overpayment | Self::Overdraft => "promise 2",
-            Self::ChangedEpoch => "promise 3",
-            Self::ScoreWithoutMajority | Self::OverCap => "promise 4",
+            Self::ChangedEpoch | Self::ShortEpoch => "promise 3",
+            Self::ScoreWithoutMajority | Self::UnconfirmedScore | Self::OverCap => "promise 4",
             Self::CutOff => "promise 5",
             Self::Unconserved => "conservation",
             Self::LostStake => "honest stake",

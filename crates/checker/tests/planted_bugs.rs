@@ -23,13 +23,25 @@ planted! {
     a_receipt_missing_from_the_payouts_is_lost: ForgetsToPay => [LostReceipt];
     a_receipt_missing_from_a_later_read_is_lost: RollsBack => [LostReceipt];
     a_validator_that_answers_from_an_old_disk_loses_a_receipt: AnswersStale => [LostReceipt];
-    a_channel_forgotten_too_soon_loses_its_receipts: ForgetsChannel => [LostReceipt];
+    a_channel_forgotten_too_soon_loses_its_receipts: ForgetsChannel => [LostReceipt, EarlyRefund];
     a_users_bytes_taken_back_as_a_probe_are_lost: NetsUser => [LostReceipt];
     a_replay_that_counts_again_is_a_double_count: CountsReplay => [DoubleCount];
     paying_the_whole_deposit_is_an_overpayment: PaysDeposit => [DoubleCount, Overpayment];
     saving_a_forged_receipt_is_an_overpayment: SavesForgery => [DoubleCount, Overpayment];
     saving_more_than_the_deposit_is_an_overdraft: IgnoresDeposit => [Overdraft];
     paying_a_slow_relay_in_full_is_over_its_cap: IgnoresCap => [OverCap];
+    cap_that_has_lapsed_pays_nothing: KeepsCapForEver => [OverCap];
+    holding_pay_that_the_cap_covers_is_an_underpayment: HoldsPay => [Underpayment];
+    forgetting_spare_cap_is_an_underpayment: ForgetsSpareCap => [Underpayment];
+    pay_over_the_cap_may_be_held: HoldsExcess => [];
+    burning_it_at_once_is_an_underpayment: BurnsExcess => [Underpayment];
+    held_pay_with_no_money_behind_it_is_unconserved: HoldsNothingBack => [Unconserved];
+    closing_a_channel_for_its_client_is_an_early_refund: ClosesForClient => [EarlyRefund];
+    refusing_a_receipt_on_an_open_channel_is_an_early_refund: RefusesAsClosed => [EarlyRefund];
+    a_relay_may_close_its_own_channel: ClosesForRelay => [];
+    an_epoch_may_not_end_early: HurriesEpochs => [ShortEpoch];
+    a_rise_on_one_committees_word_is_unconfirmed: TrustsOneCommittee => [UnconfirmedScore];
+    a_score_over_the_claim_is_unconfirmed: IgnoresClaim => [UnconfirmedScore];
     a_second_certificate_changes_an_epoch: Resettles => [ChangedEpoch];
     a_validator_that_shows_other_payouts_changes_an_epoch: ShowsOtherPayouts => [ChangedEpoch];
     a_known_liar_may_show_what_it_likes: LiarShowsOtherPayouts => [];
@@ -43,6 +55,8 @@ planted! {
     a_relay_that_needs_the_ledger_cuts_off_a_channel: RefusesInPartition => [CutOff];
     a_partition_with_no_traffic_cut_everyone_off: StallsInPartition => [CutOff];
     a_relay_that_was_down_is_excused: DownInPartition => [];
+    a_channel_that_was_spent_is_excused: SpentBeforeRefusal => [];
+    one_that_was_spent_only_later_is_not: SpentAfterRefusal => [CutOff];
     a_missing_unit_is_unconserved: LeaksUnit => [Unconserved];
     pay_that_never_reaches_the_account_is_unconserved: KeepsPay => [Unconserved];
     pay_that_reaches_the_account_twice_is_unconserved: CreditsTwice => [Unconserved];
@@ -68,6 +82,7 @@ fn breaches(bug: Bug) -> Vec<Breach> {
             world.settle(epoch);
         }
     }
+    world.close();
     world.read(Epoch(4));
     world.partition();
     let violations = world.recorder.check(world.authority.network()).expect("it is in memory");
@@ -86,15 +101,19 @@ struct World {
     height: u64,
     saved: u64,
     counted: u64,
+    held: u64,
+    closed: bool,
     balance: Amount,
     previous: Digest,
 }
 
 impl World {
     fn new(bug: Bug) -> Self {
+        let epoch_ms = EPOCH_MS + u64::from(bug == Bug::HurriesEpochs);
+        let params = Params { cap_epochs: 1, ..Params::for_epoch_ms(epoch_ms) };
         Self {
             bug,
-            authority: Authority::new(Params::for_epoch_ms(EPOCH_MS), Vec::new()),
+            authority: Authority::new(params, Vec::new()),
             recorder: Recorder::in_memory(),
             client: SecretKey::generate(),
             relay: SecretKey::generate(),
@@ -102,6 +121,8 @@ impl World {
             height: 0,
             saved: 0,
             counted: 0,
+            held: 0,
+            closed: false,
             balance: match bug {
                 Bug::BurnsDust => Amount(65_535),
                 Bug::BurnsNote => Amount(65_536),
@@ -139,6 +160,24 @@ impl World {
         self.saved += if fooled { 501 } else { 0 };
     }
 
+    fn close(&mut self) {
+        let (epoch, channel) = (Epoch(3), self.client.id());
+        let receipt = *Receipt::sign(self.network(), &self.client, ByteCount(self.saved + 500));
+        let (asker, receipts, close, refused) = match self.bug {
+            Bug::ClosesForClient => (&self.client, vec![], vec![channel], vec![]),
+            Bug::ClosesForRelay => (&self.relay, vec![], vec![channel], vec![]),
+            Bug::RefusesAsClosed => {
+                (&self.relay, vec![receipt], vec![], vec![(0, Refusal::ClosedChannel)])
+            }
+            _ => return,
+        };
+        self.closed = !close.is_empty();
+        let claims = Signed::new(self.network(), asker, Claims { receipts, close });
+        let claims = Transaction::Claims(claims);
+        self.recorder.request(&Request::Submit(claims.clone()));
+        self.submit(epoch, claims, Fact::Saved { epoch, refused });
+    }
+
     fn read(&mut self, epoch: Epoch) {
         let state = match self.bug {
             Bug::RollsBack if epoch == Epoch(1) => Some(self.state(self.saved - 1)),
@@ -166,7 +205,14 @@ impl World {
 
     fn measure(&mut self, epoch: Epoch) -> Measurement {
         let relay = self.relay.id();
-        let unit = if self.bug == Bug::IgnoresCap { Rate(1_000) } else { Rate::mbps(1) };
+        // The score is five units, and one of 1,000 bps makes a cap of 37,500 bytes.
+        let unit = match (self.bug, epoch.0) {
+            (Bug::IgnoresCap, _) | (Bug::KeepsCapForEver | Bug::ForgetsSpareCap, 2) => Rate(1_000),
+            (Bug::KeepsCapForEver, 1) => Rate(1_000),
+            (Bug::HoldsExcess | Bug::BurnsExcess | Bug::HoldsNothingBack, _) => Rate(1_000),
+            (Bug::TrustsOneCommittee, 2) => Rate::mbps(5),
+            _ => Rate::mbps(1),
+        };
         let mut votes = Vec::new();
         for (seat, figure) in self.seats.iter().zip(1..) {
             let bps = Rate(unit.0 * figure);
@@ -191,7 +237,8 @@ impl World {
         };
         let dropped = if self.bug == Bug::ShrinksCommittee { 8 } else { 0 };
         let committee = self.seats.iter().skip(dropped).map(SecretKey::id).collect();
-        let (reason, claim_bps, before) = (Reason::Majority, Rate::mbps(50), Track::default());
+        let claim_bps = Rate::mbps(if self.bug == Bug::IgnoresClaim { 4 } else { 50 });
+        let (reason, before) = (Reason::Majority, Track::default());
         let (reports, unclosed) = (votes, Vec::new());
         Measurement { relay, committee, reports, capacity_bps, reason, claim_bps, before, unclosed }
     }
@@ -205,17 +252,25 @@ impl World {
             _ => self.saved - self.counted,
         };
         self.counted += new;
+        let paid = match (self.bug, epoch.0) {
+            (Bug::HoldsPay, 2) => new - 1,
+            (Bug::ForgetsSpareCap, 2) => 37_500,
+            (Bug::HoldsExcess | Bug::BurnsExcess | Bug::HoldsNothingBack, _) => 37_500,
+            _ => new,
+        };
+        let burned = if self.bug == Bug::BurnsExcess { new - paid } else { 0 };
+        self.held += new - paid - burned;
         let row = Payout {
             relay: self.relay.id(),
             signed_bytes: ByteCount(new),
             probe_bytes: ByteCount::ZERO,
             returned_bytes: ByteCount(u64::from(self.bug == Bug::NetsUser)),
-            paid_bytes: ByteCount(new),
-            burned_bytes: ByteCount::ZERO,
-            held_bytes: ByteCount::ZERO,
+            paid_bytes: ByteCount(paid),
+            burned_bytes: ByteCount(burned),
+            held_bytes: ByteCount(self.held),
             spare_cap_bytes: ByteCount::ZERO,
-            amount: Amount(new - new / 50),
-            fee: Amount(new / 50),
+            amount: Amount(paid - paid / 50),
+            fee: Amount(paid / 50),
             capacity_bps: measurement.capacity_bps.or(Some(Rate::mbps(5))),
             measured_epoch: measurement.capacity_bps.map_or(epoch.previous(), |_| Some(epoch)),
         };
@@ -228,7 +283,8 @@ impl World {
             _ => row.amount,
         };
         let staked = self.authority.network().params().validator_stake.0 * 4;
-        let staked = Amount(staked - u64::from(self.bug == Bug::LeaksUnit));
+        let held = Amount(if self.bug == Bug::HoldsNothingBack { 0 } else { self.held });
+        let staked = Amount(staked - held.0 - u64::from(self.bug == Bug::LeaksUnit));
         let summary = EpochSummary {
             epoch,
             start_ms: Timestamp(epoch.0 * EPOCH_MS),
@@ -236,7 +292,7 @@ impl World {
             previous: self.previous,
             payouts: Tree::new(&[row]).root(),
             probes: Tree::new(&[&measurement]).root(),
-            supply: Supply { staked, ..Supply::default() },
+            supply: Supply { staked, held, ..Supply::default() },
         };
         self.previous = summary.root();
         let certified = self.authority.certify(summary.clone());
@@ -271,7 +327,15 @@ impl World {
         if self.bug != Bug::StallsInPartition {
             late.push(Entry::Signed { channel, total: ByteCount(1) });
         }
-        if matches!(self.bug, Bug::RefusesInPartition | Bug::DownInPartition) {
+        let spent = match self.bug {
+            Bug::SpentBeforeRefusal => Some(from.plus_ms(49_000)),
+            Bug::SpentAfterRefusal => Some(from.plus_ms(55_000)),
+            _ => None,
+        };
+        if let Some(at) = spent {
+            self.recorder.note_at(at, vec![Entry::Signed { channel, total: ByteCount(DEPOSIT) }]);
+        }
+        if spent.is_some() || matches!(self.bug, Bug::RefusesInPartition | Bug::DownInPartition) {
             late.push(Entry::CutOff { channel, why: "refused".into() });
         }
         if self.bug == Bug::DownInPartition {
@@ -284,7 +348,7 @@ impl World {
         let deposit = ByteCount(if self.bug == Bug::IgnoresDeposit { 2_999_999 } else { DEPOSIT });
         let (id, relay) = (self.client.id(), self.relay.id());
         let terms = Terms { id, relay, deposit, expires: Epoch(144) };
-        ChannelState { terms, saved: ByteCount(saved), closed: false }
+        ChannelState { terms, saved: ByteCount(saved), closed: self.closed }
     }
 
     fn query(&mut self, epoch: Epoch, query: Query, fact: Fact) {

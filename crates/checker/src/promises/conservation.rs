@@ -50,6 +50,12 @@ fn check_rows(history: &History, fee_ppm: u64, findings: &mut Findings) {
                 findings.add(Breach::DoubleCount, detail);
             }
         }
+        let (owed, kept) = (sum(held.values().map(|it| it.price())), summary.supply.held.0);
+        if owed != u128::from(kept) {
+            let detail =
+                format_args!("epoch {epoch} owes relays {owed}, and keeps {kept} for them");
+            findings.add(Breach::Unconserved, detail);
+        }
         for (relay, bytes) in before.into_iter().filter(|(_, bytes)| bytes.0 > 0) {
             let detail = format_args!("epoch {epoch} drops the {bytes} held for {relay:.12}");
             findings.add(Breach::Unconserved, detail);

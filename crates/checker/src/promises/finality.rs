@@ -1,19 +1,24 @@
 //! Promise 3: there is one certificate for each block and each epoch, the epochs form one chain,
-//! and every honest validator shows exactly what was certified, whenever it is asked.
+//! and every honest validator shows exactly what was certified, whenever it is asked. No epoch is
+//! short, so an outage cannot run deadlines out in a burst.
 
-use tollgate_protocol::{Digest, Epoch};
+use tollgate_protocol::{Digest, Epoch, Params};
 
 use super::Findings;
 use crate::history::{History, Settlement};
 use crate::{Breach, Part, Source, shown};
 
-pub(super) fn check(history: &History, findings: &mut Findings) {
+pub(super) fn check(history: &History, params: &Params, findings: &mut Findings) {
     for (height, _) in history.checkpoints.iter().filter(|(_, all)| all.len() > 1) {
         findings.add(Breach::ChangedEpoch, format_args!("two blocks are certified at {height}"));
     }
     for (&epoch, settlement) in &history.epochs {
         if settlement.summaries.len() > 1 {
             findings.add(Breach::ChangedEpoch, format_args!("epoch {epoch} was certified twice"));
+        }
+        let lengths = settlement.summaries.iter().map(|it| it.end_ms.ms_since(it.start_ms));
+        if let Some(ms) = lengths.min().filter(|&ms| ms < params.epoch_ms) {
+            findings.add(Breach::ShortEpoch, format_args!("epoch {epoch} lasted {ms} ms"));
         }
         check_link(history, epoch, settlement, findings);
         check_shown(history, epoch, settlement, findings);

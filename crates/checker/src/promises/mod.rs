@@ -2,11 +2,13 @@
 //! reported and never wraps.
 
 mod accounts;
+mod caps;
 mod conservation;
 mod finality;
 mod partition;
 mod payouts;
 mod receipts;
+mod refunds;
 mod scores;
 mod stake;
 
@@ -22,8 +24,10 @@ pub(crate) fn check(history: &History, network: &Network) -> Vec<Violation> {
     let mut findings = Findings::default();
     receipts::check(history, network.params(), &mut findings);
     payouts::check(history, &mut findings);
-    finality::check(history, &mut findings);
-    scores::check(history, network.params(), &mut findings);
+    refunds::check(history, network.params(), &mut findings);
+    finality::check(history, network.params(), &mut findings);
+    scores::check(history, network, &mut findings);
+    caps::check(history, network.params(), &mut findings);
     partition::check(history, &mut findings);
     conservation::check(history, network, &mut findings);
     accounts::check(history, network.params(), &mut findings);

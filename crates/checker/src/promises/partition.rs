@@ -1,7 +1,7 @@
 //! Promise 5: in a partition, a channel with money left keeps working.
 //!
 //! Users say when a relay cuts them off. That is excused only if the relay cheats or was down, or
-//! the channel was spent or had expired. In case they say nothing, a network that was busy before
+//! the channel was by then spent or expired. In case they say nothing, a network that was busy before
 //! a partition must also be busy late in it.
 
 use tollgate_protocol::{ChannelId, Timestamp};
@@ -12,6 +12,8 @@ use crate::{Breach, Span};
 
 /// How long after a relay is back its users may still be giving up on old connections.
 const NOTICE_MS: u64 = 15_000;
+/// A client signs for what it has taken within this long, so its last receipt may trail its leaving.
+const LAST_RECEIPT_MS: u64 = 250;
 
 pub(super) fn check(history: &History, findings: &mut Findings) {
     for (at, id, why) in &history.cut_offs {
@@ -38,6 +40,6 @@ fn excused(history: &History, id: ChannelId, at: Timestamp) -> bool {
     let mut blocks = history.checkpoints.values().flatten();
     history.dishonest.contains(&terms.relay.key())
         || outages.any(|span| Span { until: span.until.plus_ms(NOTICE_MS), ..*span }.contains(at))
-        || channel.signed >= terms.deposit
+        || channel.signed >= terms.deposit && channel.signed_at <= at.plus_ms(LAST_RECEIPT_MS)
         || blocks.any(|block| block.time <= at && block.epoch >= terms.expires)
 }

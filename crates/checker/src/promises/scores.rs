@@ -1,46 +1,37 @@
 //! Promise 4: a published score was reached by a majority of a whole committee, in figures that
-//! those seats really signed, and pay stays under the caps that the scores give.
+//! those seats really signed, and is within the claim. Above the starter level, one of the
+//! two committees before must have reached it too.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 
-use tollgate_protocol::{Epoch, Measurement, Params, Payout, RelayId};
+use tollgate_protocol::{Epoch, Measurement, Network, Params, Payout, Rate};
 
 use super::Findings;
 use crate::Breach;
 use crate::history::{History, Settlement};
 
-pub(super) fn check(history: &History, params: &Params, findings: &mut Findings) {
-    let mut scores = HashMap::new();
+pub(super) fn check(history: &History, network: &Network, findings: &mut Findings) {
+    let (mut scores, mut found) = (HashMap::new(), HashMap::new());
     for (&epoch, settlement) in &history.epochs {
         for row in settlement.measurements.iter().flatten() {
-            check_majority(epoch, row, settlement, params, findings);
+            check_majority(epoch, row, settlement, network.params(), findings);
+            check_rise(epoch, row, found.entry(row.relay).or_default(), network, findings);
             scores.insert((epoch, row.relay), row.capacity_bps);
         }
     }
     let newest = history.epochs.iter().rfind(|(_, it)| !it.summaries.is_empty()).map(|it| *it.0);
-    // In bits times milliseconds a second, so that nothing is rounded.
-    let mut caps = HashMap::<RelayId, u128>::new();
     for (summary, rows) in history.paid_epochs() {
-        let (epoch, length_ms) = (summary.epoch, summary.end_ms.ms_since(summary.start_ms));
+        let epoch = summary.epoch;
         // The ledger runs on while the record is checked, so its newest epoch may be half read.
         let half_read = history.epochs[&epoch].measurements.is_none() && Some(epoch) == newest;
-        for &Payout { relay, capacity_bps, measured_epoch, paid_bytes, .. } in rows {
+        for &Payout { relay, capacity_bps, measured_epoch, .. } in rows {
             let live = |it: &Epoch| *it == epoch;
             let measured = measured_epoch.filter(live).and_then(|it| *scores.get(&(it, relay))?);
             if capacity_bps > measured && !half_read {
                 let detail = format_args!("epoch {epoch}: no committee gave {relay:.12} its score");
                 findings.add(Breach::ScoreWithoutMajority, detail);
             }
-            let cap = caps.entry(relay).or_default();
-            *cap += u128::from(capacity_bps.unwrap_or_default().0) * u128::from(length_ms);
-            let paid = u128::from(paid_bytes.0) * 8_000;
-            if paid > *cap {
-                let excess = (paid - *cap).div_ceil(8_000);
-                let detail =
-                    format_args!("epoch {epoch}: {relay:.12} was paid {excess} over its cap");
-                findings.add(Breach::OverCap, detail);
-            }
-            *cap = cap.saturating_sub(paid);
         }
     }
 }
@@ -68,4 +59,29 @@ fn check_majority(
         );
         findings.add(Breach::ScoreWithoutMajority, detail);
     }
+}
+
+/// `earlier` is what the relay's last two committees found, as far as the record goes back.
+fn check_rise(
+    epoch: Epoch,
+    row: &Measurement,
+    earlier: &mut Vec<Rate>,
+    network: &Network,
+    findings: &mut Findings,
+) {
+    let Some(score) = row.capacity_bps else { return };
+    // A snapshot may hold levels that were confirmed before the record began.
+    let is_known = network.genesis().snapshot.is_none() || earlier.len() == 2;
+    let confirmed = earlier.iter().copied().fold(network.params().starter_bps, Rate::max);
+    if score > row.claim_bps || is_known && score > confirmed {
+        let (relay, claim) = (row.relay, row.claim_bps);
+        let detail = format_args!(
+            "epoch {epoch}: {relay:.12} scored {score}, with {claim} claimed and {confirmed} confirmed"
+        );
+        findings.add(Breach::UnconfirmedScore, detail);
+    }
+    let mut figures: Vec<_> = row.reports.iter().map(|vote| Reverse(vote.bps)).collect();
+    figures.sort_unstable();
+    earlier.insert(0, figures.get(row.committee.len() / 2).map_or(Rate::ZERO, |it| it.0));
+    earlier.truncate(2);
 }

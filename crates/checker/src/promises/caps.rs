@@ -1,0 +1,83 @@
+//! A relay is paid what it is owed as far as its caps go: no further, and no less.
+//!
+//! A score gives a cap of itself times its epoch's length, and unused cap keeps for `cap_epochs`.
+//! Whether an epoch with no score ages it depends on the relay's stake, so each bound takes the
+//! reading that is kinder to the ledger. Pay may be burned only after it has waited `hold_epochs`, not
+//! counting epochs in which a relay that meant to stay had no score.
+
+use std::collections::{HashMap, VecDeque};
+
+use tollgate_protocol::{ByteCount, Params, Payout, RelayId, Role};
+
+use super::Findings;
+use crate::Breach;
+use crate::history::History;
+
+pub(super) fn check(history: &History, params: &Params, findings: &mut Findings) {
+    let mut relays = HashMap::<RelayId, Standing>::new();
+    for (summary, rows) in history.paid_epochs() {
+        let (epoch, length_ms) = (summary.epoch, summary.end_ms.ms_since(summary.start_ms));
+        for &Payout { relay, capacity_bps, paid_bytes, held_bytes, burned_bytes, .. } in rows {
+            let it = relays.entry(relay).or_default();
+            let cap =
+                u128::from(capacity_bps.unwrap_or_default().0) * u128::from(length_ms) / 8_000;
+            it.scored_epochs += u64::from(capacity_bps.is_some());
+            let paid = u128::from(paid_bytes.0);
+            let most = it.at_most.spend(it.scored_epochs, params.cap_epochs, cap, paid);
+            let least = it.at_least.spend(epoch.0, params.cap_epochs, cap, paid);
+            let honest = !history.dishonest.contains(&relay.key());
+            if paid > most {
+                let detail =
+                    format_args!("epoch {epoch}: {relay:.12} was paid {paid} on a cap of {most}");
+                findings.add(Breach::OverCap, detail);
+            }
+            if honest && paid < least && held_bytes.max(burned_bytes) > ByteCount::ZERO {
+                let detail = format_args!(
+                    "epoch {epoch}: {relay:.12} had a cap of {least}, was paid {paid}, and is owed more"
+                );
+                findings.add(Breach::Underpayment, detail);
+            }
+            let leaving = history.unbonded.contains(&(relay.account(), Role::Relay));
+            it.waited_epochs += u64::from(capacity_bps.is_some() || leaving);
+            if honest && burned_bytes > ByteCount::ZERO && it.waited_epochs < params.hold_epochs {
+                let waited = it.waited_epochs;
+                let detail = format_args!(
+                    "epoch {epoch}: {relay:.12} had {burned_bytes} burned after {waited} epochs"
+                );
+                findings.add(Breach::Underpayment, detail);
+            }
+            if held_bytes == ByteCount::ZERO {
+                it.waited_epochs = 0;
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Standing {
+    scored_epochs: u64,
+    /// How long it has had pay held without a break.
+    waited_epochs: u64,
+    /// Its cap if only scored epochs age it.
+    at_most: Caps,
+    /// Its cap if every epoch does.
+    at_least: Caps,
+}
+
+/// Unused bytes of cap, oldest first, each with when it was given.
+#[derive(Default)]
+struct Caps(VecDeque<(u64, u128)>);
+
+impl Caps {
+    /// Adds a cap and takes a payment from the oldest. Returns what there was to pay from.
+    fn spend(&mut self, now: u64, keeps: u64, cap: u128, mut paid: u128) -> u128 {
+        self.0.push_back((now, cap));
+        self.0.retain(|&(given, left)| left > 0 && now - given <= keeps);
+        let had = self.0.iter().map(|(_, left)| left).sum();
+        for (_, left) in &mut self.0 {
+            let taken = paid.min(*left);
+            (*left, paid) = (*left - taken, paid - taken);
+        }
+        had
+    }
+}
