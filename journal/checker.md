@@ -80,6 +80,26 @@ signed to the relay since before it left.
 One full run reported all 60 scores of its newest epoch as having no committee. That epoch had settled after the run's end, and the check came between the reading of its payouts
 and of its probes. Now the newest epoch alone may be half read; a missing table in any other is still two violations.
 
+## What a second reading found
+
+We read the promises again and asked of each: what wrong ledger would the checker pass?
+
+| A ledger that | Passed because | Now |
+| --- | --- | --- |
+| holds or burns all of a relay's pay | its rows still add up, and only the lab's 2% tolerance on honest pay would notice | `Underpayment` |
+| keeps spare cap for ever | caps were only summed | `OverCap` |
+| owes relays more than it keeps for them | the supply and the rows were each checked alone | `Unconserved` |
+| closes a channel for its client | only the attacker's own count of its tricks would notice | `EarlyRefund` |
+| settles a burst of short epochs after an outage | they still form a chain | `ShortEpoch` |
+| raises a score on one committee's word, or over the claim | a majority did measure it | `UnconfirmedScore` |
+
+And a user who was cut off was excused if the channel was spent at any time in the run, even after coming back to it. It must now
+have been spent by then. Each has a planted bug.
+
+The same day's new scenarios found a false alarm in the full form. A receipt that was sent twice was acknowledged in an epoch in which its
+relay had no score and nothing new, and so no row. The modelled relay asked for that row for ever, and read as waiting 159 s. A real relay reads
+the whole table after three denials, and the model now does too.
+
 ## A pause that was not one
 
 In one `bad-night` a paused validator died of SIGHUP. The lab had been started in the background, and the shell that started it exited during the pause. That orphans
@@ -90,8 +110,8 @@ exiting shell, the old build's validator died and the new one's stayed stopped.
 ## That it catches what it should
 
 `crates/checker/tests/planted_bugs.rs` plants one bug at a time in a small ledger, shows the checker only
-signed requests and certified replies, and requires exactly the right breach. Three of its cases require
-none: a correct ledger, a known liar's JSON, and a relay that was down. The same was done to the real
+signed requests and certified replies, and requires exactly the right breach. Some of its cases require
+none, such as a correct ledger, a known liar's JSON, and a relay that was down. The same was done to the real
 system, by taking its defences out: see [attackers.md](attackers.md).
 
 ## What it cannot see
