@@ -51,7 +51,8 @@ pub(super) async fn serve(
     let Ok(send) = respond.send_response(Response::new(()), false) else { return };
     let (id, receive) = (send.stream_id().as_u32(), request.into_body());
     let (upload, reading, writing) = (Bytes::new(), true, true);
-    let mut pipe = Pipe { session, id, far, send, receive, upload, reading, writing };
+    let order = [Flow::Up, Flow::Down(id)];
+    let mut pipe = Pipe { session, id, far, send, receive, upload, reading, writing, order };
     if poll_fn(|cx| pipe.poll(cx)).await.is_err() {
         pipe.send.send_reset(Reason::CONNECT_ERROR);
     }
@@ -86,30 +87,48 @@ struct Pipe<'a> {
     upload: Bytes,
     reading: bool,
     writing: bool,
+    /// The direction that carried last comes second.
+    order: [Flow; 2],
 }
 
 impl Pipe<'_> {
+    /// Carries one chunk at most. Asking for more in the other direction would put the stream back in
+    /// line ahead of those that have not had their turn.
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         if self.send.poll_reset(cx).is_ready() {
             return Poll::Ready(Ok(()));
         }
-        // A destination that stops listening may still have an answer on its way.
-        if self.writing && self.poll_upload(cx).is_ready() {
-            self.writing = false;
-        }
-        if self.reading && self.poll_download(cx)?.is_ready() {
-            self.reading = false;
+        let [first, second] = self.order;
+        for (flow, other) in [(first, second), (second, first)] {
+            let carried = match flow {
+                // A destination that stops listening may still have an answer on its way.
+                Flow::Up if self.writing => self.poll_upload(cx).map(|it| it.unwrap_or(0)),
+                Flow::Down(_) if self.reading => self.poll_download(cx)?,
+                _ => continue,
+            };
+            match (carried, flow) {
+                (Poll::Pending, _) => {}
+                (Poll::Ready(0), Flow::Up) => self.writing = false,
+                (Poll::Ready(0), Flow::Down(_)) => self.reading = false,
+                (Poll::Ready(bytes), _) => {
+                    self.session.meter.carried(flow, bytes, cx);
+                    self.session.relay.carried.fetch_add(bytes as u64, Relaxed);
+                    self.order = [other, flow];
+                    return Poll::Pending;
+                }
+            }
         }
         if self.reading || self.writing { Poll::Pending } else { Poll::Ready(Ok(())) }
     }
 
-    fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+    /// Passes a chunk on, and returns its size, or 0 at the end.
+    fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
         let mut far = Pin::new(&mut self.far);
         while self.upload.is_empty() {
             ready!(far.as_mut().poll_flush(cx))?;
             match ready!(self.receive.poll_data(cx)) {
                 Some(chunk) => self.upload = chunk.map_err(io::Error::other)?,
-                None => return far.poll_shutdown(cx),
+                None => return far.poll_shutdown(cx).map_ok(|()| 0),
             }
         }
         let room = ready!(self.session.meter.poll_room(Flow::Up, cx)).min(self.upload.len());
@@ -118,12 +137,13 @@ impl Pipe<'_> {
             return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
         }
         self.upload.advance(bytes);
-        self.carried(Flow::Up, bytes, cx);
-        self.receive.flow_control().release_capacity(bytes).map_err(io::Error::other)?;
-        Poll::Pending
+        // It fails only for a stream that has been reset, and the bytes have been carried anyway.
+        let _ = self.receive.flow_control().release_capacity(bytes);
+        Poll::Ready(Ok(bytes))
     }
 
-    fn poll_download(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+    /// Likewise, towards the client.
+    fn poll_download(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
         ready!(poll_drained(&mut self.send, cx)).map_err(io::Error::other)?;
         let room = ready!(self.session.meter.poll_room(Flow::Down(self.id), cx)).min(LARGEST_READ);
         // The buffer lives only while there is data in it, so an idle stream costs no memory.
@@ -132,15 +152,6 @@ impl Pipe<'_> {
         let bytes = ready!(poll_read_buf(far, cx, &mut (&mut chunk).limit(room)))?;
         chunk.shrink_to_fit();
         self.send.send_data(chunk.into(), bytes == 0).map_err(io::Error::other)?;
-        if bytes == 0 {
-            return Poll::Ready(Ok(()));
-        }
-        self.carried(Flow::Down(self.id), bytes, cx);
-        Poll::Pending
-    }
-
-    fn carried(&self, flow: Flow, bytes: usize, cx: &mut Context<'_>) {
-        self.session.meter.carried(flow, bytes, cx);
-        self.session.relay.carried.fetch_add(bytes as u64, Relaxed);
+        Poll::Ready(Ok(bytes))
     }
 }

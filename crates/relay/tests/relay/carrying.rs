@@ -94,6 +94,44 @@ async fn on_a_paced_connection_no_download_waits_for_another_to_end() {
 }
 
 #[tokio::test]
+async fn on_a_paced_connection_an_upload_takes_turns_with_a_download() {
+    let world = World::new().await;
+    let relay = world.relay_with(0, |config| config.limit_mbps = Some(16.0)).await;
+    let (tunnel, _) = world.user(&relay, 63 * MB).await;
+    let sink = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut upload = tunnel.open(&sink.local_addr().unwrap().into()).await.unwrap();
+    let (mut arriving, _) = sink.accept().await.unwrap();
+    tokio::spawn(async move { upload.write_all(&pattern(12 * MB)).await });
+    arriving.read_exact(&mut vec![0; MB as usize]).await.unwrap();
+    let mut more = vec![0; 4 * MB as usize];
+    tokio::select! {
+        _ = arriving.read_exact(&mut more) => panic!("the upload had over twice its share"),
+        _ = world.download(&tunnel, 2 * MB) => {}
+    }
+}
+
+/// A second hop's whole connection is one such stream, its pongs included.
+#[tokio::test]
+async fn on_a_paced_connection_the_two_directions_of_one_stream_take_turns() {
+    let world = World::new().await;
+    let relay = world.relay_with(0, |config| config.limit_mbps = Some(16.0)).await;
+    let (tunnel, _) = world.user(&relay, 63 * MB).await;
+    let far = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let stream = tunnel.open(&far.local_addr().unwrap().into()).await.unwrap();
+    let ((mut answer, mut upload), (mut far, _)) =
+        (tokio::io::split(stream), far.accept().await.unwrap());
+    tokio::spawn(async move { upload.write_all(&pattern(12 * MB)).await });
+    far.read_exact(&mut vec![0; MB as usize]).await.unwrap();
+    let (mut arriving, mut answering) = far.into_split();
+    tokio::spawn(async move { answering.write_all(&pattern(2 * MB)).await });
+    let (mut more, mut whole) = (vec![0; 4 * MB as usize], vec![0; 2 * MB as usize]);
+    tokio::select! {
+        _ = arriving.read_exact(&mut more) => panic!("the upload had over twice its share"),
+        read = answer.read_exact(&mut whole) => assert!(read.is_ok()),
+    }
+}
+
+#[tokio::test]
 async fn the_default_policy_keeps_users_out_of_the_operators_network_by_any_name() {
     let world = World::new().await;
     let relay = world.relay_with(0, |config| config.exit.allow_private = false).await;
