@@ -157,7 +157,7 @@ where
             if let Some(route) = transfer.route {
                 credit(route, bytes);
                 if silence >= LONG_SILENCE {
-                    tracing::warn!("an origin waited {silence:.1?} for more of {transfer}");
+                    tracing::info!(target: "cut_offs", "an origin waited {silence:.1?} for more of {transfer}");
                 }
             }
         };

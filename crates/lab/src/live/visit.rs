@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::net::IpAddr;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
@@ -19,7 +19,7 @@ use tokio::io::BufReader;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_checker::Entry;
-use tollgate_client::{Client, Config, Departure, Hooks, Introduction, Invitation};
+use tollgate_client::{Client, Config, Departure, Hooks, Introduction, Invitation, Wallet};
 use tollgate_protocol::{ByteCount, ChannelId, RelayId, Terms};
 use tollgate_tunnel::TunnelError;
 
@@ -51,6 +51,8 @@ pub struct Visit<'a> {
     /// Told when a deposit has been spent to the end.
     spent: Arc<Notify>,
     underway: Arc<Underway>,
+    /// The client's, once it has started.
+    wallet: Arc<OnceLock<Wallet>>,
 }
 
 impl<'a> Visit<'a> {
@@ -62,7 +64,8 @@ impl<'a> Visit<'a> {
         source: IpAddr,
         data: &'a Path,
     ) -> Self {
-        Self { stage, user, session, source, data, spent: Arc::default(), underway: Arc::default() }
+        let (spent, underway, wallet) = Default::default();
+        Self { stage, user, session, source, data, spent, underway, wallet }
     }
 
     /// Waits for the session to begin, and sees it through. `vanish` takes the user off the network.
@@ -79,6 +82,7 @@ impl<'a> Visit<'a> {
             return Ok(());
         };
         let client = client?;
+        self.wallet.get_or_init(|| client.wallet().clone());
         tokio::select! {
             () = timetable.reach(session.ends) => {}
             () = self.spent.notified(), if !session.tops_up => {}
@@ -151,6 +155,7 @@ impl<'a> Visit<'a> {
             }
         };
         let (stage, underway) = (self.stage.clone(), self.underway.clone());
+        let wallet = self.wallet.clone();
         let left = move |relay, why: &Departure| {
             tracing::debug!(user, relay = stage.relays.get(&relay), %why, "left a relay");
             stage.tally.left_relay(why);
@@ -171,11 +176,13 @@ impl<'a> Visit<'a> {
                     departure.is_some_and(|it| (used..stage.timetable().now()).contains(&it.at));
                 if !(moved && matches!(why, Departure::Failed(TunnelError::Unreachable(_)))) {
                     let now = stage.timetable().now();
+                    let is_kept = wallet.get().is_none_or(|it| it.funding(channel).is_some());
+                    let kept = if is_kept { "still holds" } else { "has given back" };
                     let why = format!(
-                        "user {user} left relay {relay} at {now:.2}: {why} ({why:?}); \
-                         it last signed there at {used:.2}; {underway}"
+                        "user {user} left relay {relay} at {now:.2}: {why:?}; \
+                         it last signed there at {used:.2}, on a channel that it {kept}; {underway}"
                     );
-                    tracing::warn!("{why}");
+                    tracing::info!(target: "cut_offs", "{why}");
                     stage.recorder.note(Entry::CutOff { channel, why });
                 }
             }
