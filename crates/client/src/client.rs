@@ -89,7 +89,9 @@ impl Client {
         shared.gift_taken.cancel();
         shared.roster_changed.notify_one();
         let chores = shared.clone();
-        shared.serve(async move { futures::join!(chores.survey(), chores.keep_roster()).0 });
+        shared.serve(async move {
+            futures::join!(chores.survey(), chores.follow_moves(), chores.keep_roster()).0
+        });
         socks
             .into_iter()
             .for_each(|it| shared.serve(proxy::serve(it, shared.clone(), proxy::socks::serve)));
@@ -167,6 +169,8 @@ pub(crate) struct Shared {
     pub floor: Mutex<Floor>,
     pub passes: tokio::sync::Mutex<Passes>,
     pub roster_changed: Notify,
+    /// A relay that holds a channel was not found at its address.
+    pub relay_missed: Notify,
     pub counts: Counts,
     pub stopping: CancellationToken,
     pub releasing: AtomicBool,
@@ -198,6 +202,7 @@ impl Shared {
             floor: Mutex::default(),
             passes: tokio::sync::Mutex::default(),
             roster_changed: Notify::new(),
+            relay_missed: Notify::new(),
             counts: Counts::default(),
             stopping: dropped.child_token(),
             releasing: AtomicBool::new(false),

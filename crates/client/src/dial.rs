@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout_at};
-use tollgate_tunnel::{Denial, Target, TunnelError};
+use tollgate_tunnel::{Denial, Target, TunnelError, waking_timeout};
 
 use crate::client::Shared;
 use crate::path::{Health, Path};
@@ -142,7 +142,7 @@ impl Shared {
     ) -> Result<Connection, ConnectError> {
         let path = &tried[tried.len() - 1];
         let impatient = async {
-            timeout_at(Instant::now() + ANSWER_PATIENCE, path.doubted()).await.ok();
+            waking_timeout(ANSWER_PATIENCE, path.doubted()).await.ok();
             let mut changes = self.paths.subscribe();
             while self.pick_path(tried).is_none() {
                 changes.changed().await.ok();

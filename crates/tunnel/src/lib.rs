@@ -11,6 +11,7 @@
 
 mod error;
 mod link;
+mod patience;
 mod payer;
 pub mod punch;
 mod stream;
@@ -22,6 +23,7 @@ pub mod wire;
 
 pub use error::TunnelError;
 pub use link::Link;
+pub use patience::waking_timeout;
 pub use payer::{ChannelUse, Payer};
 pub use stream::{Stream, poll_drained, poll_read_buffered};
 pub use tab::{Account, CreditRule, Tab};

@@ -11,14 +11,13 @@ use h2::client::{ResponseFuture, SendRequest};
 use h2::{RecvStream, SendStream};
 use http::{HeaderValue, Method, Request, Response, header};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
 use tokio_util::io::InspectReader;
 use tokio_util::task::AbortOnDropHandle;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{Contact, Digest, Knock, Meeting};
 
 use crate::wire::{self, Binding};
-use crate::{Denial, Target, Transport, TunnelError, punch, tcp, tls};
+use crate::{Denial, Target, Transport, TunnelError, punch, tcp, tls, waking_timeout};
 
 /// The requests of [`wire`], as bare HTTP/2 streams. Clones share the connection, and the last one
 /// to be dropped closes it.
@@ -52,11 +51,9 @@ impl Link {
     ) -> Result<Box<dyn Transport>, TunnelError> {
         match contact.via {
             None => Ok(Box::new(Self::dial_tcp(contact.address, source).await?)),
-            Some(meeting) => {
-                timeout(Self::PATIENCE, punch::call(contact, meeting, source)).await.map_err(
-                    |_| TunnelError::Unreachable("no hole could be punched in time".into()),
-                )?
-            }
+            Some(meeting) => waking_timeout(Self::PATIENCE, punch::call(contact, meeting, source))
+                .await
+                .map_err(|_| TunnelError::Unreachable("no hole could be punched in time".into()))?,
         }
     }
 
@@ -148,7 +145,7 @@ impl Link {
     }
 
     async fn dial_tcp(to: SocketAddr, source: Option<IpAddr>) -> Result<TcpStream, TunnelError> {
-        let stream = timeout(Self::PATIENCE, tcp::connect(to, source))
+        let stream = waking_timeout(Self::PATIENCE, tcp::connect(to, source))
             .await
             .map_err(|_| TunnelError::Unreachable("timed out".into()))?
             .map_err(|error| TunnelError::Unreachable(error.to_string()))?;
@@ -170,7 +167,8 @@ impl Link {
         });
         // TLS asks for a few kilobytes at a time, and each asking would be a system call.
         let transport = tokio::io::BufReader::with_capacity(Self::READ_BYTES, transport);
-        let handshake = timeout(Self::PATIENCE, tls::connect_to_relay(transport, pin, knock));
+        let handshake =
+            waking_timeout(Self::PATIENCE, tls::connect_to_relay(transport, pin, knock));
         let (stream, binding) = handshake.await.map_err(|_| TunnelError::Silent)??;
         let (requests, connection) = h2::client::Builder::new()
             .initial_window_size(Self::STREAM_WINDOW)

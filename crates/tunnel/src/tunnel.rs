@@ -20,7 +20,7 @@ use tollgate_protocol::{
 };
 
 use crate::wire::{self, Attach, Deframer, FromClient, FromRelay, Highest};
-use crate::{ChannelUse, Link, Payer, Stream, Target, Transport, TunnelError};
+use crate::{ChannelUse, Link, Payer, Stream, Target, Transport, TunnelError, waking_timeout};
 
 /// Told of each total just before its receipt leaves. It must be quick, and not use the tunnel.
 pub type Observer = Arc<dyn Fn(&Terms, ByteCount) + Send + Sync>;
@@ -421,7 +421,7 @@ impl Shared {
         answer: oneshot::Receiver<T>,
         patience: Duration,
     ) -> Result<T, TunnelError> {
-        let answer = timeout(patience, answer).await.map_err(|_| TunnelError::Silent)?;
+        let answer = waking_timeout(patience, answer).await.map_err(|_| TunnelError::Silent)?;
         answer.map_err(|_| self.inner.lock().ended.clone().unwrap_or(TunnelError::Closed))
     }
 

@@ -21,7 +21,8 @@ pub(super) fn usable(wallet: &Wallet, relay: RelayId) -> Vec<Funding> {
 /// Attaches whatever else the wallet has at this relay, such as a successor that was being opened
 /// when the path ended. A relay closes only what it has been shown, and the rest waits for expiry.
 pub(super) async fn gather(hop: &Hop) {
-    const PATIENCE: Duration = Duration::from_secs(3);
+    /// An opening may wait for a leader to be replaced, and giving up locks its deposit for days.
+    const PATIENCE: Duration = Duration::from_secs(10);
     let (wallet, tunnel) = (&hop.hold.shared.wallet, hop.session.tunnel());
     timeout(PATIENCE, wallet.finish_spends()).await.ok();
     let loose = usable(wallet, hop.hold.relay()).into_iter();
@@ -197,9 +198,14 @@ impl<'a> Treasurer<'a> {
             self.wallet.expect(size.grown(), 1);
         }
         self.look(&self.hop.session.tunnel().status());
+        let id = funding.key.id();
         match self.hop.session.attach(funding).await {
             // Another copy of the wallet may have used it up, which is no fault of the relay's.
-            Err(TunnelError::Rejected(Rejection::Closed)) if is_spare => return Ok(()),
+            Err(TunnelError::Rejected(Rejection::Closed | Rejection::Expired)) if is_spare => {
+                return Ok(());
+            }
+            // It was offered when the path was built, and has been taken meanwhile.
+            Err(_) if self.hop.session.tunnel().receipt(id).is_some() => return Ok(()),
             attached => attached?,
         };
         // Only now, or a ledger that is away would be held against the relay.

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryFutureExt};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Amount, RelayId};
-use tollgate_tunnel::{Funding, Rejection, TunnelError, wire};
+use tollgate_tunnel::{Funding, Rejection, TunnelError, waking_timeout, wire};
 use tollgate_uplink::{Backoff, CallError};
 
 use super::{Condition, Hold, Hop, Path, Traffic, fund};
@@ -149,7 +149,7 @@ async fn reach(shared: &Arc<Shared>, hurried: bool) -> Result<Hop, ConnectError>
                 (contact.relay, shared.access.links.take(contact).and_then(session).await)
             });
         }
-        let (relay, connected) = match timeout(head_start, attempts.next()).await {
+        let (relay, connected) = match waking_timeout(head_start, attempts.next()).await {
             Ok(Some(attempt)) => attempt,
             Ok(None) => return Err(ConnectError::NoRelay),
             Err(_) => continue,
@@ -189,7 +189,8 @@ async fn extend(first: &Hop) -> Result<Hop, ConnectError> {
             let own = if attached { Vec::new() } else { channels(&first.hold, first).await? };
             let extended = first.session.extend(&hold.entry.contact, &shared.options);
             let attach = async { if attached { Ok(()) } else { attach(first, own).await } };
-            let (attach, extended) = tokio::join!(biased; attach, timeout(patience, extended));
+            let (attach, extended) =
+                tokio::join!(biased; attach, waking_timeout(patience, extended));
             attach.map(|()| extended.unwrap_or(Err(TunnelError::Silent)))
         };
         let (reached, funding) = tokio::try_join!(reached, channels(&hold, first))?;
@@ -234,11 +235,15 @@ async fn channels(hold: &Hold, carrier: &Hop) -> Result<Vec<Funding>, ConnectErr
     Ok(vec![opened?])
 }
 
-/// Attaches channels, all in one round trip. One is enough.
+/// Attaches channels, all in one round trip. One is enough: a relay that has restarted asks the
+/// ledger about each in turn, and the rest join in when it has heard.
 async fn attach(hop: &Hop, channels: Vec<Funding>) -> Result<(), ConnectError> {
-    let offers = channels.into_iter().take(wire::MAX_CHANNELS).map(|it| hop.session.attach(it));
-    let answers = timeout(SECOND_HOP_PATIENCE, futures::future::join_all(offers)).await;
-    let answers = answers.unwrap_or_else(|_| vec![Err(TunnelError::Silent)]);
+    let offer = async |funding| {
+        let answer = waking_timeout(SECOND_HOP_PATIENCE, hop.session.attach(funding)).await;
+        answer.unwrap_or(Err(TunnelError::Silent))
+    };
+    let offers = channels.into_iter().take(wire::MAX_CHANNELS).map(offer);
+    let answers = futures::future::join_all(offers).await;
     if answers.iter().any(Result::is_ok) {
         return Ok(());
     }

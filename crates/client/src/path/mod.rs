@@ -107,12 +107,12 @@ impl Path {
 
     pub fn health(&self) -> Health {
         let Condition { shunned, quiet, leaving, condemned } = &*self.condition.borrow();
-        let statuses = || self.hops().map(|hop| hop.session.tunnel().status());
-        if *leaving || condemned.is_some() || statuses().any(|it| it.ended.is_some()) {
+        let has_ended = |hop: &Hop| hop.session.tunnel().status().ended.is_some();
+        if *leaving || condemned.is_some() || self.hops().any(has_ended) {
             Health::Leaving
         } else if *quiet {
             Health::Quiet
-        } else if statuses().any(|it| it.remaining.0 == 0) {
+        } else if self.is_unfunded() {
             Health::Unfunded
         } else if shunned.is_some() {
             Health::Poor
@@ -208,6 +208,10 @@ impl Path {
         }
     }
 
+    fn is_unfunded(&self) -> bool {
+        self.hops().any(|hop| hop.session.tunnel().status().remaining.0 == 0)
+    }
+
     async fn drained(&self) {
         self.until(|it| it.leaving).await;
         while self.traffic.streams.load(Relaxed) > 0 {
@@ -265,6 +269,9 @@ impl Hold {
         tracing::info!("leaving relay {:.8}: {why}", self.relay());
         self.shared.access.roster.lock().rest(self.relay(), self.place, why, Instant::now());
         self.shared.counts.departures.fetch_add(1, Relaxed);
+        if why.may_have_moved() && !fund::usable(&self.shared.wallet, self.relay()).is_empty() {
+            self.shared.relay_missed.notify_one();
+        }
         self.shared.hooks.left.iter().for_each(|hook| hook(self.relay(), why));
     }
 

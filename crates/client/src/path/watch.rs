@@ -13,13 +13,17 @@
 //! The last step waits for as long as anything at all is arriving. On a path that is known to be
 //! congested it takes 25 s, since the silence is then most likely TCP backing off, and applications
 //! that reconnect only add to the load.
+//!
+//! A relay that answers pings is *stalling* if for 6 s no stream has had anything. That time is counted
+//! in ticks, so that the client's own pause is one of them at most, and not while the channels are
+//! spent. It ends with another ping, since a line that has gone quiet since the first is another matter.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tollgate_protocol::{ByteCount, Rate};
-use tollgate_tunnel::TunnelError;
+use tollgate_tunnel::{TunnelError, waking_timeout};
 
 use super::Path;
 use crate::{Departure, Stall};
@@ -121,13 +125,14 @@ pub(super) async fn run(path: &Path) {
             () = traffic.stirred.notified() => {}
             _ = path.tunnel().wait_for(|status| status.remaining != progress) => {}
         }
-        let (mut fruitful, mut received) = (Instant::now(), traffic.received.load(Relaxed));
+        let (mut barren, mut received) = (Duration::ZERO, traffic.received.load(Relaxed));
         let (mut answered, mut backlog) = (false, ByteCount::ZERO);
         loop {
             sleep(TICK).await;
+            barren += TICK;
             let more = traffic.received.load(Relaxed) - received;
             if more > 0 {
-                (fruitful, received) = (Instant::now(), received + more);
+                (barren, received) = (Duration::ZERO, received + more);
                 path.note_speed(Rate(more * 8000 / TICK.as_millis() as u64));
             }
             let (asked, before) = (traffic.asked.swap(false, Relaxed), progress);
@@ -135,11 +140,19 @@ pub(super) async fn run(path: &Path) {
             // No answer is due while an upload is still getting through.
             let waiting = std::mem::replace(&mut backlog, path.tunnel().status().backlog);
             if progress != before && waiting.min(backlog).0 > 0 {
-                fruitful = Instant::now();
+                barren = Duration::ZERO;
             }
+            if traffic.unanswered.load(Relaxed) == 0 || path.is_unfunded() {
+                barren = Duration::ZERO;
+            }
+            let patience =
+                || if backlog >= HELD_UP.0 || path.is_congested() { HELD_UP.1 } else { BARREN };
             if progress != before {
                 answered = false;
-            } else if asked || (!answered && traffic.streams.load(Relaxed) > 0) {
+            } else if asked
+                || barren >= patience()
+                || (!answered && traffic.streams.load(Relaxed) > 0)
+            {
                 if let Err(error) = ping(path).await {
                     return condemn(path, error).await;
                 }
@@ -147,12 +160,8 @@ pub(super) async fn run(path: &Path) {
             } else if traffic.unanswered.load(Relaxed) == 0 {
                 break;
             }
-            let patience =
-                if backlog >= HELD_UP.0 || path.is_congested() { HELD_UP.1 } else { BARREN };
-            if traffic.unanswered.load(Relaxed) == 0 {
-                fruitful = Instant::now();
-            } else if answered && fruitful.elapsed() >= patience {
-                let (streams, waited) = (traffic.unanswered.load(Relaxed), fruitful.elapsed());
+            if answered && barren >= patience() && path.progress() == progress {
+                let (streams, waited) = (traffic.unanswered.load(Relaxed), barren);
                 path.shun(
                     path.exit().hold.place,
                     Departure::Stalling(Stall::Barren { streams, waited, backlog }),
@@ -172,7 +181,7 @@ async fn ping(path: &Path) -> Result<(), TunnelError> {
     {
         let answer = loop {
             let heard = path.heard();
-            let answer = timeout(patience, &mut pong).await.ok().transpose()?;
+            let answer = waking_timeout(patience, &mut pong).await.ok().transpose()?;
             let is_coming = path.heard() != heard && path.progress() == progress;
             if answer.is_some() || !is_coming || !matches!(stage, Stage::Despair) {
                 break answer;
@@ -218,8 +227,8 @@ enum Stage {
 /// Finds out which hop it was, if that can be done quickly.
 async fn condemn(path: &Path, error: TunnelError) {
     let first = path.first.session.tunnel();
-    let first_is_there =
-        path.second.is_some() && timeout(2 * TICK, first.ping()).await.is_ok_and(|it| it.is_ok());
+    let first_is_there = path.second.is_some()
+        && waking_timeout(2 * TICK, first.ping()).await.is_ok_and(|it| it.is_ok());
     let hop = if first_is_there { path.exit() } else { &path.first };
     path.condemn(hop.hold.place, error.into());
 }

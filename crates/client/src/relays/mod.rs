@@ -66,6 +66,12 @@ impl Departure {
         matches!(self, Self::Draining | Self::Slow | Self::Outscored)
     }
 
+    /// Whether this is how a relay's old address would answer.
+    pub(crate) fn may_have_moved(&self) -> bool {
+        use TunnelError::{Denied, Handshake, NotARelay, Silent, Unreachable};
+        matches!(self, Self::Failed(Unreachable(_) | Handshake(_) | NotARelay | Silent | Denied(_)))
+    }
+
     /// Whether an honest relay would never have done this.
     pub(crate) fn is_cheating(&self) -> bool {
         use TunnelError::{BadMessage, FalseAcknowledgement, FalseTotal};

@@ -111,6 +111,23 @@ impl Shared {
         }
     }
 
+    /// Asks the passes again when a funded relay is missed, since it may only have a new address.
+    /// That needs no quorum, and without one no other relay can take its place.
+    pub(crate) async fn follow_moves(&self) {
+        const PAUSE: Duration = Duration::from_secs(20);
+        loop {
+            self.relay_missed.notified().await;
+            let passes = self.access.roster.lock().known.passes.clone();
+            for pass in passes {
+                let shown = self.wallet.uplink().listings(&Request::Discover(pass)).await;
+                if shown.is_ok_and(|shown| self.learn(&shown)) {
+                    self.roster_changed.notify_one();
+                }
+            }
+            sleep(PAUSE.mul_f32(rand::random_range(0.5..1.5))).await;
+        }
+    }
+
     /// Keeps the relays on disk.
     pub(crate) async fn keep_roster(&self) {
         loop {

@@ -18,6 +18,8 @@ use tollgate_uplink::{Route, Uplink};
 
 pub struct Chain {
     pub authority: Authority,
+    /// How long each transaction takes to be answered, once it has run.
+    pub latency: Mutex<Duration>,
     started: Instant,
     state: Mutex<State>,
 }
@@ -50,7 +52,12 @@ impl Chain {
         let ledger = Ledger::new(authority.network());
         let state =
             State { ledger, directory, height: 0, settled: BTreeMap::new(), log: Vec::new() };
-        let chain = Arc::new(Self { authority, started: Instant::now(), state: Mutex::new(state) });
+        let chain = Arc::new(Self {
+            authority,
+            latency: Mutex::default(),
+            started: Instant::now(),
+            state: Mutex::new(state),
+        });
         chain.execute(None);
         let weak = Arc::downgrade(&chain);
         tokio::spawn(async move {
@@ -123,6 +130,8 @@ impl Chain {
             Request::Tip => Response::Tip(certify_tip()),
             Request::Submit(transaction) => {
                 let Executed { mut outcomes, checkpoint, .. } = self.execute(Some(transaction));
+                let latency = *self.latency.lock();
+                sleep(latency).await;
                 Response::Proof(self.authority.prove(outcomes.remove(0), checkpoint))
             }
             Request::Mint(asked) => {

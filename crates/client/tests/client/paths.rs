@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_client::{ChannelSize, Client, Config, Departure, Hooks, Hops, Stall};
-use tollgate_protocol::{ByteCount, Params, Terms};
+use tollgate_protocol::{ByteCount, Params, Purpose, Spend, Terms, Transaction};
 use tollgate_tunnel::{Denial, Target, TunnelError};
 
 use crate::world::{Act, World, signed, until};
@@ -43,6 +43,23 @@ async fn a_client_that_leaves_gives_back_a_successor_that_it_had_not_attached_ye
         channels.iter().all(|it| world.chain.ledger(|ledger| ledger.channel(it.id)).unwrap().closed)
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_leaves_waits_for_a_successor_that_a_slow_ledger_is_still_opening() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let is_opening = |it: &&Transaction| {
+        matches!(it, Transaction::Spend(Spend { purpose: Purpose::Channel(_), .. }))
+    };
+    *world.chain.latency.lock() = Duration::from_secs(4);
+    tokio::select! {
+        _ = client.wallet().open_channel(world.relays[0].id(), ChannelSize::FIRST) => {}
+        () = until("the spend", || world.chain.log().iter().filter(is_opening).count() > 1) => {}
+    }
+    client.leave().await.unwrap();
+    let channels = client.wallet().channels();
+    assert_eq!(channels.iter().map(|it| it.open).collect::<Vec<_>>(), [false, false]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,6 @@
 //! Real relays on loopback, each behind a wire that can be cut, and an origin that checks itself.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -38,6 +38,7 @@ pub struct World {
     pub folder: TempDir,
     /// While false, no relay can reach the ledger.
     pub ledger_up: watch::Sender<bool>,
+
     pub departures: Arc<Mutex<Vec<(RelayId, Departure)>>>,
 }
 
@@ -57,6 +58,8 @@ pub struct Wire {
     pub crawling: AtomicBool,
     /// The next to be said waits this long.
     pub hiccup: Mutex<Duration>,
+    /// It hangs up on whoever comes from this address.
+    pub barred: Mutex<Option<IpAddr>>,
 }
 
 impl Member {
@@ -83,27 +86,47 @@ impl World {
             key: SecretKey::generate(),
             folder: tempfile::tempdir().unwrap(),
             ledger_up: watch::Sender::new(true),
+
             departures: Arc::default(),
         };
-        for &exit in exits {
-            let (wire, inner) = (listen().await, listen().await.local_addr().unwrap());
-            let member = world.add(exit, inner, wire.local_addr().ok());
-            tokio::spawn(carry(wire, inner, member.reachable.subscribe(), member.wire.clone()));
-            member.introduction.contact = member.relay.listed().await;
+        for (number, &exit) in exits.iter().enumerate() {
+            world.add_wired(number, exit).await;
         }
         world
+    }
+
+    /// Kills a relay, and starts it again from its disk at another address.
+    pub async fn move_relay(&mut self, id: RelayId) {
+        let number = self.relays.iter().position(|member| member.id() == id).unwrap();
+        let exit = self.relays.remove(number).introduction.exit;
+        let data = self.folder.path().join(id.key().to_string());
+        until("the relay's tasks to end", || FolderLock::take(&data).is_ok()).await;
+        self.add_wired(number, exit).await;
     }
 
     /// Adds a relay that is not an exit, and that takes no connections: it listens on 127.0.0.2 and
     /// is seen at 127.0.0.1, so it has to be reached by punching a hole.
     pub async fn add_hidden(&mut self) {
-        let member = self.add(false, ([127, 0, 0, 2], 0).into(), None);
+        let member = self.add(self.relays.len(), false, ([127, 0, 0, 2], 0).into(), None);
         member.introduction.contact = member.relay.listed().await;
         assert!(member.introduction.contact.via.is_some());
     }
 
-    fn add(&mut self, exit: bool, listen: SocketAddr, public: Option<SocketAddr>) -> &mut Member {
-        let (key, up) = (relay_key(self.gift, self.relays.len()), self.ledger_up.subscribe());
+    async fn add_wired(&mut self, number: usize, exit: bool) {
+        let (wire, inner) = (listen().await, listen().await.local_addr().unwrap());
+        let member = self.add(number, exit, inner, wire.local_addr().ok());
+        tokio::spawn(carry(wire, inner, member.reachable.subscribe(), member.wire.clone()));
+        member.introduction.contact = member.relay.listed().await;
+    }
+
+    fn add(
+        &mut self,
+        number: usize,
+        exit: bool,
+        listen: SocketAddr,
+        public: Option<SocketAddr>,
+    ) -> &mut Member {
+        let (key, up) = (relay_key(self.gift, number), self.ledger_up.subscribe());
         let config = tollgate_relay::Config {
             data: self.folder.path().join(key.public().to_string()),
             listen,
@@ -120,13 +143,16 @@ impl World {
         let relay =
             tollgate_relay::start_with(config, key, self.chain.uplink_with(fate), parts).unwrap();
         let introduction = Introduction { contact: relay.contact(), exit };
-        self.relays.push_mut(Member {
-            relay,
-            introduction,
-            reachable: watch::Sender::new(true),
-            wire: Arc::default(),
-            conduct,
-        })
+        self.relays.insert_mut(
+            number,
+            Member {
+                relay,
+                introduction,
+                reachable: watch::Sender::new(true),
+                wire: Arc::default(),
+                conduct,
+            },
+        )
     }
 
     /// A user who can reach nothing but these relays, and has only the gift.
@@ -248,7 +274,11 @@ pub enum Act {
     Trickle,
     /// Takes 8 kB every second and a half, and answers with a byte when it has had this many.
     Sip(u64),
+    /// Answers with a byte after this long.
+    Ponder(Duration),
     Deny(Denial),
+    /// Cannot reach this many, and is honest afterwards.
+    Miss(u32),
     /// Does not say whether it has reached the destination.
     Hesitate,
 }
@@ -269,7 +299,11 @@ impl Dial for Conduct {
             {
                 return Err(Denial::Forbidden);
             }
-            Act::Honest => return self.honest.dial(customer, target).await,
+            Act::Miss(more @ 1..) => {
+                *self.act.lock() = Act::Miss(more - 1);
+                return Err(Denial::Refused);
+            }
+            Act::Honest | Act::Miss(0) => return self.honest.dial(customer, target).await,
             Act::Hesitate => std::future::pending().await,
             Act::Deny(denial) => return Err(denial),
             act => tokio::spawn(pretend(act, far)),
@@ -286,6 +320,10 @@ async fn pretend(act: Act, mut stream: DuplexStream) -> std::io::Result<u64> {
             stream.write_all(&[0; 2000]).await?;
             sleep(Duration::from_millis(100)).await;
         },
+        Act::Ponder(time) => {
+            sleep(time).await;
+            stream.write_u8(1).await?;
+        }
         Act::Sip(bytes) => {
             for _ in 0..bytes / 8000 {
                 sleep(Duration::from_millis(1500)).await;
@@ -319,7 +357,10 @@ async fn carry(
     reachable: watch::Receiver<bool>,
     state: Arc<Wire>,
 ) {
-    while let Ok((mut outer, _)) = wire.accept().await {
+    while let Ok((mut outer, from)) = wire.accept().await {
+        if *state.barred.lock() == Some(from.ip()) {
+            continue;
+        }
         let (mut reachable, state) = (reachable.clone(), state.clone());
         tokio::spawn(async move {
             let mut inner = TcpStream::connect(relay).await?;

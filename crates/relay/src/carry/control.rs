@@ -49,6 +49,7 @@ pub(super) async fn serve(session: &Session, receive: RecvStream, send: SendStre
         is_starved: false,
         unwelcome_at: None,
         is_draining: false,
+        has_waited_in_vain: false,
         yielded: Vec::new(),
     };
     let Err(Some(ending)) = control.run(receive).await else { return };
@@ -70,6 +71,8 @@ struct Control<'a> {
     is_starved: bool,
     unwelcome_at: Option<Instant>,
     is_draining: bool,
+    /// A lookup has timed out. Receipts and pings wait behind each, so no other is waited for.
+    has_waited_in_vain: bool,
     /// Shared channels that it is in line for.
     yielded: Vec<ChannelId>,
 }
@@ -208,8 +211,8 @@ impl Control<'_> {
         }
         if relay.desk.lock().is_in_doubt(&credentials) {
             let lookup = relay.spawn(move |relay| async move { look_up(&relay, terms).await });
-            if relay.status.borrow().is_in_touch {
-                let _ = timeout(LOOKUP_PATIENCE, lookup).await;
+            if relay.status.borrow().is_in_touch && !self.has_waited_in_vain {
+                self.has_waited_in_vain = timeout(LOOKUP_PATIENCE, lookup).await.is_err();
             }
         }
         let (time, now) = (relay.ledger_time(), Instant::now());

@@ -1,0 +1,171 @@
+//! A client does not give up on a funded relay for what is not that relay's fault: its own pauses, a
+//! slow or absent ledger, dead exits, or a new address.
+
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::runtime::{Builder, Runtime};
+use tokio::time::sleep;
+use tollgate_client::{ChannelSize, Client, Config, Departure, Session, Stall};
+use tollgate_protocol::{ByteCount, Params, RelayId};
+use tollgate_tunnel::Options;
+
+use crate::world::{Act, World, signed, until};
+
+/// How long validators with no quorum take over a transaction. They still serve the directory.
+const NEVER: Duration = Duration::from_secs(3600);
+
+/// Too long for anything that is done every so many epochs to happen in a test.
+fn long_epochs() -> Params {
+    Params::for_epoch_ms(600_000)
+}
+
+/// Runs a client's part on one thread, so that blocking it freezes the client and nothing else.
+fn on_a_device_of_its_own(test: impl AsyncFnOnce(&World, Client)) {
+    let network = Runtime::new().unwrap();
+    let world = network.block_on(World::new(&[true]));
+    let device = Builder::new_current_thread().enable_all().build().unwrap();
+    device.block_on(async { test(&world, world.client(world.config(), 1).await).await });
+}
+
+fn stalls(world: &World) -> Vec<Stall> {
+    let stall = |(_, why): &(_, Departure)| match why {
+        Departure::Stalling(stall) => Some(*stall),
+        _ => None,
+    };
+    world.departures.lock().iter().filter_map(stall).collect()
+}
+
+#[test]
+fn a_client_that_is_frozen_while_an_answer_comes_does_not_blame_its_relay() {
+    on_a_device_of_its_own(async |world, client| {
+        *world.relays[0].conduct.act.lock() = Act::Ponder(Duration::from_secs(4));
+        let mut connection = client.connect("localhost", 1).await.unwrap();
+        connection.write_u8(0).await.unwrap();
+        sleep(Duration::from_millis(2500)).await;
+        std::thread::sleep(Duration::from_secs(7));
+        assert_eq!(connection.read_u8().await.unwrap(), 1);
+        assert_eq!(*world.departures.lock(), []);
+    });
+}
+
+#[test]
+fn a_client_that_is_frozen_for_longer_than_its_patience_still_takes_the_relays_answer() {
+    on_a_device_of_its_own(async |world, client| {
+        let (relay, options) = (&world.relays[0], Options::default());
+        let session = Session::connect(client.wallet(), &relay.introduction.contact, &options);
+        let session = session.await.unwrap();
+        session.tunnel().ping().await.unwrap();
+        *relay.wire.hiccup.lock() = Duration::from_secs(1);
+        let frozen = async { std::thread::sleep(Duration::from_secs(11)) };
+        tokio::join!(biased; session.tunnel().ping(), frozen).0.unwrap();
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_answered_a_ping_before_its_line_went_quiet_is_not_taken_to_be_stalling() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    world.ledger_up.send_replace(false);
+    *world.relays[0].conduct.act.lock() = Act::Ponder(Duration::from_secs(4));
+    let mut connection = client.connect("localhost", 1).await.unwrap();
+    connection.write_u8(0).await.unwrap();
+    sleep(Duration::from_secs(3)).await;
+    *world.relays[0].wire.hiccup.lock() = Duration::from_secs(5);
+    assert_eq!(connection.read_u8().await.unwrap(), 1);
+    assert_eq!(stalls(&world), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_waits_for_the_ledger_to_open_a_successor_is_not_held_against_the_relay() {
+    let world = World::new(&[true]).await;
+    let config = Config { first_channel_bytes: ByteCount(4 << 20), ..world.config() };
+    let client = world.client(config, 1).await;
+    let prepaid = client.status().paths[0].hops[0].prepaid_bytes.0;
+    let mut connection = client.connect("localhost", world.origin.port()).await.unwrap();
+    world.ledger_up.send_replace(false);
+    let mut download = client.connect("localhost", world.origin.port()).await.unwrap();
+    download.write_u64(prepaid - 8).await.unwrap();
+    download.read_exact(&mut vec![0; prepaid as usize - 8]).await.unwrap();
+    connection.write_u64(10).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(signed(&client, None), prepaid);
+    world.ledger_up.send_replace(true);
+    assert_eq!(connection.read_to_end(&mut Vec::new()).await.unwrap(), 10);
+    assert_eq!(stalls(&world), []);
+}
+
+/// A client that comes back, with this many channels, to a relay that has restarted meanwhile and so
+/// asks the ledger about each of them.
+async fn return_to_a_restarted_relay(channels: usize, trouble: impl FnOnce(&World)) {
+    let mut world = World::under(long_epochs(), &[true]).await;
+    let (client, relay) = (world.client(world.config(), 1).await, world.relays[0].id());
+    for _ in 1..channels {
+        client.wallet().open_channel(relay, ChannelSize::FIRST).await.unwrap();
+    }
+    client.stop().await.unwrap();
+    drop(client);
+    std::fs::remove_file(world.config().data.join("relays")).unwrap();
+    world.move_relay(relay).await;
+    let mut config = world.config();
+    config.invite.as_mut().unwrap().gift = None;
+    trouble(&world);
+    let client = world.client(config, 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    assert_eq!(*world.departures.lock(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_has_just_lost_the_ledger_waits_for_it_once_and_not_for_every_channel() {
+    return_to_a_restarted_relay(8, |world| *world.chain.latency.lock() = NEVER).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn when_the_ledger_is_slow_a_path_starts_with_the_channels_that_were_taken_in_time() {
+    let slow = Duration::from_millis(1100);
+    return_to_a_restarted_relay(4, |world| *world.chain.latency.lock() = slow).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_no_quorum_a_client_finds_a_funded_relay_at_its_new_address() {
+    let mut world = World::under(long_epochs(), &[true; 4]).await;
+    let mut config = world.config();
+    config.invite.as_mut().unwrap().relays.truncate(2);
+    let client = world.client(config, 2).await;
+    until("a pass", || client.invitation().is_some_and(|it| it.relays.len() == 3)).await;
+    let moved = world.exit_of(&client).id();
+    client.stop().await.unwrap();
+    drop(client);
+    world.move_relay(moved).await;
+    world.departures.lock().clear();
+    *world.chain.latency.lock() = NEVER;
+    // With so many unfunded relays to try, it never runs out of them and looks for more.
+    let mut config = world.config();
+    let (known, invitation) =
+        (world.relays.iter().find(|it| it.id() != moved).unwrap(), config.invite.as_mut().unwrap());
+    let alias = |number| {
+        let mut alias = known.introduction.clone();
+        alias.contact.relay = RelayId([number; 32]);
+        alias
+    };
+    (invitation.relays, invitation.gift) = ((0..6).map(alias).collect(), None);
+    let client = world.client(config, 2).await;
+    assert!(client.status().paths.iter().any(|path| path.hops[0].relay == moved));
+    let tries = world.departures.lock().iter().filter(|it| it.0 == moved).count();
+    assert!(tries <= 2, "each lane may try the old address once, and it was tried {tries} times");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_hop_that_has_carried_is_not_blamed_for_exits_that_die_together() {
+    let world = World::new(&[false, true, true, true]).await;
+    let source = Some([127, 0, 0, 3].into());
+    world.relays[1..].iter().for_each(|exit| *exit.wire.barred.lock() = source);
+    let client = world.client(Config { source, ..world.config() }, 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    client.stop().await.unwrap();
+    drop(client);
+    *world.relays[0].conduct.act.lock() = Act::Miss(3);
+    let client = world.client(Config { source, ..world.config() }, 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    assert_eq!(stalls(&world), []);
+}
