@@ -67,6 +67,11 @@ of the formats, eight ran again at 10ddbdf, on a core each. Neither run found an
 The `relay` target died at once and left no report. libFuzzer supplies its own `main`, so the Rust runtime never
 told the process to ignore `SIGPIPE`, and the first write to a closed socket ended it. The script now does.
 
+The `epoch` target's seed was put together by hand, and had gone stale in two ways: it still said version 1 when the
+file was at 3, and it held the draw of the epoch after its own. A fuzzer may guess the one byte, but never a draw, so the
+runs above say nothing of a file that is accepted. Nothing failed, since a target that refuses
+everything also finds no panic. The seed is now written by the validator's own code, and a test holds that it is accepted.
+
 ## Not fuzzed
 
 TLS, HTTP/1.1, HTTP/2, QUIC and Commonware's repair and backfill requests are their libraries' own decoders. The

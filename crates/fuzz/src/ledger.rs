@@ -17,6 +17,7 @@ const NOTES: u8 = 12;
 pub struct Run {
     pub sent: Vec<Transaction>,
     pub settled: Option<Settlement>,
+    /// The draw of the epoch that `settled` is of.
     pub draw: Option<DrawProof>,
     snapshot: Vec<u8>,
 }
@@ -25,6 +26,7 @@ struct Driver {
     ledger: Ledger,
     run: Run,
     awaited: Option<Beacon>,
+    drawn: Option<DrawProof>,
 }
 
 pub fn transactions(bytes: &[u8]) {
@@ -52,7 +54,7 @@ pub fn snapshots() -> Vec<Vec<u8>> {
 pub fn sample() -> Run {
     static SAMPLE: LazyLock<Run> = LazyLock::new(|| {
         let run = Run { sent: Vec::new(), settled: None, draw: None, snapshot: Vec::new() };
-        let mut driver = Driver { ledger: Ledger::new(network()), run, awaited: None };
+        let mut driver = Driver { ledger: Ledger::new(network()), run, awaited: None, drawn: None };
         let (params, claim) = (network().params(), Rate::mbps(50));
         let bond = |it: u8| match it {
             0..3 => {
@@ -83,7 +85,7 @@ impl Driver {
     fn resume(run: Run) -> Self {
         let (ledger, _) =
             Ledger::restore(network(), &run.snapshot[..]).expect("it wrote this itself");
-        Self { awaited: ledger.awaited_beacon(), ledger, run }
+        Self { awaited: ledger.awaited_beacon(), drawn: None, ledger, run }
     }
 
     fn finish(mut self) -> Run {
@@ -205,8 +207,10 @@ impl Driver {
         for event in executed.events {
             match event {
                 Event::Frozen(roster) => self.awaited = Some(roster.beacon()),
-                Event::Drawn(draw) => self.run.draw = Some(draw),
-                Event::Settled(settled) => self.run.settled = Some(*settled),
+                Event::Drawn(draw) => self.drawn = Some(draw),
+                Event::Settled(settled) => {
+                    (self.run.settled, self.run.draw) = (Some(*settled), self.drawn.take())
+                }
                 _ => {}
             }
         }

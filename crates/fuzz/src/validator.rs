@@ -1,8 +1,10 @@
 //! What one validator reads from another, beside the engine's messages.
 
+use std::sync::Arc;
+
 use tollgate_protocol::{Digest, Epoch, ValidatorId, codec};
-use tollgate_validator::Settled;
 use tollgate_validator::wire::{Batch, Letter, Payload, Want};
+use tollgate_validator::{Settled, Table};
 
 use crate::ledger;
 use crate::world::{AUTHORITY, network};
@@ -29,17 +31,31 @@ pub fn letters() -> Vec<Vec<u8>> {
 
 /// A settled epoch as a peer hands it over, with its checksum made right.
 pub fn epoch(bytes: &[u8]) {
-    drop(Settled::from_file(
-        network(),
-        Epoch(1),
-        &[blake3::hash(bytes).as_bytes(), bytes].concat(),
-    ));
+    drop(read_epoch(bytes));
 }
 
 pub fn epochs() -> Vec<Vec<u8>> {
     let sample = ledger::sample();
     let settled = sample.settled.expect("it settles");
-    let rows = codec::encode(&(settled.payouts, settled.measurements, sample.draw));
-    let head = codec::encode(&(1u8, AUTHORITY.certify(settled.summary)));
-    vec![[head, zstd::encode_all(&rows[..], -7).expect("memory takes any write")].concat()]
+    let whole = Settled {
+        summary: AUTHORITY.certify(settled.summary),
+        payouts: Table::new(settled.payouts),
+        probes: Table::new(settled.measurements),
+        draw: sample.draw.map(Arc::new),
+    };
+    vec![whole.to_file().split_off(blake3::OUT_LEN)]
+}
+
+fn read_epoch(bytes: &[u8]) -> Option<Settled> {
+    Settled::from_file(network(), Epoch(1), &[blake3::hash(bytes).as_bytes(), bytes].concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_epoch_that_the_fuzzer_starts_from_is_one_that_a_validator_would_take() {
+        assert!(epochs().iter().all(|seed| read_epoch(seed).is_some()));
+    }
 }

@@ -64,7 +64,8 @@ impl Listed for Measurement {
 }
 
 impl<R: Row + Clone> Table<R> {
-    pub(crate) fn new(rows: Vec<R>) -> Self {
+    /// A table of these rows, which must be in order.
+    pub fn new(rows: Vec<R>) -> Self {
         Self { tree: Tree::new(&rows), rows }
     }
 
@@ -114,7 +115,8 @@ impl Settled {
         self.summary.unverified().epoch
     }
 
-    pub(crate) fn to_file(&self) -> Vec<u8> {
+    /// The file that holds it.
+    pub fn to_file(&self) -> Vec<u8> {
         let mut file = codec::encode(&([0u8; CHECKSUM_BYTES], VERSION, &self.summary));
         let rows = codec::encode(&(&self.payouts.rows, &self.probes.rows, self.draw.as_deref()));
         zstd::stream::copy_encode(&*rows, &mut file, ZSTD_LEVEL).expect("memory takes any write");
