@@ -28,8 +28,7 @@ pub(crate) struct Sightings {
 
 impl Question {
     pub(crate) fn of(query: &Transaction) -> Self {
-        let digest = query.digest();
-        Self(std::array::from_fn(|place| digest.0[place]))
+        Self(query.digest().prefix())
     }
 }
 

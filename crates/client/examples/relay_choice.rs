@@ -6,8 +6,7 @@ use rand::distr::Distribution;
 use rand::distr::weighted::{Error, WeightedIndex};
 use rand::seq::IndexedRandom;
 use tollgate_client::choice_weight;
-use tollgate_directory::RELAYS_PER_PASS;
-use tollgate_protocol::{Params, Rate};
+use tollgate_protocol::{Discover, Params, Rate};
 
 const USERS: usize = 2_000_000;
 
@@ -45,7 +44,7 @@ fn loads(scores: &[f64], rule: &dyn Fn(f64) -> f64) -> Result<Vec<f64>, Error> {
     let (total, mut loads) = (scores.iter().sum::<f64>(), vec![0.0; scores.len()]);
     for _ in 0..USERS {
         let mut shown = Vec::new();
-        while shown.len() < RELAYS_PER_PASS {
+        while shown.len() < Discover::RELAYS {
             let relay = directory.sample(&mut dice);
             shown.extend(Some(relay).filter(|it| !shown.contains(it)));
         }

@@ -40,6 +40,5 @@ const VERSION: u8 = 1;
 const LONGEST: usize = 4096;
 
 fn checksum(bytes: &[u8]) -> [u8; 4] {
-    let digest = Digest::of("tollgate/link/1", bytes);
-    std::array::from_fn(|place| digest.0[place])
+    Digest::of("tollgate/link/1", bytes).prefix()
 }

@@ -16,9 +16,6 @@ use tollgate_protocol::{
 
 use crate::sample::{Candidate, Ring};
 
-/// How many relays one pass reveals.
-pub const RELAYS_PER_PASS: usize = 4;
-
 /// What validators sign to get a secret that they all share and no user knows. It decides what each
 /// pass reveals, so the signature must never leave them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -144,7 +141,7 @@ impl Directory {
             Some(Candidate {
                 weight,
                 exit: entry.descriptor.unverified().exit,
-                fresh: now.ms_since(entry.heard) < Self::FRESH_EPOCHS * params.epoch_ms,
+                fresh: self.is_fresh(entry, now),
             })
         });
         Ok(self.descriptors(picked))
@@ -163,8 +160,7 @@ impl Directory {
         }
         let picked = ring.pick(request.signer(), |relay| {
             let entry = self.entries.get(&relay).filter(|_| relay != asker)?;
-            let fresh =
-                now.ms_since(entry.heard) < Self::FRESH_EPOCHS * self.network.params().epoch_ms;
+            let fresh = self.is_fresh(entry, now);
             // A score shows that strangers have got through, and speed does not matter here.
             let weight = if self.scores.contains_key(&relay) { 16 } else { 1 };
             let is_direct = entry.descriptor.unverified().contact.via.is_none();
@@ -191,6 +187,10 @@ impl Directory {
     /// How many relays' addresses are known.
     pub fn known(&self) -> usize {
         self.entries.len()
+    }
+
+    fn is_fresh(&self, entry: &Entry, now: Timestamp) -> bool {
+        now.ms_since(entry.heard) < Self::FRESH_EPOCHS * self.network.params().epoch_ms
     }
 
     fn descriptors(&self, relays: impl IntoIterator<Item = RelayId>) -> Vec<Signed<Descriptor>> {

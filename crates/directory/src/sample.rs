@@ -11,9 +11,7 @@
 use std::collections::BTreeMap;
 
 use borsh::BorshSerialize;
-use tollgate_protocol::{Digest, PublicKey, RelayId};
-
-use crate::RELAYS_PER_PASS;
+use tollgate_protocol::{Digest, Discover, PublicKey, RelayId};
 
 /// Wide enough that the ring's uneven gaps average out, and narrow enough to scan in microseconds.
 const WINDOW: usize = 256;
@@ -67,7 +65,7 @@ impl Ring {
         let exits = queue.iter().filter(|(_, candidate, _)| candidate.exit).take(LEAST_EXITS);
         let mut picked: Vec<_> = exits.map(|&(relay, ..)| relay).collect();
         for (relay, ..) in queue {
-            if picked.len() < RELAYS_PER_PASS && !picked.contains(&relay) {
+            if picked.len() < Discover::RELAYS && !picked.contains(&relay) {
                 picked.push(relay);
             }
         }
@@ -76,7 +74,7 @@ impl Ring {
 
     fn hash<T: BorshSerialize>(&self, domain: &str, value: &T) -> u64 {
         let digest = Digest::of(domain, &(self.secret, value));
-        u64::from_le_bytes(std::array::from_fn(|place| digest.0[place]))
+        u64::from_le_bytes(digest.prefix())
     }
 }
 
@@ -123,7 +121,7 @@ mod tests {
             };
             revealed += (0..144).flat_map(wobble).collect::<BTreeSet<_>>().len();
         }
-        assert!(revealed < 20 * (RELAYS_PER_PASS + 2), "{revealed} by 20 passes in a day");
+        assert!(revealed < 20 * (Discover::RELAYS + 2), "{revealed} by 20 passes in a day");
     }
 
     #[test]

@@ -70,7 +70,7 @@ fn a_pass_proved_again_reveals_the_same_relays_and_only_to_its_owner_while_it_la
         world.directory.discover(&world.sign(asker, world.pass(&owner, height)), now)
     };
     let first = ask(&owner, 1, NOW).unwrap();
-    assert_eq!(first.len(), RELAYS_PER_PASS);
+    assert_eq!(first.len(), Discover::RELAYS);
     assert_eq!(ask(&owner, 2, NOW).unwrap(), first);
     assert_eq!(ask(&world.relays[0], 1, NOW), Err(RpcError::Forbidden));
     assert_eq!(ask(&owner, 1, Timestamp(u64::MAX)), Err(RpcError::Forbidden));

@@ -8,7 +8,7 @@ use commonware_cryptography::blake3::{self, Blake3};
 use commonware_cryptography::{Digestible, Hasher};
 use tollgate_protocol::{Timestamp, ValidatorId};
 
-use crate::net::MAX_PEERS;
+use crate::committee::MAX_PEERS;
 
 /// The most that an application can put in one block.
 pub const MAX_PAYLOAD_BYTES: usize = 4 << 20;

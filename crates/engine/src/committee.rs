@@ -7,10 +7,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::DecodeFixed;
 use commonware_cryptography::ed25519;
 use commonware_utils::ordered::Set;
-use tollgate_protocol::{SecretKey, ValidatorId};
+use tollgate_protocol::{Genesis, SecretKey, ValidatorId};
 
-/// The largest committee. Every member talks to every other, and a dealing grows with the square.
-pub const MAX_VALIDATORS: usize = 32;
+/// The largest committee.
+pub const MAX_VALIDATORS: usize = Genesis::MAX_VALIDATORS;
+
+/// Room for two whole committees, one handing over to the other.
+pub(crate) const MAX_PEERS: usize = 2 * MAX_VALIDATORS;
 
 /// At least one validator, each with a real key, in the order of their keys.
 #[derive(Clone, Debug, PartialEq, Eq)]

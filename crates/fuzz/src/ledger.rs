@@ -64,7 +64,7 @@ pub fn sample() -> Run {
         };
         let bonds = (0..KEYS).map(|it| driver.order(it, bond(it))).collect();
         driver.block(0, bonds);
-        let size = Denomination::all().last().expect("there are denominations");
+        let size = Denomination::LARGEST;
         let request = |it| NoteRequest { denomination: size, blinded: Blinded([it; 48]) };
         let withdraw = driver.order(0, Action::Withdraw((0..64).map(request).collect()));
         let claims = Claims { receipts: vec![receipt(KEYS, 5_000)], close: Vec::new() };
@@ -220,7 +220,7 @@ impl Driver {
 /// Spends notes of the largest size, which the sample has paid for.
 fn spend(notes: &[u8], generation: Generation, purpose: Purpose) -> Transaction {
     static MINTED: LazyLock<Vec<Note>> = LazyLock::new(|| {
-        let size = Denomination::all().last().expect("there are denominations");
+        let size = Denomination::LARGEST;
         let note = |it: u8| AUTHORITY.note(key(KEYS + it / 2), Generation((it % 2).into()), size);
         (0..2 * NOTES).map(note).collect()
     });

@@ -6,9 +6,10 @@
 //! is forgotten too, after lying untouched for that share of a note's life: otherwise single units
 //! would buy weeks of every validator's memory.
 
-use tollgate_protocol::{AccountId, Amount, Digest, Epoch, Generation, Order, Params, Refusal};
+use tollgate_protocol::{
+    AccountId, Amount, Denomination, Digest, Epoch, Generation, Order, Params, Refusal,
+};
 
-use crate::notes::SMALLEST_NOTE;
 use crate::table::{Deadline, Record, Table};
 
 state! {
@@ -143,8 +144,9 @@ impl Account {
     fn deadline(&self, Now { params, epoch }: Now) -> Deadline {
         let orders_expire = epoch.plus(Order::LIFE_EPOCHS);
         match self.balance {
-            dust if dust < SMALLEST_NOTE => {
-                let share = params.generation_epochs.saturating_mul(2 * dust.0) / SMALLEST_NOTE.0;
+            dust if dust < Denomination::SMALLEST.value() => {
+                let note = Denomination::SMALLEST.value();
+                let share = params.generation_epochs.saturating_mul(2 * dust.0) / note.0;
                 orders_expire.plus(share).into()
             }
             _ => Deadline::NEVER,

@@ -6,14 +6,13 @@
 
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
-    Amount, Body, ChannelId, Checked, Checkpoint, Fact, Note, Outcome, Params, Purpose, Query,
-    Receipt, Refusal, RelayId, Reports, Role, SeatId, Terms, Verified,
+    Amount, Body, ChannelId, Checked, Checkpoint, Denomination, Fact, Note, Outcome, Params,
+    Purpose, Query, Receipt, Refusal, RelayId, Reports, Role, SeatId, Terms, Verified,
 };
 
 use crate::accounts::Now;
 use crate::channels::{Change, Claimed};
 use crate::ledger::State;
-use crate::notes::SMALLEST_NOTE;
 use crate::{Block, Event, Executed, Ledger, Recalled};
 
 impl Ledger {
@@ -124,7 +123,7 @@ impl Run<'_> {
     /// Only whole notes go back. The odd rest could leave its one-time account only by a transfer
     /// that names the owner, so it would lie there for good, once for every channel.
     pub fn refund(&mut self, Change { channel, amount }: Change) {
-        let odd = Amount(amount.0 % SMALLEST_NOTE.0);
+        let odd = Amount(amount.0 % Denomination::SMALLEST.value().0);
         self.state.fees += odd;
         self.state.accounts.credit(self.now, channel.account(), amount - odd);
     }
@@ -217,7 +216,7 @@ impl Run<'_> {
             Query::Notes(serials) => Fact::Notes(
                 serials
                     .iter()
-                    .map(|&(era, key)| state.notes.is_spent(self.now, era, key))
+                    .map(|&(generation, key)| state.notes.is_spent(self.now, generation, key))
                     .collect(),
             ),
         }

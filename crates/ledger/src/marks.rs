@@ -64,7 +64,7 @@ pub struct Filing {
 impl Fingerprint {
     pub(crate) fn of(domain: &str, value: &impl BorshSerialize) -> Self {
         let digest = Digest::of(domain, value);
-        Self(std::array::from_fn(|place| digest.0[place]))
+        Self(digest.prefix())
     }
 }
 

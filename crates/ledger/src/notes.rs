@@ -12,9 +12,6 @@ use tollgate_protocol::{
 use crate::accounts::Now;
 use crate::marks::{Fingerprint, Lookup, Mark, Marks};
 
-/// What the smallest [`Denomination`] is worth.
-pub const SMALLEST_NOTE: Amount = Amount(64 << 10);
-
 state! {
     /// The notes that are not void.
     #[derive(Default)]

@@ -57,7 +57,7 @@ impl Probes {
                 let first = index as usize * params.committee_seats as usize;
                 for (place, seat) in draw.committee(group).enumerate() {
                     if !relay.barred && drawn.get(first + place).is_none_or(Option::is_none) {
-                        let bytes = relay.allowance(params, place < group.auditors.into());
+                        let bytes = relay.allowance(params, group.is_auditor(place));
                         let key = (relay.id, seat, epoch.plus(Self::KEPT_EPOCHS));
                         self.kept.insert(key, Allowance::of(bytes));
                     }
@@ -94,7 +94,7 @@ impl Probes {
         let (roster, seats) = (draw.roster(), params.committee_seats as usize);
         let drawn = roster.relay_place(relay).zip(draw.place(seat, relay));
         let Some((index, place)) = drawn.filter(|_| !older || kept.is_none()) else { return kept };
-        let audits = draw.group_of(relay).is_some_and(|group| place < group.auditors.into());
+        let audits = draw.group_of(relay).is_some_and(|group| group.is_auditor(place));
         self.drawn.resize(roster.relays.len() * seats, None);
         let whole = Allowance::of(roster.relays[index].allowance(params, audits));
         Some(self.drawn[index * seats + place].get_or_insert(whole))

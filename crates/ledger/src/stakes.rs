@@ -7,8 +7,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use tollgate_protocol::{
-    AccountId, AddressTag, Amount, Bond, Endpoint, Epoch, Params, Rate, Refusal, Role, Roster,
-    RosterRelay, RosterSeat,
+    AccountId, AddressTag, Amount, Bond, Endpoint, Epoch, Genesis, Params, Rate, Refusal, Role,
+    Roster, RosterRelay, RosterSeat,
 };
 
 use crate::Candidate;
@@ -37,8 +37,6 @@ state! {
 }
 
 impl Stakes {
-    /// Certificates need a share from two thirds, and key ceremonies grow with the square.
-    const MOST_VALIDATORS: usize = 32;
     /// With fewer, not even one could fail.
     const FEWEST_VALIDATORS: usize = 4;
 
@@ -142,7 +140,7 @@ impl Stakes {
         let richest = standing.into_iter().max_by_key(|candidate| candidate.stake);
         chosen.extend(richest.filter(|newcomer| newcomer.stake >= median));
         chosen.sort_by_key(|candidate| Reverse(candidate.stake));
-        chosen.truncate(Self::MOST_VALIDATORS.max(sitting.len()));
+        chosen.truncate(Genesis::MAX_VALIDATORS.max(sitting.len()));
         chosen.sort_by_key(|candidate| candidate.id);
         chosen
     }

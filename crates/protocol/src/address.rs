@@ -105,7 +105,7 @@ impl Certified<Line> {
     /// What the log knows this line as.
     pub fn tag(&self) -> AddressTag {
         let digest = Digest::of("tollgate/tag/1", &self.signature());
-        AddressTag(std::array::from_fn(|place| digest.0[place]))
+        AddressTag(digest.prefix())
     }
 }
 
@@ -155,6 +155,11 @@ impl Statement for Line {
 
 impl Statement for Descriptor {
     const DOMAIN: &'static str = "tollgate/descriptor/1";
+}
+
+impl Discover {
+    /// How many relays one pass reveals, when there are that many.
+    pub const RELAYS: usize = 4;
 }
 
 impl Statement for Discover {

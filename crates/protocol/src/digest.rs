@@ -18,4 +18,10 @@ impl Digest {
         // One contiguous input lets BLAKE3 use its wide paths, which many small writes would not.
         Self(blake3::hash(&codec::encode(&(domain, value))).into())
     }
+
+    /// Its first bytes, where fewer are enough.
+    pub fn prefix<const N: usize>(self) -> [u8; N] {
+        const { assert!(N <= size_of::<Self>()) };
+        std::array::from_fn(|place| self.0[place])
+    }
 }

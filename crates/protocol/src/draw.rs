@@ -156,6 +156,13 @@ impl DrawProof {
     }
 }
 
+impl Group {
+    /// Whether the seat in this place of the committee also audits.
+    pub fn is_auditor(&self, place: usize) -> bool {
+        place < self.auditors.into()
+    }
+}
+
 impl Draw {
     /// Draws every committee. It takes about a microsecond for each seat drawn.
     pub fn new(params: &Params, roster: Roster, randomness: Digest) -> Self {
@@ -216,7 +223,7 @@ impl Draw {
         let seat = self.roster.seat_place(seat);
         self.groups.iter().filter_map(move |group| {
             let place = group.committee.iter().position(|&drawn| Some(drawn as usize) == seat)?;
-            Some((group, place < usize::from(group.auditors)))
+            Some((group, group.is_auditor(place)))
         })
     }
 }

@@ -36,8 +36,8 @@ impl TurnSecret {
 
     /// How far into the epoch's span of turns the seat visits this address, in millionths.
     pub fn moment_ppm(self, randomness: Digest, tag: AddressTag) -> u64 {
-        let Digest(bytes) = Digest::of("tollgate/moment/1", &(self, randomness, tag));
-        u64::from_le_bytes(std::array::from_fn(|place| bytes[place])) % 1_000_000
+        let digest = Digest::of("tollgate/moment/1", &(self, randomness, tag));
+        u64::from_le_bytes(digest.prefix()) % 1_000_000
     }
 
     fn back(self, epochs: u64) -> Self {

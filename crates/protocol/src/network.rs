@@ -69,6 +69,10 @@ document! {
 }
 
 impl Genesis {
+    /// The most that validate at once. Every one talks to every other, and a dealing of the keys
+    /// grows with the square.
+    pub const MAX_VALIDATORS: usize = 32;
+
     /// All the money that it makes, if it names no snapshot.
     pub fn issued(&self) -> Amount {
         self.money().sum()

@@ -46,6 +46,10 @@ pub struct Denomination(u8);
 impl Denomination {
     /// How many there are, and so how many keys the mint has.
     pub const COUNT: usize = 7;
+    /// An amount under this one's value cannot be withdrawn.
+    pub const SMALLEST: Self = Self(0);
+    /// Greater amounts take several notes.
+    pub const LARGEST: Self = Self(Self::COUNT as u8 - 1);
 
     /// Every denomination, smallest first.
     pub fn all() -> impl DoubleEndedIterator<Item = Self> + Clone {

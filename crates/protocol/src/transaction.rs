@@ -393,7 +393,7 @@ mod tests {
     fn each_bad_transaction_is_refused_by_name_and_the_good_ones_around_it_pass() {
         let authority = Authority::default();
         let (id, key) = (authority.network().id(), SecretKey::generate());
-        let size = Denomination::all().next().unwrap();
+        let size = Denomination::SMALLEST;
         let note = authority.note(&key, Generation(0), size);
         let spend = |note| Spend::new(id, &[(note, key.clone())], Purpose::Pass);
         let receipt = *Receipt::sign(id, &key, ByteCount(5));

@@ -7,15 +7,12 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
-use tollgate_protocol::{Listing, RelayId};
+use tollgate_protocol::{Discover, Listing, RelayId};
 use tollgate_uplink::CallError;
 
 use super::roster::Place;
 use crate::client::Shared;
 use crate::{ConnectError, Departure};
-
-/// How many relays a pass shows, when there are that many.
-const FULL_PASS: usize = 4;
 
 /// When passes were last used. Its lock makes paths that both need a relay buy one pass.
 #[derive(Default)]
@@ -45,7 +42,7 @@ impl Shared {
         };
         let mut news = shown.as_deref().is_some_and(|shown| self.learn(shown));
         // A pass that is not full has shown the whole network, unless its carrier hid some.
-        let exhausted = !desperate && shown.is_some_and(|shown| shown.len() < FULL_PASS);
+        let exhausted = !desperate && shown.is_some_and(|shown| shown.len() < Discover::RELAYS);
         passes.asked = Some(Instant::now());
         if !news
             && !exhausted

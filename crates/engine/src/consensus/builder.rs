@@ -23,8 +23,7 @@ use super::leash::Leash;
 use super::{Run, Runtime, Scheme};
 use crate::block::Framed;
 use crate::clock::TOLERANCE_MS;
-use crate::committee::validator_id;
-use crate::net::MAX_PEERS;
+use crate::committee::{MAX_PEERS, validator_id};
 use crate::{Block, MAX_PAYLOAD_BYTES};
 
 /// How many final blocks may await execution.

@@ -22,9 +22,6 @@ use crate::block::MAX_BLOCK_BYTES;
 /// The most that an application can send in one letter.
 pub const MAX_LETTER_BYTES: usize = 4 << 20;
 
-/// Room for two whole committees, one handing over to the other.
-pub(crate) const MAX_PEERS: usize = 2 * crate::MAX_VALIDATORS;
-
 /// A kind of message. On the first three, each begins with its era, as eight big-endian bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tollgate_protocol::{Endpoint, ValidatorId};
 
 use super::tcp::Addresses;
-use super::{Courier, Lane, MAX_PEERS, Queue, Transport};
-use crate::committee::peer_key;
+use super::{Courier, Lane, Queue, Transport};
+use crate::committee::{MAX_PEERS, peer_key};
 use crate::consensus::Witness;
 use crate::{Config, Host, Watch};
 

@@ -23,9 +23,9 @@ use parking_lot::Mutex;
 use tollgate_protocol::{SecretKey, ValidatorId};
 
 use super::queue::Budget;
-use super::{Lane, MAX_PEERS, Transport};
+use super::{Lane, Transport};
 use crate::Watch;
-use crate::committee::{peer_key, signing_key, validator_id};
+use crate::committee::{MAX_PEERS, peer_key, signing_key, validator_id};
 use crate::steady::Steady;
 
 /// Where a peer whose address is unknown is dialled in vain, until it dials us.

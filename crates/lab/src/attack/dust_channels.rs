@@ -6,7 +6,7 @@ use anyhow::Context;
 use futures::StreamExt;
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep_until};
-use tollgate_protocol::{Amount, Denomination, SecretKey, Transaction};
+use tollgate_protocol::{Denomination, SecretKey, Transaction};
 use tollgate_uplink::Uplink;
 
 use super::hand::Hand;
@@ -26,7 +26,7 @@ pub(super) async fn round(rogue: &Rogue, channels_each_epoch: Option<usize>) -> 
         validators.iter().filter_map(|&it| rogue.routes.get(it).cloned()).collect();
     let uplink =
         if routes.is_empty() { rogue.uplink() } else { Uplink::new(rogue.network.clone(), routes) };
-    let smallest = Denomination::all().map(Denomination::value).min().unwrap_or(Amount(1));
+    let smallest = Denomination::SMALLEST.value();
     let sizes: Vec<_> = Denomination::split(rogue.network.params().open_fee + smallest).collect();
     let mut left = channels_each_epoch.unwrap_or(1_000).div_ceil(rogue.accomplices);
     while left > 0 && began.elapsed() < rogue.epoch_length() {

@@ -117,7 +117,7 @@ impl Rogue {
     /// Opens a channel that can pay for at least so much, or else for the most that one can.
     pub(super) async fn open(&self, relay: RelayId, bytes: u64) -> anyhow::Result<Channel> {
         let price = Amount(bytes).saturating_add(self.network.params().open_fee);
-        let largest = Denomination::all().last().context("there are no notes")?;
+        let largest = Denomination::LARGEST;
         let size = Denomination::all().find(|size| size.value() > price).unwrap_or(largest);
         let count = ((price.0 / size.value().0) as usize + 1).min(Spend::MAX_NOTES);
         let notes = self.notes((0..count).map(|_| (SecretKey::generate(), size)).collect()).await?;

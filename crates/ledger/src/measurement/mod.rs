@@ -148,7 +148,7 @@ impl Measurer {
         if ballot.is_some() {
             return Ok(());
         }
-        let audits = draw.group_of(report.relay).is_some_and(|it| place < it.auditors.into());
+        let audits = draw.group_of(report.relay).is_some_and(|it| it.is_auditor(place));
         let Report { bps, finding, audit_bps, at_ms, .. } = *report;
         *ballot = Some(Ballot { bps, finding, audit_bps: audit_bps.filter(|_| audits), at_ms });
         Ok(())

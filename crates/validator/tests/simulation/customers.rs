@@ -65,7 +65,7 @@ impl<'a> Customers<'a> {
     /// Buys a blind note, and opens a channel to the relay with it.
     pub async fn open_channel(&self) {
         let (network, number) = (&self.town.network, self.channels.borrow().len());
-        let (channel, denomination) = (key(100 + number), Denomination::all().next_back().unwrap());
+        let (channel, denomination) = (key(100 + number), Denomination::LARGEST);
         let blank = Blank::new(&channel, Generation(0));
         let blinded = blank.blind(network.id());
         self.order(&key(USER), Action::Withdraw(vec![NoteRequest { denomination, blinded }])).await;
