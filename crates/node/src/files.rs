@@ -54,7 +54,7 @@ pub fn write(path: &Path, content: &[u8]) -> Result<(), FileError> {
 }
 
 /// Like [`write()`], for content that is produced piece by piece.
-pub fn write_with<T>(
+fn write_with<T>(
     path: &Path,
     produce: impl FnOnce(&mut File) -> io::Result<T>,
 ) -> Result<T, FileError> {

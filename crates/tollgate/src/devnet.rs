@@ -15,7 +15,6 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use indicatif::ProgressBar;
 use tollgate_node::files::{self, FolderLock};
 use tollgate_node::{config, process};
 use tollgate_uplink::Uplink;
@@ -23,7 +22,7 @@ use tollgate_uplink::Uplink;
 use self::fleet::{Fleet, Node};
 use self::layout::Layout;
 use self::ports::Ports;
-use crate::output::Output;
+use crate::output::{Output, spinner};
 
 /// Run a whole network on this machine, until interrupted.
 #[derive(clap::Args)]
@@ -71,8 +70,7 @@ async fn operate(
     fleet: &mut Fleet,
     output: Output,
 ) -> anyhow::Result<()> {
-    let progress = ProgressBar::new_spinner().with_message("holding the key ceremony");
-    progress.enable_steady_tick(Duration::from_millis(100));
+    let progress = spinner("holding the key ceremony");
     let layout = Layout::write(arguments, folder, ports)?;
     layout.found().await?;
     // Each stage needs the one before. Starting all at once would work, through noisy retries.

@@ -2,7 +2,9 @@
 
 use std::fmt::Display;
 use std::io::Write;
+use std::time::Duration;
 
+use indicatif::ProgressBar;
 use serde::Serialize;
 
 /// Whether results are for a person or for a program.
@@ -31,4 +33,11 @@ pub fn line(text: impl Display) {
 /// Prints a line on standard error. Unlike `eprintln!`, it does not panic when that is a full disk.
 pub fn aside(text: impl Display) {
     let _ = writeln!(std::io::stderr(), "{text}");
+}
+
+/// Shows on a terminal until it is dropped.
+pub fn spinner(doing: &'static str) -> ProgressBar {
+    let spinner = ProgressBar::new_spinner().with_message(doing);
+    spinner.enable_steady_tick(Duration::from_millis(100));
+    spinner
 }

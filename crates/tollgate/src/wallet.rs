@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
-use indicatif::ProgressBar;
 use serde_json::json;
 use tollgate_client::{
     Access, Balance, Config, Gift, Invitation, Wallet, WalletError, key_of, phrase_of,
@@ -20,7 +19,7 @@ use tollgate_protocol::{
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
 use crate::client::Home;
-use crate::output::Output;
+use crate::output::{Output, spinner};
 
 /// See, send, give, back up and stake credit.
 #[derive(Args)]
@@ -370,11 +369,4 @@ where
             outcome => return outcome,
         }
     }
-}
-
-/// Shows on a terminal until it is dropped.
-fn spinner(doing: &'static str) -> ProgressBar {
-    let spinner = ProgressBar::new_spinner().with_message(doing);
-    spinner.enable_steady_tick(Duration::from_millis(120));
-    spinner
 }

@@ -1,12 +1,12 @@
 //! The key ceremony, between real processes.
 
 use std::fs;
-use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use tollgate_engine::Founding;
 use tollgate_node::config;
+use tollgate_node::testing::spare_address;
 
 fn found(folder: &Path, founder: usize, arguments: &[&str]) -> Child {
     Command::new(env!("CARGO_BIN_EXE_tollgate"))
@@ -19,15 +19,9 @@ fn found(folder: &Path, founder: usize, arguments: &[&str]) -> Child {
         .expect("the program starts")
 }
 
-/// Writes a plan, and returns each founder's address. The host is this process's own, so that no
-/// other test takes a port meanwhile.
-fn plan(folder: &Path, founders: usize, test: u8) -> Vec<String> {
-    let [.., high, low] = std::process::id().to_be_bytes();
-    let bind =
-        |_| TcpListener::bind(SocketAddr::from(([127, high, low, test], 0))).expect("a port");
-    let ports: Vec<_> = (0..founders).map(bind).collect();
-    let addresses: Vec<_> =
-        ports.iter().flat_map(|it| it.local_addr()).map(|it| it.to_string()).collect();
+/// Writes a plan, and returns each founder's address.
+fn plan(folder: &Path, founders: usize) -> Vec<String> {
+    let addresses: Vec<_> = (0..founders).map(|_| spare_address().to_string()).collect();
     let mut plan = String::from("name = 'test'\nepoch_ms = 30000\n");
     for (founder, address) in addresses.iter().enumerate() {
         let id = found(folder, founder, &[]).wait_with_output().expect("it ends").stdout;
@@ -45,7 +39,7 @@ fn four_founders_end_with_the_same_two_files() {
     let start = |(founder, address): (usize, &String)| {
         found(folder, founder, &["--plan", "plan.toml", "--listen", address, "--wait", "2m"])
     };
-    for founder in plan(folder, 4, 41).iter().enumerate().map(start).collect::<Vec<_>>() {
+    for founder in plan(folder, 4).iter().enumerate().map(start).collect::<Vec<_>>() {
         let output = founder.wait_with_output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     }
@@ -66,7 +60,7 @@ fn four_founders_end_with_the_same_two_files() {
 #[test]
 fn a_founder_left_alone_says_whom_it_waited_for_and_writes_nothing() {
     let folder = tempfile::tempdir().unwrap();
-    let address = &plan(folder.path(), 2, 42)[0];
+    let address = &plan(folder.path(), 2)[0];
     let alone =
         found(folder.path(), 0, &["--plan", "plan.toml", "--listen", address, "--wait", "1s"]);
     let output = alone.wait_with_output().unwrap();

@@ -138,16 +138,10 @@ impl Uplink {
                     continue;
                 }
             };
-            if let Err(CallError::Unanswered(
-                RpcError::Unreachable | RpcError::CatchingUp | RpcError::NotYet,
-            )) = reply
-            {
+            if reply.as_ref().is_err_and(may_pass) {
                 unready.push(place);
             }
-            if let Err(CallError::Unanswered(
-                RpcError::NotFound | RpcError::Forbidden | RpcError::NotAdmitted(_),
-            )) = reply
-            {
+            if reply.as_ref().is_err_and(is_denial) {
                 denials += 1;
                 // When nearly all say no, a route that keeps silent is not worth its full time.
                 if 3 * denials > 2 * routes.len() {
@@ -209,6 +203,18 @@ impl Uplink {
     fn routes(&self) -> Arc<[Arc<dyn Route>]> {
         self.shared.routes.lock().clone()
     }
+}
+
+/// Whether the same route may well answer a moment later.
+fn may_pass(error: &CallError) -> bool {
+    use RpcError::{CatchingUp, NotYet, Unreachable};
+    matches!(error, CallError::Unanswered(Unreachable | CatchingUp | NotYet))
+}
+
+/// Whether a route has said no, which it cannot prove.
+fn is_denial(error: &CallError) -> bool {
+    use RpcError::{Forbidden, NotAdmitted, NotFound};
+    matches!(error, CallError::Unanswered(NotFound | Forbidden | NotAdmitted(_)))
 }
 
 async fn exchange(route: &dyn Route, request: Bytes) -> Result<Response, CallError> {

@@ -2,18 +2,16 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use indicatif::ProgressBar;
 use serde_json::json;
 use tollgate_node::{config, files};
 use tollgate_protocol::{Amount, RelayId};
 use tollgate_relay::{Config, ExitPolicy, Hours};
 use tollgate_uplink::Uplink;
 
-use crate::output::Output;
+use crate::output::{Output, spinner};
 
 /// Make a relay's key and configuration, and check that it can join.
 #[derive(Args)]
@@ -67,8 +65,7 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     let key = files::read_or_create_key(&key_path)?;
     let (id, stake) = (key.id::<RelayId>(), network.params().relay_stake);
 
-    let progress = ProgressBar::new_spinner().with_message("asking the validators");
-    progress.enable_steady_tick(Duration::from_millis(100));
+    let progress = spinner("asking the validators");
     let uplink = Uplink::direct(network, &endpoints, None);
     let account = uplink.account(id.account()).await;
     progress.set_message("looking for a way in");
