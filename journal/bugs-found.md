@@ -17,6 +17,7 @@ Each part's own journal has the bugs that its own tests found. These were found 
 | In floods the last claims waited for the next epoch. | Three runs in four on a small machine. | The grace waits for [a crowd](admission.md#the-backlog-that-no-validator-could-see), `e04f702`. |
 | No epoch ended while every clock said 1970. | The checker's scenarios. | The log counts on by itself, `3440b3a`. |
 | `tollgate wallet unstake` failed with an unexpected error, a moment after its client had started. | A test, once. It did not print the error. | Probably the client took the order's nonce. Such an order is now signed again, `ce8f3cc`. |
+| **A slow liar that was the first to reconnect could keep a validator from catching up for 17 minutes.** The peers to ask for an epoch were listed once, when only the liar could be reached, so it got every doubled turn. | Its own fault test, once, on a machine with a load of 170: none of 20 epochs had come after two minutes. | The list is made afresh for each turn. A second test forces that order of connections, and never finishes without the fix. |
 | A foreign relay in an invitation could block a newcomer. | A test, in continuous integration. | A spare lane carries ledger requests while it waits for funds. |
 | Honest relays warned that their payout was short, in runs where it was not. | Their logs, in every run. | A seat's report can save a probe's receipt an epoch before the relay claims it, so the warning was false, and is gone. |
 

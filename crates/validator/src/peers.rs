@@ -29,10 +29,13 @@ pub struct Peers {
 }
 
 /// One peer after another gets a time in which to send a whole file. Whoever runs out of it goes to
-/// the back, and the time is doubled, in case it is the link that is slow.
+/// the back, and the time is doubled, in case it is the link that is slow. Who is there to ask is
+/// looked at afresh for each turn, or a liar that was the first to connect would get them all.
 pub struct Turns<'a> {
     peers: &'a Peers,
-    waiting: VecDeque<ValidatorId>,
+    tried: Vec<ValidatorId>,
+    /// Those that ran out of time, and get another turn when nobody is left untried.
+    again: VecDeque<ValidatorId>,
     length: Duration,
     doublings: u32,
     last: Option<Turn>,
@@ -76,9 +79,8 @@ impl Peers {
 
     /// Turns at a file that should take so long.
     pub fn turns(&self, length: Duration) -> Turns<'_> {
-        let mut waiting = self.shuffled();
-        self.put_laggards_last(&mut waiting);
-        Turns { peers: self, waiting: waiting.into(), length, doublings: 0, last: None }
+        let (tried, again) = Default::default();
+        Turns { peers: self, tried, again, length, doublings: 0, last: None }
     }
 
     /// A chunk of a file, unless the turn ends first.
@@ -135,11 +137,19 @@ impl Iterator for Turns<'_> {
             self.peers.note_pace(peer, PATIENCE);
             if now >= ends && self.doublings < MOST_DOUBLINGS {
                 self.doublings += 1;
-                self.waiting.push_back(peer);
+                self.again.push_back(peer);
             }
         }
+        let mut untried = self.peers.shuffled();
+        untried.retain(|peer| !self.tried.contains(peer));
+        self.peers.put_laggards_last(&mut untried);
+        self.tried.extend(untried.first());
         let ends = now + self.length * (1 << self.doublings);
-        self.last = self.waiting.pop_front().map(|peer| Turn { peer, ends });
+        self.last = untried
+            .first()
+            .copied()
+            .or_else(|| self.again.pop_front())
+            .map(|peer| Turn { peer, ends });
         self.last
     }
 }

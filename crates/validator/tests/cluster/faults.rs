@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -15,7 +16,7 @@ use tollgate_protocol::{
 };
 use tollgate_uplink::CallError;
 use tollgate_validator::Hooks;
-use tollgate_validator::wire::{Batch, Letter};
+use tollgate_validator::wire::{Batch, Letter, Want};
 
 use crate::rig::{Rig, eventually};
 
@@ -219,6 +220,40 @@ async fn a_liar_that_sends_an_endless_file_slowly_keeps_nobody_from_catching_up(
     rig.start(3);
     eventually("every epoch", async || rig.validator(3).status().caught_up.then_some(())).await;
     assert_eq!(rig.get(3, "/v1/epochs/1").await, rig.get(1, "/v1/epochs/1").await);
+    rig.finish().await;
+}
+
+/// Hears one validator alone, until it has asked that one for an epoch.
+struct Cornered(ValidatorId, AtomicBool);
+
+impl Courier for Cornered {
+    fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        if let (Lane::Letters, Ok(Letter::Ask(_, Want::Epoch { .. }))) =
+            (lane, Letter::decode(&body))
+        {
+            self.1.store(true, Relaxed);
+        }
+        wire.send(lane, to, body);
+    }
+
+    fn incoming(&self, _: Lane, from: ValidatorId, _: &Bytes) -> bool {
+        from == self.0 || self.1.load(Relaxed)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_slow_liar_that_is_the_first_to_reconnect_does_not_get_every_turn() {
+    let mut rig = Rig::new(1_000, 0);
+    let courier = Some(Arc::new(Dripping(tokio::runtime::Handle::current())) as _);
+    rig.start_with(0, Hooks { courier, ..Hooks::default() });
+    (1..4).for_each(|validator| rig.start(validator));
+    let long_run = async || (rig.metric(3, "snapshots_total").await >= 3).then_some(());
+    eventually("many epochs to be behind a snapshot", long_run).await;
+    rig.stop(3).await;
+    fs::remove_dir_all(rig.data(3).join("epochs")).unwrap();
+    let cornered = Arc::new(Cornered(rig.keys[0].id(), AtomicBool::new(false)));
+    rig.start_with(3, Hooks { courier: Some(cornered), ..Hooks::default() });
+    eventually("every epoch", async || rig.validator(3).status().caught_up.then_some(())).await;
     rig.finish().await;
 }
 
