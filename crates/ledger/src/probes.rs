@@ -85,8 +85,10 @@ impl Probes {
     /// What a channel draws on. One that is `older` than the epoch prefers what was kept for it.
     fn allowance(
         &mut self,
-        (params, draw): (&Params, &Draw),
-        (relay, seat): (RelayId, SeatId),
+        params: &Params,
+        draw: &Draw,
+        relay: RelayId,
+        seat: SeatId,
         older: bool,
     ) -> Option<&mut Allowance> {
         let kept = self.kept.range_mut((relay, seat, Epoch(0))..=(relay, seat, Epoch(u64::MAX)));
@@ -118,7 +120,7 @@ impl Run<'_> {
         let Some(draw) = measurer.committees() else { return };
         let (id, relay, epoch) = (receipt.channel, channel.terms.relay, clock.claiming());
         let older = channel.terms.expires < self.params.expiry(epoch);
-        let allowance = probes.allowance((self.params, draw), (relay, seat), older);
+        let allowance = probes.allowance(self.params, draw, relay, seat, older);
         let Some(allowance) = allowance.filter(|it| it.channels > 0) else { return };
         let named = channels.name_as_probe(books, epoch, id, allowance.bytes);
         allowance.bytes -= named.fresh + named.counted;

@@ -212,9 +212,8 @@ fn clear(out: &Path) {
         let controls = [Control::Calm, Control::Unprobed].map(|control| control.folder(out));
         let folders = ["machines", "logs", "record"].map(|it| out.join(it));
         folders.into_iter().chain(controls).for_each(|it| drop(std::fs::remove_dir_all(it)));
-        let files =
-            [SEEN, "report.json", "report.html", "relays.csv", Cast::PLAN].map(|it| out.join(it));
-        files.into_iter().for_each(|it| drop(std::fs::remove_file(it)));
+        let files = [SEEN, "report.json", "report.html", "relays.csv", "votes.csv", Cast::PLAN];
+        files.into_iter().for_each(|it| drop(std::fs::remove_file(out.join(it))));
     }
 }
 

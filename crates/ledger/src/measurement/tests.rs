@@ -1,3 +1,5 @@
+//! Scores from made-up votes, one epoch after another.
+
 use proptest::prelude::*;
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{AddressTag, Reason, RosterRelay, RosterSeat, SecretKey};

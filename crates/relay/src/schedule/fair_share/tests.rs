@@ -1,3 +1,5 @@
+//! The scheduler in front of a modelled link, on virtual time.
+
 use super::*;
 
 /// Greedy flows behind one first-in-first-out link, a millisecond at a time. Each keeps as much
