@@ -57,7 +57,9 @@ pub(crate) async fn keep_hours(relay: &Shared) {
 
         let (epoch, time) = (relay.expiry_epoch(), relay.ledger_time());
         if expired.replace(epoch) != Some(epoch) {
-            relay.desk.lock().expire(epoch, time);
+            // With the half that a relay may have spent cut off, a quarter is left to claim in.
+            let grace = relay.network().params().claim_epochs / 4;
+            relay.desk.lock().expire(epoch, grace, time);
         }
     }
 }

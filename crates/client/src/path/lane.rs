@@ -222,7 +222,7 @@ async fn channels(hold: &Hold, carrier: &Hop) -> Result<Vec<Funding>, ConnectErr
     if !open.is_empty() {
         return Ok(open);
     }
-    let opened = timeout(PATIENCE, async {
+    let opened = waking_timeout(PATIENCE, async {
         let size = shared.ready_funds().await?;
         shared.wallet.open_channel(hold.relay(), size).await
     });

@@ -182,7 +182,8 @@ impl Control<'_> {
                 Ok(())
             }
             FromClient::Yield(channel) => {
-                relay.desk.lock().handle_yield(meter, channel);
+                let time = relay.ledger_time();
+                relay.desk.lock().handle_yield(meter, channel, time);
                 // One that is not in line is answered, and so leaves this list, at the next report.
                 if !self.yielded.contains(&channel) {
                     self.yielded.push(channel);

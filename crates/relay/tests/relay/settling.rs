@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_protocol::{ByteCount, ChannelState, Checkpoint, Epoch};
 use tollgate_relay::{Paid, Parts};
-use tollgate_tunnel::{Ending, Funding, Rejection};
+use tollgate_tunnel::{Denial, Funding, Rejection};
 
 use crate::world::*;
 
@@ -173,12 +173,12 @@ async fn a_relay_that_cannot_write_stops_and_still_claims_what_it_has() {
 }
 
 #[tokio::test]
-async fn an_expired_channel_ends_its_session_is_not_taken_again_and_is_closed_with_its_receipt() {
+async fn an_expired_channel_carries_no_more_is_not_taken_again_and_is_closed_with_its_receipt() {
     let world = World::new().await;
     let relay = world.relay().await;
     let (tunnel, funding) = world.user(&relay, 15 * MB).await;
     let moved = world.download(&tunnel, 1000).await;
-    tunnel.ping().await.unwrap();
+    let mut stream = tunnel.open(&world.target()).await.unwrap();
 
     // The same channel, proved as if by a block of the epoch in which it expires.
     let (outcome, &checkpoint) = funding.proof.verify(world.network()).unwrap();
@@ -187,8 +187,13 @@ async fn an_expired_channel_ends_its_session_is_not_taken_again_and_is_closed_wi
         world.chain.authority.prove(outcome.clone(), Checkpoint { height, epoch, ..checkpoint });
     let late = Funding { proof, ..funding.clone() };
     assert_eq!(world.attach(&relay, &late).await.unwrap_err(), Rejection::Expired.into());
-    let expired = Ending::Expired(funding.key.id());
-    assert_eq!(tunnel.wait_for(|_| false).await.ended, Some(expired.into()));
+    assert_eq!(tunnel.wait_for(|status| status.channels.is_empty()).await.ended, None);
+
+    stream.write_u64(1000).await.unwrap();
+    let status = tunnel.wait_for(|status| status.starved).await;
+    assert_eq!((status.ended, status.backlog.0), (None, 8), "the stream waits for a successor");
+    assert_eq!(tunnel.open(&world.target()).await.unwrap_err(), Denial::Unpaid.into());
+    drop((stream, tunnel));
     relay.stop().await.unwrap();
     let ChannelState { saved, closed, .. } = world.on_ledger(&funding);
     assert_eq!((saved.0, closed), (moved, true));

@@ -17,7 +17,7 @@ use tollgate_protocol::{
     ByteCount, ChannelId, ChannelState, Checkpoint, Epoch, Network, Proof, Receipt, RelayId, Terms,
     Verified,
 };
-use tollgate_tunnel::wire::{Attach, Binding, Highest, MAX_CHANNELS};
+use tollgate_tunnel::wire::{Attach, Binding, Highest, MAX_CHANNELS, Recall};
 use tollgate_tunnel::{Account, CreditRule, Ending, Rejection};
 
 use self::turns::Turns;
@@ -85,6 +85,8 @@ struct Record {
     /// Only if it has been on two connections at once.
     turns: Option<Box<Turns>>,
     closed: bool,
+    /// It has expired, and its holder has been asked to pay up and yield it.
+    is_lapsing: bool,
     /// Nothing can have happened to it that this record lacks.
     confirmed: bool,
 }
@@ -242,10 +244,17 @@ impl Desk {
         self.revision += 1;
     }
 
-    /// Closes and forgets the channels that have expired by this epoch.
-    pub fn expire(&mut self, epoch: Epoch, time: LedgerTime) {
+    /// Closes and forgets the channels that have expired by this epoch. One that is in use is first
+    /// recalled, so that its connection's streams can go on with another. Its holder has `grace`
+    /// epochs to yield it.
+    pub fn expire(&mut self, epoch: Epoch, grace: u64, time: LedgerTime) {
         let expired = self.records.values().filter(|it| it.account.terms.expires <= epoch);
         for (id, closed) in expired.map(|it| (it.account.terms.id, it.closed)).collect::<Vec<_>>() {
+            let is_spared =
+                |it: &mut Record| epoch < it.account.terms.expires.plus(grace) && it.lapse();
+            if self.records.get_mut(&id).is_some_and(is_spared) {
+                continue;
+            }
             self.handle_dead(id);
             self.records.remove(&id);
             if !closed {
@@ -301,11 +310,30 @@ impl Record {
     fn new(terms: Terms, paid: ByteCount) -> Self {
         let (account, holder) = (Account::new(terms, paid), Weak::new());
         let (receipt, saved, turns) = (None, None, None);
-        Self { account, receipt, saved, holder, turns, closed: false, confirmed: false }
+        Self {
+            account,
+            receipt,
+            saved,
+            holder,
+            turns,
+            closed: false,
+            is_lapsing: false,
+            confirmed: false,
+        }
     }
 
     fn is_held_by(&self, meter: &Meter) -> bool {
         std::ptr::eq(self.holder.as_ptr(), meter)
+    }
+
+    /// Stops its credit and asks its holder for it. It says whether it has a holder, and only one.
+    fn lapse(&mut self) -> bool {
+        let holder = self.holder.upgrade().filter(|_| self.turns.is_none());
+        let Some(holder) = holder else { return false };
+        if !std::mem::replace(&mut self.is_lapsing, true) {
+            holder.recall(Recall { channel: self.account.terms.id, superseded: true });
+        }
+        true
     }
 
     fn hand_to(&mut self, meter: &Arc<Meter>) {
@@ -337,6 +365,23 @@ mod tests {
     use tollgate_protocol::{Digest, Params, Rate, Timestamp};
 
     use super::*;
+
+    #[test]
+    fn a_client_that_does_not_yield_an_expired_channel_has_no_credit_and_is_ended_in_time() {
+        let (params, relay) = (Params::for_epoch_ms(60_000), RelayId([1; 32]));
+        let (book, rule) =
+            (ClaimBook::new(relay, &params, Vec::new()), CreditRule::new(&params, Rate::mbps(5)));
+        let (mut desk, meter) = (Desk::new(book, rule, Vec::new()), Arc::new(Meter::new(rule)));
+        let terms =
+            Terms { id: ChannelId([2; 32]), relay, deposit: ByteCount(1 << 20), expires: Epoch(9) };
+        Desk::record(&mut desk.records, &desk.book, terms).hand_to(&meter);
+        let time = LedgerTime { now: Timestamp(0), epoch: Epoch(9), epoch_ends: Timestamp(60_000) };
+        desk.expire(Epoch(9), 2, time);
+        desk.expire(Epoch(10), 2, time);
+        assert!(meter.is_running() && meter.with_tab(|tab| tab.room_to_forward()).0 == 0);
+        desk.expire(Epoch(11), 2, time);
+        assert!(!meter.is_running() && desk.book.get(terms.id).is_some_and(|it| it.close));
+    }
 
     #[test]
     fn a_spent_channel_stays_spent_when_its_own_return_makes_a_full_table_forget() {

@@ -14,7 +14,7 @@ use tollgate_protocol::ChannelId;
 use tollgate_tunnel::wire::{Highest, Recall};
 use tollgate_tunnel::{Ending, Rejection};
 
-use super::{Desk, Record};
+use super::{Desk, LedgerTime, Record};
 use crate::carry::Meter;
 
 /// Several round trips, so that handing over is a small part of it, and too short to be a stall.
@@ -39,8 +39,11 @@ struct Waiter {
 
 impl Desk {
     /// A client has stopped signing on a channel, and wants it again.
-    pub fn handle_yield(&mut self, meter: &Meter, channel: ChannelId) {
+    pub fn handle_yield(&mut self, meter: &Meter, channel: ChannelId, time: LedgerTime) {
         let Some(record) = self.records.get_mut(&channel) else { return };
+        if record.is_lapsing {
+            return self.release(meter, channel, time);
+        }
         if record.is_held_by(meter) && record.turns.as_ref().is_some_and(|it| it.is_recalled) {
             record.take_back();
         }
