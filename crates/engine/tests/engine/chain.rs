@@ -77,6 +77,8 @@ pub struct Chain {
     executed: Watch<BTreeMap<u64, Link>>,
     /// The highest link that it holds a certificate for.
     pub certified: Watch<u64>,
+    /// The heights of the links that it was asked to endorse.
+    pub asked: Mutex<BTreeSet<u64>>,
 }
 
 pub fn identities(count: usize) -> Vec<SecretKey> {
@@ -110,6 +112,7 @@ impl Chain {
             world: world.clone(),
             executed: Watch::default(),
             certified: Watch::default(),
+            asked: Mutex::default(),
         })
     }
 
@@ -215,7 +218,10 @@ impl Application for Chain {
 
     async fn endorse(&self, subject: &Subject, evidence: &[u8]) -> bool {
         match subject.statement::<Link>(self.world.network.id()) {
-            Some(link) => self.executed.find(|all| all.get(&link.height).copied()).await == link,
+            Some(link) => {
+                self.asked.lock().insert(link.height);
+                self.executed.find(|all| all.get(&link.height).copied()).await == link
+            }
             None => evidence == PAID,
         }
     }

@@ -2,6 +2,7 @@
 
 mod ambushes;
 mod chain;
+mod greed;
 mod scenarios;
 mod sockets;
 mod stage;
