@@ -44,7 +44,7 @@ pub use config::{Config, StartError, Stop, Timing};
 pub use handle::{Engine, Inbox, Log, Status};
 pub use host::{Host, TokioHost};
 pub use keys::{BadFounding, Ceremony, CeremonyError, Founding};
-pub use net::MAX_LETTER_BYTES;
+pub use net::{MAX_LETTER_BYTES, MAX_SOCKETS};
 pub use runner::start;
 pub use signing::BadNotes;
 pub use watch::Watch;

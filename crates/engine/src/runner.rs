@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Handle, Id};
 
 use crate::failure::{Failure, panic_text};
-use crate::net::tcp;
+use crate::net::{Door, tcp};
 use crate::shared::{Progress, Shared};
 use crate::steady::Steady;
 use crate::{
@@ -88,7 +88,8 @@ fn run(shared: &Arc<Shared>, listen: SocketAddr, log: PathBuf) -> Result<(), Fai
     let config = tcp::runtime_config().with_worker_threads(THREADS).with_storage_directory(log);
     runtime::Runner::new(config).start(|context| async move {
         RUNTIMES.lock().push(Handle::current().id());
-        let (context, switchboard) = (Steady::new(context), shared.switchboard.clone());
+        let door = Door::new(shared.identity.clone(), shared.network.id().0, shared.host.clone());
+        let (context, switchboard) = (Steady::new(context, door), shared.switchboard.clone());
         let (transport, connections) = tcp::start(
             &context,
             &shared.identity,

@@ -1,4 +1,4 @@
-//! Commonware's Tokio runtime, with a clock that never steps.
+//! Commonware's Tokio runtime, with a clock that never steps, and a [`Door`] before its listener.
 //!
 //! Commonware times its timeouts and rate limits by the wall clock. Set that back ten minutes, and
 //! a validator believes that it has used up ten minutes of every allowance, and falls silent.
@@ -7,27 +7,35 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use commonware_runtime::tokio::Context;
 use commonware_runtime::{BlobVersion, Clock, Error, Network, Resolver, SinkOf, Storage, StreamOf};
 
+use crate::net::{Door, Guarded};
 use crate::overlay::Overlay;
 
 /// Where the clock starts: far enough from 1970 for anything to be subtracted from it.
 const START: Duration = Duration::from_secs(1 << 30);
 
-pub(crate) type Steady = Overlay<Context, Instant>;
+pub(crate) type Steady = Overlay<Context, Additions>;
+
+#[derive(Clone)]
+pub(crate) struct Additions {
+    started: Instant,
+    pub door: Arc<Door>,
+}
 
 impl Steady {
-    pub fn new(inner: Context) -> Self {
-        Self { inner, own: Instant::now() }
+    pub fn new(inner: Context, door: Door) -> Self {
+        Self { inner, own: Additions { started: Instant::now(), door: Arc::new(door) } }
     }
 }
 
 impl Clock for Steady {
     fn current(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + START + self.own.elapsed()
+        SystemTime::UNIX_EPOCH + START + self.own.started.elapsed()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
@@ -74,10 +82,10 @@ impl Storage for Steady {
 }
 
 impl Network for Steady {
-    type Listener = <Context as Network>::Listener;
+    type Listener = Guarded<<Context as Network>::Listener>;
 
     async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
-        self.inner.bind(socket).await
+        self.own.door.clone().guard(self.inner.bind(socket).await?)
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {

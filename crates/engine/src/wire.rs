@@ -8,8 +8,14 @@ use tollgate_protocol::codec;
 pub use crate::block::{Framed, Greeting};
 pub use crate::committee::{peer_key, signing_key, validator_id};
 pub use crate::consensus::{Scheme, Vote, vote_namespace};
+use crate::net::Password;
 pub use crate::net::{Courier, Lane, Transport};
 use crate::{MAX_VALIDATORS, consensus, keys, signing};
+
+/// Whether a caller's first bytes on the validators' port have the form of a password.
+pub fn is_password(bytes: &[u8]) -> bool {
+    Password::decode(bytes).is_some()
+}
 
 /// Whether a message is well formed for its lane, by the decoders that an engine uses. Letters are
 /// the application's affair, and requests for repair or backfill are Commonware's: any will do.

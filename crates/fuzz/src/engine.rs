@@ -11,6 +11,7 @@ pub fn message(bytes: &[u8]) {
     for lane in Lane::ALL {
         wire::is_well_formed(lane, bytes);
     }
+    wire::is_password(bytes);
     drop(borsh::from_slice::<Bookmark>(bytes));
     drop(Founding::from_bytes(bytes));
 }
@@ -22,5 +23,5 @@ pub fn messages() -> Vec<Vec<u8>> {
         Framed { block, parent: [2; 32].into(), greetings: vec![[3; 16]], dealing: vec![4].into() };
     let founders: Vec<_> = (0..4).map(|it| key(it).clone()).collect();
     let founding = Founding::among(&founders).expect("four keys can found a network");
-    vec![framed.encode().into(), founding.to_bytes(), vec![0; 120]]
+    vec![framed.encode().into(), founding.to_bytes(), vec![0; 120], vec![0; 72]]
 }

@@ -20,9 +20,9 @@ use tollgate_protocol::{Digest, Endpoint, SecretKey, ValidatorId, codec};
 use super::dealer::Dealer;
 use super::round::{Acceptance, Offer};
 use super::{BadFounding, Dealing, Dealings, Founding, Round};
-use crate::Watch;
-use crate::net::{Lane, Queue, tcp};
+use crate::net::{Door, Lane, Queue, tcp};
 use crate::steady::Steady;
+use crate::{TokioHost, Watch};
 
 const SPEAK_EVERY: Duration = Duration::from_millis(250);
 /// How long a founder that has finished stays, in case its last word was lost.
@@ -118,8 +118,10 @@ impl Ceremony {
             let inbox = Arc::new(Queue::new(Lane::Dealing.max_bytes()));
             let arrivals = inbox.clone();
             let receive = move |_, from, body| arrivals.push(from, body);
+            let door = Door::new(self.identity.clone(), self.terms.0, TokioHost::current());
+            let context = Steady::new(context, door);
             let (wire, connections) =
-                tcp::start(&Steady::new(context), &self.identity, &self.terms.0, listen, &addresses, receive);
+                tcp::start(&context, &self.identity, &self.terms.0, listen, &addresses, receive);
             let mut connections = std::pin::pin!(connections);
             let (mut deadline, mut ticks) = (Instant::now() + patience, tokio::time::interval(SPEAK_EVERY));
             let mut heard = BTreeSet::from([me]);

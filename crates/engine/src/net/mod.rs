@@ -5,6 +5,7 @@
 //! [`Transport`]: Commonware's authenticated TCP connections, or a simulated network.
 
 mod adapter;
+mod door;
 mod queue;
 mod switchboard;
 pub(crate) mod tcp;
@@ -15,6 +16,8 @@ use bytes::Bytes;
 use tollgate_protocol::ValidatorId;
 
 pub(crate) use self::adapter::Link;
+pub use self::door::MAX_SOCKETS;
+pub(crate) use self::door::{Door, Guarded, Password};
 pub(crate) use self::queue::{Parcel, Queue};
 pub(crate) use self::switchboard::Switchboard;
 use crate::block::MAX_BLOCK_BYTES;

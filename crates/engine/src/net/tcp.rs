@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_cryptography::ChaCha20Poly1305;
-use commonware_cryptography::ed25519::PublicKey;
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_p2p::authenticated::lookup;
 use commonware_p2p::{Address, AddressableManager, Ingress, Receiver, Recipients, Sender};
 use commonware_runtime::{Quota, Spawner, Supervisor, tokio as runtime};
@@ -22,8 +22,9 @@ use commonware_utils::{Hostname, NZU32, NZUsize};
 use parking_lot::Mutex;
 use tollgate_protocol::{SecretKey, ValidatorId};
 
+use super::door::{self, Introduced};
 use super::queue::Budget;
-use super::{Lane, Transport};
+use super::{Door, Lane, Transport};
 use crate::Watch;
 use crate::committee::{MAX_PEERS, peer_key, signing_key, validator_id};
 use crate::steady::Steady;
@@ -61,7 +62,8 @@ pub(crate) fn start<'a, R>(
 where
     R: Fn(Lane, ValidatorId, Bytes) + Clone + Send + 'static,
 {
-    let config = config(identity, namespace, listen);
+    let door = context.own.door.clone();
+    let config = config(door.clone(), identity, namespace, listen);
     let (mut network, mut oracle) = lookup::Network::new(context.child("network"), config);
     let lanes = Lane::ALL.map(|lane| {
         let (sender, mut receiver) = network.register(lane as u64, quota(lane));
@@ -83,6 +85,7 @@ where
             let keys: BTreeMap<_, _> =
                 now.keys().filter_map(|&id| Some((id, peer_key(id)?))).collect();
             let peers = keys.iter().map(|(id, key)| (key.clone(), address(now[id].as_deref())));
+            door.expect(keys.keys().copied());
             oracle.track(version, Map::from_iter_dedup(peers));
             *tcp.keys.lock() = keys;
             known = Some(now);
@@ -116,12 +119,11 @@ impl Transport for Tcp {
 }
 
 fn config(
+    door: Arc<Door>,
     identity: &SecretKey,
     namespace: &[u8],
     listen: SocketAddr,
-) -> lookup::Config<
-    commonware_stream::SakeCups<commonware_cryptography::ed25519::PrivateKey, ChaCha20Poly1305>,
-> {
+) -> lookup::Config<Cups<Introduced<Sake<PrivateKey>>, ChaCha20Poly1305>> {
     // Each side's timestamp is its own uptime (see `Steady`), so any must do. The handshake's
     // fresh keys make a replay useless, and the timestamps would only have saved work.
     let any_clock = Duration::from_secs(100 * 365 * 24 * 3600);
@@ -132,9 +134,10 @@ fn config(
         version: sake::Version::V1,
     };
     let largest = Lane::ALL.map(Lane::max_bytes).into_iter().max().unwrap_or_default();
+    let handshakes = NZU32!(door::MAX_HANDSHAKES as u32);
     lookup::Config {
-        handshake: Cups::new(sake, cups::Version::V1),
-        namespace: [b"tollgate/peers/2", namespace].concat(),
+        handshake: Cups::new(Introduced(door, sake), cups::Version::V1),
+        namespace: [b"tollgate/peers/3", namespace].concat(),
         listen,
         allow_private_ips: true,
         allow_dns: true,
@@ -144,12 +147,13 @@ fn config(
         max_peers_per_set: NonZeroUsize::MIN.saturating_add(MAX_PEERS),
         mailbox_size: NZUsize!(1024),
         send_batch_size: NZUsize!(8),
-        handshake_timeout: Duration::from_secs(3),
+        handshake_timeout: door::PATIENCE,
         dial_timeout: Duration::from_secs(4),
         peer_connection_cooldown: Duration::from_millis(400),
-        max_concurrent_handshakes: NZU32!(512),
-        allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(64)),
-        allowed_handshake_rate_per_subnet: Quota::per_second(NZU32!(128)),
+        // The door gives each peer its own turns, so none of these three is ever reached.
+        max_concurrent_handshakes: handshakes,
+        allowed_handshake_rate_per_ip: Quota::per_second(handshakes),
+        allowed_handshake_rate_per_subnet: Quota::per_second(handshakes),
         ping_frequency: Duration::from_secs(1),
         dial_frequency: Duration::from_millis(50),
         tracked_peer_sets: NonZeroUsize::MIN,

@@ -1,8 +1,10 @@
 //! Engines on real sockets and real files.
 
+use std::io::ErrorKind::WouldBlock;
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use crate::chain::{Chain, Link, Order, PAID, Snapshot, World, identities};
@@ -11,6 +13,8 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
+use tokio::task::JoinSet;
 use tollgate_engine::{BadNotes, Config, Engine, Founding, Inbox, StartError, Stop, TokioHost};
 use tollgate_protocol::{
     Blank, Blinded, Denomination, Endpoint, Generation, Note, NoteRequest, SecretKey,
@@ -18,6 +22,8 @@ use tollgate_protocol::{
 
 /// Only a bound on a hang: a loaded machine may be very slow.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// More than a validator will keep waiting.
+const SIEGE_CALLS: usize = 800;
 
 struct Cluster {
     world: Arc<World>,
@@ -136,6 +142,23 @@ async fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
+/// Strangers at many addresses, the validators' own among them, who call and then say nothing.
+async fn besiege(port: SocketAddr, calls: Arc<AtomicUsize>) {
+    let mut held = Vec::new();
+    for network in (0..=255).cycle() {
+        for source in [[127, 0, 0, 1], [127, 66, network, 1]].repeat(4) {
+            let socket = TcpSocket::new_v4().expect("a socket");
+            socket.bind((source, 0).into()).expect("a loopback address");
+            socket.set_zero_linger().expect("it is a TCP socket");
+            held.extend(socket.connect(port).await);
+            calls.fetch_add(1, Relaxed);
+        }
+        held.retain(|call| call.try_read(&mut [0]).is_err_and(|it| it.kind() == WouldBlock));
+        held.truncate(SIEGE_CALLS);
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+}
+
 fn files(folder: &Path) -> Vec<PathBuf> {
     let entries = std::fs::read_dir(folder).expect("a folder").map(|it| it.expect("a file").path());
     let mut all: Vec<_> =
@@ -207,6 +230,34 @@ async fn the_log_goes_on_after_everyone_restarts_and_a_wiped_validator_is_soon_n
     cluster.advance(10).await;
     let goal = cluster.world.height();
     eventually("the wiped one's share", || cluster.nodes[2].chain.certified.get() >= goal).await;
+    cluster.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_validator_rejoins_while_strangers_crowd_every_port() {
+    let files = 16 * SIEGE_CALLS as u64;
+    assert!(rlimit::increase_nofile_limit(files).unwrap() >= files, "too few files are allowed");
+    let (mut cluster, mut strangers) = (Cluster::start().await, JoinSet::new());
+    let calls = [(); 4].map(|()| Arc::new(AtomicUsize::new(0)));
+    for (&port, calls) in cluster.addresses.iter().zip(&calls) {
+        strangers.spawn(besiege(port, calls.clone()));
+    }
+    let crowded = |calls: &Arc<AtomicUsize>| calls.load(Relaxed) > 4 * SIEGE_CALLS;
+    eventually("a crowd", || calls.iter().all(crowded)).await;
+    for index in 0..4 {
+        cluster.stop(index).await;
+        cluster.restart(index);
+        // Counted in blocks, which are slower too on a slow machine. It takes a handful.
+        let (engine, too_late) = (&cluster.nodes[index].engine, cluster.world.height() + 40);
+        eventually("every connection", || {
+            assert!(cluster.world.height() < too_late, "validator {index} is kept out");
+            engine.status().reachable.len() == 3
+        })
+        .await;
+        cluster.healthy().await;
+    }
+    assert!(strangers.try_join_next().is_none(), "the siege ended early");
+    strangers.shutdown().await;
     cluster.finish().await;
 }
 
