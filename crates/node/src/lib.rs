@@ -1,11 +1,14 @@
 //! What every node needs, whatever its role: files that survive a power cut, the wall clock, logs,
-//! a clean stop, and a small web server with a page, metrics and a health check.
+//! a clean stop, limits on strangers, and a small web server with a page, metrics and a health check.
 
 pub mod chart;
 pub mod clock;
 pub mod config;
+pub mod crowd;
 pub mod files;
+pub mod limit;
 pub mod page;
 pub mod process;
 pub mod testing;
+pub mod turnstile;
 pub mod web;

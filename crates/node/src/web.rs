@@ -7,6 +7,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{Request, State};
@@ -15,9 +16,17 @@ use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
 use prometheus_client::registry::Registry;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::sync::CancellationToken;
+
+use crate::crowd::Crowd;
+
+/// Ten browsers' worth. A node that runs out of files stops, and the page may be open to others.
+const MAX_CONNECTIONS: usize = 64;
 
 /// A node could not listen.
 #[derive(Debug, thiserror::Error)]
@@ -88,10 +97,21 @@ pub fn guard(routes: Router, audience: Audience) -> Router {
 
 /// Serves guarded routes to the node's operator until `stop`.
 pub async fn serve(listener: TcpListener, routes: Router, stop: CancellationToken) {
-    stop.run_until_cancelled(
-        axum::serve(listener, guard(routes, Audience::Operator)).into_future(),
-    )
-    .await;
+    let (routes, crowd) = (guard(routes, Audience::Operator), Crowd::new(MAX_CONNECTIONS));
+    let mut server = http1::Builder::new();
+    // With a timer, it hangs up on whoever asks nothing for 30 s.
+    server.timer(TokioTimer::new()).max_buf_size(64 << 10);
+    while let Some(accepted) = stop.run_until_cancelled(listener.accept()).await {
+        let Ok((stream, from)) = accepted else {
+            // Out of file descriptors, most likely, until some connection ends.
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        let service = TowerToHyperService::new(routes.clone());
+        let connection = server.serve_connection(TokioIo::new(stream), service);
+        let connection = crowd.enter(from.ip()).during(connection);
+        tokio::spawn(stop.clone().run_until_cancelled_owned(connection));
+    }
 }
 
 async fn screen(State(audience): State<Audience>, request: Request, next: Next) -> Response {
@@ -141,6 +161,23 @@ mod tests {
         let mut response = String::new();
         stream.read_to_string(&mut response).await.unwrap();
         response[9..12].parse().unwrap()
+    }
+
+    #[tokio::test]
+    async fn idle_connections_make_room_for_the_operator() {
+        let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let routes = common_routes(Registry::default(), || Ok(()));
+        tokio::spawn(serve(listener, routes, CancellationToken::new()));
+        let mut idle = Vec::new();
+        for _ in 0..128 {
+            idle.push(tokio::net::TcpStream::connect(address).await.unwrap());
+        }
+        assert_eq!(status(address, "Host: localhost").await, 200);
+        for mut connection in idle.drain(..64) {
+            let closed = tokio::time::timeout(Duration::from_secs(20), connection.read_u8());
+            assert!(closed.await.expect("it is still open").is_err());
+        }
     }
 
     #[tokio::test]

@@ -26,22 +26,22 @@ impl Stamp {
 
     /// Searches for a stamp. It blocks, for about 2 ms if the transaction is a small read.
     pub fn make(transaction: &Transaction, time: Timestamp) -> Self {
-        let (solves, mut nonce) = (puzzle(transaction, time), rand::random());
-        while !solves(nonce) {
-            nonce = nonce.wrapping_add(1);
-        }
-        Self { time, nonce }
+        Self { time, nonce: puzzle(transaction, time).solve() }
     }
 
     /// Whether it was made for this transaction.
     pub fn pays_for(&self, transaction: &Transaction) -> bool {
-        puzzle(transaction, self.time)(self.nonce)
+        puzzle(transaction, self.time).is_solved_by(self.nonce)
     }
 }
 
 impl Transaction {
     /// Roughly the microseconds that it costs the validator that takes it in, from its request to its
     /// proof, and then its notes' signatures if it buys any.
+    ///
+    /// This is a price, which sender and validator must agree on. It is not the weight by which
+    /// validators bound a batch, which leaves out the request and the mint: a batch causes neither.
+    /// They are kept apart so that a new price never changes which batches are valid.
     pub fn work_us(&self) -> u64 {
         const REQUEST: usize = 60;
         const LOOKUP: usize = 4;
@@ -72,11 +72,33 @@ impl Transaction {
     }
 }
 
-fn puzzle(transaction: &Transaction, time: Timestamp) -> impl Fn(u64) -> bool + use<> {
-    let Digest(key) = Digest::of("tollgate/stamp/1", &(transaction.digest(), time));
-    let highest = u64::MAX / (transaction.work_us() * Stamp::HASHES_PER_US);
-    move |nonce| {
-        let hash = blake3::keyed_hash(&key, &nonce.to_le_bytes());
-        u64::from_be_bytes(std::array::from_fn(|place| hash.as_bytes()[place])) <= highest
+/// A search for a number whose hash is small.
+pub(crate) struct Puzzle {
+    key: Digest,
+    highest: u64,
+}
+
+impl Puzzle {
+    /// One that takes so many hashes, on average.
+    pub fn new(key: Digest, hashes: u64) -> Self {
+        Self { key, highest: u64::MAX / hashes }
     }
+
+    pub fn solve(&self) -> u64 {
+        let mut nonce: u64 = rand::random();
+        while !self.is_solved_by(nonce) {
+            nonce = nonce.wrapping_add(1);
+        }
+        nonce
+    }
+
+    pub fn is_solved_by(&self, nonce: u64) -> bool {
+        let hash = blake3::keyed_hash(&self.key.0, &nonce.to_le_bytes());
+        u64::from_be_bytes(std::array::from_fn(|place| hash.as_bytes()[place])) <= self.highest
+    }
+}
+
+fn puzzle(transaction: &Transaction, time: Timestamp) -> Puzzle {
+    let key = Digest::of("tollgate/stamp/1", &(transaction.digest(), time));
+    Puzzle::new(key, transaction.work_us() * Stamp::HASHES_PER_US)
 }

@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, RwLock};
+use tokio::sync::{Notify, RwLock, Semaphore};
 use tollgate_directory::{Directory, DirectorySecret};
+use tollgate_node::limit::Limit;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     Certified, Descriptor, Discover, Epoch, Line, Listing, Locate, Meet, RelayId, Role, Signed,
@@ -19,7 +20,6 @@ use tollgate_protocol::{
 
 use crate::archive::Archive;
 use crate::context::Context;
-use crate::limit::Limit;
 use crate::settled::Settled;
 
 const FILE: &str = "directory/heard";
@@ -35,16 +35,19 @@ pub struct Addresses {
     standings: Mutex<Option<Arc<Settled>>>,
     lines: Mutex<BTreeMap<Line, Certified<Line>>>,
     signings: Limit<Line>,
+    /// Claims wait for the same workers, and must not do so behind a crowd of pairings.
+    listers: Semaphore,
 }
 
 impl Addresses {
-    pub fn start(context: Arc<Context>, archive: Arc<Archive>) -> Arc<Self> {
+    pub fn start(context: Arc<Context>, archive: Arc<Archive>, workers: usize) -> Arc<Self> {
         let this = Arc::new(Self {
             directory: Arc::new(RwLock::new(recall(&context))),
             unsaved: Notify::new(),
             standings: Mutex::default(),
             lines: Mutex::default(),
             signings: Limit::new(10, 500),
+            listers: Semaphore::new(workers.div_ceil(2)),
             context,
         });
         let unlocked = this.clone();
@@ -109,6 +112,7 @@ impl Addresses {
         &self,
         pick: impl FnOnce(&Directory) -> Result<Vec<Signed<Descriptor>>, RpcError> + Send + 'static,
     ) -> Result<Vec<Listing>, RpcError> {
+        let _turn = self.listers.acquire().await;
         let directory = self.directory.clone().read_owned().await;
         let _worker = self.context.workers.acquire().await;
         let picked = self.context.host.compute(move || pick(&directory)).await?;

@@ -17,6 +17,10 @@ pub struct Allowance {
     pub work_us_per_s: NonZeroU32,
     /// The same, for all lines together.
     pub all_work_us_per_s: NonZeroU32,
+    /// Microseconds of serving its connections, whatever they say, beyond which each needs a fare.
+    pub port_us_per_s: NonZeroU32,
+    /// The same, for all lines together.
+    pub all_port_us_per_s: NonZeroU32,
 }
 
 impl Default for Allowance {
@@ -30,6 +34,10 @@ impl Default for Allowance {
             work_us_per_s: rate(5_000),
             // Twice what Driftway's users ask of each of four validators.
             all_work_us_per_s: rate(1_000_000),
+            // Two thousand small requests a second, which is more than a relay will forward.
+            port_us_per_s: rate(100_000),
+            // Driftway's requests, and a pairing for each user in each epoch, among four validators.
+            all_port_us_per_s: rate(2_000_000),
         }
     }
 }

@@ -155,7 +155,12 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     };
     let validator = Validator::start(setup, || config.genesis(&network), launch)?;
     let routes = hooks.api.into_iter().fold(server::routes(&validator), |it, wrap| wrap(it));
-    validator.context.spawn(server::serve(listener, routes, validator.context.clone()));
+    validator.context.spawn(server::serve(
+        listener,
+        routes,
+        config.allowance,
+        validator.context.clone(),
+    ));
     Ok(Handle { validator, api, _folder: folder })
 }
 

@@ -10,6 +10,9 @@ use crate::Validator;
 use crate::budget::{Budget, Grant};
 use crate::history::History;
 
+/// What a request or its answer costs while it waits, besides its body.
+pub const REQUEST_BYTES: usize = 4096;
+
 /// What every handler has.
 #[derive(Clone)]
 pub struct Desk {
@@ -25,7 +28,7 @@ struct Charged(Vec<u8>, #[expect(dead_code, reason = "it is only held")] Grant);
 impl Desk {
     /// An answer's bytes, unless the asker already has too many that it is not reading.
     pub fn charge(&self, to: Line, bytes: Vec<u8>) -> Result<Bytes, RpcError> {
-        let grant = self.memory.take(to, bytes.len()).ok_or(RpcError::Busy)?;
+        let grant = self.memory.take(to, REQUEST_BYTES + bytes.len()).ok_or(RpcError::Busy)?;
         Ok(Bytes::from_owner(Charged(bytes, grant)))
     }
 }

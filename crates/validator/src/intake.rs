@@ -12,6 +12,7 @@ use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
+use tollgate_node::limit::Limit;
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{Digest, Line, Proof, PublicKey, Refusal, Role, Stamp, Transaction, codec};
 
@@ -20,7 +21,6 @@ use crate::backlog::{Backlog, Ticket};
 use crate::certifier::{Answer, Certifier};
 use crate::context::Context;
 use crate::lane::{Class, Kind, Lane, Sender, Waiting};
-use crate::limit::Limit;
 use crate::screen::{pays_its_way, screen};
 use crate::seal::{self, Offence, Sealed};
 use crate::spread::Spread;

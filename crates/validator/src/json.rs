@@ -81,7 +81,7 @@ async fn table<R: Listed>(
     validator.charge_rows(from, selection.of::<R>(&settled).len() * R::WEIGHT * SWELLING)?;
     let encode = move || serde_json::to_vec(selection.of::<R>(&settled));
     let json = validator.context.host.compute(encode).await.expect("rows have only plain fields");
-    Ok(([(header::CONTENT_TYPE, "application/json")], desk.charge(from, json)?).into_response())
+    Ok(([(header::CONTENT_TYPE, "application/json")], json).into_response())
 }
 
 impl Selection {

@@ -48,6 +48,8 @@ metrics! {
     pooled_bytes: Gauge = "Batches that wait to be ordered",
     forgeries: Counter = "Transactions that came with a forged signature",
     stamps: Counter = "Transactions that were paid for with work",
+    fares: Counter = "Connections that were paid for with work",
+    hang_ups: Counter = "Connections that were dropped for taking too much time",
     fetched_batches: Counter = "Batches that had to be asked for",
     snapshots: Counter = "Certified snapshots written or fetched",
     minted: Counter = "Blind notes signed for those who asked here",

@@ -4,13 +4,13 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tollgate_node::limit::Limit;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
     Blinded, DrawProof, Epoch, Generation, Line, Measurement, NetworkFile, Transaction,
 };
 
 use crate::budget::Budget;
-use crate::limit::Limit;
 use crate::settled::Listed;
 use crate::{Allowance, Settled, Validator};
 

@@ -2,6 +2,9 @@
 //!
 //! Connections, and the memory of requests and answers on their way, each come out of a [`Budget`].
 //! A connection that asks nothing is closed, and sooner when they are scarce.
+//!
+//! The time that a connection takes comes out of its line's allowance at a [`Turnstile`]. Beyond
+//! that it is dropped, and the line's next ones are not read unless they [pay](crate::fares).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,57 +12,84 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::middleware::{self, Next};
+use axum::response::Response;
 use axum::routing::post;
 use axum::{Extension, Router};
 use bytes::Bytes;
 use http_body_util::BodyExt;
+use hyper::rt::Executor;
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
+use tollgate_node::turnstile::{Timed, Turnstile, Visit};
 use tollgate_node::web::{self, Audience};
 use tollgate_protocol::Line;
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 
 use crate::budget::Budget;
 use crate::context::Context;
-use crate::desk::Desk;
+use crate::desk::{Desk, REQUEST_BYTES};
 use crate::history::History;
-use crate::{Validator, explorer, json};
+use crate::{Allowance, Validator, explorer, fares, json};
 
 /// Twice Driftway's relays, or as many as the system allows.
 const MAX_CONNECTIONS: u64 = 80_000;
-/// Left for the disk and for other validators' port, where strangers can hold 512 handshakes open.
-/// A file that cannot be opened stops the validator.
-const RESERVED_FILES: u64 = 2048;
+/// Left for the validators' own port, and for the disk. A file that cannot be opened stops the validator.
+const RESERVED_FILES: u64 = tollgate_engine::MAX_SOCKETS as u64 + 1024;
 const IN_FLIGHT_BYTES: usize = 768 << 20;
-/// What a request costs while it waits, besides its body.
-const REQUEST_BYTES: usize = 4096;
 /// For a connection's first request, and for any request's body.
 const SLOW: Duration = Duration::from_secs(10);
 /// Longer than any request is held.
 const QUIET: Duration = Duration::from_millis(rpc::WAIT_MS + 5_000);
 /// So many quiet spells are allowed while connections are plentiful.
 const QUIET_SPELLS: usize = 8;
+/// What the directory's threads take for a signature, and for a pass.
+const SIGNATURE: Duration = Duration::from_micros(60);
+const PAIRING: Duration = Duration::from_micros(1200);
 
-pub async fn serve(listener: TcpListener, routes: Router, context: Arc<Context>) {
+/// Runs each of a connection's requests as part of its visit.
+#[derive(Clone)]
+struct Spawner(Visit);
+
+impl<Task: Future<Output = ()> + Send + 'static> Executor<Task> for Spawner {
+    fn execute(&self, task: Task) {
+        let visit = self.0.clone();
+        tokio::spawn(async move { visit.run(task).await });
+    }
+}
+
+pub async fn serve(
+    listener: TcpListener,
+    routes: Router,
+    allowance: Allowance,
+    context: Arc<Context>,
+) {
     let files = rlimit::increase_nofile_limit(MAX_CONNECTIONS + RESERVED_FILES).unwrap_or(1024);
     let connections = files.saturating_sub(RESERVED_FILES).clamp(256, MAX_CONNECTIONS);
     let connections = Budget::new(connections as usize);
+    let turnstile =
+        Turnstile::new(allowance.port_us_per_s.get(), allowance.all_port_us_per_s.get());
     loop {
         match listener.accept().await {
-            Ok((stream, peer)) => {
+            Ok((mut stream, peer)) => {
                 let line = Line::of(peer.ip());
                 let Some(grant) = connections.take(line, 1) else { continue };
                 let (routes, connections) = (routes.clone(), connections.clone());
-                let gauge = context.metrics.connections.clone();
+                let (turnstile, shared) = (turnstile.clone(), context.clone());
                 context.spawn(async move {
-                    gauge.inc();
-                    converse(stream, line, routes, &connections).await;
-                    gauge.dec();
+                    shared.metrics.connections.inc();
+                    let entered = fares::collect(&mut stream, line, &turnstile, &shared);
+                    if let Ok(Some(visit)) = timeout(SLOW, entered).await {
+                        let talk = converse(stream, (line, &visit), routes, &connections);
+                        visit.run(Box::pin(talk)).await;
+                        shared.metrics.hang_ups.inc_by(visit.is_over().into());
+                    }
+                    shared.metrics.connections.dec();
                     drop(grant);
                 });
             }
@@ -81,56 +111,89 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
     let common = web::common_routes(validator.context.metrics.registry(), health);
     let (history, memory) = (History::follow(validator), Budget::new(IN_FLIGHT_BYTES));
     let desk = Desk { validator: validator.clone(), history, memory };
-    let own =
-        json::routes().merge(explorer::routes()).route(rpc::PATH, post(exchange)).with_state(desk);
-    web::guard(own.merge(common), Audience::Public)
+    let pages = json::routes().merge(explorer::routes()).with_state(desk.clone()).merge(common);
+    let pages = pages.route_layer(middleware::from_fn_with_state(desk.clone(), show));
+    web::guard(pages.route(rpc::PATH, post(exchange).with_state(desk)), Audience::Public)
 }
 
-async fn converse(stream: TcpStream, line: Line, routes: Router, connections: &Budget) {
+async fn converse(
+    stream: TcpStream,
+    (line, visit): (Line, &Visit),
+    routes: Router,
+    connections: &Budget,
+) {
     let (routes, asked) = (TowerToHyperService::new(routes), Notify::new());
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         asked.notify_one();
         request.extensions_mut().insert(line);
+        request.extensions_mut().insert(visit.clone());
         routes.call(request)
     });
-    let mut server = auto::Builder::new(TokioExecutor::new());
-    server.http1().timer(TokioTimer::new()).max_buf_size(64 << 10);
+    let mut server = auto::Builder::new(Spawner(visit.clone()));
+    server.http1().timer(TokioTimer::new()).max_buf_size(32 << 10);
     // One connection may carry the long polls of thousands, who cancel them when another answers.
     (server.http2())
         .max_concurrent_streams(1 << 16)
         .max_pending_accept_reset_streams(1 << 12)
         .initial_stream_window_size(1 << 20)
         .initial_connection_window_size(2 << 20)
-        .max_frame_size(128 << 10);
+        .max_frame_size(32 << 10);
     let quiet = async {
         let mut spells = if timeout(SLOW, asked.notified()).await.is_ok() { 0 } else { usize::MAX };
         while spells == 0 || (spells < QUIET_SPELLS && !connections.is_tight()) {
             spells = if timeout(QUIET, asked.notified()).await.is_ok() { 0 } else { spells + 1 };
         }
     };
+    let (reader, writer) = stream.into_split();
+    let stream = tokio::io::join(Timed(visit.clone(), reader), writer);
     tokio::select! {
         _ = server.serve_connection(TokioIo::new(stream), service) => {}
         () = quiet => {}
     }
 }
 
+/// Charges a page, or some JSON, to its asker for as long as it is unread.
+async fn show(
+    State(desk): State<Desk>,
+    Extension(to): Extension<Line>,
+    request: hyper::Request<Body>,
+    next: Next,
+) -> Result<Response, StatusCode> {
+    let busy = StatusCode::SERVICE_UNAVAILABLE;
+    let _waiting = desk.memory.take(to, REQUEST_BYTES).ok_or(busy)?;
+    let (head, body) = next.run(request).await.into_parts();
+    let body = body.collect().await.or(Err(busy))?.to_bytes();
+    Ok(Response::from_parts(head, desk.charge(to, body.into()).or(Err(busy))?.into()))
+}
+
 async fn exchange(
     State(desk): State<Desk>,
     Extension(from): Extension<Line>,
+    Extension(visit): Extension<Visit>,
     body: Body,
 ) -> (StatusCode, Bytes) {
     let reply = async {
         let _waiting = desk.memory.take(from, REQUEST_BYTES).ok_or(RpcError::Busy)?;
         let request = timeout(SLOW, read(&desk, from, body)).await;
         let request =
-            request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))?;
-        desk.validator.answer(request?, from).await
+            request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))??;
+        visit.charge(work_elsewhere(&request)).then_some(()).ok_or(RpcError::Busy)?;
+        desk.validator.answer(request, from).await
     };
     let reply: Reply = reply.await;
     let malformed = matches!(reply, Err(RpcError::Malformed(_)));
     let bytes = desk.charge(from, rpc::encode(&reply));
     let bytes = bytes.unwrap_or_else(|busy| rpc::encode(&Reply::Err(busy)).into());
     (if malformed { StatusCode::BAD_REQUEST } else { StatusCode::OK }, bytes)
+}
+
+/// What a request takes on other threads than its connection's. A transaction pays a toll for that.
+fn work_elsewhere(request: &Request) -> Duration {
+    match request {
+        Request::Discover(_) => PAIRING,
+        Request::Announce(_) | Request::Locate(_) | Request::Meet(_) => SIGNATURE,
+        _ => Duration::ZERO,
+    }
 }
 
 /// Memory is charged as bytes arrive, so that merely announcing a large body costs nothing.

@@ -16,13 +16,13 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, Semaphore};
 use tollgate_engine::{Block, Watch};
+use tollgate_node::limit::Limit;
 use tollgate_protocol::{Checked, Digest, Transaction, ValidatorId, Verified, codec};
 
 use crate::batch::{Batch, Entry, Payload};
 use crate::context::Context;
 use crate::fetcher::Fetcher;
 use crate::letter::Letter;
-use crate::limit::Limit;
 use crate::peers::Peers;
 use crate::pool::{Pool, Step};
 use crate::register::Register;

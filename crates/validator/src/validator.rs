@@ -148,7 +148,7 @@ impl Validator {
         );
         let validator = Arc::new(Self {
             draws: Draws::start(&context, intake.clone()),
-            addresses: Addresses::start(context.clone(), archive.clone()),
+            addresses: Addresses::start(context.clone(), archive.clone(), workers),
             mint: Mint::new(context.clone(), register.clone()),
             barrier: Barrier::new(context.clone(), intake.clone()),
             limits: Limits::new(allowance),

@@ -1,6 +1,7 @@
 //! A rig's validator: the real one, with a [`Wan`] between it and the others.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -46,6 +47,7 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
         // Forty thousand addresses are played by a few, so only the limit on them all is kept.
         allowance: Allowance {
             work_us_per_s: Allowance::default().all_work_us_per_s,
+            port_us_per_s: NonZeroU32::MAX,
             ..Allowance::default()
         },
         ..Config::new(folder, listen(&endpoint.peers)?, listen(&endpoint.api)?)

@@ -8,6 +8,7 @@ mod promises;
 
 mod bad_input;
 mod behind_nat;
+mod crowds;
 mod faults;
 mod main_job;
 mod pages;

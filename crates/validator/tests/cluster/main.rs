@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
 mod faults;
+mod floods;
 mod rig;
 mod service;
 mod toll;

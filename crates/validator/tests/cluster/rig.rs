@@ -104,6 +104,11 @@ impl Rig {
         self.configs.iter_mut().for_each(|config| config.allowance = allowance);
     }
 
+    /// Sets how many threads each checks signatures on, likewise.
+    pub fn set_workers(&mut self, workers: usize) {
+        self.configs.iter_mut().for_each(|config| config.workers = workers.try_into().ok());
+    }
+
     pub fn start(&mut self, validator: usize) {
         self.start_with(validator, Hooks::default());
     }

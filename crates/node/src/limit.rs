@@ -11,8 +11,11 @@ use parking_lot::Mutex;
 /// How far ahead of its rate anyone may run.
 const BURST: Duration = Duration::from_secs(5);
 const SCARCE_SHARE: u32 = 100;
+/// No source is kept out for longer than this after it has stopped.
+const MOST_OWED: Duration = Duration::from_secs(120);
 const MAX_SOURCES: usize = 1 << 16;
 
+/// What each source, and all together, may still use.
 pub struct Limit<Source> {
     each_per_s: u32,
     all_per_s: u32,
@@ -25,7 +28,8 @@ struct Debts<Source> {
     all: Duration,
 }
 
-impl<Source: Ord> Limit<Source> {
+impl<Source: Ord + Copy> Limit<Source> {
+    /// With so many units a second for each source, and for all together. Neither may be zero.
     pub fn new(each_per_s: u32, all_per_s: u32) -> Self {
         let debts = Mutex::new(Debts { each: BTreeMap::new(), all: Duration::ZERO });
         Self { each_per_s, all_per_s, debts }
@@ -34,21 +38,45 @@ impl<Source: Ord> Limit<Source> {
     /// Charges a source for so many units, unless it is over its limit.
     pub fn allows(&self, source: Source, units: usize, now: Duration) -> bool {
         let mut debts = self.debts.lock();
-        let own = debts.each.get(&source).copied().unwrap_or_default();
-        let scarce = debts.all > now + BURST;
-        if own > now + BURST {
-            return false;
+        let is_open = debts.of(source) <= now + BURST;
+        if is_open {
+            self.add(&mut debts, source, units, now);
         }
+        is_open
+    }
+
+    /// Whether a source is within its limit.
+    pub fn is_open(&self, source: Source, now: Duration) -> bool {
+        self.debts.lock().of(source) <= now + BURST
+    }
+
+    /// Whether a source is more than half way to its limit.
+    pub fn is_strained(&self, source: Source, now: Duration) -> bool {
+        self.debts.lock().of(source) > now + BURST / 2
+    }
+
+    /// Charges a source for what it has already had.
+    pub fn charge(&self, source: Source, units: usize, now: Duration) {
+        self.add(&mut self.debts.lock(), source, units, now);
+    }
+
+    fn add(&self, debts: &mut Debts<Source>, source: Source, units: usize, now: Duration) {
+        let (own, units) = (debts.of(source).max(now), Duration::from_secs(units as u64));
         if debts.each.len() >= MAX_SOURCES {
             debts.each.clear();
         }
-        let units = Duration::from_secs(units as u64);
+        let scarce = debts.all > now + BURST;
         let price = if scarce { SCARCE_SHARE } else { 1 };
-        debts.each.insert(source, own.max(now) + units * price / self.each_per_s);
+        debts.each.insert(source, (own + units * price / self.each_per_s).min(now + MOST_OWED));
         if !scarce {
             debts.all = debts.all.max(now) + units / self.all_per_s;
         }
-        true
+    }
+}
+
+impl<Source: Ord> Debts<Source> {
+    fn of(&self, source: Source) -> Duration {
+        self.each.get(&source).copied().unwrap_or_default()
     }
 }
 

@@ -1,0 +1,182 @@
+//! Holds strangers' connections to an allowance of the processor's time.
+//!
+//! Refusing a request costs nearly as much as answering it, and pings, handshakes and pages are never
+//! refused at all. So nothing here knows what a connection says. It is charged the time that its
+//! tasks really take, and is dropped once its line has had its [allowance](Limit).
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio_util::sync::CancellationToken;
+use tollgate_protocol::Line;
+
+use crate::limit::Limit;
+
+/// What a connection draws from its line at once, in nanoseconds. Accepting it costs as much.
+const ADVANCE_NS: i64 = 100_000;
+
+thread_local! {
+    /// This thread's processor time when somebody was last charged for it.
+    static CHARGED_NS: Cell<i64> = const { Cell::new(0) };
+}
+
+/// Every line's allowance, in microseconds of one core.
+pub struct Turnstile {
+    limit: Limit<Line>,
+    opened: Instant,
+}
+
+/// One connection's account. Clones share it.
+#[derive(Clone)]
+pub struct Visit(Arc<Account>);
+
+struct Account {
+    turnstile: Arc<Turnstile>,
+    line: Line,
+    balance_ns: AtomicI64,
+    over: CancellationToken,
+}
+
+/// A reader that fails once its visit is over. One turn of a task may read megabytes, so it is
+/// charged as it goes. It must be read only within [`Visit::run`].
+pub struct Timed<R>(pub Visit, pub R);
+
+impl Turnstile {
+    /// With so many microseconds a second for each line, and for all together.
+    pub fn new(each_us_per_s: u32, all_us_per_s: u32) -> Arc<Self> {
+        Arc::new(Self { limit: Limit::new(each_us_per_s, all_us_per_s), opened: Instant::now() })
+    }
+
+    /// Lets a connection in on its line's allowance, if any is left.
+    pub fn enter(self: &Arc<Self>, line: Line) -> Option<Visit> {
+        let advance_us = ADVANCE_NS as usize / 1000;
+        let allowed = self.limit.allows(line, advance_us, self.opened.elapsed());
+        allowed.then(|| self.enter_prepaid(line, Duration::ZERO))
+    }
+
+    /// Lets in a connection that has paid for so much time of its own.
+    pub fn enter_prepaid(self: &Arc<Self>, line: Line, time: Duration) -> Visit {
+        let (turnstile, balance_ns) = (self.clone(), nanoseconds(time).into());
+        Visit(Arc::new(Account { turnstile, line, balance_ns, over: CancellationToken::new() }))
+    }
+
+    /// Whether a line has used most of its allowance, so that a connection on it might not last.
+    pub fn is_strained(&self, line: Line) -> bool {
+        self.limit.is_strained(line, self.opened.elapsed())
+    }
+}
+
+impl Visit {
+    /// Runs one of the connection's tasks, and charges for it, until it ends or the visit is over.
+    pub async fn run<T>(&self, task: impl Future<Output = T>) -> Option<T> {
+        self.run_while(|| true, task).await
+    }
+
+    /// The same, but it is charged only while the condition holds.
+    pub async fn run_while<T>(
+        &self,
+        is_charged: impl Fn() -> bool,
+        task: impl Future<Output = T>,
+    ) -> Option<T> {
+        let mut task = pin!(task);
+        let timed = poll_fn(|cx| {
+            if !is_charged() {
+                return task.as_mut().poll(cx);
+            }
+            CHARGED_NS.set(thread_time_ns());
+            let polled = task.as_mut().poll(cx);
+            if is_charged() {
+                self.charge_thread();
+            }
+            polled
+        });
+        self.0.over.run_until_cancelled(timed).await
+    }
+
+    /// Charges for work that is done on another thread. False if that ends the visit.
+    pub fn charge(&self, work: Duration) -> bool {
+        self.charge_ns(nanoseconds(work))
+    }
+
+    /// Whether it ran out of time.
+    pub fn is_over(&self) -> bool {
+        self.0.over.is_cancelled()
+    }
+
+    fn charge_thread(&self) -> bool {
+        let now = thread_time_ns();
+        self.charge_ns(now - CHARGED_NS.replace(now))
+    }
+
+    fn charge_ns(&self, work_ns: i64) -> bool {
+        let Account { turnstile, line, balance_ns, over } = &*self.0;
+        if balance_ns.fetch_sub(work_ns, Relaxed) < work_ns {
+            let drawn_ns = ADVANCE_NS - balance_ns.swap(ADVANCE_NS, Relaxed);
+            let (limit, now) = (&turnstile.limit, turnstile.opened.elapsed());
+            if !limit.is_open(*line, now) {
+                over.cancel();
+            }
+            // Even what it cannot pay is owed, or one long turn on each new connection would be free.
+            limit.charge(*line, drawn_ns.max(0) as usize / 1000, now);
+        }
+        !over.is_cancelled()
+    }
+}
+
+impl<R: AsyncRead + Unpin> AsyncRead for Timed<R> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        ready!(Pin::new(&mut self.1).poll_read(cx, buffer))?;
+        Poll::Ready(self.0.charge_thread().then_some(()).ok_or(io::ErrorKind::QuotaExceeded.into()))
+    }
+}
+
+/// Unlike the time on the clock, it does not grow while a busy machine runs something else.
+fn thread_time_ns() -> i64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec * 1_000_000_000 + time.tv_nsec
+}
+
+fn nanoseconds(time: Duration) -> i64 {
+    time.as_nanos().try_into().unwrap_or(i64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Computes for ever, and counts the milliseconds.
+    async fn spin(spun_ms: &mut u32) {
+        loop {
+            let until = thread_time_ns() + 1_000_000;
+            while thread_time_ns() < until {}
+            *spun_ms += 1;
+            tokio::task::yield_now().await;
+        }
+    }
+
+    #[tokio::test]
+    async fn a_line_that_has_had_its_time_gets_only_what_it_pays_for_and_others_lose_nothing() {
+        let turnstile = Turnstile::new(1, 1_000_000);
+        let [greedy, other] = [1, 2].map(|last| Line::of([192, 0, 2, last].into()));
+        let (mut free_ms, mut paid_ms) = (0, 0);
+        assert_eq!(turnstile.enter(greedy).unwrap().run(spin(&mut free_ms)).await, None);
+        assert!(turnstile.is_strained(greedy) && turnstile.enter(greedy).is_none());
+        let paid = turnstile.enter_prepaid(greedy, Duration::from_millis(20));
+        paid.run(tokio::time::sleep(Duration::from_millis(50))).await.expect("waiting is free");
+        assert_eq!(paid.run(spin(&mut paid_ms)).await, None);
+        assert!(free_ms == 1 && (2..=20).contains(&paid_ms), "{free_ms}, {paid_ms}");
+        assert!(!turnstile.is_strained(other) && turnstile.enter(other).is_some());
+    }
+}

@@ -1,0 +1,169 @@
+//! Floods that never reach the log: of connections, of pages left unread, and of the directory.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU32;
+use std::task::Poll;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tollgate_protocol::rpc::{Request, RpcError};
+use tollgate_protocol::testing::Authority;
+use tollgate_protocol::{
+    Blinded, Digest, Discover, Fact, Fare, Generation, Line, Outcome, Signed, Transaction,
+};
+use tollgate_validator::Allowance;
+
+use crate::rig::{Rig, eventually};
+
+const FLOODER: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 66));
+const NEIGHBOUR: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 67));
+
+async fn started(port_us_per_s: NonZeroU32) -> Rig {
+    let mut rig = Rig::new(600_000, 0);
+    rig.allow(Allowance { port_us_per_s, ..Allowance::default() });
+    rig.set_workers(2);
+    (0..4).for_each(|validator| rig.start(validator));
+    rig.bond_relay().await;
+    rig
+}
+
+async fn call(rig: &Rig, from: IpAddr) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind((from, 0).into()).unwrap();
+    socket.connect(rig.endpoints[0].api.parse().unwrap()).await.unwrap()
+}
+
+/// Asks for one page after another, and counts those that come before it is hung up on.
+async fn pages(mut stream: TcpStream, at_most: usize) -> usize {
+    for came in 0..at_most {
+        let mut head = Vec::new();
+        let _ = stream.write_all(b"HEAD /page.css HTTP/1.1\r\n\r\n").await;
+        while !head.ends_with(b"\r\n\r\n") {
+            if !stream.read_buf(&mut head).await.is_ok_and(|bytes| bytes > 0) {
+                return came;
+            }
+        }
+    }
+    at_most
+}
+
+/// A request that takes a pairing to refuse.
+async fn forged_pass(rig: &Rig) -> Request {
+    let outcome = Outcome { transaction: Digest::ZERO, fact: Fact::Pass(rig.user.public()) };
+    let tip = eventually("a checkpoint", async || rig.uplink.tip().await.ok()).await;
+    let pass = Authority::default().prove(outcome, tip);
+    let request = Request::Discover(Signed::new(rig.network.id(), &rig.user, Discover { pass }));
+    let answer = async || rig.validator(0).answer(request.clone(), Line::of(NEIGHBOUR)).await;
+    let refused = async || (answer().await == Err(RpcError::Forbidden)).then_some(());
+    eventually("the directory", refused).await;
+    request
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_line_that_has_had_its_time_is_not_heard_and_a_fare_buys_only_so_much() {
+    const FLOOD: usize = 50_000;
+    let rig = started(NonZeroU32::new(10).unwrap()).await;
+    assert!(pages(call(&rig, FLOODER).await, FLOOD).await < FLOOD);
+    assert_eq!(pages(call(&rig, FLOODER).await, 1).await, 0);
+
+    let pay = async |payment: fn(Fare) -> u64| {
+        let (mut stream, mut fare) = (call(&rig, FLOODER).await, Fare::FREE);
+        stream.write_u8(Fare::ASK).await.unwrap();
+        stream.read_exact(&mut fare.0).await.unwrap();
+        stream.write_u64(payment(fare)).await.unwrap();
+        pages(stream, FLOOD).await
+    };
+    assert_eq!(pay(|fare| (0..).find(|guess| !fare.is_paid_by(*guess)).unwrap()).await, 0);
+    assert!((1..FLOOD).contains(&pay(Fare::pay).await));
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_relays_claims_are_saved_at_the_first_call_while_what_it_forwards_is_hung_up_on() {
+    let rig = started(NonZeroU32::MIN).await;
+    let (channel, request) = (rig.open_channel().await, forged_pass(&rig).await);
+    let uplink = rig.through(0);
+    let forward = async || join_all((0..100).map(|_| uplink.ask(&request, Some))).await;
+    assert!(forward().await.contains(&Err(RpcError::Unreachable.into())));
+    let flood = async {
+        loop {
+            forward().await;
+        }
+    };
+    let claims = async {
+        for total in 1..=5 {
+            uplink
+                .submit(rig.claims(&rig.relay, vec![rig.receipt(&channel, total)]))
+                .await
+                .unwrap();
+        }
+    };
+    tokio::select! {
+        () = flood => {}
+        () = claims => {}
+    }
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn claims_overtake_a_crowd_of_forged_passes() {
+    let rig = started(NonZeroU32::MAX).await;
+    let (channel, request) = (rig.open_channel().await, forged_pass(&rig).await);
+    let claims = Request::Submit(rig.claims(&rig.relay, vec![rig.receipt(&channel, 1)]));
+    let ask = |request| rig.validator(0).answer(request, Line::of(FLOODER));
+    let mut flood: FuturesUnordered<_> = (0..8_000).map(|_| ask(request.clone())).collect();
+    for _ in 0..100 {
+        assert_eq!(flood.next().await, Some(Err(RpcError::Forbidden)));
+    }
+    tokio::select! {
+        saved = ask(claims) => assert!(saved.is_ok(), "{saved:?}"),
+        _ = flood.by_ref().take(7_000).count() => panic!("the claims waited for the crowd"),
+    }
+    drop(flood);
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_line_cannot_fill_the_queue_for_the_mint() {
+    let rig = started(NonZeroU32::MAX).await;
+    rig.get(0, "/v1/supply").await;
+    let notes = Request::Mint(vec![(Generation(0), Blinded([1; 48])); Transaction::MAX_ITEMS]);
+    let (mut waiting, mut refused) = (Vec::new(), Vec::new());
+    for from in [FLOODER; 20].into_iter().chain([NEIGHBOUR]) {
+        // Nothing polls it again, so it keeps its place.
+        let mut answer = Box::pin(rig.validator(0).answer(notes.clone(), Line::of(from)));
+        match futures::poll!(&mut answer) {
+            Poll::Pending => waiting.push(answer),
+            Poll::Ready(reply) => refused.push((from, reply)),
+        }
+    }
+    assert_eq!(refused, vec![(FLOODER, Err(RpcError::Busy)); 12]);
+    drop(waiting);
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_line_that_reads_no_page_is_soon_given_no_more_and_others_still_are() {
+    let mut rig = Rig::new(600_000, 0);
+    rig.allow(Allowance { port_us_per_s: NonZeroU32::MAX, ..Allowance::default() });
+    rig.start(0);
+    let mut deaf = h2::client::Builder::new();
+    let handshake = deaf.initial_window_size(0).handshake::<_, &[u8]>(call(&rig, FLOODER).await);
+    let (mut requests, connection) = handshake.await.unwrap();
+    tokio::spawn(connection);
+    let mut unread: Vec<hyper::Response<_>> = Vec::new();
+    while unread.last().is_none_or(|page| page.status() == 200) {
+        assert!(unread.len() < 60_000, "pages pile up without end");
+        let ask = |_| {
+            let request = hyper::Request::get("http://test/page.css").body(()).unwrap();
+            requests.send_request(request, true).unwrap().0
+        };
+        let pages = join_all((0..100).map(ask)).await;
+        unread.extend(pages.into_iter().map(Result::unwrap));
+    }
+    assert_eq!(rig.http(0, "GET /page.css", &[]).await.0, 200);
+    rig.finish().await;
+}
