@@ -12,9 +12,9 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
+use tollgate_node::crowd::Crowd;
 use tollgate_node::web;
 use tollgate_protocol::{ByteCount, Digest, Network, SecretKey, codec};
 use tollgate_tunnel::tls::Identity;
@@ -131,17 +131,17 @@ const GREETING_TIME: Duration = Duration::from_secs(10);
 const DOWNLOAD_TIME: Duration = Duration::from_secs(120);
 
 async fn accept(listener: TcpListener, badge: Badge, local: Arc<Local>, stop: CancellationToken) {
-    let strangers = Arc::new(Semaphore::new(MOST_STRANGERS));
-    while let Ok(stranger) = strangers.clone().acquire_owned().await {
-        let Ok((stream, _)) = listener.accept().await else {
+    let strangers = Crowd::new(MOST_STRANGERS);
+    loop {
+        let Ok((stream, from)) = listener.accept().await else {
             // Out of file descriptors, most likely, until some connection ends.
             tokio::time::sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let (badge, local) = (badge.clone(), local.clone());
+        let (badge, local, spot) = (badge.clone(), local.clone(), strangers.enter(from.ip()));
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
-            let (mut stream, purpose) = timeout(GREETING_TIME, admit(stream, &badge)).await??;
-            drop(stranger);
+            let greeted = spot.during(timeout(GREETING_TIME, admit(stream, &badge))).await;
+            let (mut stream, purpose) = greeted.ok_or(io::ErrorKind::ConnectionAborted)???;
             match purpose {
                 Purpose::Download(size) => timeout(DOWNLOAD_TIME, pour(&mut stream, size)).await?,
                 Purpose::Errand => remote::obey(stream, &local).await,

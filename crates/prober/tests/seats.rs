@@ -3,12 +3,14 @@
 
 #![allow(clippy::unwrap_used, reason = "helpers of tests")]
 
+use std::io::ErrorKind::WouldBlock;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tempfile::TempDir;
+use tokio::net::TcpStream;
 use tollgate_client::{Introduction, Invitation};
 use tollgate_engine::Founding;
 use tollgate_node::testing::spare_address;
@@ -19,7 +21,7 @@ use tollgate_prober::{
 };
 use tollgate_protocol::*;
 use tollgate_relay::{ExitPolicy, Parts, Relay};
-use tollgate_tunnel::Observer;
+use tollgate_tunnel::{Observer, tls};
 use tollgate_uplink::Uplink;
 
 const RELAY: Rate = Rate::mbps(8);
@@ -270,4 +272,25 @@ fn loopback() -> SocketAddr {
 
 fn key(id: u8) -> SecretKey {
     SecretKey::from_seed([id; 32])
+}
+
+#[tokio::test]
+async fn a_host_answers_at_once_however_many_strangers_keep_silent() {
+    const STRANGERS: usize = 1_100;
+    let files = 3 * STRANGERS as u64;
+    assert!(rlimit::increase_nofile_limit(files).unwrap() >= files, "too few files are allowed");
+    let Config { network, key: file, .. } = Config::default();
+    let MeasurerConfig { sources, origins, files, .. } = MeasurerConfig::default();
+    let config = HostConfig { network, key: file, listen: loopback(), sources, origins, files };
+    let (key, authority) = (host_key(&key(0)), testing::Authority::default());
+    let host = Host::start(&config, &key, authority.network().clone()).unwrap();
+    let mut silent = Vec::new();
+    for _ in 0..STRANGERS {
+        silent.push(TcpStream::connect(host.address()).await.unwrap());
+    }
+    let stream = TcpStream::connect(host.address()).await.unwrap();
+    tls::connect(stream, tls::Identity::of(&key).pin).await.unwrap();
+    // It did not have to wait for their time to run out.
+    let is_open = |it: &&TcpStream| it.try_read(&mut [0]).is_err_and(|it| it.kind() == WouldBlock);
+    assert!(silent.iter().filter(is_open).count() > 1_000);
 }

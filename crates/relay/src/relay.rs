@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
@@ -10,13 +10,13 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_node::files::{self, FileError};
+use tollgate_node::turnstile::Turnstile;
 use tollgate_node::web::{self, ListenError};
 use tollgate_protocol::{Contact, Rate, Receipt, RelayId, SecretKey};
 use tollgate_tunnel::{CreditRule, tls};
 use tollgate_uplink::Uplink;
 
-use crate::bucket::Bucket;
-use crate::carry::{self, Decoy, Lobby, Switchboard, session};
+use crate::carry::{self, Decoy, Lobby, Rations, Switchboard, session};
 use crate::settle::store::Store;
 use crate::settle::{Desk, claims, payouts};
 use crate::shared::Shared;
@@ -211,7 +211,7 @@ fn assemble(
     let (id, identity, params) = (key.id(), tls::Identity::of(&key), uplink.network().params());
     let credit = CreditRule::new(params, config.limit());
     let desk = Desk::new(ClaimBook::new(id, params, unsaved), credit, archive.channels);
-    let ration = || Mutex::new(Bucket::full(200.0, 2000.0, Instant::now()));
+    let guests_us_per_s = 1000 * u32::from(config.guests_ms_per_s);
     let shared = Shared {
         id,
         token: session::token_digest(format!("Bearer {}", identity.knock).as_bytes()),
@@ -221,10 +221,11 @@ fn assemble(
         decoy: Decoy::new(&key, home),
         credit,
         lobby: Arc::new(Lobby::new(config.max_clients)),
+        turnstile: Turnstile::new(guests_us_per_s, 5 * guests_us_per_s),
         switchboard: Switchboard::default(),
         workers: Arc::new(Semaphore::new(2)),
         streams: Semaphore::new(Shared::MAX_STREAMS),
-        ledger_rations: [ration(), ration()],
+        ledger_rations: Rations::new(),
         desk: Mutex::new(desk),
         accounts: Mutex::new(archive.accounts),
         lookups: Mutex::default(),

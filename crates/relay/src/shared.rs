@@ -8,12 +8,12 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
+use tollgate_node::turnstile::Turnstile;
 use tollgate_protocol::{ChannelId, Digest, Epoch, Network, Rate, RelayId, SecretKey, Timestamp};
 use tollgate_tunnel::{CreditRule, tls};
 use tollgate_uplink::Uplink;
 
-use crate::bucket::Bucket;
-use crate::carry::{Decoy, Lobby, Switchboard};
+use crate::carry::{Decoy, Lobby, Rations, Switchboard};
 use crate::enrol::Enrolment;
 use crate::settle::{Accounts, Desk};
 use crate::{Config, Dial, LedgerTime, Pace, Parts, Rest, Scheduler};
@@ -32,12 +32,13 @@ pub(crate) struct Shared {
     pub decoy: Decoy,
     pub credit: CreditRule,
     pub lobby: Arc<Lobby>,
+    /// The time that guests may take.
+    pub turnstile: Arc<Turnstile>,
     pub switchboard: Switchboard,
     pub streams: Semaphore,
     /// Turns at [`Self::compute`].
     pub workers: Arc<Semaphore>,
-    /// Ledger requests forwarded for guests, and for clients.
-    pub ledger_rations: [Mutex<Bucket>; 2],
+    pub ledger_rations: Rations,
     pub desk: Mutex<Desk>,
     pub accounts: Mutex<Accounts>,
     /// The channels that the ledger is being asked about.

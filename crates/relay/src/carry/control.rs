@@ -32,6 +32,8 @@ const WELCOME: Duration = Duration::from_secs(10);
 const TURN_TICK: Duration = Duration::from_millis(50);
 /// What messages may cost the relay, in signature checks: a second, at once, and one for a pairing.
 const CHECKS: (f64, f64, f64) = (50.0, 400.0, 25.0);
+/// What a bad offer costs a guest's line.
+const PAIRING: Duration = Duration::from_micros(1200);
 /// Each of these that a client pays for earns it another check.
 const BYTES_A_CHECK: f64 = 2048.0;
 
@@ -198,10 +200,15 @@ impl Control<'_> {
     }
 
     async fn attach(&mut self, offer: Box<Attach>) -> Result<Highest, Rejection> {
-        let Session { relay, meter, place, binding, address, .. } = self.session;
+        let Session { relay, meter, place, visit, binding, address, .. } = self.session;
         let (network, id, binding) = (relay.network().clone(), relay.id, *binding);
-        let checked =
-            relay.compute(move || Credentials::check(&offer, &network, id, binding)).await;
+        let guest = place.is_guest().then(|| visit.clone());
+        let check = move || {
+            // Charged on that thread, since hanging up early must not make it free.
+            let charge = |_: &_| _ = guest.map(|guest| guest.charge(PAIRING));
+            Credentials::check(&offer, &network, id, binding).inspect_err(charge)
+        };
+        let checked = relay.compute(check).await;
         let credentials = checked.ok_or(Rejection::Resting)??;
         let terms = credentials.state.terms;
         relay.uplink.observe(credentials.checkpoint);

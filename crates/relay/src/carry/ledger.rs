@@ -1,14 +1,15 @@
 //! Ledger requests from users who can reach nothing but relays.
 //!
 //! They are free, since a user needs the ledger before it can have a channel. So they are rationed,
-//! for each connection and for the whole relay, and only what a user needs is passed on. A validator's
-//! demand for a toll goes back to the user, who does the work.
+//! for each connection, each line and the whole relay, and only what a user needs is passed on. A
+//! validator's demand for a toll goes back to the user, who does the work.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use h2::RecvStream;
+use tollgate_node::limit::Limit;
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
-use tollgate_protocol::{Checked, NetworkFile, Spend, Transaction};
+use tollgate_protocol::{Checked, Line, NetworkFile, Spend, Transaction};
 use tollgate_tunnel::Denial;
 use tollgate_tunnel::wire::{MAX_LEDGER_REPLY_BYTES, MAX_LEDGER_REQUEST_BYTES};
 use tollgate_uplink::CallError;
@@ -19,15 +20,47 @@ use crate::shared::Shared;
 /// This many bytes cost as much of a ration as one more request.
 const BYTES_A_REQUEST: f64 = 4096.0;
 const REQUESTS_A_PAIRING: f64 = 3.0;
+/// Requests a second, for each line and for all.
+const RATIONS: (f64, f64) = (200.0, 400.0);
+
+/// What guests may ask, and what clients may, so that guests cannot keep clients from topping up.
+pub(crate) struct Rations {
+    bytes: [Limit<Line>; 2],
+    opened: Instant,
+}
+
+impl Rations {
+    pub fn new() -> Self {
+        let bytes = |requests: f64| (requests * BYTES_A_REQUEST) as u32;
+        let limit = || Limit::new(bytes(RATIONS.0), bytes(RATIONS.1));
+        Self { bytes: [limit(), limit()], opened: Instant::now() }
+    }
+}
+
+impl Session {
+    /// Whether its own ration and its line's allow another ledger request.
+    pub fn may_ask(&self) -> bool {
+        let (ration, now) = self.ration();
+        self.requests.lock().is_open(Instant::now()) && ration.is_open(Line::of(self.address), now)
+    }
+
+    pub fn charge_requests(&self, requests: f64) {
+        let (ration, now) = self.ration();
+        self.requests.lock().charge(requests);
+        ration.charge(Line::of(self.address), (requests * BYTES_A_REQUEST) as usize, now);
+    }
+
+    fn ration(&self) -> (&Limit<Line>, Duration) {
+        let is_client = self.meter.with_tab(|tab| !tab.accounts().is_empty());
+        let Rations { bytes, opened } = &self.relay.ledger_rations;
+        (&bytes[usize::from(is_client)], opened.elapsed())
+    }
+}
 
 pub(super) async fn forward(session: &Session, body: RecvStream) -> Result<Vec<u8>, Denial> {
-    let (relay, now) = (&session.relay, Instant::now());
-    // Guests draw on a ration of their own, so that they cannot keep clients from topping up.
-    let is_client = session.meter.with_tab(|tab| !tab.accounts().is_empty());
-    let rations = [&session.requests, &relay.ledger_rations[usize::from(is_client)]];
-    let charge = |requests| rations.iter().for_each(|ration| ration.lock().charge(requests));
+    let (relay, charge) = (&session.relay, |requests| session.charge_requests(requests));
     let _place = session.open_requests.try_acquire().map_err(|_| Denial::Busy)?;
-    if !rations.iter().all(|ration| ration.lock().is_open(now)) {
+    if !session.may_ask() {
         return Err(Denial::Busy);
     }
     charge(1.0);
@@ -65,12 +98,16 @@ async fn ask(relay: &Shared, request: &[u8], charge: impl Fn(f64)) -> Reply {
                 NetworkFile { genesis: relay.network().genesis().clone(), endpoints: Vec::new() };
             return Ok(rpc::Response::Network(Box::new(file)));
         }
+        // A validator charges this relay's line a pairing for it.
+        Request::Discover(_) => {
+            charge(REQUESTS_A_PAIRING);
+            None
+        }
         Request::Tip
         | Request::Mint(_)
         | Request::Epoch(_)
         | Request::Payout(..)
-        | Request::Measurement(..)
-        | Request::Discover(_) => None,
+        | Request::Measurement(..) => None,
         // Whole tables are too big to be free, and `Line` would give away this relay's own.
         _ => return Err(RpcError::Forbidden),
     };

@@ -1,28 +1,28 @@
 //! Who is connected, and who makes room when there are too many.
 //!
-//! Guests have not shown a channel. When they fill the lobby, the line that has the most of them
-//! loses its oldest, so a flood from one place pushes out only itself. Clients have paid an opening
-//! fee. When they fill the relay, the one that has been idle longest gives way.
+//! Guests have not shown a channel. They are a [`Crowd`], in which a flood from one place pushes out
+//! only itself. Clients have paid an opening fee. When they fill the relay, the one that has been
+//! idle longest gives way.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
-use tollgate_protocol::Line;
+use tollgate_node::crowd::{Crowd, Spot};
 
 #[derive(Debug)]
 pub(crate) struct Lobby {
     max_clients: usize,
+    guests: Crowd,
     rooms: Mutex<Rooms>,
 }
 
 #[derive(Debug, Default)]
 struct Rooms {
     arrivals: u64,
-    guests: BTreeMap<u64, (Line, CancellationToken)>,
     /// When each last paid.
     clients: HashMap<u64, (Instant, CancellationToken)>,
 }
@@ -32,6 +32,8 @@ struct Rooms {
 pub(crate) struct Place {
     lobby: Arc<Lobby>,
     number: u64,
+    /// Until it is a client.
+    spot: Mutex<Option<Spot>>,
     /// Cancelled when it has to make room.
     pub evicted: CancellationToken,
 }
@@ -42,23 +44,14 @@ impl Lobby {
     const IDLE: Duration = Duration::from_secs(30);
 
     pub fn new(max_clients: usize) -> Self {
-        Self { max_clients, rooms: Mutex::default() }
+        Self { max_clients, guests: Crowd::new(Self::MAX_GUESTS), rooms: Mutex::default() }
     }
 
     pub fn enter(self: &Arc<Self>, address: IpAddr) -> Place {
-        let mut rooms = self.rooms.lock();
-        if rooms.guests.len() >= Self::MAX_GUESTS {
-            let mut lines = HashMap::new();
-            for (number, (line, _)) in &rooms.guests {
-                lines.entry(*line).or_insert((0, std::cmp::Reverse(*number))).0 += 1;
-            }
-            let oldest = lines.into_values().max().map(|(_, oldest)| oldest.0);
-            oldest.and_then(|it| rooms.guests.remove(&it)).inspect(|(_, evicted)| evicted.cancel());
-        }
+        let (spot, mut rooms) = (self.guests.enter(address), self.rooms.lock());
         rooms.arrivals += 1;
-        let (number, evicted) = (rooms.arrivals, CancellationToken::new());
-        rooms.guests.insert(number, (Line::of(address), evicted.clone()));
-        Place { lobby: self.clone(), number, evicted }
+        let (number, evicted) = (rooms.arrivals, spot.evicted.clone());
+        Place { lobby: self.clone(), number, spot: Mutex::new(Some(spot)), evicted }
     }
 
     pub fn clients(&self) -> usize {
@@ -66,7 +59,7 @@ impl Lobby {
     }
 
     pub fn guests(&self) -> usize {
-        self.rooms.lock().guests.len()
+        self.guests.present()
     }
 }
 
@@ -83,34 +76,27 @@ impl Place {
         evicted.inspect(|(_, evicted)| evicted.cancel()).is_some()
     }
 
+    pub fn is_guest(&self) -> bool {
+        self.spot.lock().is_some()
+    }
+
     /// It has attached a channel, or paid.
     pub fn mark_paying(&self, now: Instant) {
+        self.spot.lock().take();
         let mut rooms = self.lobby.rooms.lock();
-        rooms.guests.remove(&self.number);
         rooms.clients.entry(self.number).or_insert_with(|| (now, self.evicted.clone())).0 = now;
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let mut rooms = self.lobby.rooms.lock();
-        rooms.guests.remove(&self.number);
-        rooms.clients.remove(&self.number);
+        self.lobby.rooms.lock().clients.remove(&self.number);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_flood_from_one_line_pushes_out_only_itself() {
-        let lobby = Arc::new(Lobby::new(1));
-        let user = lobby.enter([192, 0, 2, 1].into());
-        let flood: Vec<_> = (0..2000).map(|_| lobby.enter([192, 0, 2, 66].into())).collect();
-        assert_eq!(lobby.guests(), Lobby::MAX_GUESTS);
-        assert!(!user.evicted.is_cancelled() && flood[0].evicted.is_cancelled());
-    }
 
     #[test]
     fn a_full_relay_drops_an_idle_client_for_a_new_one_and_never_a_busy_one() {

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
+use tollgate_node::crowd::Crowd;
 use tollgate_protocol::{RelayId, Role, codec};
 use tollgate_tunnel::punch::{Call, Callback, FromMeeting, OnCall, ToMeeting, stun};
 use tollgate_tunnel::wire::{self, Deframer};
@@ -26,7 +27,9 @@ use crate::shared::Shared;
 
 /// Five times a fair share, if only one relay in fifty can be reached.
 const MOST_STANDBYS: usize = 256;
-const MOST_RINGING: usize = 256;
+/// For each of them. One who has been pushed out is forgotten a moment later, so more may be ringing.
+const MOST_CALLERS: usize = 128;
+const MOST_RINGING: usize = 2 * MOST_CALLERS;
 const PATIENCE: Duration = Duration::from_secs(4);
 const SILENCE: Duration = Duration::from_secs(75);
 const LONGEST_REQUEST: usize = 256;
@@ -35,9 +38,9 @@ const CALL_COST: f64 = 20.0;
 
 type Ringing = (Call, IpAddr, oneshot::Sender<u16>);
 
-/// The relays that stand by here.
+/// The relays that stand by here, and who is calling each.
 #[derive(Default)]
-pub(crate) struct Switchboard(Mutex<HashMap<RelayId, mpsc::Sender<Ringing>>>);
+pub(crate) struct Switchboard(Mutex<HashMap<RelayId, (mpsc::Sender<Ringing>, Crowd)>>);
 
 /// Tells callers how their UDP ports look, on the same port number as the relay's TCP.
 pub(crate) async fn reflect(relay: &Shared, address: SocketAddr) {
@@ -63,11 +66,11 @@ pub(super) async fn call(session: &Session, body: RecvStream) -> Result<Vec<u8>,
     let line = session.relay.switchboard.0.lock().get(&call.relay).cloned();
     let (pick_up, port) = oneshot::channel();
     let ringing = (call, session.address.to_canonical(), pick_up);
-    line.filter(|line| !line.is_closed())
-        .ok_or(Denial::Refused)?
-        .try_send(ringing)
-        .map_err(|_| Denial::Busy)?;
-    let port = timeout(PATIENCE, port).await.map_err(|_| Denial::TimedOut)?;
+    let (line, callers) = line.filter(|(line, _)| !line.is_closed()).ok_or(Denial::Refused)?;
+    let spot = callers.enter(session.address);
+    line.try_send(ringing).map_err(|_| Denial::Busy)?;
+    let port = spot.during(timeout(PATIENCE, port)).await.ok_or(Denial::Busy)?;
+    let port = port.map_err(|_| Denial::TimedOut)?;
     Ok(codec::encode(&port.map_err(|_| Denial::Refused)?))
 }
 
@@ -107,7 +110,7 @@ pub(super) async fn stand_by(
         return None;
     };
     id.key().verify(relay.network().id(), &OnCall(session.binding), &signature).ok()?;
-    is_bonded(relay, id).await.then_some(())?;
+    is_bonded(session, id).await.then_some(())?;
     let mut calls = relay.switchboard.join(id)?;
 
     let (mut ringing, mut rung) = (HashMap::<u64, oneshot::Sender<u16>>::new(), 0);
@@ -144,8 +147,9 @@ impl Switchboard {
     /// A relay's newer connection replaces its older.
     fn join(&self, relay: RelayId) -> Option<mpsc::Receiver<Ringing>> {
         let (mut lines, (line, calls)) = (self.0.lock(), mpsc::channel(MOST_RINGING));
-        lines.retain(|id, line| *id != relay && !line.is_closed());
-        (lines.len() < MOST_STANDBYS).then(|| lines.insert(relay, line))?;
+        lines.retain(|id, (line, _)| *id != relay && !line.is_closed());
+        (lines.len() < MOST_STANDBYS)
+            .then(|| lines.insert(relay, (line, Crowd::new(MOST_CALLERS))))?;
         Some(calls)
     }
 }
@@ -160,13 +164,12 @@ async fn admit<T: BorshDeserialize>(session: &Session, body: RecvStream) -> Resu
 }
 
 /// Keys are free and places are not, so a place takes a stake. Without the ledger, all are believed.
-async fn is_bonded(relay: &Shared, id: RelayId) -> bool {
-    let ration = &relay.ledger_rations[0];
-    if !ration.lock().is_open(Instant::now()) {
+async fn is_bonded(session: &Session, id: RelayId) -> bool {
+    if !session.may_ask() {
         return false;
     }
-    ration.lock().charge(1.0);
-    let account = timeout(PATIENCE / 2, relay.uplink.account(id.account())).await.ok();
+    session.charge_requests(1.0);
+    let account = timeout(PATIENCE / 2, session.relay.uplink.account(id.account())).await.ok();
     account
         .and_then(Result::ok)
         .is_none_or(|it| it.bonds.iter().any(|bond| bond.role == Role::Relay))

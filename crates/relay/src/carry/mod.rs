@@ -14,6 +14,7 @@ pub(crate) mod session;
 
 pub(crate) use decoy::Decoy;
 pub use egress::{Dial, Internet};
+pub(crate) use ledger::Rations;
 pub(crate) use lobby::Lobby;
 pub(crate) use meeting::{Switchboard, reflect};
 pub(crate) use meter::Meter;

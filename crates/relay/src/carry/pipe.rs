@@ -12,6 +12,7 @@ use h2::server::SendResponse;
 use h2::{Reason, RecvStream, SendStream};
 use http::{Request, Response};
 use tokio::io::AsyncWrite;
+use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 use tokio_util::io::poll_read_buf;
 use tollgate_tunnel::{Denial, Target, Transport, poll_drained, wire};
@@ -30,13 +31,10 @@ pub(super) async fn serve(
     request: Request<RecvStream>,
     mut respond: SendResponse<Bytes>,
 ) {
-    let Ok(_place) = session.relay.streams.try_acquire() else {
-        return deny(&mut respond, Denial::Busy);
-    };
-    let target = Target::of(&request);
+    let (target, mut place) = (Target::of(&request), None);
     let far = tokio::select! {
         biased;
-        far = dial(session, target) => far,
+        far = dial(session, target, &mut place) => far,
         _ = poll_fn(|cx| respond.poll_reset(cx)) => {
             return session.dials.lock().charge(1.0);
         }
@@ -59,9 +57,11 @@ pub(super) async fn serve(
     session.meter.with_tab(|tab| tab.handle_end(id));
 }
 
-async fn dial(
-    session: &Session,
+/// One of the relay's streams is taken only once there is a channel, or guests could hold them all.
+async fn dial<'a>(
+    session: &'a Session,
     target: Result<Target, Denial>,
+    place: &mut Option<SemaphorePermit<'a>>,
 ) -> Result<Box<dyn Transport>, Denial> {
     let (relay, target) = (&session.relay, target?);
     if relay.status.borrow().rest.is_some() {
@@ -73,7 +73,9 @@ async fn dial(
         return Err(Denial::Busy);
     }
     let customer = timeout(CHANNEL_PATIENCE, poll_fn(|cx| session.meter.poll_customer(cx))).await;
-    let far = relay.dial.dial(customer.map_err(|_| Denial::Unpaid)?, &target);
+    let customer = customer.map_err(|_| Denial::Unpaid)?;
+    *place = Some(relay.streams.try_acquire().map_err(|_| Denial::Busy)?);
+    let far = relay.dial.dial(customer, &target);
     timeout(DIAL_PATIENCE, far).await.map_err(|_| Denial::TimedOut)?
 }
 

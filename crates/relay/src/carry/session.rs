@@ -1,4 +1,6 @@
 //! One connection: the handshakes, and then its requests, each sent where it belongs.
+//!
+//! Until it has shown a channel, the time that it takes comes out of its line's allowance.
 
 use std::future::poll_fn;
 use std::net::IpAddr;
@@ -18,7 +20,8 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-use tollgate_protocol::Digest;
+use tollgate_node::turnstile::Visit;
+use tollgate_protocol::{Digest, Line};
 use tollgate_tunnel::wire::{self, Binding};
 use tollgate_tunnel::{Denial, Ending, Transport, tcp, tls};
 
@@ -39,7 +42,8 @@ pub(super) struct Session {
     pub address: IpAddr,
     pub binding: Binding,
     pub meter: Arc<Meter>,
-    pub place: Place,
+    pub place: Arc<Place>,
+    pub visit: Visit,
     /// Rations of failed dials, and of ledger requests.
     pub dials: Mutex<Bucket>,
     pub requests: Mutex<Bucket>,
@@ -68,9 +72,12 @@ pub(crate) async fn listen(relay: &Arc<Shared>, listener: TcpListener) {
 
 /// Serves a connection in a task of its own.
 pub(crate) fn admit(relay: &Arc<Shared>, transport: impl Transport, address: IpAddr) {
-    let place = relay.lobby.enter(address);
-    let evicted = place.evicted.clone();
-    relay.spawn(|relay| evicted.run_until_cancelled_owned(serve(relay, transport, address, place)));
+    let Some(visit) = relay.turnstile.enter(Line::of(address)) else { return };
+    let place = Arc::new(relay.lobby.enter(address));
+    relay.spawn(|relay| async move {
+        let served = Box::pin(serve(relay, transport, address, place.clone(), visit.clone()));
+        place.evicted.run_until_cancelled(visit.run_while(|| place.is_guest(), served)).await
+    });
 }
 
 /// Turns a request down.
@@ -112,7 +119,8 @@ async fn serve(
     relay: Arc<Shared>,
     transport: impl Transport,
     address: IpAddr,
-    place: Place,
+    place: Arc<Place>,
+    visit: Visit,
 ) -> Option<()> {
     let handshake = Box::pin(relay.identity.acceptor().accept(transport));
     let mut stream = Box::new(timeout(HANDSHAKE_PATIENCE, handshake).await.ok()?.ok()?);
@@ -135,6 +143,7 @@ async fn serve(
         address,
         binding,
         place,
+        visit,
         dials: Mutex::new(Bucket::full(10.0, 300.0, now)),
         requests: Mutex::new(Bucket::full(20.0, 200.0, now)),
         open_dials: Semaphore::new(64),

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use h2::{RecvStream, SendStream};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
+use tollgate_node::crowd::Crowd;
 use tollgate_protocol::Meeting;
 use tollgate_tunnel::punch::{Call, FromMeeting, Hole, OnCall, ToMeeting};
 use tollgate_tunnel::wire::{self, Deframer};
@@ -56,7 +57,7 @@ impl Standby {
         meeting: Meeting,
     ) -> Result<std::convert::Infallible, TunnelError> {
         let (calls, (picked_up, mut pick_ups)) =
-            (Arc::new(Semaphore::new(MOST_CALLS)), mpsc::channel(MOST_CALLS));
+            (Crowd::new(MOST_CALLS), mpsc::channel(MOST_CALLS));
         let (mut heard, mut pinged) = (Instant::now(), Instant::now());
         loop {
             tokio::select! {
@@ -65,13 +66,11 @@ impl Standby {
                     if let FromMeeting::Ring(number, call, caller) = message?
                         && call.knows(relay.identity.knock)
                         && relay.config.exit.may_contact(caller)
-                        && let Ok(place) = calls.clone().try_acquire_owned()
                     {
-                        let picked_up = picked_up.clone();
+                        let (picked_up, spot) = (picked_up.clone(), calls.enter(caller));
                         relay.spawn(|relay| async move {
                             let pick_up = |port| picked_up.try_send(ToMeeting::PickUp(number, port)).ok();
-                            answer(&relay, meeting, call, caller, pick_up).await;
-                            drop(place);
+                            spot.during(answer(&relay, meeting, call, caller, pick_up)).await;
                         });
                     }
                 }

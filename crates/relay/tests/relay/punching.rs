@@ -15,7 +15,7 @@ fn hidden(world: &World, relay: u8) -> Config {
     Config { listen, ..world.config(relay) }
 }
 
-async fn start_hidden(world: &World) -> Relay {
+pub async fn start_hidden(world: &World) -> Relay {
     let relay = world.start(0, hidden(world, 0), Parts::default()).await;
     relay.listed().await;
     relay

@@ -1,0 +1,83 @@
+//! A flooder who knows the relay's contact and has no channel, and a user at another address.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tollgate_protocol::rpc::{self, Request};
+use tollgate_protocol::{Contact, Digest, codec};
+use tollgate_tunnel::punch::Call;
+use tollgate_tunnel::{Link, Options, Tunnel, wire};
+
+use crate::punching::start_hidden;
+use crate::world::*;
+
+const FLOODER: Option<IpAddr> = Some(IpAddr::V4(Ipv4Addr::new(127, 0, 0, 66)));
+
+async fn links(contact: &Contact, count: usize) -> Vec<Link> {
+    let links = join_all((0..count).map(|_| Link::connect(contact, FLOODER))).await;
+    links.into_iter().map(Result::unwrap).collect()
+}
+
+#[tokio::test]
+async fn a_guest_who_floods_the_ledger_uses_up_no_other_lines_ration() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (flooder, junk) = (links(&relay.contact(), 10).await, Bytes::from(vec![0; 120 << 10]));
+    join_all(flooder.iter().cycle().take(300).map(|link| link.rpc(junk.clone()))).await;
+    let request = Bytes::from(rpc::encode(&Request::Network));
+    assert!(links(&relay.contact(), 1).await[0].rpc(request.clone()).await.is_err());
+
+    let user = Link::connect(&relay.contact(), None).await.unwrap();
+    for _ in 0..5 {
+        user.rpc(request.clone()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_line_whose_guests_have_had_their_time_gets_no_handshake_and_its_clients_go_on() {
+    let world = World::new().await;
+    let relay = world.relay_with(0, |config| config.guests_ms_per_s = 2).await;
+    let (contact, flooder) = (relay.contact(), Options { source: FLOODER, ..Options::default() });
+    let client = Tunnel::connect(&contact, &flooder).await.unwrap();
+    client.attach(world.network(), world.channel(relay.id(), 15 * MB)).await.unwrap();
+    let mut handshakes = 0;
+    while Link::connect(&contact, FLOODER).await.is_ok() {
+        handshakes += 1;
+        assert!(handshakes < 2_000, "handshakes are free");
+    }
+    world.download(&client, 10 * MB).await;
+    world.download(&world.user(&relay, 3 * MB).await.0, 1000).await;
+}
+
+#[tokio::test]
+async fn calls_that_lead_nowhere_do_not_keep_a_user_from_a_hidden_relay() {
+    let world = World::new().await;
+    let meeting = world.relay_with(1, |_| {}).await;
+    let relay = start_hidden(&world).await;
+    // The meeting point waits for calls that the relay ignores, and the relay for those that it takes.
+    for knows_the_knock in [false, true] {
+        let flooder = links(&meeting.contact(), 40).await;
+        let call = async |link: &Link| {
+            let nonce: u128 = rand::random();
+            let ticket = Digest::of("tollgate/ticket/1", &(relay.contact().knock, nonce));
+            let ticket = if knows_the_knock { ticket } else { Digest::ZERO };
+            let call = Call { relay: relay.id(), port: 9, nonce, ticket };
+            link.exchange(wire::CALL_PATH, codec::encode(&call).into()).await
+        };
+        let mut calls = Box::pin(join_all(flooder.iter().cycle().take(360).map(call)));
+        let _ = tokio::time::timeout(std::time::Duration::from_secs(1), &mut calls).await;
+        world.download(&world.user(&relay, 3 * MB).await.0, 1000).await;
+    }
+}
+
+#[tokio::test]
+async fn a_guest_that_asks_for_streams_holds_none_of_the_relays() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (guest, target) = (links(&relay.contact(), 1).await.remove(0), world.target());
+    let _waiting = join_all((0..100).map(|_| guest.stream(&target))).await;
+    // Requests are read in order, so those before this one are in hand.
+    guest.rpc(rpc::encode(&Request::Network).into()).await.unwrap();
+    assert_eq!(relay.overview().streams, 0);
+}
