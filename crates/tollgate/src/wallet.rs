@@ -1,6 +1,7 @@
 //! `tollgate wallet`: an account's money. All but `restore` can run beside the client that uses it.
 
 mod amount;
+mod order;
 
 use std::io::IsTerminal;
 use std::path::PathBuf;
@@ -13,9 +14,7 @@ use tollgate_client::{
     Access, Balance, Config, Gift, Invitation, Wallet, WalletError, key_of, phrase_of,
 };
 use tollgate_node::files;
-use tollgate_protocol::{
-    AccountId, AccountState, Action, Amount, Endpoint, Fact, Rate, Refusal, Role, SecretKey,
-};
+use tollgate_protocol::{AccountId, AccountState, Action, Amount, Endpoint, Rate, Role, SecretKey};
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
 use crate::client::Home;
@@ -204,7 +203,8 @@ impl Owner {
     }
 
     async fn send(&self, to: AccountId, amount: Amount) -> anyhow::Result<()> {
-        let left = self.order(&self.key, Action::Transfer { to, amount }).await?.balance;
+        let left =
+            order::place(self.uplink(), &self.key, Action::Transfer { to, amount }).await?.balance;
         let text = format!("Sent {amount} to {to:.12}. The account has {left} left.");
         self.output.show(&json!({ "to": to, "amount": amount, "balance": left }), text)
     }
@@ -222,7 +222,8 @@ impl Owner {
             earlier => earlier?,
         };
         files::write(&record, format!("{earlier}{gift} {amount}\n").as_bytes())?;
-        self.order(&self.key, Action::Transfer { to: gift.account(), amount }).await?;
+        order::place(self.uplink(), &self.key, Action::Transfer { to: gift.account(), amount })
+            .await?;
         let text = format!(
             "{link}\n\nWhoever opens this first gets {amount}. A copy is in {}.",
             record.display()
@@ -238,7 +239,8 @@ impl Owner {
         let amount =
             persist("Reading the gift", || self.uplink().account(gift.account())).await?.balance;
         ensure!(amount > Amount::ZERO, WalletError::SpentGift);
-        self.order(&gift.key(), Action::Transfer { to: self.key.id(), amount }).await?;
+        order::place(self.uplink(), &gift.key(), Action::Transfer { to: self.key.id(), amount })
+            .await?;
         self.output.show(&json!({ "amount": amount }), format_args!("Redeemed {amount}."))
     }
 
@@ -260,7 +262,7 @@ impl Owner {
                 Action::Validator { stake: bond.stake.unwrap_or(params.validator_stake), endpoint }
             }
         };
-        self.show_bonds(&self.order(&self.key, action).await?)
+        self.show_bonds(&order::place(self.uplink(), &self.key, action).await?)
     }
 
     async fn unstake(&self, role: RoleName) -> anyhow::Result<()> {
@@ -269,34 +271,11 @@ impl Owner {
             RoleName::Seat => Role::Seat,
             RoleName::Validator => Role::Validator,
         };
-        self.show_bonds(&self.order(&self.key, Action::Unbond(role)).await?)
+        self.show_bonds(&order::place(self.uplink(), &self.key, Action::Unbond(role)).await?)
     }
 
     fn show_bonds(&self, account: &AccountState) -> anyhow::Result<()> {
         self.output.show(account, describe_bonds(account).collect::<Vec<_>>().join("\n"))
-    }
-
-    /// Signs once and sends that as often as it takes, so that it cannot take effect twice.
-    async fn order(&self, key: &SecretKey, action: Action) -> anyhow::Result<AccountState> {
-        let answer = loop {
-            let order =
-                persist("Preparing", || self.uplink().sign_order(key, action.clone())).await?;
-            match persist("Waiting for the ledger", || self.uplink().submit(order.clone())).await {
-                // A running client has used that nonce, so this order never ran, and now never can.
-                Err(CallError::Refused(Refusal::WrongNonce { expected: 1.. })) => {}
-                answer => break answer,
-            }
-        };
-        match answer {
-            Ok(answer) => match answer.fact {
-                Fact::Accounts(mut accounts) => accounts.pop().ok_or(CallError::Forged.into()),
-                _ => bail!(CallError::Forged),
-            },
-            Err(error @ CallError::Refused(_)) => bail!("{error}; nothing was changed"),
-            Err(error) => {
-                bail!("{error}; it may still take effect, so check the balance before trying again")
-            }
-        }
     }
 
     fn uplink(&self) -> &Uplink {

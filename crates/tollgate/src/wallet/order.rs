@@ -1,0 +1,107 @@
+//! Putting an order through the log exactly once, beside a client that uses the same account.
+
+use anyhow::bail;
+use tollgate_protocol::{AccountState, Action, Fact, Refusal, SecretKey};
+use tollgate_uplink::{CallError, Uplink};
+
+use super::persist;
+
+/// Sends one signed order as often as it takes, and signs another only when that one can never run.
+pub(super) async fn place(
+    uplink: &Uplink,
+    key: &SecretKey,
+    action: Action,
+) -> anyhow::Result<AccountState> {
+    let answer = loop {
+        let order = persist("Preparing", || uplink.sign_order(key, action.clone())).await?;
+        match persist("Waiting for the ledger", || uplink.submit(order.clone())).await {
+            // A running client has used that nonce, so this order never ran, and now never can.
+            Err(CallError::Refused(Refusal::WrongNonce { expected: 1.. })) => {}
+            answer => break answer,
+        }
+    };
+    match answer {
+        Ok(answer) => match answer.fact {
+            Fact::Accounts(mut accounts) => accounts.pop().ok_or(CallError::Forged.into()),
+            _ => bail!(CallError::Forged),
+        },
+        Err(error @ CallError::Refused(_)) => bail!("{error}; nothing was changed"),
+        Err(error) => {
+            bail!("{error}; it may still take effect, so check the balance before trying again")
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, Mutex};
+
+    use async_trait::async_trait;
+    use bytes::Bytes;
+    use tollgate_ledger::{Block, Ledger};
+    use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
+    use tollgate_protocol::testing::Authority;
+    use tollgate_protocol::{
+        AccountId, Allocation, Amount, Order, Params, Signed, Timestamp, Transaction,
+    };
+    use tollgate_uplink::Route;
+
+    use super::*;
+
+    const FRIEND: AccountId = AccountId([1; 32]);
+    const ELSEWHERE: AccountId = AccountId([2; 32]);
+
+    /// A ledger in which a client's orders come just before the owner's first and third. The answer
+    /// to the second is lost.
+    struct Contested {
+        authority: Authority,
+        key: SecretKey,
+        /// With its height, and how many orders the owner has sent.
+        ledger: Mutex<(Ledger, u64, u64)>,
+    }
+
+    #[async_trait]
+    impl Route for Contested {
+        async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+            let Ok(Request::Submit(own)) = rpc::decode_request(&request) else { panic!() };
+            let (network, (ledger, height, orders)) =
+                (self.authority.network(), &mut *self.ledger.lock().unwrap());
+            let is_order = matches!(own, Transaction::Order(_));
+            (*height, *orders) = (*height + 1, *orders + u64::from(is_order));
+            let rival = (is_order && *orders != 2).then(|| {
+                let action = Action::Transfer { to: ELSEWHERE, amount: Amount(1 << 20) };
+                let nonce = ledger.account(self.key.id()).next_nonce;
+                let order = Order { nonce, valid_through: Default::default(), action };
+                Transaction::Order(Signed::new(network.id(), &self.key, order))
+            });
+            let checked = Transaction::check_all(network, rival.into_iter().chain([own]).collect());
+            let mut executed = ledger.execute(&Block {
+                height: *height,
+                time: Timestamp(*height),
+                proposer: network.genesis().validators[0],
+                committee: 4,
+                backlog: false,
+                transactions: &checked,
+            });
+            if is_order && *orders == 2 {
+                return Err(RpcError::Unreachable);
+            }
+            let proof = self.authority.prove(executed.outcomes.pop().unwrap(), executed.checkpoint);
+            Ok(rpc::encode(&Reply::Ok(Response::Proof(proof))).into())
+        }
+    }
+
+    #[tokio::test]
+    async fn an_order_whose_nonce_a_client_took_is_signed_again_and_runs_once() {
+        let (key, amount) = (SecretKey::generate(), Amount(5 << 20));
+        let funds = vec![Allocation { account: key.id(), amount: Amount(1 << 30) }];
+        let authority = Authority::new(Params::for_epoch_ms(600_000), funds);
+        let network = authority.network().clone();
+        let ledger = Mutex::new((Ledger::new(&network), 0, 0));
+        let route = Arc::new(Contested { authority, key: key.clone(), ledger });
+        let uplink = Uplink::new(network, vec![route.clone()]);
+        place(&uplink, &key, Action::Transfer { to: FRIEND, amount }).await.unwrap();
+        let (ledger, _, orders) = &*route.ledger.lock().unwrap();
+        assert_eq!((ledger.account(FRIEND).balance, *orders), (amount, 3));
+    }
+}
