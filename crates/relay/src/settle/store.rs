@@ -3,14 +3,15 @@
 //! `receipts` is the only one that holds money. It has just the unacknowledged receipts, so it is
 //! small enough to write every second. `channels` and `accounts` are written when receipts have been
 //! acknowledged, and before the `receipts` that no longer has them. A damaged file is set aside, and
-//! the relay carries on: clients resend their newest receipts, and the ledger has the rest.
+//! the relay carries on: `channels` has older copies of the receipts, clients resend their newest, and
+//! the ledger has the rest.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tollgate_node::files::{self, FileError, FolderLock, Problem};
-use tollgate_protocol::Checkpoint;
+use tollgate_protocol::{ByteCount, Checkpoint, Receipt};
 
 use super::desk::Kept;
 use super::{Accounts, Unsaved};
@@ -25,6 +26,22 @@ pub(crate) struct Archive {
     pub accounts: Accounts,
 }
 
+impl Archive {
+    /// Any of these may be unacknowledged, and claiming one twice does no harm.
+    fn receipts(&self) -> Vec<Unsaved> {
+        let (since, bytes) =
+            (self.checkpoint.map(|it| it.epoch).unwrap_or_default(), ByteCount::ZERO);
+        let claim = |it: Receipt| Unsaved {
+            channel: it.channel,
+            receipt: Some(it),
+            bytes,
+            since,
+            close: false,
+        };
+        self.channels.iter().filter_map(|kept| kept.receipt).map(claim).collect()
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Store {
     folder: PathBuf,
@@ -34,9 +51,10 @@ pub(crate) struct Store {
 impl Store {
     pub fn open(folder: &Path) -> Result<(Self, Vec<Unsaved>, Archive), FileError> {
         let store = Self { folder: folder.to_owned(), _lock: FolderLock::take(folder)?.into() };
-        let (checkpoint, channels) = store.load("channels")?;
-        let archive = Archive { checkpoint, channels, accounts: store.load("accounts")? };
-        let unsaved = store.load("receipts")?;
+        let (checkpoint, channels) = store.load("channels")?.unwrap_or_default();
+        let accounts = store.load("accounts")?.unwrap_or_default();
+        let archive = Archive { checkpoint, channels, accounts };
+        let unsaved = store.load("receipts")?.unwrap_or_else(|| archive.receipts());
         Ok((store, unsaved, archive))
     }
 
@@ -58,16 +76,16 @@ impl Store {
         written.map_err(|error| FileError::at(&self.folder)(std::io::Error::from(error)))?
     }
 
-    fn load<T: BorshDeserialize + Default>(&self, name: &str) -> Result<T, FileError> {
+    fn load<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>, FileError> {
         let path = self.folder.join(name);
         match files::load(&path, FORMAT) {
             Err(error @ FileError { problem: Problem::Damaged, .. }) => {
                 tracing::warn!("{error}; carrying on without it");
                 std::fs::rename(&path, path.with_extension("damaged"))
                     .map_err(FileError::at(&path))?;
-                Ok(T::default())
+                Ok(None)
             }
-            loaded => Ok(loaded?.unwrap_or_default()),
+            loaded => loaded,
         }
     }
 }

@@ -161,6 +161,22 @@ async fn a_closed_channel_stays_closed_when_the_relays_disk_is_garbled() {
 }
 
 #[tokio::test]
+async fn receipts_whose_file_is_garbled_are_claimed_from_the_record_of_channels() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let users = [world.user(&relay, 15 * MB).await, world.user(&relay, 15 * MB).await];
+    world.chain.cut(true);
+    let moved = world.download(&users[0].0, MB).await + world.download(&users[1].0, MB).await;
+    users[0].0.close().await;
+    users[1].0.release(users[1].1.key.id()).await.unwrap();
+    relay.stop().await.unwrap();
+    std::fs::write(world.config(0).data.join("receipts"), [7; 4096]).unwrap();
+    world.chain.cut(false);
+    world.relay().await.stop().await.unwrap();
+    assert_eq!(users.iter().map(|it| world.on_ledger(&it.1).saved.0).sum::<u64>(), moved);
+}
+
+#[tokio::test]
 async fn a_relay_that_cannot_write_stops_and_still_claims_what_it_has() {
     let world = World::new().await;
     let relay = world.relay().await;

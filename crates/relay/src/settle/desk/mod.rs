@@ -61,7 +61,7 @@ impl Credentials {
 pub(crate) struct Kept {
     terms: Terms,
     paid: ByteCount,
-    receipt: Option<Receipt>,
+    pub receipt: Option<Receipt>,
     closed: bool,
 }
 
@@ -273,7 +273,7 @@ impl Desk {
         let keep = |&Record { account, receipt, closed, .. }: &Record| Kept {
             terms: account.terms,
             paid: account.paid,
-            receipt: receipt.filter(|_| !closed),
+            receipt: receipt.filter(|_| !closed || self.book.get(account.terms.id).is_some()),
             closed,
         };
         self.records.values().map(keep).collect()
