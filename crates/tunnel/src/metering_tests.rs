@@ -129,6 +129,18 @@ fn a_stream_that_nobody_reads_does_not_block_the_others() {
 }
 
 #[test]
+fn a_window_is_worn_out_by_streams_that_were_cancelled_and_not_by_those_that_are_slow() {
+    let mut pair = Pair::new();
+    pair.attach(64 << 20);
+    for stream in 0..3 {
+        pair.send(stream, u64::MAX);
+    }
+    assert!(pair.tab.is_short() && !pair.tab.is_worn_out());
+    (0..3).for_each(|stream| pair.tab.handle_end(stream));
+    assert!(pair.tab.is_worn_out());
+}
+
+#[test]
 fn a_small_transfer_is_signed_for_as_soon_as_it_pauses() {
     let mut pair = Pair::new();
     pair.attach(1 << 30);

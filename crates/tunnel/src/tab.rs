@@ -238,6 +238,12 @@ impl Tab {
         self.room_to_forward().0 < self.rule.first.0 / 16
     }
 
+    /// Whether that would still be so if every open stream were paid for.
+    pub fn is_worn_out(&self) -> bool {
+        let unread = self.unread.values().copied().fold(ByteCount::ZERO, ByteCount::saturating_add);
+        self.window().saturating_sub(self.debt.saturating_sub(unread)).0 < self.rule.first.0 / 16
+    }
+
     fn remove(&mut self, channel: ChannelId) -> Option<Account> {
         let place = self.accounts.iter().position(|account| account.terms.id == channel)?;
         self.recalled.retain(|recalled| *recalled != channel);

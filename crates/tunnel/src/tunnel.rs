@@ -54,7 +54,7 @@ pub struct Status {
     pub remaining: ByteCount,
     /// What has been written to streams, and not yet passed on by the relay.
     pub backlog: ByteCount,
-    /// Streams are stuck until another channel is attached.
+    /// Streams are stuck, or crawl, until another channel is attached.
     pub starved: bool,
     /// The relay is stopping or crowded, and new streams should go elsewhere.
     pub draining: bool,

@@ -95,15 +95,18 @@ impl<'a> Treasurer<'a> {
                 Err(error) => {
                     let hopeless =
                         error.is_empty_wallet() || matches!(error, ConnectError::Relay(_));
-                    let stuck = tunnel.status().remaining.0 == 0 || status.starved;
+                    let left = tunnel.status().remaining;
                     if let ConnectError::Relay(error) = &error {
                         self.path.shun(self.hop.hold.place, error.clone().into());
                     }
                     self.hop.hold.shared.report(error);
-                    if hopeless && stuck {
+                    if hopeless && (left.0 == 0 || status.starved) {
                         // The last bytes that were paid for are still on their way to applications.
                         sleep(Duration::from_secs(1)).await;
-                        return self.path.condemn(self.hop.hold.place, Departure::Unfunded);
+                        // A window that is only worn grows back as it is used.
+                        if tunnel.status().remaining == left {
+                            return self.path.condemn(self.hop.hold.place, Departure::Unfunded);
+                        }
                     }
                     if hopeless {
                         let spent = tunnel.wait_for(|status| status.remaining.0 == 0);

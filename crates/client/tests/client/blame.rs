@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::sleep;
-use tollgate_client::{ChannelSize, Client, Config, Departure, Session, Stall};
+use tollgate_client::{ChannelSize, Client, Config, Departure, Hops, Session, Stall};
 use tollgate_protocol::{ByteCount, Params, RelayId};
 use tollgate_tunnel::Options;
 
@@ -168,4 +168,23 @@ async fn a_first_hop_that_has_carried_is_not_blamed_for_exits_that_die_together(
     let client = world.client(Config { source, ..world.config() }, 1).await;
     world.fetch(&client, 1000).await.unwrap();
     assert_eq!(stalls(&world), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_an_empty_wallet_a_download_goes_on_over_what_cancelled_ones_left_of_the_window() {
+    let world = World::new(&[true, false]).await;
+    let client = world.client(Config { hops: Hops::One, ..world.config() }, 1).await;
+    let (wallet, elsewhere) = (client.wallet(), world.relays[1].id());
+    while let Some(size) =
+        ChannelSize::within(wallet.balance().free()).filter(|it| *it >= wallet.least_size())
+    {
+        wallet.open_channel(elsewhere, size).await.unwrap();
+    }
+    for used in [900_000, 1_020_000, 1_040_000] {
+        let mut cancelled = client.connect("localhost", world.origin.port()).await.unwrap();
+        cancelled.write_u64(4_000_000).await.unwrap();
+        let carried = || world.relays[0].relay.overview().statement.carried_bytes.0;
+        until("the credit to be used", || carried() > used).await;
+    }
+    world.fetch(&client, 1_000_000).await.unwrap();
 }

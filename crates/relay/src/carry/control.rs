@@ -255,7 +255,12 @@ impl Control<'_> {
             place.mark_paying(self.heard.into_std());
         }
         meter.with_tab(|tab| taken.into_iter().for_each(|(id, bytes)| tab.handle_taken(id, bytes)));
-        self.replenished();
+        // What cancelled streams have left of a window may bring a trickle of receipts, and no more.
+        if meter.with_tab(|tab| tab.is_worn_out()) {
+            meter.wake();
+        } else {
+            self.replenished();
+        }
         Ok(())
     }
 

@@ -94,6 +94,11 @@ impl Meter {
     /// The credit has grown, so streams should ask again.
     pub(super) fn replenished(&self) {
         self.state.lock().reading.is_stuck = false;
+        self.wake();
+    }
+
+    /// Has streams ask again, though they may be no less stuck.
+    pub(super) fn wake(&self) {
         self.waiting.wake_by_ref();
     }
 

@@ -132,6 +132,23 @@ async fn on_a_paced_connection_the_two_directions_of_one_stream_take_turns() {
 }
 
 #[tokio::test]
+async fn a_client_whose_cancelled_downloads_have_left_only_a_trickle_of_credit_is_told_so() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, _) = world.user(&relay, 63 * MB).await;
+    for left in [MB / 7, MB / 56, MB / 256] {
+        let mut cancelled = tunnel.open(&world.target()).await.unwrap();
+        cancelled.write_u64(4 * MB).await.unwrap();
+        let carried = || relay.overview().statement.carried_bytes.0;
+        until("the credit to be used", || (carried() > MB - left).then_some(())).await;
+    }
+    tokio::select! {
+        _ = world.download(&tunnel, MB) => panic!("it was left to crawl"),
+        status = tunnel.wait_for(|status| status.starved) => assert_eq!(status.ended, None),
+    }
+}
+
+#[tokio::test]
 async fn the_default_policy_keeps_users_out_of_the_operators_network_by_any_name() {
     let world = World::new().await;
     let relay = world.relay_with(0, |config| config.exit.allow_private = false).await;
