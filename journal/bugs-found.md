@@ -16,9 +16,11 @@ Each part's own journal has the bugs that its own tests found. These were found 
 | A full disk ended a validator with a panic. | Seen once; then by a sweep of free space. | It was [the node's own log](engine.md#wrong-guesses), `db04449`. |
 | In floods the last claims waited for the next epoch. | Three runs in four on a small machine. | The grace waits for [a crowd](admission.md#the-backlog-that-no-validator-could-see), `e04f702`. |
 | No epoch ended while every clock said 1970. | The checker's scenarios. | The log counts on by itself, `3440b3a`. |
-| `tollgate wallet unstake` failed with an unexpected error, a moment after its client had started. | A test, once. It did not print the error. | Probably the client took the order's nonce. Such an order is now signed again, `ce8f3cc`. |
+| `tollgate wallet unstake` failed with an unexpected error, a moment after its client had started. | A test, once. It did not print the error. | Probably the client took the order's nonce. Such an order is now signed again, `ce8f3cc`, which a test now acts out. |
 | **A slow liar that was the first to reconnect could keep a validator from catching up for 17 minutes.** The peers to ask for an epoch were listed once, when only the liar could be reached, so it got every doubled turn. | Its own fault test, once, on a machine with a load of 170: none of 20 epochs had come after two minutes. | The list is made afresh for each turn. A second test forces that order of connections, and never finishes without the fix. |
 | A foreign relay in an invitation could block a newcomer. | A test, in continuous integration. | A spare lane carries ledger requests while it waits for funds. |
+| **An upload kept nearly every turn of a busy connection**, so that its user's other streams brought nothing. | Looking for the cause of a cut-off in `bad-night`, with origins that log their waits. | Fixed, with [five other ways to leave a good relay](stalls.md). |
+| **A channel's expiry ended its whole connection**, whether or not a successor was there or on its way. | A test, once, on a starved machine; then 18 times in 24 when we froze it on purpose. | The channel is [recalled](stalls.md#expiry), and streams go on. |
 | Honest relays warned that their payout was short, in runs where it was not. | Their logs, in every run. | A seat's report can save a probe's receipt an epoch before the relay claims it, so the warning was false, and is gone. |
 
 ## By reading
@@ -36,7 +38,9 @@ Each part's own journal has the bugs that its own tests found. These were found 
 | Two validators' stakes bought a third of a new network's votes. | One newcomer an epoch, with at least the median stake. It is dearer, and still one vote each. |
 | A relay waited for ever for its row of an epoch in which a repeated receipt was acknowledged and it had no row. It showed no later epoch. | It reads the whole table, which proves absence. |
 | A relay that was stopped in its first epoch, and came back two later, left that epoch out of its statement. | Its accounts begin with the first epoch that it saved something for. |
-| Purging a relay's full table could drop the record of the very channel being attached, whose old proof was then believed. | That record stays. No test reaches this: it takes 50,000 channels. |
+| Purging a relay's full table could drop the record of the very channel being attached, whose old proof was then believed. | That record stays (`a_spent_channel_stays_spent_when_its_own_return_makes_a_full_table_forget`). |
+| A relay whose file of receipts was damaged never claimed the copies in its record of channels. A client that came back offered the same total, which was no news. | It claims them at its start. |
+| After a few cancelled downloads a channel crawled, and the trickle of receipts kept the relay from saying so. | [It says `Starved`](stalls.md#a-window-worn-out), and the client adds a channel. |
 | A seat that was stopped kept its stock as notes, which expire. | It parks them, as a client does. |
 | One download took every turn of a paced connection, and the same user's other streams waited for it to end. | [Streams take turns](scheduler.md#turns-inside-one-connection). |
 | A rolled-back validator could contradict a vote that only absent peers held. | Votes to finalize are [pledged first](amnesia-guard.md#the-gap-that-we-first-called-unfixable), `79a122e`. Past `f` faults it is a stated limit. |
@@ -64,4 +68,7 @@ that the certificate picks the relays, and the code already did otherwise.
 Before trusting the suite we ran four of its programs over and over, at the lowest priority on a machine with a load of 160. Four
 failures were races in the tests' own set-up, and were taken out (8875d26); the relay's tests then passed 60 times of 60, having
 failed 5 of 50. One is unexplained: once in 18 runs, `a_download_crosses_from_channel_to_channel_and_the_ledger_saves_each_byte_once`
-gave up waiting for every channel to be closed at its total after the client left. We have not seen it on a machine with processors to spare.
+gave up waiting for every channel to be closed at its total after the client left. We have not seen it on a machine with processors to spare,
+nor in about 200 runs since that were starved or frozen on purpose. Reading found one way to it: a client that left waited only 3 s for a successor that
+was being opened, and a channel that its relay has never been shown stays open until it expires. It now waits 10 s, and a test with a slow
+ledger fails without that. That this was the cause is a guess.

@@ -32,7 +32,7 @@ seconds of silence of it. The client then made things worse in five ways.
 | took a slow upload for a stream that goes unanswered | An upload that is getting through is progress. |
 | gave three strikes for one pause that held up three streams | Streams that waited together count once. |
 | ended every stream after 7 s, so that applications came back as new load | A path that has lately been slow to answer gets 28 s. |
-| blamed a first hop for two dead exits behind it | One that has carried before gets six tries. This has no test of its own. |
+| blamed a first hop for two dead exits behind it | One that has carried before gets six tries.  |
 
 These make the client's verdicts truer, and shorten no silence. What does is on the relay:
 

@@ -59,7 +59,8 @@ In `behind-walls` about one transfer in forty was silent for 30 s, and review fo
 wait for its turns in a list. Each joined the list before asking, so as to miss no grant, and the one that got the
 turn stayed there, at the head, for the next. So on a busy relay one download shut out the same user's others until
 it ended. A stream now leaves the list when it carries something
-(`on_a_paced_connection_no_download_waits_for_another_to_end`, which failed before).
+(`on_a_paced_connection_no_download_waits_for_another_to_end`, which failed before). That cured downloads only:
+[uploads](stalls.md#an-upload-kept-the-turns) went on doing it.
 
 ## What a probe adds to a stall
 
