@@ -5,12 +5,14 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use borsh::BorshDeserialize;
 use bytes::{Buf, Bytes};
 use h2::client::ResponseFuture;
 use h2::{RecvStream, SendStream};
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tollgate_protocol::ByteCount;
 
+use crate::wire::Deframer;
 use crate::{Link, Tunnel, TunnelError};
 
 /// A metered byte stream through a relay. It keeps its tunnel open.
@@ -126,6 +128,21 @@ impl AsyncWrite for Stream {
 impl Drop for Stream {
     fn drop(&mut self) {
         self.tunnel.meter(|payer, _| payer.handle_end());
+    }
+}
+
+impl<T: BorshDeserialize> Deframer<T> {
+    /// The next message of a stream, for a reader that need not hold the sender back. It is safe to
+    /// cancel.
+    pub async fn next(&mut self, from: &mut RecvStream) -> Result<T, TunnelError> {
+        loop {
+            if let Some(message) = self.pop()? {
+                return Ok(message);
+            }
+            let chunk = from.data().await.ok_or(TunnelError::Closed)??;
+            from.flow_control().release_capacity(chunk.len())?;
+            self.push(&chunk);
+        }
     }
 }
 

@@ -21,7 +21,8 @@ use crate::shared::Shared;
 /// Three of a client's keepalives.
 const SILENCE: Duration = Duration::from_secs(75);
 /// Uploads are acknowledged at this size, or after this long.
-const ACKNOWLEDGE: (ByteCount, Duration) = (ByteCount(64 << 10), Duration::from_millis(2));
+const ACKNOWLEDGE_BYTES: ByteCount = ByteCount(64 << 10);
+const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(2);
 /// Longer than a receipt can honestly be in coming.
 const STARVING: Duration = Duration::from_millis(1500);
 /// How long a client waits while its channel is looked up. The answer is still used if it is later.
@@ -30,8 +31,10 @@ const LOOKUP_PATIENCE: Duration = Duration::from_millis(1500);
 const WELCOME: Duration = Duration::from_secs(10);
 /// How often a connection that is waiting for a shared channel looks whether the holder's time is up.
 const TURN_TICK: Duration = Duration::from_millis(50);
-/// What messages may cost the relay, in signature checks: a second, at once, and one for a pairing.
-const CHECKS: (f64, f64, f64) = (50.0, 400.0, 25.0);
+/// What a client's messages may cost the relay, in signature checks.
+const CHECKS_A_SECOND: f64 = 50.0;
+const CHECKS_AT_ONCE: f64 = 400.0;
+const CHECKS_A_PAIRING: f64 = 25.0;
 /// What a bad offer costs a guest's line.
 const PAIRING: Duration = Duration::from_micros(1200);
 /// Each of these that a client pays for earns it another check.
@@ -43,7 +46,7 @@ pub(super) async fn serve(session: &Session, receive: RecvStream, send: SendStre
     let mut control = Control {
         session,
         send,
-        checks: Bucket::full(CHECKS.0, CHECKS.1, now.into_std()),
+        checks: Bucket::full(CHECKS_A_SECOND, CHECKS_AT_ONCE, now.into_std()),
         heard: now,
         acknowledged: ByteCount::ZERO,
         acknowledge_at: None,
@@ -119,8 +122,8 @@ impl Control<'_> {
         }
         let unacknowledged = reading.forwarded - self.acknowledged;
         if unacknowledged.0 > 0 {
-            let due = *self.acknowledge_at.get_or_insert(now + ACKNOWLEDGE.1);
-            if now >= due || unacknowledged >= ACKNOWLEDGE.0 {
+            let due = *self.acknowledge_at.get_or_insert(now + ACKNOWLEDGE_WITHIN);
+            if now >= due || unacknowledged >= ACKNOWLEDGE_BYTES {
                 self.acknowledge().await?;
             }
         }
@@ -169,7 +172,7 @@ impl Control<'_> {
         let (relay, meter) = (&self.session.relay, &self.session.meter);
         match message {
             FromClient::Attach(offer) => {
-                self.checks.charge(CHECKS.2);
+                self.checks.charge(CHECKS_A_PAIRING);
                 let verdict = self.attach(offer).await;
                 self.say(&FromRelay::Attached(verdict)).await
             }

@@ -20,20 +20,22 @@ use crate::shared::Shared;
 /// This many bytes cost as much of a ration as one more request.
 const BYTES_A_REQUEST: f64 = 4096.0;
 const REQUESTS_A_PAIRING: f64 = 3.0;
-/// Requests a second, for each line and for all.
-const RATIONS: (f64, f64) = (200.0, 400.0);
+/// Requests a second.
+const LINES_RATION: f64 = 200.0;
+const WHOLE_RATION: f64 = 400.0;
 
 /// What guests may ask, and what clients may, so that guests cannot keep clients from topping up.
 pub(crate) struct Rations {
-    bytes: [Limit<Line>; 2],
+    guests: Limit<Line>,
+    clients: Limit<Line>,
     opened: Instant,
 }
 
 impl Rations {
     pub fn new() -> Self {
         let bytes = |requests: f64| (requests * BYTES_A_REQUEST) as u32;
-        let limit = || Limit::new(bytes(RATIONS.0), bytes(RATIONS.1));
-        Self { bytes: [limit(), limit()], opened: Instant::now() }
+        let limit = || Limit::new(bytes(LINES_RATION), bytes(WHOLE_RATION));
+        Self { guests: limit(), clients: limit(), opened: Instant::now() }
     }
 }
 
@@ -52,8 +54,8 @@ impl Session {
 
     fn ration(&self) -> (&Limit<Line>, Duration) {
         let is_client = self.meter.with_tab(|tab| !tab.accounts().is_empty());
-        let Rations { bytes, opened } = &self.relay.ledger_rations;
-        (&bytes[usize::from(is_client)], opened.elapsed())
+        let Rations { guests, clients, opened } = &self.relay.ledger_rations;
+        (if is_client { clients } else { guests }, opened.elapsed())
     }
 }
 

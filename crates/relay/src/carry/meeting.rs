@@ -98,14 +98,7 @@ pub(super) async fn stand_by(
 ) -> Option<()> {
     let (relay, mut messages) = (&session.relay, Deframer::default());
     let mut send = respond.send_response(Response::new(()), false).ok()?;
-    let mut hear = async || loop {
-        if let Some(message) = messages.pop().ok()? {
-            return Some(message);
-        }
-        let chunk = receive.data().await?.ok()?;
-        receive.flow_control().release_capacity(chunk.len()).ok()?;
-        messages.push(&chunk);
-    };
+    let mut hear = async || messages.next(&mut receive).await.ok();
     let ToMeeting::Standby(id, signature) = timeout(PATIENCE, hear()).await.ok()?? else {
         return None;
     };

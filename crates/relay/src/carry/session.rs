@@ -87,9 +87,12 @@ pub(super) fn deny(respond: &mut SendResponse<Bytes>, denial: Denial) {
     let _ = respond.send_response(response, true);
 }
 
-/// Answers a short request.
-fn reply(mut respond: SendResponse<Bytes>, answer: Result<Vec<u8>, Denial>) {
-    match answer {
+/// Answers a short request, which never ends the session.
+async fn reply(
+    mut respond: SendResponse<Bytes>,
+    answer: impl Future<Output = Result<Vec<u8>, Denial>>,
+) -> bool {
+    match answer.await {
         Ok(body) => {
             if let Ok(mut stream) = respond.send_response(Response::new(()), false) {
                 let _ = stream.send_data(body.into(), true);
@@ -97,6 +100,7 @@ fn reply(mut respond: SendResponse<Bytes>, answer: Result<Vec<u8>, Denial>) {
         }
         Err(denial) => deny(&mut respond, denial),
     }
+    false
 }
 
 /// Reads a short request's body.
@@ -210,16 +214,13 @@ impl Session {
                 Some(pipe::serve(self, request, respond).map(|()| false).boxed())
             }
             (&Method::POST, wire::LEDGER_PATH) => {
-                let answer = ledger::forward(self, request.into_body());
-                Some(answer.map(|answer| reply(respond, answer)).map(|()| false).boxed())
+                Some(reply(respond, ledger::forward(self, request.into_body())).boxed())
             }
             (&Method::POST, wire::CALL_PATH) => {
-                let answer = meeting::call(self, request.into_body());
-                Some(answer.map(|answer| reply(respond, answer)).map(|()| false).boxed())
+                Some(reply(respond, meeting::call(self, request.into_body())).boxed())
             }
             (&Method::POST, wire::CALLBACK_PATH) => {
-                let answer = meeting::call_back(self, request.into_body());
-                Some(answer.map(|answer| reply(respond, answer)).map(|()| false).boxed())
+                Some(reply(respond, meeting::call_back(self, request.into_body())).boxed())
             }
             (&Method::POST, wire::STANDBY_PATH) if !self.has_control.swap(true, Relaxed) => {
                 Some(meeting::stand_by(self, request.into_body(), respond).map(|_| true).boxed())

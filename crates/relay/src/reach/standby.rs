@@ -89,14 +89,7 @@ impl Standby {
     }
 
     async fn hear(&mut self) -> Result<FromMeeting, TunnelError> {
-        loop {
-            if let Some(message) = self.messages.pop()? {
-                return Ok(message);
-            }
-            let chunk = self.receive.data().await.ok_or(TunnelError::Closed)??;
-            self.receive.flow_control().release_capacity(chunk.len())?;
-            self.messages.push(&chunk);
-        }
+        self.messages.next(&mut self.receive).await
     }
 }
 
