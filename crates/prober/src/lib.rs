@@ -13,6 +13,7 @@
 //! `docs/measurement.md` has the whole scheme.
 
 mod config;
+mod error;
 mod fleet;
 mod host;
 mod measurer;
@@ -26,11 +27,13 @@ mod status;
 mod tally;
 mod trace;
 mod visit;
+mod wire;
 
 pub use config::{Config, HostConfig, MeasurerConfig, RemoteMeasurer};
+pub use error::StartError;
 pub use host::{Host, host_key};
 pub use naming::{Names, Unnamed};
 pub use origin::Origin;
 pub use plan::{Fetch, Plan, Visit};
-pub use seat::{Conduct, Hooks, Notice, Prober, StartError, start};
+pub use seat::{Conduct, Hooks, Notice, Prober, start};
 pub use trace::Trace;

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_client::{Wallet, WalletError};
-use tollgate_node::web::{self, ListenError};
+use tollgate_node::web;
 use tollgate_protocol::{
     Action, Amount, ChannelId, Contact, Epoch, Rate, RelayId, Report, Role, SeatId, SecretKey,
 };
@@ -15,11 +15,12 @@ use tollgate_uplink::{Backoff, CallError, Uplink};
 
 use crate::config::rate;
 use crate::fleet::{Fleet, Machine};
-use crate::host::{Badge, address_of};
+use crate::host::address_of;
 use crate::measurer::Local;
 use crate::measurer::remote::Remote;
 use crate::status::Status;
-use crate::{Config, Host, Origin, Unnamed, host_key, page, round};
+use crate::wire::Badge;
+use crate::{Config, Host, Origin, StartError, Unnamed, host_key, page, round};
 
 /// Starts a seat on the current runtime. It bonds itself if it has to.
 pub fn start(
@@ -130,27 +131,6 @@ pub struct Notice {
     pub audit: bool,
     /// When the turn is due.
     pub turn: Instant,
-}
-
-/// Why a seat or a host could not start.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each variant's message describes it")]
-pub enum StartError {
-    #[error("the seat has no link: set measurer.link_mbps, or add a host")]
-    NoLink,
-    #[error(
-        "there is nothing to fetch through relays: set listen to an address that they can reach, \
-         or name one in origins"
-    )]
-    NoOrigin,
-    #[error("{0} is not an https address")]
-    BadUrl(String),
-    #[error(transparent)]
-    Listen(#[from] ListenError),
-    #[error("a socket has no address: {0}")]
-    Socket(std::io::Error),
-    #[error(transparent)]
-    Wallet(#[from] WalletError),
 }
 
 impl Prober {

@@ -14,7 +14,7 @@ use tollgate_protocol::Finding;
 use tollgate_tunnel::{Transport, tcp, tls};
 
 use super::{Errand, Fetched, Leg, Limits, Local, Lost, Measurer};
-use crate::host::{Badge, Purpose, greet, receive, send};
+use crate::wire::{Badge, Purpose, greet, receive, send};
 
 /// Another of the seat's hosts.
 pub struct Remote {

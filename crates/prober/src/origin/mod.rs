@@ -19,7 +19,7 @@ use tollgate_tunnel::tls::{self, Identity};
 use tollgate_tunnel::{Stream, Target, Transport, Tunnel};
 
 pub(crate) use self::web::WebFiles;
-use crate::host::{Badge, Purpose, greet};
+use crate::wire::{Badge, Purpose, greet};
 
 /// Something to download through a relay.
 #[async_trait]

@@ -1,0 +1,85 @@
+//! What a seat's machines say to each other.
+//!
+//! All of a seat's hosts share one key, from which their TLS identity and a password follow. It is
+//! derived from the seat's key and cannot spend or sign for it. A connection begins with the password
+//! and what it is for; without the password it gets nothing.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tollgate_protocol::{ByteCount, Digest, SecretKey, codec};
+use tollgate_tunnel::tls::Identity;
+use tollgate_tunnel::{Transport, tcp};
+
+const VERSION: u8 = 2;
+
+/// What a seat's hosts know each other by.
+#[derive(Clone)]
+pub(crate) struct Badge {
+    pub identity: Identity,
+    /// Not the identity's knock, which a relay is told when it forwards to a host.
+    pub password: Password,
+}
+
+type Password = [u8; 32];
+
+impl Badge {
+    pub fn of(host_key: &SecretKey) -> Self {
+        let password = host_key.derive("tollgate/host-password/1", &());
+        Self { identity: Identity::of(host_key), password }
+    }
+}
+
+/// What a connection to a host is for.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Purpose {
+    Download(ByteCount),
+    Errand,
+}
+
+/// Opens a connection to a host, once TLS is up.
+pub(crate) async fn greet(
+    to: &mut impl Transport,
+    password: Password,
+    purpose: Purpose,
+) -> io::Result<()> {
+    send(to, &(VERSION, password, purpose)).await
+}
+
+/// Takes a connection to a host, if it shows the password.
+pub(crate) async fn admit(
+    stream: TcpStream,
+    badge: &Badge,
+) -> io::Result<(impl Transport + use<>, Purpose)> {
+    tcp::tune(&stream, 256 << 10);
+    let mut stream = badge.identity.acceptor().accept(stream).await?;
+    let (version, shown, purpose): (u8, Password, _) = receive(&mut stream, 64).await?;
+    // Comparing digests takes no longer for a guess that is nearly right.
+    let digest = |password| Digest::of("tollgate/password/1", &password);
+    if version != VERSION || digest(shown) != digest(badge.password) {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    Ok((stream, purpose))
+}
+
+/// Sends one message, after its length.
+pub(crate) async fn send(to: &mut impl Transport, message: &impl BorshSerialize) -> io::Result<()> {
+    to.write_all(&codec::encode(&codec::encode(message))).await?;
+    to.flush().await
+}
+
+/// Receives one message of at most `limit` bytes.
+pub(crate) async fn receive<T: BorshDeserialize>(
+    from: &mut impl Transport,
+    limit: usize,
+) -> io::Result<T> {
+    let size = from.read_u32_le().await? as usize;
+    if size > limit {
+        return Err(io::Error::other(codec::DecodeError::Oversized { size, limit }));
+    }
+    let mut message = vec![0; size];
+    from.read_exact(&mut message).await?;
+    codec::decode(&message, limit).map_err(io::Error::other)
+}
