@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 const BURST: Duration = Duration::from_secs(5);
 const SCARCE_SHARE: u32 = 100;
 /// No source is kept out for longer than this after it has stopped.
-const MOST_OWED: Duration = Duration::from_secs(120);
+const MAX_OWED: Duration = Duration::from_secs(120);
 const MAX_SOURCES: usize = 1 << 16;
 
 /// What each source, and all together, may still use.
@@ -67,7 +67,7 @@ impl<Source: Ord + Copy> Limit<Source> {
         }
         let scarce = debts.all > now + BURST;
         let price = if scarce { SCARCE_SHARE } else { 1 };
-        debts.each.insert(source, (own + units * price / self.each_per_s).min(now + MOST_OWED));
+        debts.each.insert(source, (own + units * price / self.each_per_s).min(now + MAX_OWED));
         if !scarce {
             debts.all = debts.all.max(now) + units / self.all_per_s;
         }

@@ -66,13 +66,13 @@ pub(crate) fn address_of(listener: &TcpListener) -> Result<SocketAddr, StartErro
 }
 
 /// Connections that have not shown the password yet.
-const MOST_STRANGERS: usize = 1024;
+const MAX_STRANGERS: usize = 1024;
 const GREETING_TIME: Duration = Duration::from_secs(10);
 /// Longer than any measurer waits.
 const DOWNLOAD_TIME: Duration = Duration::from_secs(120);
 
 async fn accept(listener: TcpListener, badge: Badge, local: Arc<Local>, stop: CancellationToken) {
-    let strangers = Crowd::new(MOST_STRANGERS);
+    let strangers = Crowd::new(MAX_STRANGERS);
     loop {
         let Ok((stream, from)) = listener.accept().await else {
             // Out of file descriptors, most likely, until some connection ends.

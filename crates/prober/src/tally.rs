@@ -13,7 +13,7 @@ pub struct Figure {
 }
 
 /// A fetch that was over this many times sooner than expected was too short to time.
-const MOST_SURPRISE: u64 = 4;
+const MAX_SURPRISE: u64 = 4;
 
 /// Weighs the legs of each relay at one address. `ceiling` is what the seat had room for.
 ///
@@ -42,7 +42,7 @@ fn alone(relay: &RosterRelay, legs: &[Fetched]) -> Figure {
         (Finding::Measured | Finding::SeatLimited, _) => sum(legs).joint_speed(),
         _ => Rate::ZERO,
     };
-    Figure { bps: speed.min(Rate(relay.expected.0.saturating_mul(MOST_SURPRISE))), finding }
+    Figure { bps: speed.min(Rate(relay.expected.0.saturating_mul(MAX_SURPRISE))), finding }
 }
 
 fn sum<'a>(legs: impl IntoIterator<Item = &'a Fetched>) -> Trace {

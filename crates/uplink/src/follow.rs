@@ -17,7 +17,7 @@ use crate::{Direct, Uplink};
 
 const FORMAT: u32 = 1;
 /// Twice the largest committee.
-const MOST_KNOWN: usize = 64;
+const MAX_KNOWN: usize = 64;
 
 impl Uplink {
     /// Like [`Uplink::direct`], for a node that outlives its network file. From now on it follows
@@ -75,7 +75,7 @@ fn revise(known: &[String], answers: Vec<Vec<String>>) -> Vec<String> {
 
 fn joined(mut first: Vec<String>, more: Vec<String>) -> Vec<String> {
     for address in more {
-        if first.len() < MOST_KNOWN && !first.contains(&address) {
+        if first.len() < MAX_KNOWN && !first.contains(&address) {
             first.push(address);
         }
     }

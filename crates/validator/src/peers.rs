@@ -19,7 +19,7 @@ use crate::letter::{Letter, Want};
 const PATIENCE: Duration = Duration::from_secs(5);
 /// A laggard takes this long for a chunk, and four times the quickest peer's time as well.
 const LAG: Duration = Duration::from_millis(100);
-const MOST_DOUBLINGS: u32 = 8;
+const MAX_DOUBLINGS: u32 = 8;
 
 pub struct Peers {
     context: Arc<Context>,
@@ -135,7 +135,7 @@ impl Iterator for Turns<'_> {
         let now = self.peers.context.now();
         if let Some(Turn { peer, ends }) = self.last {
             self.peers.note_pace(peer, PATIENCE);
-            if now >= ends && self.doublings < MOST_DOUBLINGS {
+            if now >= ends && self.doublings < MAX_DOUBLINGS {
                 self.doublings += 1;
                 self.again.push_back(peer);
             }

@@ -21,7 +21,7 @@ use crate::{ConnectError, Connection};
 
 /// How long an application may take to say where it wants to go.
 const REQUEST_PATIENCE: Duration = Duration::from_secs(30);
-const MOST_CONNECTIONS: usize = 4096;
+const MAX_CONNECTIONS: usize = 4096;
 
 pub(crate) async fn serve<F>(
     listener: TcpListener,
@@ -30,7 +30,7 @@ pub(crate) async fn serve<F>(
 ) where
     F: Future<Output = io::Result<()>> + Send + 'static,
 {
-    let room = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+    let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     while let Ok(permit) = room.clone().acquire_owned().await {
         match listener.accept().await {
             Ok((application, _)) => {

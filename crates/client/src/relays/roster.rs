@@ -68,8 +68,8 @@ pub(crate) struct Roster {
 }
 
 impl Roster {
-    const MOST_RELAYS: usize = 64;
-    const MOST_PASSES: usize = 3;
+    const MAX_RELAYS: usize = 64;
+    const MAX_PASSES: usize = 3;
 
     pub fn new(params: Params, known: Known) -> Self {
         Self { known, params }
@@ -96,7 +96,7 @@ impl Roster {
 
     pub fn keep_pass(&mut self, pass: Signed<Discover>) {
         self.known.passes.insert(0, pass);
-        self.known.passes.truncate(Self::MOST_PASSES);
+        self.known.passes.truncate(Self::MAX_PASSES);
     }
 
     /// The relays that could take a place now. A `desperate` client forgives sooner.
@@ -181,7 +181,7 @@ impl Roster {
 
     fn insert(&mut self, contact: Contact, exit: bool) -> &mut Entry {
         let relays = &mut self.known.relays;
-        if relays.len() >= Self::MOST_RELAYS && !relays.contains_key(&contact.relay) {
+        if relays.len() >= Self::MAX_RELAYS && !relays.contains_key(&contact.relay) {
             let worth = |entry: &&Entry| (entry.rests[0].is_none(), entry.score);
             let worst = relays.values().filter(|entry| !entry.in_use).min_by_key(worth);
             worst.map(|entry| entry.contact.relay).and_then(|worst| relays.remove(&worst));
@@ -259,7 +259,7 @@ mod tests {
         let mut roster = roster(&[None]);
         roster.choose(Place::First, false, Instant::now(), |_| 1.0).unwrap();
         (1..200).for_each(|number| roster.introduce(introduction(number, false)));
-        assert_eq!(roster.known.relays.len(), Roster::MOST_RELAYS);
+        assert_eq!(roster.known.relays.len(), Roster::MAX_RELAYS);
         assert!(roster.known.relays.contains_key(&RelayId([0; 32])));
     }
 }

@@ -17,7 +17,7 @@ use super::book::{Lag, Slot};
 use super::{Change, Core, State, WalletError, stock, withdraw};
 
 /// The longest run of unused slots that can come before a used one.
-const GAP: u32 = (withdraw::AT_ONCE * stock::MOST_NOTES) as u32;
+const GAP: u32 = (withdraw::AT_ONCE * stock::MAX_NOTES) as u32;
 const GENERATIONS_AT_ONCE: usize = 4;
 /// Enough slots to notice that another copy of the wallet has gone further.
 const GLANCE: u32 = 2;

@@ -8,7 +8,7 @@ use super::book::Slot;
 use crate::ChannelSize;
 
 /// The most notes in one withdrawal.
-pub(super) const MOST_NOTES: usize = 64;
+pub(super) const MAX_NOTES: usize = 64;
 
 /// Notes that add up to exactly this size, oldest first within a denomination.
 ///
@@ -47,7 +47,7 @@ pub(super) fn restock(
         change -= stocked * value;
         if stocked < wanted && 2 * stocked <= wanted {
             let count = (wanted - stocked).next_power_of_two().min(budget.0 / value);
-            let count = count.min((MOST_NOTES - order.len()) as u64);
+            let count = count.min((MAX_NOTES - order.len()) as u64);
             budget -= Amount(count * value);
             order.extend((0..count).map(|_| denomination));
         }
@@ -66,7 +66,7 @@ pub(super) fn cover(
     let Some(rest) = budget.checked_sub(size.value()) else {
         return Denomination::split(budget).collect();
     };
-    size.notes().chain(restock(held, expected, rest)).take(MOST_NOTES).collect()
+    size.notes().chain(restock(held, expected, rest)).take(MAX_NOTES).collect()
 }
 
 /// Takes notes worth `amount` from a list that has the largest first. With powers of four, greed
@@ -137,7 +137,7 @@ mod tests {
                 prop_assert_eq!(worth(&held, &slots), size.value());
             }
             let order = cover(&held, &[(ChannelSize::FIRST, 100)].into(), size, Amount(budget));
-            prop_assert!(order.len() <= MOST_NOTES);
+            prop_assert!(order.len() <= MAX_NOTES);
             prop_assert!(order.iter().map(|it| it.value().0).sum::<u64>() <= budget);
             prop_assert_eq!(pick(&hand(order), size).is_some(), budget >= size.value().0);
         }

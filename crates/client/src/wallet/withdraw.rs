@@ -78,7 +78,7 @@ impl Core {
             let idle = state.book.blanks.keys().filter(|slot| !state.busy.contains(slot));
             idle.filter(|slot| is_wanted(&state, slot)).copied().collect()
         };
-        for slots in slots.chunks(AT_ONCE * stock::MOST_NOTES) {
+        for slots in slots.chunks(AT_ONCE * stock::MAX_NOTES) {
             self.find_notes(slots).await?;
         }
         Ok(())
@@ -168,7 +168,7 @@ impl Core {
             let needed = needed.filter(|size| size.value() <= balance);
             let rest = balance - needed.map_or(Amount::ZERO, ChannelSize::value);
             let sizes = needed.into_iter().flat_map(ChannelSize::notes);
-            sizes.chain(Denomination::split(rest)).take(stock::MOST_NOTES).collect()
+            sizes.chain(Denomination::split(rest)).take(stock::MAX_NOTES).collect()
         };
         let has_a_note = |left| Denomination::split(left).next().is_some();
         match change {

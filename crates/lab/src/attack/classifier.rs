@@ -47,7 +47,7 @@ pub struct Classifier {
 
 impl Classifier {
     /// Enough to learn from in about a second.
-    const MOST_OF_A_KIND: usize = 3_000;
+    const MAX_OF_A_KIND: usize = 3_000;
     /// A score needs most turns at full speed from end to end, so few may be missed.
     const MISSED_PROBES: f64 = 0.05;
 
@@ -69,8 +69,8 @@ impl Classifier {
         let mut samples = Vec::new();
         for (kind, label) in kinds.iter_mut().zip([0.0, 1.0]) {
             kind.shuffle(&mut rand::rng());
-            kind.truncate(Self::MOST_OF_A_KIND);
-            let weight = Self::MOST_OF_A_KIND as f32 / kind.len() as f32;
+            kind.truncate(Self::MAX_OF_A_KIND);
+            let weight = Self::MAX_OF_A_KIND as f32 / kind.len() as f32;
             samples.extend(
                 kind.iter().map(|it| Data::new_training_data(it.clone(), weight, label, None)),
             );

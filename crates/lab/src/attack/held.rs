@@ -21,7 +21,7 @@ impl Held {
     /// A destination that has been silent for so long has finished.
     const SILENCE: Duration = Duration::from_millis(25);
     /// A client leaves a relay that answers nothing for some seconds, so a long answer goes in parts.
-    const MOST_BYTES: usize = 2 << 20;
+    const MAX_BYTES: usize = 2 << 20;
 
     pub fn is_idle(&self) -> bool {
         self.bytes.is_empty() && !self.is_gathering()
@@ -50,7 +50,7 @@ impl Held {
         whole: bool,
         cx: &mut Context<'_>,
     ) -> Poll<io::Result<(usize, Instant)>> {
-        while whole && self.bytes.len() < Self::MOST_BYTES {
+        while whole && self.bytes.len() < Self::MAX_BYTES {
             match (self.poll_more(from, cx)?, &mut self.gathering) {
                 (Poll::Ready(true), Some((_, over))) => {
                     over.as_mut().reset((Instant::now() + Self::SILENCE).into());

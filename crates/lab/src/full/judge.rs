@@ -37,7 +37,7 @@ impl Judge {
     /// When honest relays wait for less than this share of their pay, nothing is left to drain.
     const DRAINED: f64 = 0.002;
     /// A run is void if more than this share of its members' wakings come late.
-    const MOST_LATE: f64 = 0.01;
+    const MAX_LATE: f64 = 0.01;
 
     pub fn new(world: Arc<World>) -> Self {
         let (epochs, footprints, peak_bytes, counts) = Default::default();
@@ -97,7 +97,7 @@ impl Judge {
 
         let late = ratio(tally.late_wakings.get() as f64, tally.wakings.get() as f64);
         measures.set("generator_late_share", late);
-        if let Some(late) = late.filter(|&late| late > Self::MOST_LATE) {
+        if let Some(late) = late.filter(|&late| late > Self::MAX_LATE) {
             report.void(format!("the generator fell behind, for {:.1}% of its work", 100.0 * late));
         }
         let deeds = tally.deeds.lock();

@@ -14,7 +14,7 @@ use crate::report::Report;
 use crate::scenario::Scenario;
 
 /// More points than this only make a plot slow.
-const MOST_POINTS: usize = 2_000;
+const MAX_POINTS: usize = 2_000;
 
 /// Writes the page, and `relays.csv`. `traffic` has the bytes asked for and moved in each second, where that is known.
 pub fn write(
@@ -122,7 +122,7 @@ impl Page<'_> {
     ) -> Vec<(String, Vec<(f64, f64)>)> {
         let series = |(name, group): (&Option<&str>, _)| {
             let points = points(group);
-            let step = points.len().div_ceil(MOST_POINTS).max(1);
+            let step = points.len().div_ceil(MAX_POINTS).max(1);
             (name.unwrap_or("honest").to_owned(), points.into_iter().step_by(step).collect())
         };
         self.groups.iter().map(series).collect()

@@ -123,7 +123,7 @@ impl std::fmt::Display for Control {
 impl Plan {
     /// What every member starts with, beyond its stake: more than any can spend in a run.
     const POCKET: Amount = Amount(10_000_000_000_000);
-    const MOST_USERS_LISTED: usize = 1_000;
+    const MAX_USERS_LISTED: usize = 1_000;
 
     /// Founds a network, by the real key ceremony, in which every member and host has money.
     pub fn found(script: Script, hosts: usize) -> anyhow::Result<Self> {
@@ -146,7 +146,7 @@ impl Plan {
         };
         // Everyone who comes by invitation downloads the genesis. No real one lists every user.
         let accounts = pockets(&secret, &all, hosts);
-        if scenario.network.users_reach_only_relays || all.users.len() > Self::MOST_USERS_LISTED {
+        if scenario.network.users_reach_only_relays || all.users.len() > Self::MAX_USERS_LISTED {
             genesis.snapshot = Some(write_snapshot(&genesis, accounts, std::io::sink())?);
         } else {
             genesis.accounts = accounts;

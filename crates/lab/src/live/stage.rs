@@ -251,7 +251,7 @@ impl Stage {
 /// many open. Those for whom there is no room reach the ledger through relays, as behind a wall.
 fn users_with_files(cast: &Cast, here: &[Member]) -> anyhow::Result<usize> {
     const FILES_EACH: usize = 8;
-    const MOST_AT_A_VALIDATOR: usize = 2_000;
+    const MAX_AT_A_VALIDATOR: usize = 2_000;
     let users: Vec<_> = here
         .iter()
         .filter_map(|it| if let Member::User(user) = *it { Some(user) } else { None })
@@ -268,5 +268,5 @@ fn users_with_files(cast: &Cast, here: &[Member]) -> anyhow::Result<usize> {
     } else {
         spare / (cast.endpoints.len() + 1)
     };
-    Ok(users.get(room).map_or(MOST_AT_A_VALIDATOR, |&user| user.min(MOST_AT_A_VALIDATOR)))
+    Ok(users.get(room).map_or(MAX_AT_A_VALIDATOR, |&user| user.min(MAX_AT_A_VALIDATOR)))
 }

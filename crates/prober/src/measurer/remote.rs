@@ -28,10 +28,10 @@ pub async fn obey(mut seat: impl Transport, local: &Local) -> io::Result<()> {
     /// A seat that has said nothing for longer than any epoch is gone.
     const ABANDONED: Duration = Duration::from_secs(3_600);
     let lost = |Lost| io::Error::other("the leg was lost");
-    let errand = timeout(ABANDONED, receive(&mut seat, MOST_BYTES)).await??;
+    let errand = timeout(ABANDONED, receive(&mut seat, MAX_BYTES)).await??;
     let mut leg = local.begin(errand).await.map_err(lost)?;
     loop {
-        match timeout(ABANDONED, receive(&mut seat, MOST_BYTES)).await {
+        match timeout(ABANDONED, receive(&mut seat, MAX_BYTES)).await {
             Ok(Ok(Order::Connect)) => {
                 let round_trip = leg.connect().await.map_err(lost)?;
                 send(&mut seat, &round_trip.map(|time| time.as_micros() as u64)).await?;
@@ -57,7 +57,7 @@ enum Order {
 }
 
 /// A trace of a minute.
-const MOST_BYTES: usize = 1 << 20;
+const MAX_BYTES: usize = 1 << 20;
 /// Beyond what the measurer itself may wait.
 const PATIENCE: Duration = Duration::from_secs(15);
 
@@ -87,7 +87,7 @@ impl<T: Transport> RemoteLeg<T> {
         let mut host = self.0.take().ok_or(Lost)?;
         let exchange = async {
             send(&mut host, &order).await?;
-            receive(&mut host, MOST_BYTES).await
+            receive(&mut host, MAX_BYTES).await
         };
         let answer = timeout(within, exchange).await.or(Err(Lost))?.or(Err(Lost))?;
         self.0 = Some(host);

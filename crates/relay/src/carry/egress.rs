@@ -40,14 +40,14 @@ impl Internet {
     /// RFC 8305's head start for each of a host's addresses.
     const HEAD_START: Duration = Duration::from_millis(250);
     /// Three quarters of a runtime's usual 512 blocking threads.
-    const MOST_LOOKUPS: usize = 384;
-    const MOST_ADDRESSES: usize = 6;
+    const MAX_LOOKUPS: usize = 384;
+    const MAX_ADDRESSES: usize = 6;
     const RELAY_TRUSTED_FOR: Duration = Duration::from_secs(600);
-    const MOST_RELAYS: usize = 4096;
+    const MAX_RELAYS: usize = 4096;
 
     /// Dials as this configuration says.
     pub fn new(config: &Config) -> Self {
-        let lookups = Arc::new(Semaphore::new(Self::MOST_LOOKUPS));
+        let lookups = Arc::new(Semaphore::new(Self::MAX_LOOKUPS));
         Self {
             policy: config.exit.clone(),
             source: config.source,
@@ -65,7 +65,7 @@ impl Internet {
         }
         let found = self.resolve(host, port).await?.into_iter();
         let allowed = found.filter(|address| self.policy.may_exit(host, *address));
-        let mut untried = allowed.take(Self::MOST_ADDRESSES).collect::<Vec<_>>().into_iter();
+        let mut untried = allowed.take(Self::MAX_ADDRESSES).collect::<Vec<_>>().into_iter();
         let mut tries = FuturesUnordered::new();
         tries.push(tcp::connect(untried.next().ok_or(Denial::Forbidden)?, self.source));
         loop {
@@ -109,7 +109,7 @@ impl Internet {
             let (stream, _) = tokio::try_join!(Link::dial(next, self.source), greeting)
                 .map_err(|_| Denial::Refused)?;
             let mut relays = self.relays.lock();
-            if relays.len() >= Self::MOST_RELAYS {
+            if relays.len() >= Self::MAX_RELAYS {
                 relays.clear();
             }
             relays.insert((first_stop, next.pin), Instant::now());

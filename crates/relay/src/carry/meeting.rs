@@ -26,10 +26,10 @@ use super::session::{Session, read_body};
 use crate::shared::Shared;
 
 /// Five times a fair share, if only one relay in fifty can be reached.
-const MOST_STANDBYS: usize = 256;
+const MAX_STANDBYS: usize = 256;
 /// For each of them. One who has been pushed out is forgotten a moment later, so more may be ringing.
-const MOST_CALLERS: usize = 128;
-const MOST_RINGING: usize = 2 * MOST_CALLERS;
+const MAX_CALLERS: usize = 128;
+const MAX_RINGING: usize = 2 * MAX_CALLERS;
 const PATIENCE: Duration = Duration::from_secs(4);
 const SILENCE: Duration = Duration::from_secs(75);
 const LONGEST_REQUEST: usize = 256;
@@ -125,7 +125,7 @@ pub(super) async fn stand_by(
             call = calls.recv() => {
                 let (call, from, pick_up) = call?;
                 ringing.retain(|_, caller| !caller.is_closed());
-                (ringing.len() < MOST_RINGING).then(|| {
+                (ringing.len() < MAX_RINGING).then(|| {
                     rung += 1;
                     ringing.insert(rung, pick_up);
                     FromMeeting::Ring(rung, call, from)
@@ -139,10 +139,10 @@ pub(super) async fn stand_by(
 impl Switchboard {
     /// A relay's newer connection replaces its older.
     fn join(&self, relay: RelayId) -> Option<mpsc::Receiver<Ringing>> {
-        let (mut lines, (line, calls)) = (self.0.lock(), mpsc::channel(MOST_RINGING));
+        let (mut lines, (line, calls)) = (self.0.lock(), mpsc::channel(MAX_RINGING));
         lines.retain(|id, (line, _)| *id != relay && !line.is_closed());
-        (lines.len() < MOST_STANDBYS)
-            .then(|| lines.insert(relay, (line, Crowd::new(MOST_CALLERS))))?;
+        (lines.len() < MAX_STANDBYS)
+            .then(|| lines.insert(relay, (line, Crowd::new(MAX_CALLERS))))?;
         Some(calls)
     }
 }

@@ -11,7 +11,7 @@ use tollgate_uplink::Answer;
 use crate::shared::Shared;
 
 /// The most batches on their way at once: 16,000 channels.
-const MOST_IN_FLIGHT: usize = 16;
+const MAX_IN_FLIGHT: usize = 16;
 /// After this a batch is made afresh, with newer receipts. A validator that is only slow still logs
 /// the old one.
 pub const CLAIM_TIMEOUT: Duration = Duration::from_secs(6);
@@ -24,7 +24,7 @@ pub(crate) async fn run(relay: &Shared) {
         let time = relay.ledger_time();
         let next_sweep = {
             let book = &mut relay.desk.lock().book;
-            while in_flight.len() < MOST_IN_FLIGHT
+            while in_flight.len() < MAX_IN_FLIGHT
                 && let Some(claims) = book.poll_claims(time)
             {
                 in_flight.push(submit(relay, claims));

@@ -48,7 +48,7 @@ impl PayoutPace {
 }
 
 /// How far back a relay that was away looks.
-const MOST_MISSED_EPOCHS: u64 = 144;
+const MAX_MISSED_EPOCHS: u64 = 144;
 const NO_ROW: CallError = CallError::Unanswered(RpcError::NotFound);
 
 pub(crate) async fn run(relay: &Shared) {
@@ -101,7 +101,7 @@ async fn next_ended(relay: &Shared, pause: Duration) -> Epoch {
             let time = relay.ledger_time();
             let first = *first.get_or_insert(time.epoch.previous().unwrap_or(time.epoch));
             let wanted = relay.accounts.lock().next_epoch(first);
-            let wanted = wanted.max(Epoch(time.epoch.0.saturating_sub(MOST_MISSED_EPOCHS)));
+            let wanted = wanted.max(Epoch(time.epoch.0.saturating_sub(MAX_MISSED_EPOCHS)));
             if wanted < time.current_epoch() {
                 if is_news {
                     sleep(pause).await;

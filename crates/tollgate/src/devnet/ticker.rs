@@ -29,7 +29,7 @@ pub async fn follow(uplink: &Uplink, nodes: &[Node], output: Output) -> anyhow::
 }
 
 fn describe(epoch: Epoch, mut payouts: Vec<Payout>, nodes: &[Node]) -> String {
-    const MOST_NAMED: usize = 3;
+    const MAX_NAMED: usize = 3;
     let relays = nodes.iter().filter(|node| node.role == "relay").count();
     let scores = payouts.iter().filter_map(|row| row.capacity_bps);
     let mut line = format!("epoch {epoch}: {} of {relays} relays scored", scores.clone().count());
@@ -40,7 +40,7 @@ fn describe(epoch: Epoch, mut payouts: Vec<Payout>, nodes: &[Node]) -> String {
     let carried = |row: &Payout| row.signed_bytes - row.probe_bytes;
     payouts.retain(|row| carried(row) + row.paid_bytes + row.held_bytes > ByteCount::ZERO);
     payouts.sort_by_key(|row| Reverse(carried(row) + row.paid_bytes));
-    for row in payouts.iter().take(MOST_NAMED) {
+    for row in payouts.iter().take(MAX_NAMED) {
         let node = nodes.iter().find(|node| node.id == row.relay.key());
         let name = node.map_or_else(|| format!("{:.8}", row.relay), |node| node.name.clone());
         let score = row.capacity_bps.map_or("withheld".to_owned(), |score| score.to_string());
@@ -52,7 +52,7 @@ fn describe(epoch: Epoch, mut payouts: Vec<Payout>, nodes: &[Node]) -> String {
     }
     match payouts.len() {
         0 => line + "; no traffic",
-        1..=MOST_NAMED => line,
-        all => format!("{line}; and {} more", all - MOST_NAMED),
+        1..=MAX_NAMED => line,
+        all => format!("{line}; and {} more", all - MAX_NAMED),
     }
 }

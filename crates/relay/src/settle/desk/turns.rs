@@ -22,7 +22,7 @@ const TURN: Duration = Duration::from_millis(400);
 /// A holder that has not yielded by now loses the channel, and the relay its last receipts.
 const YIELD_PATIENCE: Duration = Duration::from_secs(2);
 /// Beyond this many besides the holder, the one that has waited longest is ended.
-const MOST_WAITING: usize = 3;
+const MAX_WAITING: usize = 3;
 
 pub(super) struct Turns {
     /// When the holder's time is up, or its time to yield if it has been recalled.
@@ -101,7 +101,7 @@ impl Desk {
         turns.begin(now);
         turns.newest = Arc::downgrade(newcomer);
         turns.waiting.retain(|waiter| waiter.running().is_some());
-        if turns.waiting.len() > MOST_WAITING
+        if turns.waiting.len() > MAX_WAITING
             && let Some(oldest) = turns.waiting.pop_front().and_then(|waiter| waiter.running())
         {
             self.end(&oldest, Ending::Superseded(channel));
