@@ -41,23 +41,13 @@ pub struct Notices {
 impl Bulletin {
     /// The board of these hosts, for the one in this place. With no hosts, this one is alone.
     pub fn open(hosts: &[SocketAddr], here: usize) -> anyhow::Result<Self> {
-        let notices = Arc::new(Notices::default());
-        let Some(&first) = hosts.first() else { return Ok(Self::Here(notices)) };
+        let Some(&first) = hosts.first() else { return Ok(Self::Here(Arc::default())) };
         if here > 0 {
             return Ok(Self::There(first));
         }
         let listener = TcpListener::bind((Ipv4Addr::UNSPECIFIED, first.port()))
             .with_context(|| format!("cannot listen on TCP port {}", first.port()))?;
-        let (hosts, board) = (hosts.to_vec(), notices.clone());
-        std::thread::spawn(move || {
-            let known = |peer: SocketAddr| hosts.iter().any(|host| host.ip() == peer.ip());
-            for stream in listener.incoming().flatten().filter(|it| it.peer_addr().is_ok_and(known))
-            {
-                let board = board.clone();
-                std::thread::spawn(move || board.serve(stream));
-            }
-        });
-        Ok(Self::Here(notices))
+        Ok(Self::keep(listener, hosts))
     }
 
     /// How far the first host's clock is ahead of this one, to within half the quickest round trip.
@@ -131,6 +121,21 @@ impl Bulletin {
             }
             Self::There(first) => ask(*first, name, &[]).map(Arc::new),
         }
+    }
+
+    /// Keeps the board here, for these hosts alone.
+    fn keep(listener: TcpListener, hosts: &[SocketAddr]) -> Self {
+        let notices = Arc::new(Notices::default());
+        let (hosts, board) = (hosts.to_vec(), notices.clone());
+        std::thread::spawn(move || {
+            let known = |peer: SocketAddr| hosts.iter().any(|host| host.ip() == peer.ip());
+            for stream in listener.incoming().flatten().filter(|it| it.peer_addr().is_ok_and(known))
+            {
+                let board = board.clone();
+                std::thread::spawn(move || board.serve(stream));
+            }
+        });
+        Self::Here(notices)
     }
 }
 
@@ -206,8 +211,10 @@ mod tests {
     #[test]
     fn a_host_finds_how_far_its_clock_is_behind_the_first_hosts() {
         const HOUR_NS: i64 = 3_600_000_000_000;
-        let first = TcpListener::bind("127.0.0.1:0").and_then(|it| it.local_addr()).unwrap();
-        let [_board, second] = [0, 1].map(|here| Bulletin::open(&[first; 2], here).unwrap());
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let hosts = [listener.local_addr().unwrap(); 2];
+        let (_board, second) =
+            (Bulletin::keep(listener, &hosts), Bulletin::open(&hosts, 1).unwrap());
         let began = Instant::now();
         let lead = second.first_hosts_lead_ns(|| true_time_ns() - HOUR_NS).unwrap();
         let error = Duration::from_nanos(lead.abs_diff(HOUR_NS));
