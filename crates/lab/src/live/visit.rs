@@ -165,22 +165,28 @@ impl<'a> Visit<'a> {
                 matches!(why, Departure::Failed(TunnelError::Silent) | Departure::Stalling(_));
             let heard = stage.net.internet.weather().passes(Some(me), None)
                 && !(waited && stage.machine(me).is_some_and(Machine::is_just_back));
-            if let Some((channel, used)) = latest.lock().remove(&relay)
+            let held = wallet.get().map(Wallet::channels).unwrap_or_default();
+            let mut open = held.iter().filter(|it| it.relay == relay && it.open);
+            let funded = open.rfind(|it| it.signed_bytes < it.deposit_bytes).map(|it| it.id);
+            let last = latest.lock().remove(&relay);
+            // A channel that stood by, or that was left for another reason before, counts too.
+            if let Some(channel) = funded.or(last.map(|(channel, _)| channel))
                 && let Some(&relay) = stage.relays.get(&relay)
                 && heard
                 && matches!(why, Departure::Failed(_) | Departure::Stalling(_))
             {
                 // A relay that left, and is back at another address, is still gone from this one.
+                // That is no excuse if the user has signed there since, and still has a channel.
+                let (now, used) = (stage.timetable().now(), last.map(|(_, used)| used));
+                let found = |at| used.is_some_and(|used| used > at) && funded.is_some();
                 let departure = stage.cast.all.relays[relay].departure;
-                let moved =
-                    departure.is_some_and(|it| (used..stage.timetable().now()).contains(&it.at));
+                let moved = departure.is_some_and(|it| it.at < now && !found(it.at));
                 if !(moved && matches!(why, Departure::Failed(TunnelError::Unreachable(_)))) {
-                    let now = stage.timetable().now();
-                    let is_kept = wallet.get().is_none_or(|it| it.funding(channel).is_some());
-                    let kept = if is_kept { "still holds" } else { "has given back" };
+                    let kept = if funded.is_some() { "still holds" } else { "has given back" };
+                    let used = used.map_or("nothing lately".into(), |at| format!("at {at:.2}"));
                     let why = format!(
                         "user {user} left relay {relay} at {now:.2}: {why:?}; \
-                         it last signed there at {used:.2}, on a channel that it {kept}; {underway}"
+                         it signed there {used}, and {kept} the channel; {underway}"
                     );
                     tracing::info!(target: "cut_offs", "{why}");
                     stage.recorder.note(Entry::CutOff { channel, why });
