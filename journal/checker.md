@@ -96,6 +96,11 @@ We read the promises again and asked of each: what wrong ledger would the checke
 And a user who was cut off was excused if the channel was spent at any time in the run, even after coming back to it. It must now
 have been spent by then. Each has a planted bug.
 
+The lab also told the checker of too few cut-offs. It watched only the channel that a user had last signed on, and only until the user first left that relay, for whatever
+reason. Now giving up on any funded channel counts, a standby's included. And it told of one too many, which was `long-dark`'s refused connection: the user had signed while
+a relay drained, given the channel back, and epochs later tried the old address for a new one. `moves.toml` shows it at will. That is excused only if the relay had
+left, the address cannot be reached, and the user holds no funded channel there.
+
 The same day's new scenarios found a false alarm in the full form. A receipt that was sent twice was acknowledged in an epoch in which its
 relay had no score and nothing new, and so no row. The modelled relay asked for that row for ever, and read as waiting 159 s. A real relay reads
 the whole table after three denials, and the model now does too.
