@@ -45,7 +45,7 @@ Each was found by reading, and has a test in `crates/client/tests/client/blame.r
 | The client blamed a relay when... | Now |
 | --- | --- |
 | it had itself been frozen or starved. Every deadline had passed, with the answers unread in its sockets. | Waits are cut into eight slices, or ticks, and a pause of any length uses up one. |
-| one ping had been answered, and the line then went quiet. "It answers" was five seconds old. | It pings again before the verdict, and a slow pong earns a congested path's patience. |
+| one ping had been answered, and the line then went quiet. "It answers" was five seconds old. | It pings again before the verdict, and a slow pong earns a congested path's patience. Our first version judged as the pong came, before a starved client had read what came with it. |
 | its channels were spent, and a request was waiting for the ledger to open another. | That time is not counted. |
 | the relay had restarted, and waited 1.5 s for an absent ledger for *each* channel. The client waited 4 s for all. | The relay waits in vain only once on a connection. |
 | the same with a ledger that was only slow, as when a validator is paused. | The path starts with the channels that were taken in time. |

@@ -126,7 +126,7 @@ pub(super) async fn run(path: &Path) {
             _ = path.tunnel().wait_for(|status| status.remaining != progress) => {}
         }
         let (mut barren, mut received) = (Duration::ZERO, traffic.received.load(Relaxed));
-        let (mut answered, mut backlog) = (false, ByteCount::ZERO);
+        let (mut answered, mut was_overdue, mut backlog) = (false, false, ByteCount::ZERO);
         loop {
             sleep(TICK).await;
             barren += TICK;
@@ -146,26 +146,23 @@ pub(super) async fn run(path: &Path) {
                 barren = Duration::ZERO;
             }
             let patience =
-                || if backlog >= HELD_UP.0 || path.is_congested() { HELD_UP.1 } else { BARREN };
+                if backlog >= HELD_UP.0 || path.is_congested() { HELD_UP.1 } else { BARREN };
+            let is_overdue = barren >= patience && progress == before;
+            // A tick after the last ping, so that streams have read whatever came with its pong.
+            if std::mem::replace(&mut was_overdue, is_overdue) && is_overdue {
+                let streams = traffic.unanswered.load(Relaxed);
+                let stall = Stall::Barren { streams, waited: barren, backlog };
+                path.shun(path.exit().hold.place, Departure::Stalling(stall));
+                break;
+            }
             if progress != before {
                 answered = false;
-            } else if asked
-                || barren >= patience()
-                || (!answered && traffic.streams.load(Relaxed) > 0)
-            {
+            } else if asked || is_overdue || (!answered && traffic.streams.load(Relaxed) > 0) {
                 if let Err(error) = ping(path).await {
                     return condemn(path, error).await;
                 }
                 answered = true;
             } else if traffic.unanswered.load(Relaxed) == 0 {
-                break;
-            }
-            if answered && barren >= patience() && path.progress() == progress {
-                let (streams, waited) = (traffic.unanswered.load(Relaxed), barren);
-                path.shun(
-                    path.exit().hold.place,
-                    Departure::Stalling(Stall::Barren { streams, waited, backlog }),
-                );
                 break;
             }
         }
