@@ -97,7 +97,10 @@ And a user who was cut off was excused if the channel was spent at any time in t
 have been spent by then. Each has a planted bug.
 
 The lab also told the checker of too few cut-offs. It watched only the channel that a user had last signed on, and only until the user first left that relay, for whatever
-reason. Now giving up on any funded channel counts, a standby's included. And it told of one too many, which was `long-dark`'s refused connection: the user had signed while
+reason. Now giving up on any funded channel counts, a standby's included. We first applied that to every world, and it raised seven false alarms in one with NATs: a client opens an exit's channel
+while it dials, and an exit behind a symmetric NAT may never be reachable by that first hop. So with NATs or second hops the user must still have been signing there.
+
+The lab also told of one too many, which was `long-dark`'s refused connection: the user had signed while
 a relay drained, given the channel back, and epochs later tried the old address for a new one. `moves.toml` shows it at will. That is excused only if the relay had
 left, the address cannot be reached, and the user holds no funded channel there.
 

@@ -32,6 +32,7 @@ use super::underway::Underway;
 use super::{Note, Stage};
 use crate::population::Member;
 use crate::quirks::true_time;
+use crate::scenario::Nat;
 
 /// As many as a browser has to one site.
 const TRANSFERS_AT_ONCE: usize = 6;
@@ -169,8 +170,11 @@ impl<'a> Visit<'a> {
             let mut open = held.iter().filter(|it| it.relay == relay && it.open);
             let funded = open.rfind(|it| it.signed_bytes < it.deposit_bytes).map(|it| it.id);
             let last = latest.lock().remove(&relay);
-            // A channel that stood by, or that was left for another reason before, counts too.
+            // A channel that stood by, or that was left for another reason before, counts too. But
+            // where there are NATs or second hops, it may be only the way to it that never worked.
+            let is_plain = || stage.cast.all.relays.iter().all(|it| it.exit && it.nat == Nat::Open);
             if let Some(channel) = funded.or(last.map(|(channel, _)| channel))
+                && (last.is_some() || is_plain())
                 && let Some(&relay) = stage.relays.get(&relay)
                 && heard
                 && matches!(why, Departure::Failed(_) | Departure::Stalling(_))
