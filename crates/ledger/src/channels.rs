@@ -162,6 +162,11 @@ impl Channels {
         })
     }
 
+    /// Whether anything was saved on a channel in this epoch that has not been taken for a probe's.
+    pub fn has_risen(&self, epoch: Epoch, id: ChannelId) -> bool {
+        self.table.find(&id).is_some_and(|place| self.table.at(place).fresh_in(epoch) > 0)
+    }
+
     /// Takes up to `most` of what was saved on a channel out of its relay's earnings. No byte is
     /// taken twice.
     pub fn name_as_probe(

@@ -5,6 +5,8 @@
 //! straight back to the seat. What an earlier epoch counted cannot be taken out of that epoch, so it
 //! becomes a *debt*, which each settlement collects from the relay's account, once the relay has been
 //! paid for those bytes. A seat that names nothing in an epoch keeps its allowance for a few more.
+//! One that names a channel late may have lost its last total, so whatever is still saved on that
+//! channel goes back too, out of the same allowance.
 //!
 //! Only a relay can close a channel early. So its row lists the named channels that are still open,
 //! and a relay that leaves them open is not measured, and so locks up no more of the seats' money.
@@ -12,8 +14,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_protocol::{
-    Amount, ByteCount, ChannelId, Draw, Epoch, Measurement, Params, Payout, ProbeChannel, RelayId,
-    Reports, Role, Roster, SeatId,
+    Amount, ByteCount, ChannelId, ChannelState, Draw, Epoch, Measurement, Params, Payout,
+    ProbeChannel, RelayId, Reports, Role, Roster, SeatId,
 };
 
 use crate::execute::Run;
@@ -30,6 +32,8 @@ state! {
         debts: BTreeMap<RelayId, BTreeMap<SeatId, ByteCount>>,
         /// Named while they were open, and when. Oldest first.
         unclosed: Vec<(Epoch, RelayId, ChannelId)>,
+        /// Those of them that were opened in an earlier epoch, and who named them.
+        late: Vec<(SeatId, ChannelId)>,
     }
 
     #[derive(Copy)]
@@ -116,9 +120,26 @@ impl Run<'_> {
         let Some(channel) = self.state.channel(receipt.channel) else { return };
         // If the relay closed it early, what the relay did save is a probe's all the same.
         self.save(receipt).ok();
-        let State { measurer, probes, channels, books, accounts, clock, .. } = self.state;
+        self.take_back(seat, channel, self.state.clock.claiming());
+    }
+
+    /// Takes back what has been saved on channels since they were named late.
+    pub fn take_back_the_rest(&mut self, epoch: Epoch) {
+        let mut late = std::mem::take(&mut self.state.probes.late);
+        late.retain(|&(seat, id)| {
+            let Some(channel) = self.state.channel(id) else { return false };
+            if self.state.channels.has_risen(epoch, id) {
+                self.take_back(seat, channel, epoch);
+            }
+            !channel.closed
+        });
+        self.state.probes.late = late;
+    }
+
+    fn take_back(&mut self, seat: SeatId, channel: ChannelState, epoch: Epoch) {
+        let State { measurer, probes, channels, books, accounts, .. } = self.state;
         let Some(draw) = measurer.committees() else { return };
-        let (id, relay, epoch) = (receipt.channel, channel.terms.relay, clock.claiming());
+        let (id, relay) = (channel.terms.id, channel.terms.relay);
         let older = channel.terms.expires < self.params.expiry(epoch);
         let allowance = probes.allowance(self.params, draw, relay, seat, older);
         let Some(allowance) = allowance.filter(|it| it.channels > 0) else { return };
@@ -131,6 +152,7 @@ impl Run<'_> {
         }
         if named.first && !channel.closed {
             probes.unclosed.push((epoch, relay, id));
+            probes.late.extend(older.then_some((seat, id)));
         }
     }
 

@@ -2,6 +2,9 @@
 //!
 //! The next roster is frozen only now, and no seat can probe before its draw. So no byte of a probe
 //! can be saved in an earlier epoch than its report, unless the report is late.
+//!
+//! Only a score turns hours into cap. So if an outage has made an epoch long, and its committees have
+//! failed, the extra hours go to the next. Nobody who has joined since is on that one's roster.
 
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{Digest, Epoch, EpochSummary, Payout, Role};
@@ -12,10 +15,15 @@ use crate::ledger::State;
 use crate::{Event, Settlement};
 
 impl Run<'_> {
-    pub fn settle(&mut self, span: Span) {
-        let State { measurer, books, probes, stakes, accounts, fees, burned, .. } = self.state;
+    pub fn settle(&mut self, mut span: Span) {
+        self.take_back_the_rest(span.epoch);
+        let State { clock, measurer, books, probes, stakes, accounts, fees, burned, .. } =
+            self.state;
         probes.end_epoch(self.params, span.epoch, measurer.committees().map(|draw| &**draw));
         let scored = measurer.settle(self.params, *fees);
+        if scored.is_patchy() {
+            clock.bequeath(self.params, &mut span);
+        }
         for (seat, pay) in scored.seat_pay {
             *fees -= pay;
             accounts.credit(self.now, seat.account(), pay);
@@ -23,7 +31,7 @@ impl Run<'_> {
         for seat in scored.slashed {
             *burned += stakes.slash(Role::Seat, seat.account());
         }
-        let length_ms = span.end.ms_since(span.start);
+        let length_ms = span.length_ms();
         let mut payouts =
             books.settle(self.params, length_ms, &scored.scores, &probes.debtors(), |id| {
                 stakes.bond(Role::Relay, id.account()).is_some()
@@ -67,6 +75,9 @@ impl Run<'_> {
 
     pub fn freeze(&mut self) {
         let mut roster = self.state.stakes.roster(self.now.epoch);
+        if self.state.clock.running().is_long(self.params) {
+            roster.relays.retain(|relay| self.state.measurer.was_listed(relay.id));
+        }
         self.state.probes.bar(&mut roster);
         self.events.push(Event::Frozen(self.state.measurer.freeze(self.params, roster)));
     }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     Amount, Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Finding, Measurement, Params,
-    Rate, Refusal, RelayId, Report, Revealed, Roster, SeatId, TurnSecret, Vote,
+    Rate, Reason, Refusal, RelayId, Report, Revealed, Roster, SeatId, TurnSecret, Vote,
 };
 
 use self::brief::Standing;
@@ -64,6 +64,15 @@ struct Ballot {
     finding: Finding,
     audit_bps: Option<Rate>,
     at_ms: u32,
+}
+
+impl Scored {
+    /// Whether over a fifth of the scores are withheld for want of reports.
+    pub fn is_patchy(&self) -> bool {
+        let unheard =
+            |it: &&Measurement| matches!(it.reason, Reason::NoCommittee | Reason::NoQuorum);
+        5 * self.measurements.iter().filter(unheard).count() > self.measurements.len()
+    }
 }
 
 impl Measurer {
@@ -195,6 +204,11 @@ impl Measurer {
         scored.seat_pay =
             reports.into_iter().map(|(it, count)| (it, Amount(each * count))).collect();
         scored
+    }
+
+    /// Whether a relay was on the last settled roster.
+    pub fn was_listed(&self, relay: RelayId) -> bool {
+        self.standings.contains_key(&relay)
     }
 
     /// Takes a relay's level as confirmed, for a network that is carried over from another.

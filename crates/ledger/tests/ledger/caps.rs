@@ -92,9 +92,51 @@ fn a_relay_that_is_always_full_loses_none_of_a_backlog_whose_epoch_was_withheld(
     let (key, _) = world.open();
     world.time = world.time.plus_ms(2 * EPOCH_MS);
     world.claim(&key, 3 * CAP).unwrap();
+    // Only its own score is withheld, so the outage's hours go no further.
+    world.measure_at(Rate::ZERO);
     assert_eq!(paid_held_burned(world.row(false)), [0, 3 * CAP, 0]);
     for epoch in 1..=3 * params().hold_epochs {
         world.claim(&key, (3 + epoch) * CAP).unwrap();
         assert_eq!(paid_held_burned(world.row(true)), [CAP, 3 * CAP, 0]);
     }
+}
+
+/// A world in which every relay has been on a settled roster, and an outage of four epochs has just ended.
+fn after_an_outage() -> World {
+    let mut world = World::new();
+    let (key, _) = world.open();
+    world.settle();
+    world.draw();
+    world.time = world.time.plus_ms(4 * EPOCH_MS);
+    world.claim(&key, 4 * CAP).unwrap();
+    world
+}
+
+#[test]
+fn an_outages_hours_go_to_the_next_epoch_if_the_seats_were_down_too() {
+    let mut world = after_an_outage();
+    assert_eq!(paid_held_burned(world.row(false)), [0, 4 * CAP, 0]);
+    assert_eq!(paid_held_burned(world.row(true)), [4 * CAP, 0, 0]);
+    let [_, withheld, next] = [0, 1, 2].map(|it| &world.settled[it].summary);
+    assert_eq!(
+        (withheld.end_ms.ms_since(withheld.start_ms), next.start_ms),
+        (EPOCH_MS, withheld.end_ms)
+    );
+}
+
+#[test]
+fn an_outages_hours_are_handed_on_only_once() {
+    let mut world = after_an_outage();
+    world.skip(3);
+    let last = &world.settled[3].summary;
+    assert_eq!(last.end_ms.ms_since(last.start_ms), EPOCH_MS);
+    assert!(world.time.ms_since(last.end_ms) < EPOCH_MS / 2);
+}
+
+#[test]
+fn a_relay_that_joins_after_an_outage_gets_no_cap_for_it() {
+    let mut world = after_an_outage();
+    world.act(&user(1), world.relay_entry(RELAYS));
+    let is_measured = |_| world.settle().measurements.iter().any(|it| it.relay == user(1).id());
+    assert_eq!([(); 3].map(is_measured), [false, false, true]);
 }

@@ -101,7 +101,7 @@ fn the_grace_starts_again_after_a_lost_leader_but_only_once() {
 #[test]
 fn an_outage_stretches_one_epoch_and_the_next_is_as_long_as_ever() {
     let mut world = World::new();
-    world.draw();
+    world.measure();
     world.time = world.time.plus_ms(10 * EPOCH_MS - 500);
     let lengths =
         [(); 2].map(|()| world.settle().summary).map(|it| it.end_ms.ms_since(it.start_ms));
@@ -151,13 +151,19 @@ fn wherever_an_outage_begins_its_backlog_is_paid_in_full_within_an_epoch_of_its_
 }
 
 #[test]
-fn a_short_outage_in_a_grace_moves_no_epoch_and_holds_up_no_payout() {
+fn a_short_outage_in_a_grace_holds_up_a_payout_only_while_relays_reconnect() {
+    const RETURN_MS: u64 = 10_000;
     let params = Params::for_epoch_ms(600_000);
-    let (mut world, end) = at_the_end(World::with(params.clone()));
+    let mut world = World::with(params.clone());
+    let (key, _) = world.open();
+    let (mut world, _) = at_the_end(world);
     world.time = world.time.plus_ms(2 * params.max_grace_ms);
-    let healed = world.time;
+    world.block(Vec::new());
+    let end = world.time.plus_ms(RETURN_MS);
+    world.idle(RETURN_MS);
+    assert_eq!(world.claim(&key, 1), Ok(Epoch(0)));
     assert_eq!(world.settle().summary.end_ms, end);
-    assert!(world.time.ms_since(healed) <= 2 * params.grace_ms);
+    assert!(world.time.ms_since(end) <= 2 * params.grace_ms);
     assert_eq!(world.settle().summary.end_ms, end.plus_ms(params.epoch_ms));
 }
 

@@ -58,6 +58,20 @@ fn a_probe_that_is_named_late_is_taken_back_once_at_the_price_that_was_paid() {
 }
 
 #[test]
+fn a_receipt_that_a_relay_held_back_from_a_killed_seat_earns_it_nothing() {
+    let mut world = World::new();
+    let before = world.balance(&relay(0));
+    let key = unnamed(&mut world, 100_000);
+    world.draw();
+    world.submit(world.report(0, 0, SPEED, &[(&key, 100_000)]));
+    for total in [150_000, 200_000] {
+        world.claim(&key, total).unwrap();
+        assert_eq!(world.row(true).unwrap().probe_bytes, ByteCount(50_000));
+        assert_eq!(world.balance(&relay(0)), before);
+    }
+}
+
+#[test]
 fn a_relay_that_empties_its_account_pays_when_its_stake_comes_back() {
     let mut world = World::new();
     let key = unnamed(&mut world, 100_000);

@@ -208,11 +208,16 @@ impl World {
         }
     }
 
-    /// Every seat finds [`SPEED`] at the first relay.
     pub fn measure(&mut self) {
+        self.measure_at(SPEED);
+    }
+
+    /// Every seat finds this speed at the first relay, and nothing at the others.
+    pub fn measure_at(&mut self, speed: Rate) {
         self.draw();
-        let reports = (0..SEATS).map(|index| self.report(index, 0, SPEED, &[])).collect();
-        self.block(reports);
+        let found = |on| if on == 0 { speed } else { Rate::ZERO };
+        let visits = (0..SEATS).flat_map(|by| (0..RELAYS).map(move |on| (by, on)));
+        self.block(visits.map(|(by, on)| self.report(by, on, found(on), &[])).collect());
     }
 
     /// A seat's report on a relay, naming these channels and their totals as its probes.
