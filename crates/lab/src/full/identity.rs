@@ -146,23 +146,26 @@ impl Identity {
         }
     }
 
-    /// Submits claims, and after each failure whatever is due by then.
+    /// Submits claims, and after each answer or failure whatever is due by then.
     async fn insist(self: &Arc<Self>, world: &Arc<World>, mut claims: Claims) {
-        while !self.submit(world, &claims).await && world.relays[self.index].is_running(world) {
+        loop {
+            self.submit(world, &claims).await;
+            if !world.relays[self.index].is_running(world) {
+                return;
+            }
             let Some(due) = self.desk.lock().book.poll_claims(world.ledger_time()) else { return };
             claims = due;
         }
     }
 
-    async fn submit(self: &Arc<Self>, world: &Arc<World>, claims: &Claims) -> bool {
+    async fn submit(self: &Arc<Self>, world: &Arc<World>, claims: &Claims) {
         let signed =
             Transaction::Claims(Signed::new(world.network.id(), &self.key, claims.clone()));
         let uplink = self.uplink.with_patience(CLAIM_PATIENCE);
         let answer = timeout(CLAIM_TIMEOUT, uplink.submit(signed)).await;
         let Ok(Ok(Answer { fact: Fact::Saved { epoch, refused }, .. })) = answer else {
             sleep(Duration::from_millis(rand::random_range(200..600))).await;
-            self.desk.lock().book.handle_failure(claims);
-            return false;
+            return self.desk.lock().book.handle_failure(claims);
         };
         world.tally.submitted.add(claims.receipts.len() as u64);
         let Desk { book, honest_bytes, foreign, closing, saved_in, .. } = &mut *self.desk.lock();
@@ -178,7 +181,6 @@ impl Identity {
         for (key, change) in claims.close.iter().filter_map(|channel| closing.remove(channel)) {
             tokio::spawn(collect_change(world.clone(), key, change));
         }
-        true
     }
 
     /// Verifies each epoch's payout as soon as it can, and then reads how it was measured.

@@ -7,7 +7,8 @@
 //! - five times an epoch, channels that are closing, have long been quiet, or have much at stake;
 //! - shortly before the end, all that are quiet;
 //! - in the last seconds of a long epoch, all, twice, since everyone's payout waits for the next step;
-//! - at the end, everything that is left.
+//! - at the end, everything that is left;
+//! - when an answer comes after a hold-up, everything again: a grace that was held up too may be waiting.
 //!
 //! A receipt leaves the book only when a certificate covers it. All times are the ledger's.
 
@@ -80,6 +81,10 @@ pub struct ClaimBook {
     due: Vec<ChannelId>,
     /// Sweeps up to this time are done.
     swept: Timestamp,
+    /// When the last sweep of everything should have been answered, until something is.
+    answer_due: Option<Timestamp>,
+    /// Whether that time has passed, or a batch has failed, since the last answer.
+    is_held_up: bool,
 }
 
 #[derive(Debug)]
@@ -115,6 +120,8 @@ impl ClaimBook {
             due: left.iter().map(|unsaved| unsaved.channel).collect(),
             entries: left.into_iter().map(entry).collect(),
             swept: Timestamp(0),
+            answer_due: None,
+            is_held_up: false,
         }
     }
 
@@ -148,10 +155,14 @@ impl ClaimBook {
     /// The next batch to submit. Each must be answered with [`Self::handle_saved`] or
     /// [`Self::handle_failure`].
     pub fn poll_claims(&mut self, time: LedgerTime) -> Option<Claims> {
+        self.is_held_up |= self.answer_due.is_some_and(|due| due <= time.now);
         let passed = self.sweeps(time).filter(|(at, _)| self.swept < *at && *at <= time.now);
         if let Some(sweep) = passed.map(|(_, sweep)| sweep).max() {
             self.sweep(sweep, time.now);
             self.swept = time.now;
+            if sweep == Sweep::All && !self.due.is_empty() {
+                self.answer_due = Some(time.now.plus_ms(self.epoch_ms / 20));
+            }
         }
         let mut claims = Claims { receipts: Vec::new(), close: Vec::new() };
         let batch = self.due.len().saturating_sub(Transaction::MAX_ITEMS);
@@ -203,11 +214,16 @@ impl ClaimBook {
                 self.entries.remove(channel);
             }
         }
+        self.answer_due = None;
+        if std::mem::take(&mut self.is_held_up) {
+            self.flush();
+        }
         outcome
     }
 
     /// Nobody acknowledged these claims. Their channels are due again, with their newest receipts.
     pub fn handle_failure(&mut self, claims: &Claims) {
+        self.is_held_up = true;
         let receipts = claims.receipts.iter().map(|it| (&it.channel, Some(it.total)));
         for (channel, total) in receipts.chain(claims.close.iter().map(|it| (it, None))) {
             // A newer receipt that is on its way has its own answer coming.
@@ -366,6 +382,23 @@ mod tests {
         assert_eq!(book.poll_claims(overdue(79_000)), None);
         let resumed = LedgerTime { epoch_ends: Timestamp(140_000), ..at(80_100) };
         assert_eq!(book.poll_claims(resumed).unwrap().receipts, [receipt(1, 5)]);
+    }
+
+    #[test]
+    fn what_came_while_an_epochs_last_claims_were_held_up_follows_them_at_once() {
+        let follows = |waited_ms, fails| {
+            let mut book = book(1);
+            book.handle_receipt(receipt(1, 5), ByteCount(5), at(0));
+            let (mut last, later) = (book.poll_claims(at(EPOCH_MS)), at(EPOCH_MS + waited_ms));
+            if fails {
+                book.handle_failure(&last.take().unwrap());
+            }
+            let last = book.poll_claims(later).or(last).unwrap();
+            book.handle_receipt(receipt(2, 7), ByteCount(7), later);
+            book.handle_saved(&last, &[]);
+            book.poll_claims(later).is_some_and(|it| it.receipts == [receipt(2, 7)])
+        };
+        assert!(!follows(500, false) && follows(500, true) && follows(EPOCH_MS / 20, false));
     }
 
     #[test]
