@@ -215,9 +215,9 @@ async fn follow_draws(world: Arc<World>, seats: Vec<Arc<Seat>>, ring: Arc<BTreeS
         // Real seats work on machines of their own, and would not hold up the relays' payouts.
         sleep(world.epochs(0.002)).await;
         let draw = || Draw::new(params, proof.roster, proof.beacon.signature().randomness());
-        let draw = tokio::task::block_in_place(draw);
+        let draw = Arc::new(tokio::task::block_in_place(draw));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let planners = Semaphore::new(cores.div_ceil(4));
+        let planners = Arc::new(Semaphore::new(cores.div_ceil(4)));
         let round = Arc::new(Round { draw, start, ring: ring.clone(), planners });
         for (index, seat) in seats.iter().enumerate() {
             world.spawn(Member::Prober(index), seat.clone().work(world.clone(), round.clone()));

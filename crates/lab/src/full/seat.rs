@@ -11,8 +11,8 @@ use tokio::time::{Instant, timeout_at};
 use tollgate_client::ChannelSize;
 use tollgate_prober::{Names, Plan, Unnamed, Visit};
 use tollgate_protocol::{
-    Action, ByteCount, Draw, Epoch, Finding, Rate, Report, Reports, RosterRelay, SeatId, SecretKey,
-    Signed, Transaction, TurnSecret,
+    Action, ByteCount, Draw, Epoch, Finding, Rate, RelayId, Report, Reports, RosterRelay, SeatId,
+    SecretKey, Signed, Transaction, TurnSecret,
 };
 use tollgate_uplink::Uplink;
 
@@ -33,13 +33,14 @@ pub struct Seat {
 }
 
 /// What all seats know of an epoch.
+#[derive(Clone)]
 pub struct Round {
-    pub draw: Draw,
+    pub draw: Arc<Draw>,
     /// When it began, or would have if it had not been stretched.
     pub start: Instant,
     pub ring: Arc<BTreeSet<SeatId>>,
     /// Real seats plan on machines of their own. Hundreds at once here would hold up everyone else.
-    pub planners: Semaphore,
+    pub planners: Arc<Semaphore>,
 }
 
 impl Seat {
@@ -60,15 +61,41 @@ impl Seat {
         }
     }
 
-    /// Does one epoch's work. Like the real seat, it holds its reports until the last fifth.
-    pub async fn work(self: Arc<Self>, world: Arc<World>, round: Arc<Round>) {
+    /// Does one epoch's work. Like the real seat, it uses any overtime for the visits that are left.
+    pub async fn work(self: Arc<Self>, world: Arc<World>, mut round: Arc<Round>) {
+        let (mut done, epoch) = (BTreeSet::new(), round.epoch());
+        self.send(&world, epoch, &[]);
+        loop {
+            self.pass(&world, &round, &mut done).await;
+            let left = loop {
+                let time = world.ledger_time();
+                let left = Duration::from_millis(time.epoch_ends.ms_since(time.now));
+                if time.epoch > epoch {
+                    return;
+                } else if left > world.epochs(0.05) {
+                    break left;
+                }
+                world.sleep_until(Instant::now() + world.epochs(0.0125)).await;
+            };
+            let start = Instant::now() + left - world.epochs(1.0);
+            round = Arc::new(Round { start, ..Round::clone(&round) });
+        }
+    }
+
+    /// Visits the relays that are not `done`, and holds its reports until the last fifth.
+    async fn pass(
+        self: &Arc<Self>,
+        world: &Arc<World>,
+        round: &Arc<Round>,
+        done: &mut BTreeSet<RelayId>,
+    ) {
         let (params, epoch) = (&world.cast.params, round.epoch());
         let secret = TurnSecret::of(world.network.id(), &self.key, epoch);
-        self.send(&world, epoch, &[]);
         let turn = round.planners.acquire().await;
         let mut span = Plan::span(params);
         span.start = span.start.max(round.start.elapsed().as_millis() as u64);
-        let plan = || Plan::new(params, &round.draw, (self.id, secret), span, |_| true);
+        let wanted = |relay: &RosterRelay| !done.contains(&relay.id);
+        let plan = || Plan::new(params, &round.draw, (self.id, secret), span, wanted);
         let plan = tokio::task::block_in_place(plan);
         drop(turn);
         let gathered = Arc::new(Mutex::new(Vec::new()));
@@ -86,7 +113,8 @@ impl Seat {
         loop {
             world.sleep_until(next.min(ends)).await;
             let reports = std::mem::take(&mut *gathered.lock());
-            self.send(&world, epoch, &reports);
+            done.extend(reports.iter().map(|report: &Report| report.relay));
+            self.send(world, epoch, &reports);
             if next >= ends {
                 return;
             }
