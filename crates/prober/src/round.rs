@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, mpsc};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tollgate_client::{Change, ChannelSize, WalletError};
 use tollgate_protocol::{
     Checkpoint, Descriptor, Draw, Epoch, Fact, Locate, Rate, RelayId, Report, Reports, RosterRelay,
@@ -40,6 +40,8 @@ pub async fn work(seat: Arc<Seat>, draw: Arc<Draw>) {
     seat.unnamed.adopt(&seat.wallet, epoch, &first_hops.collect());
     seat.send(epoch, &[]);
     let (mut done, mut planned_for) = (BTreeSet::new(), Timestamp(0));
+    // Overtime is short, and all of it is needed.
+    let pause = Duration::from_millis((seat.uplink.network().params().epoch_ms / 80).min(1_000));
     loop {
         match seat.uplink.tip().await {
             Ok(tip) if tip.epoch > draw.roster().epoch => return,
@@ -47,7 +49,7 @@ pub async fn work(seat: Arc<Seat>, draw: Arc<Draw>) {
                 planned_for = tip.epoch_ends;
                 pass(&seat, &draw, tip, &mut done).await;
             }
-            _ => sleep(Duration::from_secs(1)).await,
+            _ => sleep(pause).await,
         }
     }
 }
@@ -145,6 +147,13 @@ impl Round {
             None => late.as_ref().ok().map(|late| late.get(&id).cloned()),
         };
         relays.iter().map(|relay| find(relay.id)).collect()
+    }
+
+    /// Whether the ledger answers now. If it does not, a relay that failed may just be across a partition.
+    pub async fn is_in_touch(&self) -> bool {
+        const PATIENCE: Duration = Duration::from_secs(3);
+        let account = self.seat.uplink.account(self.seat.id.account());
+        timeout(PATIENCE, account).await.is_ok_and(|it| it.is_ok())
     }
 
     /// Opens a channel, trying for as long as the epoch lasts.

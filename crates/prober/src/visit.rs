@@ -1,7 +1,7 @@
 //! Carrying out one planned visit.
 //!
 //! A seat reports what a relay did, and keeps silent about what it could not find out through a
-//! fault of its own: no channel, no measurer, no time.
+//! fault of its own: no channel, no measurer, no time, or a partition that cuts it from the ledger too.
 
 use std::time::Duration;
 
@@ -27,11 +27,14 @@ pub async fn make(round: &Round, visit: &Visit, deliver: impl FnOnce(Vec<Report>
     let mut parties = Vec::new();
     let reports =
         timeout_at(round.ends + Duration::from_secs(1), measure(round, visit, &mut parties));
-    let reports = reports.await.unwrap_or_default();
+    let mut reports = reports.await.unwrap_or_default();
     let mut legs: Vec<_> = parties.into_iter().flat_map(|party: Party| party.legs).collect();
     for paid in &legs {
         round.seat.unnamed.add(paid.key.clone(), paid.signed);
         paid.hop_channel.inspect(|&id| round.seat.wallet.give_back(id, Change::Notes));
+    }
+    if reports.iter().any(|it| it.bps == Rate::ZERO) && !round.is_in_touch().await {
+        reports.retain(|it| it.bps > Rate::ZERO);
     }
     deliver(reports);
 

@@ -5,9 +5,11 @@
 
 use std::io::ErrorKind::WouldBlock;
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::net::TcpStream;
@@ -16,13 +18,13 @@ use tollgate_engine::Founding;
 use tollgate_node::testing::spare_address;
 use tollgate_node::{config, files};
 use tollgate_prober::{
-    Conduct, Config, Hooks, Host, HostConfig, MeasurerConfig, Notice, Prober, RemoteMeasurer,
-    StartError, host_key,
+    Conduct, Config, Hooks, Host, HostConfig, MeasurerConfig, Notice, Origin, Prober,
+    RemoteMeasurer, StartError, host_key,
 };
 use tollgate_protocol::*;
 use tollgate_relay::{ExitPolicy, Parts, Relay};
-use tollgate_tunnel::{Observer, tls};
-use tollgate_uplink::Uplink;
+use tollgate_tunnel::{Observer, Tunnel, tls};
+use tollgate_uplink::{Direct, Route, Uplink};
 
 const RELAY: Rate = Rate::mbps(8);
 
@@ -132,6 +134,46 @@ async fn a_seat_that_is_killed_before_it_reports_gets_its_probes_back_when_it_re
         }
     };
     tokio::time::timeout(Duration::from_secs(150), closed).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_is_not_blamed_for_a_visit_that_failed_while_the_seat_was_cut_off() {
+    /// A seat's way to the ledger and its origin. Its first fetch cuts both off for a while.
+    struct Partition(Direct, OnceLock<Instant>);
+    #[async_trait]
+    impl Origin for Partition {
+        async fn fetch(
+            &self,
+            _: &Tunnel,
+            _: ByteCount,
+            _: &mut (dyn FnMut(usize) + Send),
+        ) -> Result<(), Finding> {
+            Err(self.1.set(Instant::now()).map_or(Finding::Corrupt, |()| Finding::Stalled))
+        }
+    }
+    #[async_trait]
+    impl Route for Partition {
+        async fn exchange(&self, request: Bytes) -> Result<Bytes, rpc::RpcError> {
+            match self.1.get() {
+                Some(began) if began.elapsed().as_secs() < 4 => Err(rpc::RpcError::Unreachable),
+                _ => self.0.exchange(request).await,
+            }
+        }
+    }
+
+    let world = World::new();
+    let _relay = world.relay(10, true).await;
+    let _others = [21, 22].map(|seat| world.seat(seat, alone(), Hooks::default()).unwrap());
+    let way = Arc::new(Partition(Direct::new(&world.endpoints[0].api, None), OnceLock::new()));
+    let (said, uplink) =
+        (Arc::new(Said::default()), Uplink::new(world.network.clone(), vec![way.clone()]));
+    let hooks = Hooks { origin: Some(way), conduct: Some(said.clone()), signed: None };
+    let config = Config { data: world.folder.path().join("20"), ..alone() };
+    let _seat = tollgate_prober::start(&config, key(20), uplink, hooks).unwrap();
+
+    let has_said = |finding| said.0.lock().iter().any(|(_, it)| it.finding == finding);
+    world.epoch_when(|_, _| has_said(Finding::Corrupt)).await;
+    assert!(!has_said(Finding::Stalled));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use rand::seq::SliceRandom;
-use tokio::sync::SetOnce;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{ByteCount, Contact, Finding, Network, SecretKey};
 use tollgate_tunnel::{Funding, Observer, Options, Target, Tunnel, TunnelError};
 
-use super::{Errand, Fare, Fetched, Leg, Limits, Lost, Measurer};
+use super::{Errand, Fare, Fetched, Leg, Limits, Lost, Measurer, patience};
 use crate::origin::{OwnHosts, WebFiles};
 use crate::{MeasurerConfig, Origin, StartError, Trace};
 
@@ -135,24 +135,19 @@ impl Hop {
     }
 }
 
-impl LocalLeg {
-    /// For a handshake or a first byte. A user would have gone elsewhere by then.
-    const PATIENCE: Duration = Duration::from_secs(6);
-}
-
 #[async_trait]
 impl Leg for LocalLeg {
     async fn connect(&mut self) -> Result<Result<Duration, Finding>, Lost> {
         let Self { network, options, relay, first_hop, .. } = self;
         if let Some(hop) = first_hop {
             // The seat chose this hop, so its failure is the seat's.
-            timeout(Self::PATIENCE, hop.ping(network, options, None))
+            timeout(patience::FIRST_BYTE, hop.ping(network, options, None))
                 .await
                 .or(Err(Lost))?
                 .or(Err(Lost))?;
         }
         let through = first_hop.as_ref().and_then(|hop| hop.tunnel.as_ref());
-        Ok(match timeout(Self::PATIENCE, relay.ping(network, options, through)).await {
+        Ok(match timeout(patience::FIRST_BYTE, relay.ping(network, options, through)).await {
             Ok(Ok(round_trip)) => Ok(round_trip),
             Ok(Err(TunnelError::Rejected(_) | TunnelError::Ended(_))) => Err(Finding::Refused),
             _ => Err(Finding::Unreachable),
@@ -163,24 +158,19 @@ impl Leg for LocalLeg {
         let Some(tunnel) = &self.relay.tunnel else {
             return Ok(Fetched::nothing(Finding::Unreachable));
         };
-        let (began, mut trace, flowing) = (Instant::now(), Trace::default(), SetOnce::new());
+        let (began, mut trace, count) = (Instant::now(), Trace::default(), watch::Sender::new(0));
         let mut arrived = |bytes| {
             trace.push(began.elapsed(), bytes);
-            let _ = flowing.set(());
+            count.send_modify(|count| *count += bytes as u64);
         };
-        let out_of_patience = async {
-            timeout(Self::PATIENCE, flowing.wait()).await.or(Err(Finding::Stalled))?;
-            sleep(Duration::from_millis(limits.patience_ms)).await;
-            Ok(())
-        };
+        let out_of_patience = patience::run_out(limits, count.subscribe());
         let (ending, whole) = tokio::select! {
             ending = self.origin.fetch(tunnel, limits.size, &mut arrived) => (ending, true),
             ending = out_of_patience => (ending, false),
             () = sleep(Duration::from_millis(limits.deadline_ms)) => (Err(Finding::SeatLimited), false),
         };
         if !whole {
-            // Otherwise a relay could send half of a fetch quickly, and sit out the rest.
-            trace.cut(began.elapsed());
+            trace = patience::salvage(trace, limits, began.elapsed(), ending);
         }
         let receipt = tunnel.receipt(self.relay.funding.key.id());
         Ok(Fetched { trace, finding: ending.err().unwrap_or(Finding::Measured), receipt })

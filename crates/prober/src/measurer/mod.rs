@@ -1,6 +1,7 @@
 //! One machine's part in a visit to one relay: a *leg*, with a channel of its own.
 
 mod local;
+mod patience;
 pub mod remote;
 
 use std::time::Duration;
@@ -56,7 +57,7 @@ pub struct Fare {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Limits {
     pub size: ByteCount,
-    /// From the first byte. It bounds what a relay that is slower than expected costs.
+    /// From when bytes flow. It bounds what a relay that is slower than expected costs.
     pub patience_ms: u64,
     /// From now until the epoch is over.
     pub deadline_ms: u64,
