@@ -2,7 +2,8 @@
 //!
 //! Simplex's timeouts are fixed, and ours are short so that a dead leader costs little. If slow
 //! links or disks make every view miss them, nothing would ever be final. So simplex is then
-//! restarted with its timeouts doubled, and each era that ends halves them again.
+//! restarted with its timeouts doubled, and each era that ends halves them again. They are doubled twice
+//! if giving up on a view takes longer than waiting for it, since each try then costs half a minute.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -71,11 +72,12 @@ pub(super) async fn vote<E: Runtime>(
                 simplex.abort();
                 doublings = u32::saturating_sub(doublings, 1);
             }
-            () = too_hasty(run, at.committee(), timeout), if doublings < MAX_DOUBLINGS => {
-                tracing::warn!(?timeout, "every view times out, so the timeouts are doubled");
+            view_time = too_hasty(run, at.committee(), timeout), if doublings < MAX_DOUBLINGS => {
+                tracing::warn!(?timeout, ?view_time, "every view times out, so the timeouts are doubled");
                 simplex.abort();
                 memory.released(run).await;
-                doublings += 1;
+                let steps = if view_time > 2 * timeout { 2 } else { 1 };
+                doublings = (doublings + steps).min(MAX_DOUBLINGS);
             }
             _ = &mut simplex => return Err(Failure::Other("simplex stopped".into())),
         }
@@ -83,21 +85,24 @@ pub(super) async fn vote<E: Runtime>(
 }
 
 /// Ends once views have been going by with nothing final, for more than faulty leaders can explain.
-/// In a partition no views go by.
-async fn too_hasty(run: &Run, committee: &Committee, timeout: Duration) {
+/// In a partition no views go by. Returns how long each took.
+async fn too_hasty(run: &Run, committee: &Committee, timeout: Duration) -> Duration {
     let (shared, views) = (&run.shared, committee.max_faults() as u64 + 3);
     loop {
         let (finalized, view) = shared.progress.read(|now| (now.finalized, now.round.1));
         let fruitless = async {
+            let began = shared.host.uptime();
             // Simplex skips some views at once, and a validator that was away jumps over many.
             shared.host.sleep(timeout * 3 / 2 * views as u32).await;
             shared.progress.until(|now| now.round.1.abs_diff(view) >= views).await;
             shared.host.sleep(2 * timeout).await;
+            let passed = shared.progress.read(|now| now.round.1.abs_diff(view));
+            (shared.host.uptime() - began) / u32::try_from(passed.max(1)).unwrap_or(u32::MAX)
         };
         tokio::select! {
             biased;
             () = shared.progress.until(|now| now.finalized != finalized) => {}
-            () = fruitless => return,
+            view_time = fruitless => return view_time,
         }
     }
 }

@@ -285,6 +285,19 @@ fn the_log_slows_down_instead_of_stopping_when_every_disk_and_link_is_slow() {
 }
 
 #[test]
+fn disks_that_all_turn_very_slow_stop_the_log_for_under_twenty_seconds() {
+    with_founders(4, async |simulation, stage| {
+        simulation.set_weather(far_apart(140));
+        simulation.wait(seconds(10)).await;
+        let slow = Duration::from_millis(600);
+        stage.machines(0..4).iter().for_each(|it| it.disk().set_sync_time(slow));
+        simulation.wait(seconds(5)).await;
+        let blocks: usize = stage.blocks_in(seconds(20)).await.values().sum();
+        assert!(blocks > 0);
+    });
+}
+
+#[test]
 fn one_validator_that_claims_a_long_pruned_log_takes_no_other_out_of_service() {
     /// A report begins with a zero, its last final block and its oldest.
     struct Boaster;
