@@ -182,7 +182,7 @@ impl Span {
     /// At least so much of a silence comes after the fault has healed, and so counts as overtime.
     const RESTART_MS: u64 = 1_000;
     /// Lest a network that stumbles at every block, and so uses no overtime, never settle.
-    const MOST_STRETCHES: u8 = 3;
+    const MAX_STRETCHES: u8 = 3;
 
     /// How long it is.
     pub fn length_ms(&self) -> u64 {
@@ -231,7 +231,7 @@ impl Span {
         let Overtime { limit, stretches } = self.overtime.unwrap_or(Overtime::new(params, now));
         let end = now.plus_ms(wanted_ms).min(limit);
         let is_enough = end.ms_since(now) >= Self::return_ms(params);
-        let moves = end > self.end && is_enough && stretches < Self::MOST_STRETCHES;
+        let moves = end > self.end && is_enough && stretches < Self::MAX_STRETCHES;
         if moves {
             (self.end, self.overtime) = (end, Some(Overtime { limit, stretches: stretches + 1 }));
         }
