@@ -23,6 +23,7 @@ With an hour to spare, read [scoring](scoring.md), [epochs and caps](epochs-and-
 | --- | --- |
 | [credit-window](credit-window.md) | How do strangers trade bytes for money with no referee? |
 | [epochs-and-caps](epochs-and-caps.md) | When does an epoch settle, and what becomes of a backlog? |
+| [catch-up](catch-up.md) | How soon after outages, one or many, is the backlog paid? |
 | [certified-outcomes](certified-outcomes.md) | How does anyone outside learn what the ledger did? |
 | [channel-state](channel-state.md) | Where are millions of channels kept? |
 | [bounded-state](bounded-state.md) | How does a validator's memory stay flat? |

@@ -10,6 +10,8 @@
 
 ## An outage
 
+This section and the next tell of the first rule. [It has since been tightened](catch-up.md).
+
 | Option | What goes wrong |
 | --- | --- |
 | Settle the missed epochs in a burst | Every deadline passes with no chance to claim: refunds overtake receipts |

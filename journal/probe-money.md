@@ -51,9 +51,11 @@ a seat that was back within the epoch named its old channels at once, with total
 the relays claimed the rest afterwards. Such a seat now names nothing until that epoch has settled. In the
 next run relays gave back 233 MB, and the ring gained exactly nothing.
 
+A killed seat may not have saved its last total, and names what the ledger has. A relay that had held back a higher receipt was paid the difference. The ledger now
+remembers who named a channel late, and at each settlement takes back what has been saved on it since, from the same allowance. The seat could have done that itself by
+naming the channel again, so a liar gains nothing.
+
 ## What is left
 
 - A closed channel is forgotten after `closed_epochs`, and cannot be named after that.
-- A seat that is killed may not have saved its last total. It names what the ledger has, and a relay that has held back a
-  higher receipt for an epoch is paid the difference.
 - A run's last epoch has no later one, so the lab still counts a report lost there as the ring's gain.
