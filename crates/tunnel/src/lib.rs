@@ -11,6 +11,7 @@
 
 mod error;
 mod link;
+mod loss;
 mod patience;
 mod payer;
 pub mod punch;
@@ -23,6 +24,7 @@ pub mod wire;
 
 pub use error::TunnelError;
 pub use link::Link;
+pub use loss::{Advice, Loss};
 pub use patience::waking_timeout;
 pub use payer::{ChannelUse, Payer};
 pub use stream::{Stream, poll_drained, poll_read_buffered};

@@ -33,6 +33,8 @@ pub struct Link {
 impl Link {
     /// Enough for a lost SYN or two on a long path.
     const PATIENCE: Duration = Duration::from_secs(8);
+    /// Whoever took the connection is there, and may be overloaded. A relay waits a little longer.
+    const LONG_PATIENCE: Duration = Duration::from_secs(28);
     /// The relay's credit window is what really limits a stream, so these only have to be larger.
     const STREAM_WINDOW: u32 = 32 << 20;
     const CONNECTION_WINDOW: u32 = 128 << 20;
@@ -42,6 +44,15 @@ impl Link {
     /// Reaches a relay.
     pub async fn connect(contact: &Contact, source: Option<IpAddr>) -> Result<Self, TunnelError> {
         Self::over(Self::dial(contact, source).await?, contact).await
+    }
+
+    /// The same, for a caller that tries other relays meanwhile, and may have none.
+    pub async fn connect_patiently(
+        contact: &Contact,
+        source: Option<IpAddr>,
+    ) -> Result<Self, TunnelError> {
+        let transport = Self::dial(contact, source).await?;
+        Self::start(transport, contact.pin, contact.knock, Self::LONG_PATIENCE).await
     }
 
     /// A byte stream to a relay, on which nothing has been said yet.
@@ -59,13 +70,18 @@ impl Link {
 
     /// Reaches a relay that serves as a meeting point.
     pub async fn meet(meeting: Meeting, source: Option<IpAddr>) -> Result<Self, TunnelError> {
-        Self::start(Self::dial_tcp(meeting.address, source).await?, meeting.pin, meeting.knock)
-            .await
+        Self::start(
+            Self::dial_tcp(meeting.address, source).await?,
+            meeting.pin,
+            meeting.knock,
+            Self::PATIENCE,
+        )
+        .await
     }
 
     /// Speaks to a relay at the far end of a byte stream.
     pub async fn over(transport: impl Transport, contact: &Contact) -> Result<Self, TunnelError> {
-        Self::start(transport, contact.pin, contact.knock).await
+        Self::start(transport, contact.pin, contact.knock, Self::PATIENCE).await
     }
 
     /// What a channel's key has to sign to be used here.
@@ -157,6 +173,7 @@ impl Link {
         transport: impl Transport,
         pin: Digest,
         knock: Knock,
+        patience: Duration,
     ) -> Result<Self, TunnelError> {
         let heard = Arc::<AtomicU64>::default();
         // TLS hands nothing over until a whole record is there, which on an overloaded link can take
@@ -167,8 +184,7 @@ impl Link {
         });
         // TLS asks for a few kilobytes at a time, and each asking would be a system call.
         let transport = tokio::io::BufReader::with_capacity(Self::READ_BYTES, transport);
-        let handshake =
-            waking_timeout(Self::PATIENCE, tls::connect_to_relay(transport, pin, knock));
+        let handshake = waking_timeout(patience, tls::connect_to_relay(transport, pin, knock));
         let (stream, binding) = handshake.await.map_err(|_| TunnelError::Silent)??;
         let (requests, connection) = h2::client::Builder::new()
             .initial_window_size(Self::STREAM_WINDOW)

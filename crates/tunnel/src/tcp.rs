@@ -8,6 +8,9 @@ use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
+use tollgate_protocol::Rate;
+
+use crate::loss::{Advice, Loss, Reporter};
 
 /// Connects, from `source` if one is given and is of the same family.
 pub async fn connect(to: SocketAddr, source: Option<IpAddr>) -> io::Result<TcpStream> {
@@ -38,48 +41,35 @@ pub fn limit_queue(stream: &TcpStream, unsent_bytes: u32) {
     let _ = (stream, unsent_bytes);
 }
 
-/// Segments that a connection sent, and how many of those were repeats.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Loss {
-    /// All that carried data.
-    pub sent: u32,
-    /// Those that had been sent before.
-    pub resent: u32,
-    /// How many it has sent since its last loss while the link was said to be overfull.
-    pub spared: u32,
-}
-
-/// A connection that reports its [`Loss`] twice a second while it is written to, if the system tells.
+/// A connection that reports its [`Loss`] while it is written to, if the system tells, and takes [`Advice`].
 ///
-/// The answer says whether the link is overfull. BBR takes no notice of loss, so a connection that is
-/// losing much there changes for a while to an algorithm that does.
+/// BBR takes no notice of loss, so a connection that is losing much on an overfull link changes for a
+/// while to an algorithm that does. And under a ceiling it keeps little waiting in the kernel, which
+/// would send that as fast as it dared.
 pub struct Watched<Report> {
     stream: TcpStream,
-    report: Report,
-    reported: (Loss, Instant),
+    reporter: Reporter<Report>,
     yields_until: Option<Instant>,
+    /// What the kernel may keep waiting: as a rule, and just now.
+    unsent_bytes: (u32, u32),
 }
 
-impl<Report: Fn(Loss) -> bool> Watched<Report> {
-    const EVERY: Duration = Duration::from_millis(500);
+impl<Report: Fn(Loss) -> Advice> Watched<Report> {
     const YIELDING: Duration = Duration::from_secs(10);
+    /// Under a ceiling, the kernel keeps this many milliseconds of it waiting, or this many bytes.
+    const SHORT_QUEUE: (u64, u64) = (20, 2048);
 
-    /// Watches a connection from its beginning.
-    pub fn new(stream: TcpStream, report: Report) -> Self {
-        Self { stream, report, reported: (Loss::default(), Instant::now()), yields_until: None }
+    /// [Tunes](tune) a connection, and watches it from its beginning.
+    pub fn new(stream: TcpStream, unsent_bytes: u32, report: Report) -> Self {
+        tune(&stream, unsent_bytes);
+        let (reporter, unsent_bytes) = (Reporter::new(report), (unsent_bytes, unsent_bytes));
+        Self { stream, reporter, yields_until: None, unsent_bytes }
     }
 
     fn writer(&mut self) -> Pin<&mut TcpStream> {
-        let (before, at) = self.reported;
-        if at.elapsed() >= Self::EVERY {
-            let total = total_loss(&self.stream).unwrap_or(before);
-            let sent = total.sent.wrapping_sub(before.sent);
-            let resent = total.resent.wrapping_sub(before.resent);
-            let spared = if resent == 0 { before.spared } else { 0 };
-            let is_overfull = (self.report)(Loss { sent, resent, spared });
-            let spared = spared.saturating_add(if is_overfull && resent == 0 { sent } else { 0 });
-            self.reported = (Loss { spared, ..total }, Instant::now());
-            if is_overfull && resent > sent / 8 {
+        if let Some((loss, advice)) = self.reporter.poll(|| total_loss(&self.stream)) {
+            self.fit_queue(advice.ceiling);
+            if advice.bids_yield(loss) {
                 if self.yields_until.replace(Instant::now() + Self::YIELDING).is_none() {
                     set_congestion(&self.stream, &[b"cubic", b"reno"]);
                 }
@@ -88,6 +78,15 @@ impl<Report: Fn(Loss) -> bool> Watched<Report> {
             }
         }
         Pin::new(&mut self.stream)
+    }
+
+    fn fit_queue(&mut self, ceiling: Option<Rate>) {
+        let (usual, (ms, least)) = (self.unsent_bytes.0, Self::SHORT_QUEUE);
+        let short = |ceiling: Rate| ceiling.over_ms(ms).0.max(least).min(usual.into()) as u32;
+        let fitting = ceiling.map_or(usual, short);
+        if std::mem::replace(&mut self.unsent_bytes.1, fitting) != fitting {
+            limit_queue(&self.stream, fitting);
+        }
     }
 }
 
@@ -101,7 +100,7 @@ impl<Report: Unpin> AsyncRead for Watched<Report> {
     }
 }
 
-impl<Report: Fn(Loss) -> bool + Unpin> AsyncWrite for Watched<Report> {
+impl<Report: Fn(Loss) -> Advice + Unpin> AsyncWrite for Watched<Report> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -160,7 +159,7 @@ fn set_congestion(stream: &TcpStream, algorithms: &[&[u8]]) {
 
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "neither socket2 nor nix reads TCP_INFO")]
-fn total_loss(stream: &TcpStream) -> Option<Loss> {
+fn total_loss(stream: &TcpStream) -> Option<(u32, u32)> {
     use std::os::fd::AsRawFd;
     let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the struct is all integers, so zeroes are a value of it. The socket is open, and the
@@ -171,15 +170,11 @@ fn total_loss(stream: &TcpStream) -> Option<Loss> {
         let failed = libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut size);
         (info, failed != 0)
     };
-    (!failed).then_some(Loss {
-        sent: info.tcpi_data_segs_out,
-        resent: info.tcpi_total_retrans,
-        spared: 0,
-    })
+    (!failed).then_some((info.tcpi_data_segs_out, info.tcpi_total_retrans))
 }
 
 #[cfg(not(target_os = "linux"))]
-fn total_loss(_: &TcpStream) -> Option<Loss> {
+fn total_loss(_: &TcpStream) -> Option<(u32, u32)> {
     None
 }
 
@@ -196,14 +191,30 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let stream = connect(listener.local_addr().unwrap(), None).await.unwrap();
         let reports = Mutex::new(Vec::new());
-        let mut watched = Watched::new(stream, |loss: Loss| {
+        let mut watched = Watched::new(stream, 1 << 20, |loss: Loss| {
             reports.lock().push((loss.sent - loss.resent, loss.spared > 0 || loss.resent > 0));
-            true
+            Advice { is_overfull: true, ceiling: None }
         });
         for _ in 0..3 {
             tokio::time::sleep(Duration::from_millis(510)).await;
             watched.write_u8(0).await.unwrap();
         }
         assert_eq!(reports.lock()[..], [(0, false), (1, false), (1, true)]);
+    }
+
+    #[tokio::test]
+    async fn a_connection_keeps_little_waiting_for_as_long_as_there_is_a_ceiling() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = connect(listener.local_addr().unwrap(), None).await.unwrap();
+        let ceiling = Mutex::new(None);
+        let advise = |_| Advice { is_overfull: false, ceiling: *ceiling.lock() };
+        let mut watched = Watched::new(stream, 40_000, advise);
+        for (held_to, waiting) in [(Some(Rate::mbps(2)), 5_000), (None, 40_000)] {
+            *ceiling.lock() = held_to;
+            tokio::time::sleep(Duration::from_millis(510)).await;
+            watched.write_u8(0).await.unwrap();
+            let socket = socket2::SockRef::from(&watched.stream);
+            assert_eq!(socket.tcp_notsent_lowat().unwrap(), waiting);
+        }
     }
 }

@@ -19,8 +19,9 @@ use tollgate_protocol::{
     ByteCount, ChannelId, Contact, Network, Proof, Receipt, RelayId, SecretKey, Terms,
 };
 
+use crate::patience::stalling_timeout;
 use crate::wire::{self, Attach, Deframer, FromClient, FromRelay, Highest};
-use crate::{ChannelUse, Link, Payer, Stream, Target, Transport, TunnelError, waking_timeout};
+use crate::{ChannelUse, Link, Payer, Stream, Target, Transport, TunnelError};
 
 /// Told of each total just before its receipt leaves. It must be quick, and not use the tunnel.
 pub type Observer = Arc<dyn Fn(&Terms, ByteCount) + Send + Sync>;
@@ -58,6 +59,8 @@ pub struct Status {
     pub starved: bool,
     /// The relay is stopping or crowded, and new streams should go elsewhere.
     pub draining: bool,
+    /// The relay says that its link is overloaded, so everything may be late.
+    pub strained: bool,
     /// Why it is over, if it is.
     pub ended: Option<TunnelError>,
 }
@@ -111,6 +114,7 @@ impl Tunnel {
                 timer_set: false,
                 starved: false,
                 draining: false,
+                strained: false,
                 ended: None,
             }),
             owing: Notify::new(),
@@ -135,21 +139,16 @@ impl Tunnel {
         network: &Network,
         funding: Funding,
     ) -> Result<ByteCount, TunnelError> {
-        let Funding { key, proof, signed } = funding;
-        let channel = key.id();
-        let state = proof.verify(network).ok().and_then(|(it, _)| it.fact.channel(channel));
-        let state =
-            *state.filter(|it| it.terms.relay == self.relay()).ok_or(TunnelError::WrongProof)?;
-        let signed = signed.max(state.saved);
-        let receipt = (signed.0 > 0).then(|| *Receipt::sign(network.id(), &key, signed));
-        let signature = key.sign(network.id(), &self.shared.link.binding());
-        let (done, answer) = oneshot::channel();
-        self.shared.ask(|inner| {
-            let (network, terms) = (network.clone(), state.terms);
-            inner.offers.push_back((Offer { network, key, terms, signed }, done));
-            FromClient::Attach(Box::new(Attach { channel, proof, signature, receipt }))
-        })?;
-        self.shared.answer(answer, Self::PATIENCE).await?
+        self.offer(network, funding, Self::PATIENCE).await
+    }
+
+    /// The same, for a user, who would rather wait on an overloaded relay than lose it.
+    pub async fn attach_patiently(
+        &self,
+        network: &Network,
+        funding: Funding,
+    ) -> Result<ByteCount, TunnelError> {
+        self.offer(network, funding, Self::LONG_PATIENCE).await
     }
 
     /// Opens a stream, and waits until the relay has reached the destination.
@@ -215,6 +214,7 @@ impl Tunnel {
             backlog: inner.payer.backlog(),
             starved: inner.starved,
             draining: inner.draining,
+            strained: inner.strained,
             ended: inner.ended.clone(),
         }
     }
@@ -253,6 +253,29 @@ impl Tunnel {
     pub(crate) fn explain(&self, error: impl Into<TunnelError>) -> TunnelError {
         self.shared.inner.lock().ended.clone().unwrap_or_else(|| error.into())
     }
+
+    async fn offer(
+        &self,
+        network: &Network,
+        funding: Funding,
+        patience: Duration,
+    ) -> Result<ByteCount, TunnelError> {
+        let Funding { key, proof, signed } = funding;
+        let channel = key.id();
+        let state = proof.verify(network).ok().and_then(|(it, _)| it.fact.channel(channel));
+        let state =
+            *state.filter(|it| it.terms.relay == self.relay()).ok_or(TunnelError::WrongProof)?;
+        let signed = signed.max(state.saved);
+        let receipt = (signed.0 > 0).then(|| *Receipt::sign(network.id(), &key, signed));
+        let signature = key.sign(network.id(), &self.shared.link.binding());
+        let (done, answer) = oneshot::channel();
+        self.shared.ask(|inner| {
+            let (network, terms) = (network.clone(), state.terms);
+            inner.offers.push_back((Offer { network, key, terms, signed }, done));
+            FromClient::Attach(Box::new(Attach { channel, proof, signature, receipt }))
+        })?;
+        self.shared.answer(answer, patience).await?
+    }
 }
 
 impl std::fmt::Debug for Tunnel {
@@ -281,6 +304,7 @@ struct Inner {
     timer_set: bool,
     starved: bool,
     draining: bool,
+    strained: bool,
     ended: Option<TunnelError>,
 }
 
@@ -336,6 +360,7 @@ impl Shared {
             FromRelay::Forwarded(total) => inner.payer.handle_forwarded(total, Instant::now())?,
             FromRelay::Starved(starved) => inner.starved = starved,
             FromRelay::Draining => inner.draining = true,
+            FromRelay::Strained(strained) => inner.strained = strained,
             FromRelay::Pong => drop(inner.pings.pop_front().ok_or_else(unasked)?.send(())),
             FromRelay::Ended(ending) => return Err(ending.into()),
             FromRelay::Recall(recall) => {
@@ -421,7 +446,11 @@ impl Shared {
         answer: oneshot::Receiver<T>,
         patience: Duration,
     ) -> Result<T, TunnelError> {
-        let answer = waking_timeout(patience, answer).await.map_err(|_| TunnelError::Silent)?;
+        // When a link slows, minutes' worth of data can be on its way already, and ahead of the answer.
+        let is_patient = patience >= Tunnel::LONG_PATIENCE;
+        let progress = || is_patient.then(|| self.inner.lock().payer.remaining());
+        let answer = stalling_timeout(patience, progress, answer).await;
+        let answer = answer.map_err(|_| TunnelError::Silent)?;
         answer.map_err(|_| self.inner.lock().ended.clone().unwrap_or(TunnelError::Closed))
     }
 

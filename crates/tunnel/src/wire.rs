@@ -21,7 +21,7 @@ use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{ByteCount, ChannelId, Contact, Proof, Receipt, Signature, Statement};
 
 /// The control stream. The number is the version of its messages.
-pub const SESSION_PATH: &str = "/v2/session";
+pub const SESSION_PATH: &str = "/v3/session";
 /// Forwards a request to the validators.
 pub const LEDGER_PATH: &str = "/v1/ledger";
 /// Keeps a relay that is behind NAT on call.
@@ -149,6 +149,8 @@ pub enum FromRelay {
     Recall(Recall),
     /// Answers each [`FromClient::Yield`], when it is this connection's turn again.
     Returned(ChannelId, Result<Highest, Rejection>),
+    /// Whether its link is overloaded, so that everything may be late. It is said before any pong.
+    Strained(bool),
 }
 
 /// Asks for a [`FromClient::Yield`].

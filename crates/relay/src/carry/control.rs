@@ -54,6 +54,7 @@ pub(super) async fn serve(session: &Session, receive: RecvStream, send: SendStre
         is_starved: false,
         unwelcome_at: None,
         is_draining: false,
+        is_strained: false,
         has_waited_in_vain: false,
         yielded: Vec::new(),
     };
@@ -76,6 +77,7 @@ struct Control<'a> {
     is_starved: bool,
     unwelcome_at: Option<Instant>,
     is_draining: bool,
+    is_strained: bool,
     /// A lookup has timed out. Receipts and pings wait behind each, so no other is waited for.
     has_waited_in_vain: bool,
     /// Shared channels that it is in line for.
@@ -137,6 +139,7 @@ impl Control<'_> {
         if should_leave && !std::mem::replace(&mut self.is_draining, true) {
             self.say(&FromRelay::Draining).await?;
         }
+        self.own_up().await?;
         let starving = self.starved_at.filter(|_| !self.is_starved);
         let turn = (!self.yielded.is_empty()).then(|| now + TURN_TICK);
         let alarms = [self.acknowledge_at, starving, self.unwelcome_at, turn];
@@ -197,6 +200,7 @@ impl Control<'_> {
             }
             FromClient::Ping => {
                 self.acknowledge().await?;
+                self.own_up().await?;
                 self.say(&FromRelay::Pong).await
             }
         }
@@ -270,6 +274,15 @@ impl Control<'_> {
     fn replenished(&mut self) {
         self.starved_at = None;
         self.session.meter.replenished();
+    }
+
+    /// Says that the link has become overloaded, or no longer is.
+    async fn own_up(&mut self) -> Result<(), Over> {
+        if self.session.relay.scheduler.is_strained() == self.is_strained {
+            return Ok(());
+        }
+        self.is_strained = !self.is_strained;
+        self.say(&FromRelay::Strained(self.is_strained)).await
     }
 
     async fn acknowledge(&mut self) -> Result<(), Over> {

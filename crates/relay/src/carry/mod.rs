@@ -10,6 +10,7 @@ mod lobby;
 mod meeting;
 mod meter;
 mod pipe;
+mod prompt;
 pub(crate) mod session;
 
 pub(crate) use decoy::Decoy;

@@ -26,11 +26,14 @@ use tollgate_tunnel::wire::{self, Binding};
 use tollgate_tunnel::{Denial, Ending, Transport, tcp, tls};
 
 use super::lobby::Place;
+use super::prompt::Prompt;
 use super::{Meter, control, ledger, meeting, pipe};
 use crate::bucket::Bucket;
 use crate::shared::Shared;
 
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(15);
+/// On an overloaded link, the relay's own half of a handshake can be lost a dozen times.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(30);
+const BODY_PATIENCE: Duration = Duration::from_secs(15);
 /// How long a connection with no control stream is kept, like any web server's.
 const STRANGERS_STAY: Duration = Duration::from_secs(75);
 /// Time for the last word to be written.
@@ -57,9 +60,10 @@ pub(crate) async fn listen(relay: &Arc<Shared>, listener: TcpListener) {
     loop {
         match listener.accept().await {
             Ok((stream, from)) => {
-                tcp::tune(&stream, relay.queue_bytes());
                 let scheduler = relay.scheduler.clone();
-                let stream = tcp::Watched::new(stream, move |loss| scheduler.handle_loss(loss));
+                let stream = tcp::Watched::new(stream, relay.queue_bytes(), move |loss| {
+                    scheduler.handle_loss(loss)
+                });
                 admit(relay, stream, from.ip());
             }
             Err(error) => {
@@ -116,7 +120,7 @@ pub(super) async fn read_body(mut body: RecvStream, limit: usize) -> Result<Vec<
         }
         Ok(whole)
     };
-    timeout(HANDSHAKE_PATIENCE, read).await.map_err(|_| Denial::TimedOut)?
+    timeout(BODY_PATIENCE, read).await.map_err(|_| Denial::TimedOut)?
 }
 
 async fn serve(
@@ -139,7 +143,7 @@ async fn serve(
         .max_concurrent_streams(wire::MAX_STREAMS)
         .max_header_list_size(16 << 10)
         .max_send_buffer_size(queue_bytes / 2)
-        .handshake(stream);
+        .handshake(Prompt(stream));
     let connection = timeout(HANDSHAKE_PATIENCE, Box::pin(handshake)).await.ok()?.ok()?;
     let session = Session {
         meter: Arc::new(Meter::new(relay.credit)),

@@ -11,7 +11,7 @@
 
 use std::time::{Duration, Instant};
 
-use tollgate_tunnel::tcp::Loss;
+use tollgate_tunnel::Loss;
 
 const PERIOD: Duration = Duration::from_secs(1);
 /// What one report counts for at most, and what a period needs: three connections, in segments.
@@ -84,6 +84,11 @@ impl Ceiling {
     /// Whether the last period lost much, in spite of the ceiling.
     pub fn is_overfull(&self) -> bool {
         self.hold.as_ref().is_some_and(|hold| hold.calm_periods == 0)
+    }
+
+    /// Whether it is in force, or would be if that helped.
+    pub fn is_strained(&self) -> bool {
+        self.hold.is_some() || self.usual_loss > HEAVY_LOSS
     }
 
     pub fn handle_grant(&mut self, bytes: f64) {

@@ -14,13 +14,15 @@
 //! one that is slow for its own reasons costs them little.
 //!
 //! When the link is found to be overfull, everything also keeps under a [`Ceiling`], except a head
-//! that is new enough to be a probe. So a low one, whoever brought it about, cannot lower a probe.
+//! that is new enough to be a probe, and the few kilobytes that bring a fresh lane into the line. So
+//! a low one, whoever brought it about, cannot lower a probe. The exemption is that lane's alone: a
+//! socket that is full looks like a pause, so on such a link nearly every lane is light.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use tollgate_protocol::Rate;
-use tollgate_tunnel::tcp::Loss;
+use tollgate_tunnel::{Advice, Loss};
 
 use super::Pace;
 use super::ceiling::Ceiling;
@@ -31,9 +33,11 @@ use crate::bucket::Bucket;
 const PAUSE: Duration = Duration::from_millis(500);
 /// Until it has had this much since its pause, a lane is light, and not yet busy.
 const LIGHT_BYTES: f64 = 32_768.0;
+/// In its place while a lane's light bytes ignore a ceiling. Several lanes may be sending them at once.
+const EXEMPT_LIGHT_BYTES: f64 = 8192.0;
 /// A lane is young until it has carried this much, which is more than any audit takes.
 const YOUNG_LINK_SECONDS: f64 = 12.0;
-/// For this long after it is first busy, a lane may be a probe.
+/// For this long after it has ceased to be fresh, a lane may still be a probe.
 const NEW: Duration = Duration::from_secs(10);
 /// A head that has asked for nothing for this long changes places with the next.
 const HANDOVER: Duration = Duration::from_millis(200);
@@ -55,6 +59,8 @@ const SQUEEZED_ROUND_SECONDS: f64 = 0.08;
 const TURN_BYTES: (f64, f64) = (512.0, 1_048_576.0);
 /// How late a timer may be without the link going unused.
 const SLACK_SECONDS: f64 = 0.02;
+/// The others' allowance returns as a burst fades, so it is looked at this often.
+const SOON: Duration = Duration::from_millis(20);
 /// The share of its link at which a relay sends newcomers elsewhere.
 const CROWDED_SHARE: f64 = 0.85;
 /// What a head leaves of the ceiling.
@@ -79,6 +85,8 @@ pub(super) struct FairShare {
     busy: VecDeque<LaneId>,
     link: Bucket,
     others: Bucket,
+    /// What the ceiling leaves for every lane that is bound by it, light or busy.
+    bound: Bucket,
     ceiling: Ceiling,
     head_speed: Gauge,
     others_speed: Gauge,
@@ -94,7 +102,8 @@ struct Lane {
     served: Option<Instant>,
     /// Granted since its pause, until it joins the line.
     light_bytes: Option<f64>,
-    first_busy: Option<Instant>,
+    /// When it ceased to be [fresh](FairShare::fresh_bytes).
+    grown: Option<Instant>,
     /// When it came to the head of the line, and what it has had there.
     burst: Option<(Instant, f64)>,
 }
@@ -102,6 +111,10 @@ struct Lane {
 impl Lane {
     fn has_paused(&self, now: Instant) -> bool {
         self.served.is_some_and(|served| now >= served + PAUSE)
+    }
+
+    fn may_be_a_probe(&self, now: Instant) -> bool {
+        self.grown.is_none_or(|at| now < at + NEW)
     }
 }
 
@@ -118,6 +131,7 @@ impl FairShare {
             busy: VecDeque::new(),
             link,
             others: link,
+            bound: link,
             ceiling: Ceiling::new(now),
             head_speed: Gauge::new(Duration::from_millis(150), now),
             others_speed: Gauge::new(Duration::from_millis(150), now),
@@ -130,16 +144,17 @@ impl FairShare {
         self.pace = pace;
     }
 
-    pub fn handle_loss(&mut self, loss: Loss) -> bool {
+    pub fn handle_loss(&mut self, loss: Loss) -> Advice {
         self.ceiling.handle_loss(loss);
-        self.ceiling.is_overfull()
+        let ceiling = Some(self.ceiling.speed()).filter(|it| it.is_finite());
+        let ceiling = ceiling.map(|speed| Rate((8.0 * speed) as u64));
+        Advice { is_overfull: self.ceiling.is_overfull(), ceiling }
     }
 
     pub fn join(&mut self, is_new: bool) -> LaneId {
         self.joined += 1;
         let carried = if is_new { 0.0 } else { f64::INFINITY };
-        let lane =
-            Lane { carried, served: None, light_bytes: Some(0.0), first_busy: None, burst: None };
+        let lane = Lane { carried, served: None, light_bytes: Some(0.0), grown: None, burst: None };
         self.lanes.insert(LaneId(self.joined), lane);
         LaneId(self.joined)
     }
@@ -153,18 +168,20 @@ impl FairShare {
 
     /// A lane has used its turn and wants another. It does not ask again before it has had it.
     pub fn handle_request(&mut self, id: LaneId, now: Instant) {
+        let fresh_bytes = self.fresh_bytes();
         let Some(lane) = self.lanes.get_mut(&id) else { return };
         if lane.has_paused(now) {
             (lane.light_bytes, lane.burst) = (Some(0.0), None);
             self.line.retain(|other| *other != id);
         }
         lane.served = None;
-        if lane.light_bytes.take_if(|bytes| *bytes >= LIGHT_BYTES).is_none() {
+        let is_exempt = lane.carried < fresh_bytes && self.ceiling.speed().is_finite();
+        let most = if is_exempt { EXEMPT_LIGHT_BYTES } else { LIGHT_BYTES };
+        if lane.light_bytes.take_if(|bytes| *bytes >= most).is_none() {
             let queue = if lane.light_bytes.is_some() { &mut self.light } else { &mut self.busy };
             return queue.push_back(id);
         }
         let carried = lane.carried;
-        lane.first_busy.get_or_insert(now);
         if carried < YOUNG_LINK_SECONDS * self.link_speed() {
             let is_ahead = |other: &&LaneId| {
                 self.lanes[other].burst.is_some() || self.lanes[other].carried <= carried
@@ -179,23 +196,28 @@ impl FairShare {
         let limit = bytes_a_second(self.pace.limit);
         self.ceiling.advance(LOWEST_CEILING * self.link_speed(), limit, now);
         let (head, link, ceiling) = (self.head(now), self.usable_speed(), self.ceiling.speed());
+        let exempt = head.filter(|head| self.lanes[head].may_be_a_probe(now));
         let room = (ceiling - self.head_speed.speed(now)).max(LEAST_SHARE * ceiling);
         let allowed = self.others_allowance(now).min(room);
-        let first_busy = head.and_then(|head| self.lanes.get(&head)?.first_busy);
-        let most =
-            if first_busy.is_some_and(|at| now < at + NEW) { limit } else { limit.min(ceiling) };
-        self.link.resize(most, most * SLACK_SECONDS, now);
+        let bound = limit.min(if exempt.is_some() { room } else { ceiling });
+        self.link.resize(limit, limit * SLACK_SECONDS, now);
+        self.bound.resize(bound, bound * SLACK_SECONDS, now);
         self.others.resize(allowed, allowed * SLACK_SECONDS, now);
         if !self.link.is_open(now) {
             return None;
         }
+        let (has_room, fresh_bytes) = (self.bound.is_open(now), self.fresh_bytes());
         let other = self.busy.iter().position(|id| Some(*id) != head);
-        let other = other.filter(|_| self.others.is_open(now));
+        let other = other.filter(|_| has_room && self.others.is_open(now));
         let is_owed = other.is_some() && self.others_speed.speed(now) < self.others_due(link);
-        let head_place =
-            head.filter(|_| !is_owed).and_then(|head| self.busy.iter().position(|id| *id == head));
-        let (id, bytes) = if !is_owed && let Some(id) = self.light.pop_front() {
-            (id, self.turn(link, self.light.len()))
+        let light =
+            self.light.iter().position(|id| has_room || self.lanes[id].carried < fresh_bytes);
+        let head_place = head
+            .filter(|_| !is_owed && (has_room || exempt.is_some()))
+            .and_then(|head| self.busy.iter().position(|id| *id == head));
+        let (id, bytes) = if !is_owed && let Some(place) = light {
+            let id = self.light.remove(place)?;
+            (id, self.turn(if has_room { link.min(bound) } else { link }, self.light.len()))
         } else if let Some(place) = head_place {
             let bytes = self.turn(link, 0);
             self.head_speed.add(bytes, now);
@@ -212,8 +234,12 @@ impl FairShare {
         let burst = lane.burst.as_mut().filter(|_| Some(id) == head).map(|(_, had)| had);
         burst.or(lane.light_bytes.as_mut()).into_iter().for_each(|had| *had += bytes);
         lane.carried += bytes;
+        lane.grown = lane.grown.or((lane.carried >= fresh_bytes).then_some(now));
         self.load.add(bytes, now);
         self.link.charge(bytes);
+        if has_room && exempt != Some(id) {
+            self.bound.charge(bytes);
+        }
         self.peak.add(bytes, now);
         self.ceiling.handle_grant(bytes);
         Some((id, bytes as usize))
@@ -223,10 +249,11 @@ impl FairShare {
     pub fn poll_timeout(&mut self, now: Instant) -> Option<Duration> {
         let head = self.line.front();
         if !self.light.is_empty() || head.is_some_and(|head| self.busy.contains(head)) {
-            return Some(self.link.wait(now));
+            // Whoever is still waiting on an open link is waiting for the ceiling.
+            let link = self.link.wait(now);
+            return Some(if link.is_zero() { self.bound.wait(now).min(SOON) } else { link });
         }
-        // The others' allowance returns as a burst fades, so look again soon.
-        let others = self.others.wait(now).min(Duration::from_millis(20));
+        let others = self.others.wait(now).max(self.bound.wait(now)).min(SOON);
         (!self.busy.is_empty()).then(|| self.link.wait(now).max(others))
     }
 
@@ -238,6 +265,10 @@ impl FairShare {
             bytes_a_second(self.pace.limit)
         };
         self.load.speed(now) > CROWDED_SHARE * link.min(self.ceiling.speed())
+    }
+
+    pub fn is_strained(&self) -> bool {
+        self.ceiling.is_strained()
     }
 
     /// The lane that may burst now, after those whose bursts are over have left the line.
@@ -291,6 +322,11 @@ impl FairShare {
         let limit = bytes_a_second(self.pace.limit);
         let least = self.pace.score.map_or(limit / 4.0, bytes_a_second);
         self.peak.speed().max(least).min(limit)
+    }
+
+    /// A new lane is fresh until it has been granted this much: a few turns, for handshakes and a request.
+    fn fresh_bytes(&self) -> f64 {
+        LIGHT_BYTES.max(4.0 * TURN_SECONDS * self.link_speed())
     }
 
     fn usable_speed(&self) -> f64 {

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 use tollgate_protocol::{ByteCount, ChannelId, Rate, Timestamp};
-use tollgate_tunnel::tcp::Loss;
+use tollgate_tunnel::{Advice, Loss};
 
 /// Whom a relay is working for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,11 +54,14 @@ pub trait Scheduler: Send + Sync + 'static {
     /// Changes the speeds.
     fn set_pace(&self, pace: Pace);
 
-    /// Hears what one connection has lately lost, and says whether the link is overfull.
-    fn handle_loss(&self, loss: Loss) -> bool;
+    /// Hears what one connection has lately lost, and says how the link is doing.
+    fn handle_loss(&self, loss: Loss) -> Advice;
 
     /// Whether the users that it has already take all that it can be paid for.
     fn is_crowded(&self) -> bool;
+
+    /// Whether the link has been found too slow for what is asked of it.
+    fn is_strained(&self) -> bool;
 }
 
 /// One connection's place in a [`Scheduler`].
@@ -93,12 +96,16 @@ impl Scheduler for Fair {
         self.shared.state.lock().share.set_pace(pace);
     }
 
-    fn handle_loss(&self, loss: Loss) -> bool {
+    fn handle_loss(&self, loss: Loss) -> Advice {
         self.shared.state.lock().share.handle_loss(loss)
     }
 
     fn is_crowded(&self) -> bool {
         self.shared.state.lock().share.is_crowded(Instant::now())
+    }
+
+    fn is_strained(&self) -> bool {
+        self.shared.state.lock().share.is_strained()
     }
 }
 

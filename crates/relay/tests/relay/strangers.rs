@@ -18,7 +18,7 @@ async fn without_the_knock_there_is_only_a_web_site() {
     tokio::spawn(connection);
     for (method, target, status) in [
         ("GET", "https://a/", 200),
-        ("POST", "https://a/v2/session", 404),
+        ("POST", "https://a/v3/session", 404),
         ("POST", "https://a/anything", 404),
         ("CONNECT", "example.org:443", 405),
     ] {

@@ -29,7 +29,7 @@ use tollgate_protocol::{Contact, Digest, Knock, Meeting, RelayId, Signature, Sta
 
 use crate::tls::{Identity, Pinned};
 use crate::wire::{self, Binding};
-use crate::{Link, Transport, TunnelError};
+use crate::{Advice, Link, Loss, Transport, TunnelError};
 
 /// The body of a `POST` to [`wire::CALL_PATH`]. The answer is the relay's port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -99,17 +99,19 @@ impl Hole {
         Ok(Self { port: seen.unwrap_or(socket.local_addr()?).port(), socket })
     }
 
-    /// Answers a call. `send_window` bounds the bytes that are queued or in flight.
-    pub async fn answer(
+    /// Answers a call. `send_window` bounds the bytes that are queued or in flight, and `report`
+    /// hears of the connection's losses.
+    pub async fn answer<Report: Fn(Loss) -> Advice + Send + Unpin + 'static>(
         self,
         call: &Call,
         caller: IpAddr,
         identity: &Identity,
         send_window: u64,
-    ) -> io::Result<impl Transport + use<>> {
+        report: Report,
+    ) -> io::Result<impl Transport + use<Report>> {
         let caller = SocketAddr::new(caller, call.port);
         ice::punch(&self.socket, ice::Side::Relay, caller, identity.knock, call.nonce).await?;
-        quic::accept(self.socket, identity, send_window).await
+        quic::accept(self.socket, identity, send_window, report).await
     }
 }
 

@@ -10,9 +10,11 @@ use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{Endpoint, EndpointConfig, TokioRuntime, TransportConfig, VarInt};
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
+use tokio_util::io::InspectWriter;
 
 use super::socket::Unbatched;
 use crate::Transport;
+use crate::loss::{Advice, Loss, Reporter};
 use crate::tls::{Identity, Pinned};
 
 const ALPN: &[u8] = b"h3";
@@ -36,11 +38,12 @@ pub(super) async fn connect(
     Ok(tokio::io::join(receive, send))
 }
 
-pub(super) async fn accept(
+pub(super) async fn accept<Report: Fn(Loss) -> Advice + Send + Unpin + 'static>(
     socket: UdpSocket,
     identity: &Identity,
     send_window: u64,
-) -> io::Result<impl Transport + use<>> {
+    report: Report,
+) -> io::Result<impl Transport + use<Report>> {
     let mut tls = identity.server_config();
     tls.alpn_protocols = vec![ALPN.to_vec()];
     let tls = QuicServerConfig::try_from(tls).map_err(io::Error::other)?;
@@ -51,10 +54,30 @@ pub(super) async fn accept(
         let connecting =
             endpoint.accept().await.ok_or(io::ErrorKind::ConnectionAborted)?.accept()?;
         endpoint.set_server_config(None);
-        Ok::<_, io::Error>(connecting.await?.accept_bi().await?)
+        let connection = connecting.await?;
+        Ok::<_, io::Error>((connection.accept_bi().await?, connection))
     };
-    let (send, receive) = timeout(PATIENCE, first_stream).await??;
-    Ok(tokio::io::join(receive, send))
+    let ((send, receive), connection) = timeout(PATIENCE, first_stream).await??;
+    let mut reporter = Reporter::new(report);
+    let watch = move |_: &[u8]| {
+        let totals = || {
+            let path = connection.stats().path;
+            Some((path.sent_packets as u32, path.lost_packets as u32))
+        };
+        if let Some((loss, advice)) = reporter.poll(totals) {
+            connection.set_send_window(fitting_window(send_window, loss, advice));
+        }
+    };
+    Ok(tokio::io::join(receive, InspectWriter::new(send, watch)))
+}
+
+/// BBR takes no notice of loss, and cannot be changed on a live connection. So one that is losing much
+/// on an overfull link may have no more under way than it has just got through.
+fn fitting_window(usual: u64, loss: Loss, advice: Advice) -> u64 {
+    const PACKET_BYTES: u64 = 1200;
+    const FEWEST_PACKETS: u32 = 8;
+    let packets = loss.sent.saturating_sub(loss.resent).max(FEWEST_PACKETS);
+    if advice.bids_yield(loss) { usual.min(u64::from(packets) * PACKET_BYTES) } else { usual }
 }
 
 fn endpoint(socket: UdpSocket, server: Option<quinn::ServerConfig>) -> io::Result<Endpoint> {

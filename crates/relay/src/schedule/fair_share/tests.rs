@@ -43,6 +43,27 @@ impl World {
         world
     }
 
+    /// Twenty regulars on a link that has fallen from 10 Mbit/s to 3, and the ceiling that this brought.
+    /// The link is then made so fast that flows get whatever they are granted.
+    fn under_a_ceiling() -> (Self, f64) {
+        let mut world = Self::new(10, 10.0, 100.0, 20);
+        assert!(!world.share.is_strained());
+        (world.link_bytes_a_ms, world.buffer_bytes) = (3.0 * 125.0, 35_000.0);
+        world.run(10_000);
+        assert!(world.share.is_strained());
+        (world.link_bytes_a_ms, world.buffer_bytes, world.window_bytes) = (1e6, f64::MAX, f64::MAX);
+        world.run(1);
+        let ceiling_mbps = world.share.ceiling.speed() / 125_000.0;
+        (world, ceiling_mbps)
+    }
+
+    /// Has every flow pause, and go on.
+    fn pause(&mut self) {
+        self.flows.iter_mut().for_each(|flow| flow.own_bytes_a_ms = 0.0);
+        self.run(900);
+        self.flows.iter_mut().for_each(|flow| flow.own_bytes_a_ms = f64::MAX);
+    }
+
     fn add(&mut self, is_new: bool, own_mbps: f64) {
         self.flows.push(Flow {
             lane: self.share.join(is_new),
@@ -190,4 +211,23 @@ fn a_link_that_is_throttled_is_kept_from_overflowing_and_a_newcomer_still_finds_
     world.add(true, f64::MAX);
     world.run(500);
     assert!(world.run(1_000)[20] > 8.5);
+}
+
+#[test]
+fn regulars_that_wake_during_a_newcomers_burst_neither_share_its_exemption_nor_hold_it_up() {
+    let (mut world, ceiling) = World::under_a_ceiling();
+    world.pause();
+    world.add(true, f64::MAX);
+    world.run(100);
+    let speeds = world.run(400);
+    let (probe, regulars) = (speeds[20], speeds[..20].iter().sum::<f64>());
+    assert!(regulars < ceiling / 2.0 && probe > 8.5, "{probe} and {regulars} of {ceiling}");
+}
+
+#[test]
+fn a_crowd_of_newcomers_goes_over_the_ceiling_by_little_more_than_one_burst() {
+    let (mut world, ceiling) = World::under_a_ceiling();
+    (0..20).for_each(|_| world.add(true, 3.0));
+    let total = world.run(1_000).iter().sum::<f64>();
+    assert!(total < 2.0 * ceiling, "{total} of {ceiling}");
 }
