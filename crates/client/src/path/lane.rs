@@ -5,14 +5,14 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
+use futures::{Stream, StreamExt, TryFutureExt};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Amount, RelayId};
 use tollgate_tunnel::{Funding, Rejection, TunnelError, waking_timeout, wire};
 use tollgate_uplink::{Backoff, CallError};
 
-use super::{Condition, Hold, Hop, Path, Traffic, fund};
+use super::{Condition, Hold, Hop, Path, Traffic, fund, knock};
 use crate::client::Shared;
 use crate::relays::roster::{Entry, Place};
 use crate::{ConnectError, Departure, Hops, Session, Stall, WalletError};
@@ -120,7 +120,9 @@ async fn build(shared: &Arc<Shared>, lane: usize, is_spare: bool) -> Result<Path
     } else {
         Some(extend(&first).await?)
     };
-    Ok(Path { lane, first, second, traffic: Traffic::default(), condition: Default::default() })
+    let (traffic, home) =
+        (Traffic::default(), knock::home_towards(first.hold.entry.contact.address));
+    Ok(Path { lane, first, second, traffic, home, condition: Default::default() })
 }
 
 /// Connects to a first hop. A blocked relay is silent, so the next is tried without waiting for it.
@@ -144,7 +146,7 @@ async fn reach(shared: &Arc<Shared>, hurried: bool) -> Result<Hop, ConnectError>
         if let Some(hold) = next {
             overtaken.push(hold.clone());
             attempts.push(async move {
-                let contact = &hold.entry.contact;
+                let (shared, contact) = (&hold.shared, &hold.entry.contact);
                 let session = |link| Session::on(&shared.wallet, link, contact, &shared.options);
                 (contact.relay, shared.access.links.take(contact).and_then(session).await)
             });
@@ -158,13 +160,27 @@ async fn reach(shared: &Arc<Shared>, hurried: bool) -> Result<Hop, ConnectError>
         let Some(hold) = Arc::into_inner(overtaken.remove(place)) else { continue };
         match connected {
             Ok(session) => {
-                overtaken[..place]
-                    .iter()
-                    .filter(|_| !hurried)
-                    .for_each(|it| it.blame(&TunnelError::Silent.into()));
+                overtaken.iter().for_each(|it| it.free());
+                overtaken.truncate(if hurried { 0 } else { place });
+                overtaken.iter().for_each(|it| it.pass_over());
+                shared.serve(hear_out(overtaken, attempts));
                 return Ok(Hop { session, hold });
             }
             Err(error) => hold.blame(&error.into()),
+        }
+    }
+}
+
+/// Blames those of the overtaken that never answer. The rest were only slow.
+async fn hear_out(
+    mut overtaken: Vec<Arc<Hold>>,
+    mut attempts: impl Stream<Item = (RelayId, Result<Session, TunnelError>)> + Unpin,
+) {
+    while !overtaken.is_empty()
+        && let Some((relay, connected)) = attempts.next().await
+    {
+        for hold in overtaken.extract_if(.., |hold| hold.relay() == relay) {
+            connected.as_ref().inspect_err(|&error| hold.blame(&error.clone().into())).ok();
         }
     }
 }
@@ -238,16 +254,22 @@ async fn channels(hold: &Hold, carrier: &Hop) -> Result<Vec<Funding>, ConnectErr
 /// Attaches channels, all in one round trip. One is enough: a relay that has restarted asks the
 /// ledger about each in turn, and the rest join in when it has heard.
 async fn attach(hop: &Hop, channels: Vec<Funding>) -> Result<(), ConnectError> {
+    /// The relay has just shaken hands, so it is there, and the channel may be the only one.
+    const PATIENCE: Duration = Duration::from_secs(20);
     let offer = async |funding| {
-        let answer = waking_timeout(SECOND_HOP_PATIENCE, hop.session.attach(funding)).await;
+        let answer = waking_timeout(PATIENCE, hop.session.attach(funding)).await;
         answer.unwrap_or(Err(TunnelError::Silent))
     };
     let offers = channels.into_iter().take(wire::MAX_CHANNELS).map(offer);
-    let answers = futures::future::join_all(offers).await;
-    if answers.iter().any(Result::is_ok) {
-        return Ok(());
+    let (mut offers, mut failure) = (offers.collect::<FuturesUnordered<_>>(), None);
+    while let Some(answer) = offers.next().await {
+        let Err(error) = answer else {
+            waking_timeout(SECOND_HOP_PATIENCE, offers.count()).await.ok();
+            return Ok(());
+        };
+        failure.get_or_insert(error);
     }
-    let error = answers.into_iter().find_map(Result::err).unwrap_or(Rejection::Closed.into());
+    let error = failure.unwrap_or(Rejection::Closed.into());
     hop.hold.blame(&error.clone().into());
     Err(error.into())
 }

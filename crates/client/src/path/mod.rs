@@ -7,9 +7,11 @@
 
 pub(crate) mod budget;
 mod fund;
+mod knock;
 pub(crate) mod lane;
 pub(crate) mod watch;
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
@@ -20,7 +22,7 @@ use serde::Serialize;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use tollgate_protocol::{Rate, RelayId};
-use tollgate_tunnel::Tunnel;
+use tollgate_tunnel::{Tunnel, TunnelError};
 
 use crate::client::Shared;
 use crate::relays::roster::{Entry, Place};
@@ -47,6 +49,8 @@ pub(crate) struct Path {
     pub first: Hop,
     pub second: Option<Hop>,
     pub traffic: Traffic,
+    /// The device's own address when the path was built.
+    home: Option<IpAddr>,
     condition: tokio::sync::watch::Sender<Condition>,
 }
 
@@ -149,7 +153,10 @@ impl Path {
     /// Counts a failure that may have been the destination's.
     pub fn strike(&self, stall: Stall) {
         if self.traffic.strikes.fetch_add(1, Relaxed) + 1 >= Self::STRIKES {
-            self.shun(self.exit().hold.place, Departure::Stalling(stall));
+            // Answers that are late on a congested path have not been withheld.
+            let is_slow = stall == Stall::Hesitant && self.is_congested();
+            let why = if is_slow { Departure::Slow } else { Departure::Stalling(stall) };
+            self.shun(self.exit().hold.place, why);
         }
     }
 
@@ -273,6 +280,12 @@ impl Hold {
             self.shared.relay_missed.notify_one();
         }
         self.shared.hooks.left.iter().for_each(|hook| hook(self.relay(), why));
+    }
+
+    /// Rests a relay that another has beaten to it. Whether it would have answered is not known yet.
+    fn pass_over(&self) {
+        let (mut roster, why) = (self.shared.access.roster.lock(), TunnelError::Silent.into());
+        roster.rest(self.relay(), self.place, &why, Instant::now());
     }
 
     /// Not left to the drop, since an application may keep a dead stream, and so its path, for long.

@@ -7,12 +7,12 @@
 //! | --- | --- |
 //! | 0.6 to 1.2 s | The relay is pinged. |
 //! | 1 s more | Every other path is checked too. |
-//! | 1 s more | New streams go to another path, and a replacement is built. |
+//! | 1 s more | New streams go to another path, a replacement is built, and the client [knocks](Knock). |
 //! | 4 s more | The path is condemned, so that applications reconnect. |
 //!
-//! The last step waits for as long as anything at all is arriving. On a path that is known to be
-//! congested it takes 25 s, since the silence is then most likely TCP backing off, and applications
-//! that reconnect only add to the load.
+//! The last step waits for as long as anything at all is arriving. It takes 25 s if the path is known
+//! to be congested or the knock is answered, since the silence is then most likely TCP backing off,
+//! and applications that reconnect only add to the load.
 //!
 //! A relay that answers pings is *stalling* if for 6 s no stream has had anything. That time is counted
 //! in ticks, so that the client's own pause is one of them at most, and not while the channels are
@@ -26,14 +26,15 @@ use tollgate_protocol::{ByteCount, Rate};
 use tollgate_tunnel::{TunnelError, waking_timeout};
 
 use super::Path;
+use super::knock::Knock;
 use crate::{Departure, Stall};
 
 const TICK: Duration = Duration::from_millis(600);
 const WONDER: Duration = Duration::from_secs(1);
 const DOUBT: Duration = Duration::from_secs(1);
 const DESPAIR: Duration = Duration::from_secs(4);
-/// In its place, on a path that has been slow to answer within this long.
-const CONGESTED: (Duration, Duration) = (Duration::from_secs(25), Duration::from_secs(60));
+/// After that, on a path that has been slow to answer within this long.
+const CONGESTED: (Duration, Duration) = (Duration::from_secs(21), Duration::from_secs(60));
 /// How long streams may all go unanswered on a path whose relay is there.
 const BARREN: Duration = Duration::from_secs(6);
 /// An upload this far behind may be waiting on its destination, and is given this long. So is a congested path.
@@ -98,8 +99,9 @@ impl Path {
         self.shared().floor.lock().raise(rate, now);
     }
 
-    fn is_congested(&self) -> bool {
+    pub(super) fn is_congested(&self) -> bool {
         self.traffic.laboured.lock().is_some_and(|at| at.elapsed() < CONGESTED.1)
+            || self.hops().any(|hop| hop.session.tunnel().status().strained)
             || matches!(
                 self.condition.borrow().shunned,
                 Some(Departure::Slow | Departure::Draining)
@@ -172,15 +174,19 @@ pub(super) async fn run(path: &Path) {
 async fn ping(path: &Path) -> Result<(), TunnelError> {
     let (progress, mut pong) = (path.progress(), std::pin::pin!(path.tunnel().ping_patiently()));
     let access = &path.shared().access;
-    let despair = if path.is_congested() { CONGESTED.0 } else { DESPAIR };
-    for (stage, patience) in
-        [(Stage::Wonder, WONDER), (Stage::Doubt, DOUBT), (Stage::Despair, despair)]
-    {
+    let (mut knock, mut forbearance) = (None, CONGESTED.0);
+    for stage in [Stage::Wonder, Stage::Doubt, Stage::Despair, Stage::Forbearance] {
+        let patience = match stage {
+            Stage::Wonder => WONDER,
+            Stage::Doubt => DOUBT,
+            Stage::Despair => DESPAIR,
+            Stage::Forbearance => forbearance,
+        };
         let answer = loop {
             let heard = path.heard();
             let answer = waking_timeout(patience, &mut pong).await.ok().transpose()?;
             let is_coming = path.heard() != heard && path.progress() == progress;
-            if answer.is_some() || !is_coming || !matches!(stage, Stage::Despair) {
+            if answer.is_some() || !is_coming || matches!(stage, Stage::Wonder | Stage::Doubt) {
                 break answer;
             }
         };
@@ -208,8 +214,16 @@ async fn ping(path: &Path) -> Result<(), TunnelError> {
             Stage::Doubt => {
                 access.remove_carrier(path.first.hold.relay());
                 path.change(|it| it.quiet = true);
+                knock = (!path.is_congested()).then(|| Knock::on(path));
             }
-            Stage::Despair => {}
+            Stage::Despair => {
+                if let Some(knock) = knock.take()
+                    && !knock.answered().await
+                {
+                    forbearance = Duration::ZERO;
+                }
+            }
+            Stage::Forbearance => {}
         }
     }
     Err(TunnelError::Silent)
@@ -219,6 +233,7 @@ enum Stage {
     Wonder,
     Doubt,
     Despair,
+    Forbearance,
 }
 
 /// Finds out which hop it was, if that can be done quickly.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use parking_lot::Mutex;
 use tollgate_protocol::{Contact, RelayId};
 use tollgate_tunnel::{Link, TunnelError};
@@ -51,9 +51,11 @@ impl Links {
             let free = call.contact == *contact && !std::mem::replace(&mut call.taken, true);
             free.then(|| call.link.clone())
         });
-        match waiting {
-            Some(link) => link.await,
-            None => Link::connect(contact, self.source).await,
+        match OptionFuture::from(waiting).await {
+            None | Some(Err(TunnelError::Silent)) => {
+                Link::connect_patiently(contact, self.source).await
+            }
+            Some(link) => link,
         }
     }
 

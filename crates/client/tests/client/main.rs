@@ -7,6 +7,7 @@ mod browser;
 mod chain;
 mod invitations;
 mod paths;
+mod patience;
 mod proxies;
 mod wallet;
 mod world;

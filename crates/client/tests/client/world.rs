@@ -19,8 +19,10 @@ use tollgate_client::{
 };
 use tollgate_node::files::FolderLock;
 use tollgate_protocol::*;
-use tollgate_relay::{Customer, Dial, ExitPolicy, Internet, Parts, Relay};
-use tollgate_tunnel::{Denial, Target, Transport};
+use tollgate_relay::{
+    Customer, Dial, ExitPolicy, Fair, Internet, Lane, Pace, Parts, Relay, Scheduler,
+};
+use tollgate_tunnel::{Advice, Denial, Loss, Target, Transport};
 
 use crate::chain::{Chain, Fate};
 
@@ -49,6 +51,35 @@ pub struct Member {
     pub reachable: watch::Sender<bool>,
     pub wire: Arc<Wire>,
     pub conduct: Arc<Conduct>,
+    pub scheduler: Arc<Strainable>,
+}
+
+/// An honest scheduler, which can be made to say that its link is overloaded.
+pub struct Strainable {
+    fair: Fair,
+    pub is_strained: AtomicBool,
+}
+
+impl Scheduler for Strainable {
+    fn join(&self, customer: Customer) -> Box<dyn Lane> {
+        self.fair.join(customer)
+    }
+
+    fn set_pace(&self, pace: Pace) {
+        self.fair.set_pace(pace);
+    }
+
+    fn handle_loss(&self, loss: Loss) -> Advice {
+        self.fair.handle_loss(loss)
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.fair.is_crowded()
+    }
+
+    fn is_strained(&self) -> bool {
+        self.is_strained.load(Relaxed)
+    }
 }
 
 /// What holds up a relay's words on their way to users.
@@ -58,6 +89,8 @@ pub struct Wire {
     pub crawling: AtomicBool,
     /// The next to be said waits this long.
     pub hiccup: Mutex<Duration>,
+    /// So do the first things said on each new connection, in turn.
+    pub first_waits: Mutex<Vec<Duration>>,
     /// It hangs up on whoever comes from this address.
     pub barred: Mutex<Option<IpAddr>>,
 }
@@ -139,7 +172,13 @@ impl World {
         let (honest, act, targets) = (Internet::new(&config), Mutex::default(), Mutex::default());
         let conduct = Arc::new(Conduct { honest, act, targets });
         let fate = move |_: &_| if *up.borrow() { Fate::Answer } else { Fate::LoseRequest };
-        let parts = Parts { dial: Some(conduct.clone()), ..Parts::default() };
+        let fair = Fair::new(Rate::mbps(config.claim_mbps as u64));
+        let scheduler = Arc::new(Strainable { fair, is_strained: AtomicBool::new(false) });
+        let parts = Parts {
+            dial: Some(conduct.clone()),
+            scheduler: Some(scheduler.clone()),
+            ..Parts::default()
+        };
         let relay =
             tollgate_relay::start_with(config, key, self.chain.uplink_with(fate), parts).unwrap();
         let introduction = Introduction { contact: relay.contact(), exit };
@@ -151,6 +190,7 @@ impl World {
                 reachable: watch::Sender::new(true),
                 wire: Arc::default(),
                 conduct,
+                scheduler,
             },
         )
     }
@@ -373,8 +413,10 @@ async fn carry(
             };
             let down = async {
                 let mut buffer = vec![0; 8 << 10];
+                let mut first_waits = state.first_waits.lock().clone().into_iter();
                 while let size @ 1.. = from_relay.read(&mut buffer).await? {
                     let hiccup = std::mem::take(&mut *state.hiccup.lock());
+                    let hiccup = hiccup + first_waits.next().unwrap_or_default();
                     if !hiccup.is_zero() {
                         sleep(hiccup).await;
                     }

@@ -1,0 +1,144 @@
+//! A client tells a relay that is slow from one that is gone, and gives up only the second.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, sleep};
+use tollgate_client::{Client, Config, Departure, Hooks, Hops};
+
+use crate::world::{Act, Member, World, until};
+
+/// Over the seven seconds after which a silent path is condemned.
+const LONG_SILENCE: Duration = Duration::from_secs(12);
+
+async fn ask_through_a_silence(world: &World, client: &Client, silent: &Member) {
+    world.ledger_up.send_replace(false);
+    let mut connection = client.connect("localhost", world.origin.port()).await.unwrap();
+    *silent.wire.hiccup.lock() = LONG_SILENCE;
+    connection.write_u64(10).await.unwrap();
+    assert_eq!(connection.read_to_end(&mut Vec::new()).await.unwrap(), 10);
+    assert_eq!(world.why_left(silent), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_is_silent_on_one_connection_and_answers_another_is_waited_for() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    ask_through_a_silence(&world, &client, &world.relays[0]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_silent_second_hop_is_knocked_on_through_the_first() {
+    let world = World::new(&[false, true]).await;
+    let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
+    ask_through_a_silence(&world, &client, &world.relays[1]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_hop_that_is_gone_is_not_waited_for_because_the_first_answers() {
+    let world = World::new(&[false, true]).await;
+    let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
+    let mut connection = client.connect("localhost", world.origin.port()).await.unwrap();
+    world.relays[1].reachable.send_replace(false);
+    let cut = Instant::now();
+    connection.write_u64(10).await.unwrap();
+    assert!(connection.read_u8().await.is_err());
+    assert!(cut.elapsed() < Duration::from_secs(26), "it was given as long as a congested one");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_is_slow_to_shake_hands_is_passed_over_without_blame() {
+    let world = World::new(&[true; 4]).await;
+    let slow = &world.relays[0];
+    let _client =
+        have_overtaken(&world, || *slow.wire.hiccup.lock() = Duration::from_secs(3)).await;
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(world.why_left(slow), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_was_passed_over_and_never_answers_is_blamed_after_all() {
+    let world = World::new(&[true; 4]).await;
+    let blocked = &world.relays[0];
+    let _client = have_overtaken(&world, || _ = blocked.reachable.send_replace(false)).await;
+    until("the blame", || matches!(world.why_left(blocked), Some(Departure::Failed(_)))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_funded_relay_that_is_very_slow_to_greet_and_to_take_the_channel_is_kept() {
+    let world = World::new(&[true]).await;
+    world.client(world.config(), 1).await.stop().await.unwrap();
+    world.ledger_up.send_replace(false);
+    *world.relays[0].wire.first_waits.lock() = [10, 8].map(Duration::from_secs).into();
+    let client = world.client(Config { invite: None, ..world.config() }, 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    assert!(!matches!(world.why_left(&world.relays[0]), Some(Departure::Failed(_))));
+}
+
+/// A client with two paths, and the relay of the first, which says that it is strained.
+async fn with_a_strained_relay(world: &World, act: Act) -> (Client, &Member) {
+    let client = world.client(world.config(), 2).await;
+    let relay = world.exit_of(&client);
+    relay.scheduler.is_strained.store(true, Relaxed);
+    *relay.conduct.act.lock() = act;
+    (client, relay)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_says_it_is_strained_has_longer_to_bring_an_answer() {
+    let world = World::new(&[true, true]).await;
+    let (client, relay) = with_a_strained_relay(&world, Act::Ponder(LONG_SILENCE)).await;
+    let mut connection = client.connect("localhost", 1).await.unwrap();
+    connection.write_u8(0).await.unwrap();
+    assert_eq!(connection.read_u8().await.unwrap(), 1);
+    assert_eq!(world.why_left(relay), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_black_hole_that_says_it_is_strained_is_still_left() {
+    let world = World::new(&[true, true]).await;
+    let (client, relay) = with_a_strained_relay(&world, Act::Swallow).await;
+    tokio::select! {
+        fetched = world.fetch(&client, 1000) => panic!("{fetched:?}"),
+        () = until("it to be left", || world.why_left(relay).is_some()) => {}
+    }
+    assert!(matches!(world.why_left(relay), Some(Departure::Stalling(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_strained_relay_that_is_late_with_stream_after_stream_is_left_as_slow() {
+    let world = World::new(&[true, true]).await;
+    let (client, relay) = with_a_strained_relay(&world, Act::Hesitate).await;
+    for _ in 0..3 {
+        world.fetch(&client, 1000).await.unwrap();
+    }
+    assert_eq!(world.why_left(relay), Some(Departure::Slow));
+    assert_ne!(world.exit_of(&client).id(), relay.id());
+}
+
+/// Makes a client replace a path, trying the first of four relays before the other that is free.
+async fn have_overtaken(world: &World, hinder: impl FnOnce()) -> Client {
+    let (first, is_wanted) = (world.relays[0].id(), Arc::new(AtomicBool::new(false)));
+    let (wanted, departures) = (is_wanted.clone(), world.departures.clone());
+    let pull =
+        move |relay| if relay == first { 1e12 * f64::from(wanted.load(Relaxed)) } else { 1.0 };
+    let left = move |relay, why: &Departure| departures.lock().push((relay, why.clone()));
+    let hooks =
+        Hooks { pull: Some(Arc::new(pull)), left: Some(Arc::new(left)), ..Hooks::default() };
+    let client = Client::start_with(world.config(), world.key.clone(), None, hooks).await.unwrap();
+    until("two paths", || client.status().paths.len() == 2).await;
+    // Until the connections with which it greeted the relays have been dropped.
+    sleep(Duration::from_secs(9)).await;
+    hinder();
+    is_wanted.store(true, Relaxed);
+    let connection = client.connect("localhost", world.origin.port()).await.unwrap();
+    let rejected = connection.relays()[0];
+    connection.reject();
+    until("another path", || {
+        client.status().paths.iter().filter(|path| path.hops[0].relay != rejected).count() == 2
+    })
+    .await;
+    client
+}
