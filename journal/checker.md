@@ -99,6 +99,7 @@ have been spent by then. Each has a planted bug.
 The lab also told the checker of too few cut-offs. It watched only the channel that a user had last signed on, and only until the user first left that relay, for whatever
 reason. Now giving up on any funded channel counts, a standby's included. We first applied that to every world, and it raised seven false alarms in one with NATs: a client opens an exit's channel
 while it dials, and an exit behind a symmetric NAT may never be reachable by that first hop. So with NATs or second hops the user must still have been signing there.
+So must one whose own line has just come back: in `long-dark` four were dialling when they were cut off or paused.
 
 The lab also told of one too many, which was `long-dark`'s refused connection: the user had signed while
 a relay drained, given the channel back, and epochs later tried the old address for a new one. `moves.toml` shows it at will. That is excused only if the relay had

@@ -164,17 +164,19 @@ impl<'a> Visit<'a> {
             let me = Member::User(user);
             let waited =
                 matches!(why, Departure::Failed(TunnelError::Silent) | Departure::Stalling(_));
-            let heard = stage.net.internet.weather().passes(Some(me), None)
-                && !(waited && stage.machine(me).is_some_and(Machine::is_just_back));
+            let was_away = stage.machine(me).is_some_and(Machine::is_just_back);
+            let heard =
+                stage.net.internet.weather().passes(Some(me), None) && !(waited && was_away);
             let held = wallet.get().map(Wallet::channels).unwrap_or_default();
             let mut open = held.iter().filter(|it| it.relay == relay && it.open);
             let funded = open.rfind(|it| it.signed_bytes < it.deposit_bytes).map(|it| it.id);
             let last = latest.lock().remove(&relay);
             // A channel that stood by, or that was left for another reason before, counts too. But
-            // where there are NATs or second hops, it may be only the way to it that never worked.
+            // where there are NATs or second hops, it may be only the way to it that never worked,
+            // and a user who was away may have been in the middle of dialling it.
             let is_plain = || stage.cast.all.relays.iter().all(|it| it.exit && it.nat == Nat::Open);
             if let Some(channel) = funded.or(last.map(|(channel, _)| channel))
-                && (last.is_some() || is_plain())
+                && (last.is_some() || !was_away && is_plain())
                 && let Some(&relay) = stage.relays.get(&relay)
                 && heard
                 && matches!(why, Departure::Failed(_) | Departure::Stalling(_))
