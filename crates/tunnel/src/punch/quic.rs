@@ -105,3 +105,48 @@ fn transport(incoming_streams: u32, send_window: u64) -> Arc<TransportConfig> {
         .keep_alive_interval(Some(Duration::from_secs(12)));
     Arc::new(config)
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tollgate_protocol::SecretKey;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_relay_hears_what_a_punched_connection_has_sent() {
+        let bind = async || UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let (near, far, identity) =
+            (bind().await, bind().await, Identity::of(&SecretKey::generate()));
+        let (relay, pinned) =
+            (far.local_addr().unwrap(), Pinned { pin: identity.pin, knock: None });
+        let (reports, heard) = std::sync::mpsc::channel();
+        let report = move |loss| {
+            reports.send(loss).unwrap();
+            Advice::default()
+        };
+        let call = async {
+            let mut caller = connect(near, relay, pinned).await.unwrap();
+            caller.write_u8(0).await.unwrap();
+            caller
+        };
+        let (_caller, answered) = tokio::join!(call, accept(far, &identity, 1 << 20, report));
+        let mut answered = answered.unwrap();
+        answered.write_all(&[0; 24_000]).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(600)).await;
+        answered.write_u8(0).await.unwrap();
+        assert!(heard.try_iter().map(|loss| loss.sent).sum::<u32>() > 0);
+    }
+
+    #[test]
+    fn only_a_connection_that_loses_much_on_an_overfull_link_has_its_window_cut() {
+        let window = |resent, is_overfull| {
+            let loss = Loss { sent: 30, resent, spared: 0 };
+            fitting_window(1 << 20, loss, Advice { is_overfull, ceiling: None })
+        };
+        assert_eq!(
+            [window(10, true), window(1, true), window(10, false)],
+            [24_000, 1 << 20, 1 << 20]
+        );
+    }
+}
