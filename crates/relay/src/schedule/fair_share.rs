@@ -37,6 +37,8 @@ const LIGHT_BYTES: f64 = 32_768.0;
 const EXEMPT_LIGHT_BYTES: f64 = 8192.0;
 /// A lane is young until it has carried this much, which is more than any audit takes.
 const YOUNG_LINK_SECONDS: f64 = 12.0;
+/// Lanes that have carried under this many times a fresh one's bytes stand in the order of their coming.
+const EQUAL_RANK: f64 = 4.0;
 /// For this long after it has ceased to be fresh, a lane may still be a probe.
 const NEW: Duration = Duration::from_secs(10);
 /// A head that has asked for nothing for this long changes places with the next.
@@ -78,7 +80,7 @@ pub(super) struct FairShare {
     pace: Pace,
     joined: u64,
     lanes: HashMap<LaneId, Lane>,
-    /// The head, and those that may burst after it. Those that have carried least stand first.
+    /// The head, and those that may burst after it. Those that had carried least stand first.
     line: VecDeque<LaneId>,
     /// Who is asking for a turn.
     light: VecDeque<LaneId>,
@@ -98,6 +100,8 @@ pub(super) struct FairShare {
 struct Lane {
     /// All that it has been granted. A channel that has been here before is not young.
     carried: f64,
+    /// That, when it last joined the line. What it gets while it waits must not send it further back.
+    rank: f64,
     /// When it got its last turn, unless it has asked again.
     served: Option<Instant>,
     /// Granted since its pause, until it joins the line.
@@ -154,7 +158,14 @@ impl FairShare {
     pub fn join(&mut self, is_new: bool) -> LaneId {
         self.joined += 1;
         let carried = if is_new { 0.0 } else { f64::INFINITY };
-        let lane = Lane { carried, served: None, light_bytes: Some(0.0), grown: None, burst: None };
+        let lane = Lane {
+            carried,
+            rank: carried,
+            served: None,
+            light_bytes: Some(0.0),
+            grown: None,
+            burst: None,
+        };
         self.lanes.insert(LaneId(self.joined), lane);
         LaneId(self.joined)
     }
@@ -181,10 +192,11 @@ impl FairShare {
             let queue = if lane.light_bytes.is_some() { &mut self.light } else { &mut self.busy };
             return queue.push_back(id);
         }
-        let carried = lane.carried;
+        let (carried, rank) = (lane.carried, lane.carried.max(EQUAL_RANK * fresh_bytes));
+        lane.rank = rank;
         if carried < YOUNG_LINK_SECONDS * self.link_speed() {
             let is_ahead = |other: &&LaneId| {
-                self.lanes[other].burst.is_some() || self.lanes[other].carried <= carried
+                self.lanes[other].burst.is_some() || self.lanes[other].rank <= rank
             };
             self.line.insert(self.line.iter().take_while(is_ahead).count(), id);
         }

@@ -231,3 +231,14 @@ fn a_crowd_of_newcomers_goes_over_the_ceiling_by_little_more_than_one_burst() {
     let total = world.run(1_000).iter().sum::<f64>();
     assert!(total < 2.0 * ceiling, "{total} of {ceiling}");
 }
+
+#[test]
+fn a_newcomer_that_is_waiting_in_line_is_not_overtaken_by_those_who_come_later() {
+    let mut world = World::new(20, 20.0, 40.0, 1);
+    for _ in 0..3 {
+        world.add(true, f64::MAX);
+        world.run(1_400);
+    }
+    let speeds = world.run(1_500);
+    assert!(speeds[2] > 16.0, "{speeds:?}");
+}
