@@ -10,8 +10,8 @@ use tollgate_client::{Client, Config, Departure, Hooks, Hops};
 
 use crate::world::{Act, Member, World, until};
 
-/// Over the seven seconds after which a silent path is condemned.
-const LONG_SILENCE: Duration = Duration::from_secs(12);
+/// A silent path is condemned after seven seconds, or eleven if its first hop is heard from.
+const LONG_SILENCE: Duration = Duration::from_secs(16);
 
 async fn ask_through_a_silence(world: &World, client: &Client, silent: &Member) {
     world.ledger_up.send_replace(false);
