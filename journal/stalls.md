@@ -36,7 +36,8 @@ at a time now all go slowly. We take the timeouts to be theirs, since the lab's 
 
 A harsher variant, before the fix, did end in the verdict: a user left its relay as `Stalling`, with an upload of 818 kB under way and five
 other transfers that had had nothing for 6 to 24 s. **That the cut-off in `bad-night` had this cause is likely, and not shown.** Six epochs of it at
-0.45 of the size, also before the fix, had none. Any of the following would have given the same message.
+0.45 of the size, also before the fix, had none. Fourteen epochs after it had none either. The harsher variant then had no `Stalling`, and one
+`Silent`, from a user who was trying an overloaded relay anew. The first three verdicts below would have given the same message as in `bad-night`.
 
 ## Verdicts that were not the relay's doing
 
