@@ -32,8 +32,9 @@ pub struct Archive {
     context: Arc<Context>,
     peers: Arc<Peers>,
     state: Watch<State>,
-    /// Held while an old epoch is unpacked, so readers of history get one core between them.
-    older: tokio::sync::Mutex<()>,
+    /// Held while an old epoch is read, so readers of history get one core between them. The thread
+    /// that reads holds it, since a reader who hangs up does not stop that thread.
+    older: Arc<tokio::sync::Mutex<()>>,
     last_read: Mutex<VecDeque<Arc<Settled>>>,
 }
 
@@ -82,7 +83,7 @@ impl Archive {
         });
         self.context.spawn(async move {
             let (context, host) = (&this.context, &this.context.host);
-            let summary = match this.read_summary(epoch).await {
+            let summary = match host.compute(this.summary_reader(epoch)).await {
                 Some(stored) => {
                     assert_eq!(*stored.unverified(), summary, "a settled epoch changed");
                     stored
@@ -128,7 +129,7 @@ impl Archive {
         if let Some(settled) = self.cached(epoch).await? {
             return Ok(settled);
         }
-        let _turn = self.older.lock().await;
+        let turn = self.older.clone().lock_owned().await;
         if let Some(settled) = self.cached(epoch).await? {
             return Ok(settled);
         }
@@ -136,7 +137,7 @@ impl Archive {
         let read = move || {
             Settled::from_file(&network, epoch, &disk.read(&name(epoch), 0, Settled::MAX_BYTES)?)
         };
-        let read = self.context.host.compute(read).await;
+        let (read, _turn) = self.context.host.compute(move || (read(), turn)).await;
         let settled = Arc::new(read.ok_or_else(|| self.damaged(epoch))?);
         let mut last_read = self.last_read.lock();
         last_read.push_front(settled.clone());
@@ -146,10 +147,12 @@ impl Archive {
 
     /// An epoch's certificate, without unpacking its rows. It waits likewise.
     pub async fn summary(&self, epoch: Epoch) -> Result<Certified<EpochSummary>, RpcError> {
-        match self.cached(epoch).await? {
-            Some(settled) => Ok(settled.summary.clone()),
-            None => self.read_summary(epoch).await.ok_or_else(|| self.damaged(epoch)),
+        if let Some(settled) = self.cached(epoch).await? {
+            return Ok(settled.summary.clone());
         }
+        let (turn, read) = (self.older.clone().lock_owned().await, self.summary_reader(epoch));
+        let (read, _turn) = self.context.host.compute(move || (read(), turn)).await;
+        read.ok_or_else(|| self.damaged(epoch))
     }
 
     /// Whether this validator settled the epoch the same way.
@@ -178,12 +181,15 @@ impl Archive {
         Ok(recent.await?.or_else(older))
     }
 
-    async fn read_summary(&self, epoch: Epoch) -> Option<Certified<EpochSummary>> {
+    /// Reads an epoch's certificate from its file, and checks it, which takes a pairing.
+    fn summary_reader(
+        &self,
+        epoch: Epoch,
+    ) -> impl FnOnce() -> Option<Certified<EpochSummary>> + use<> {
         let (disk, network) = (self.context.disk.clone(), self.context.network.clone());
-        let read = move || {
+        move || {
             Settled::summary_of(&network, epoch, &disk.read(&name(epoch), 0, Settled::HEAD_BYTES)?)
-        };
-        self.context.host.compute(read).await
+        }
     }
 
     fn damaged(&self, epoch: Epoch) -> RpcError {

@@ -1,18 +1,22 @@
 //! Floods that never reach the log: of connections, of pages left unread, and of the directory.
 
+use std::fs;
 use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZeroU32;
+use std::process::Command;
 use std::task::Poll;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::timeout;
 use tollgate_protocol::rpc::{Request, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    Blinded, Digest, Discover, Fact, Fare, Generation, Line, Outcome, Signed, Transaction,
+    Blinded, Digest, Discover, Epoch, Fact, Fare, Generation, Line, Outcome, Signed, Transaction,
 };
 use tollgate_validator::Allowance;
 
@@ -165,5 +169,33 @@ async fn a_line_that_reads_no_page_is_soon_given_no_more_and_others_still_are() 
         unread.extend(pages.into_iter().map(Result::unwrap));
     }
     assert_eq!(rig.http(0, "GET /page.css", &[]).await.0, 200);
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn readers_of_history_get_one_thread_even_if_they_hang_up() {
+    let rig = Rig::started(1_000).await;
+    rig.settle(0, 6).await;
+    // Opening a pipe blocks, as a long read would, until somebody opens its other end.
+    let mut files: Vec<_> = fs::read_dir(rig.data(0).join("epochs")).unwrap().flatten().collect();
+    files.sort_by_key(|file| file.file_name().to_str().unwrap().parse().unwrap_or(u64::MAX));
+    let first = files[0].path();
+    fs::remove_file(&first).unwrap();
+    assert!(Command::new("mkfifo").arg(&first).status().unwrap().success());
+    let is_answered = async |request| {
+        let answer = rig.validator(0).answer(request, Line::of(FLOODER));
+        timeout(Duration::from_millis(500), answer).await.is_ok()
+    };
+    let mut answered = Vec::new();
+    for request in
+        [Request::Payouts(Epoch(0)), Request::Payouts(Epoch(1)), Request::Epoch(Epoch(2))]
+    {
+        answered.push(is_answered(request).await);
+    }
+    let pipe = fs::File::options().read(true).write(true).open(&first).unwrap();
+    fs::remove_file(&first).unwrap();
+    drop(pipe);
+    assert_eq!(answered, [false; 3]);
+    rig.settle(0, 1).await;
     rig.finish().await;
 }
