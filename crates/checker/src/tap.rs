@@ -26,25 +26,12 @@ struct Tap {
 #[async_trait]
 impl Route for Tap {
     async fn exchange(&self, bytes: Bytes) -> Result<Bytes, RpcError> {
-        self.record(bytes.clone(), self.route.exchange(bytes)).await
-    }
-
-    async fn exchange_claims(&self, bytes: Bytes) -> Result<Bytes, RpcError> {
-        self.record(bytes.clone(), self.route.exchange_claims(bytes)).await
-    }
-}
-
-impl Tap {
-    /// `exchange` must not have begun, so that the request is on record before it leaves.
-    async fn record(
-        &self,
-        bytes: Bytes,
-        exchange: impl Future<Output = Result<Bytes, RpcError>>,
-    ) -> Result<Bytes, RpcError> {
-        let Ok(request) = rpc::decode_request(&bytes) else { return exchange.await };
+        let Ok(request) = rpc::decode_request(&bytes) else {
+            return self.route.exchange(bytes).await;
+        };
         let asked = self.recorder.now();
         self.recorder.request(&request);
-        let answer = exchange.await?;
+        let answer = self.route.exchange(bytes).await?;
         if let Ok(reply) = rpc::decode_reply(&answer) {
             self.recorder.reply(&self.network, asked, &request, &reply);
         }

@@ -12,6 +12,7 @@ use crate::world::*;
 pub fn request(bytes: &[u8]) {
     let Ok(request) = rpc::decode_request(bytes) else { return };
     assert_eq!(rpc::encode(&request), bytes);
+    assert_eq!(rpc::is_claims(bytes), matches!(request, Request::Submit(Transaction::Claims(_))));
     let directory = || {
         let mut directory = Directory::new(network().clone());
         directory.unlock(&Certified::new(DirectorySecret, ThresholdSignature([1; 48])));

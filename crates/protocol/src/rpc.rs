@@ -130,6 +130,12 @@ pub fn decode_request(bytes: &[u8]) -> Result<Request, DecodeError> {
     decode(bytes, MAX_REQUEST_BYTES)
 }
 
+/// Whether an encoded request submits claims, without decoding it.
+pub fn is_claims(request: &[u8]) -> bool {
+    // The places of `Request::Submit` and `Transaction::Claims` among their variants.
+    request.starts_with(&[VERSION, 2, 0])
+}
+
 /// Decodes a reply.
 pub fn decode_reply(bytes: &[u8]) -> Result<Reply, DecodeError> {
     decode(bytes, MAX_RESPONSE_BYTES)

@@ -76,25 +76,9 @@ impl Direct {
         }
     }
 
-    async fn send(&self, request: Bytes, is_claims: bool) -> Result<Bytes, RpcError> {
-        let (began, mut reply) = (Instant::now(), self.post(request.clone(), is_claims).await);
-        if let Err(error) = &reply
-            && !error.downcast_ref().is_some_and(legacy::Error::is_connect)
-        {
-            *self.broken.0.lock() = Some(Instant::now());
-            // A validator that kept silent is not waited for twice.
-            if began.elapsed() < Self::SILENCE {
-                reply = self.post(request, is_claims).await;
-            }
-        }
-        reply.map_err(|error| {
-            tracing::debug!(validator = self.url, %error, "no answer");
-            RpcError::Unreachable
-        })
-    }
-
-    async fn post(&self, body: Bytes, is_claims: bool) -> Result<Bytes, Failure> {
-        let client = if is_claims && self.broken.lately() { &self.aside } else { &self.client };
+    async fn post(&self, body: Bytes) -> Result<Bytes, Failure> {
+        let is_aside = rpc::is_claims(&body) && self.broken.lately();
+        let client = if is_aside { &self.aside } else { &self.client };
         let request = hyper::Request::post(&self.url).body(Full::new(body))?;
         let body = client.request(request).await?.into_body();
         Ok(Limited::new(body, rpc::MAX_RESPONSE_BYTES).collect().await?.to_bytes())
@@ -104,11 +88,20 @@ impl Direct {
 #[async_trait]
 impl Route for Direct {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
-        self.send(request, false).await
-    }
-
-    async fn exchange_claims(&self, request: Bytes) -> Result<Bytes, RpcError> {
-        self.send(request, true).await
+        let (began, mut reply) = (Instant::now(), self.post(request.clone()).await);
+        if let Err(error) = &reply
+            && !error.downcast_ref().is_some_and(legacy::Error::is_connect)
+        {
+            *self.broken.0.lock() = Some(Instant::now());
+            // A validator that kept silent is not waited for twice.
+            if began.elapsed() < Self::SILENCE {
+                reply = self.post(request).await;
+            }
+        }
+        reply.map_err(|error| {
+            tracing::debug!(validator = self.url, %error, "no answer");
+            RpcError::Unreachable
+        })
     }
 }
 

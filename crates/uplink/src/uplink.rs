@@ -22,11 +22,6 @@ use crate::{CallError, Direct};
 pub trait Route: Send + Sync + 'static {
     /// Sends an encoded [`Request`], and returns the encoded [`rpc::Reply`].
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError>;
-
-    /// The same for claims, which should not share the fate of what a relay forwards for others.
-    async fn exchange_claims(&self, request: Bytes) -> Result<Bytes, RpcError> {
-        self.exchange(request).await
-    }
 }
 
 /// Verified access to the ledger. Clones share their routes and what they have learnt.
@@ -115,11 +110,8 @@ impl Uplink {
         let first = self.shared.favourite.load(Relaxed);
         let mut untried = (first..first + routes.len()).map(|place| place % routes.len());
         let ask = |place: usize| {
-            let reply = match is_claims {
-                true => routes[place].exchange_claims(request.clone()),
-                false => routes[place].exchange(request.clone()),
-            };
-            async move { (place, decoded(reply).await) }
+            let reply = exchange(&*routes[place], request.clone());
+            async move { (place, reply.await) }
         };
         let (mut asked, mut asked_again) = (FuturesUnordered::new(), FuturesUnordered::new());
         let (mut failure, mut unready) = (CallError::Unanswered(RpcError::Unreachable), Vec::new());
@@ -176,7 +168,7 @@ impl Uplink {
     pub async fn ask_all(&self, request: &Request) -> Result<Vec<Response>, CallError> {
         let (request, routes) = (Bytes::from(rpc::encode(request)), self.routes());
         let mut asked: FuturesUnordered<_> =
-            routes.iter().map(|route| decoded(route.exchange(request.clone()))).collect();
+            routes.iter().map(|route| exchange(&**route, request.clone())).collect();
         let mut failure = CallError::Unanswered(RpcError::Unreachable);
         let mut responses = loop {
             match asked.next().await {
@@ -225,10 +217,8 @@ fn is_denial(error: &CallError) -> bool {
     matches!(error, CallError::Unanswered(NotFound | Forbidden | NotAdmitted(_)))
 }
 
-async fn decoded(
-    reply: impl Future<Output = Result<Bytes, RpcError>>,
-) -> Result<Response, CallError> {
-    let reply = tokio::time::timeout(Uplink::GIVE_UP, reply).await;
+async fn exchange(route: &dyn Route, request: Bytes) -> Result<Response, CallError> {
+    let reply = tokio::time::timeout(Uplink::GIVE_UP, route.exchange(request)).await;
     let reply = reply.unwrap_or(Err(RpcError::Unreachable))?;
     Ok(rpc::decode_reply(&reply).map_err(|_| CallError::Forged)??)
 }

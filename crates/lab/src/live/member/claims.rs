@@ -123,21 +123,12 @@ impl Claims {
 #[async_trait]
 impl Route for Watched {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
-        self.route.exchange(request.clone()).await.inspect(|reply| self.overhear(&request, reply))
-    }
-
-    async fn exchange_claims(&self, request: Bytes) -> Result<Bytes, RpcError> {
-        let reply = self.route.exchange_claims(request.clone()).await;
-        reply.inspect(|reply| self.overhear(&request, reply))
-    }
-}
-
-impl Watched {
-    fn overhear(&self, request: &[u8], reply: &[u8]) {
+        let reply = self.route.exchange(request.clone()).await?;
         if let (Ok(request), Ok(Ok(response))) =
-            (rpc::decode_request(request), rpc::decode_reply(reply))
+            (rpc::decode_request(&request), rpc::decode_reply(&reply))
         {
             self.claims.hear(request, response);
         }
+        Ok(reply)
     }
 }
