@@ -20,6 +20,10 @@ use crate::spread::Transactions;
 const WATCH_EVERY: Duration = Duration::from_millis(300);
 /// Peers may have a block and no longer its batches, which the engine cannot know.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
+/// Replaying a block takes a sync or two, so this many take longer than fetching a small snapshot.
+const LONG_LOG: u64 = 32;
+/// All that a silent peer can add to that replay.
+const SHORTCUT_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct Executor {
     validator: Arc<Validator>,
@@ -48,6 +52,9 @@ impl Executor {
     pub async fn run(mut self) -> Stop {
         let validator = self.validator.clone();
         self.resume().await;
+        if let Some((manifest, loaded)) = self.shortcut().await {
+            self.jump(manifest, loaded).await;
+        }
         loop {
             let next = async {
                 let block = self.log.next().await?;
@@ -67,6 +74,19 @@ impl Executor {
                 (manifest, loaded) = rescue(&validator) => self.jump(manifest, loaded).await,
             }
         }
+    }
+
+    /// A peer's snapshot for a validator that has none, even though the whole log is still to be had.
+    async fn shortcut(&mut self) -> Option<(Manifest, Loaded)> {
+        let Validator { context, snapshots, .. } = &*self.validator;
+        (context.tip().height == 0).then_some(())?;
+        tokio::select! {
+            biased;
+            first = self.log.next() => first.ok()?,
+            fetched = rescue(&self.validator) => return Some(fetched),
+        };
+        (context.engine.status().finalized > LONG_LOG).then_some(())?;
+        context.host.within(SHORTCUT_WITHIN, snapshots.fetch(0)).await?
     }
 
     async fn execute(

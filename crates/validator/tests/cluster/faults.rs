@@ -312,3 +312,21 @@ async fn a_newcomer_replaces_a_founder_and_certifies_under_the_same_key() {
     assert_eq!(rig.saved(4, &channel).await, Some(100));
     rig.finish().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wiped_validator_takes_a_snapshot_even_while_the_whole_log_is_kept() {
+    let mut rig = Rig::started(12_000).await;
+    let channel = rig.open_channel().await;
+    rig.save(&channel, 5).await;
+    let is_long = async || {
+        rig.metric(0, "snapshots_total").await > 0 && rig.validator(0).status().height > 40
+    };
+    eventually("a snapshot", async || is_long().await.then_some(())).await;
+    rig.stop(3).await;
+    fs::remove_dir_all(rig.data(3)).unwrap();
+    rig.start(3);
+    assert_eq!(rig.saved(3, &channel).await, Some(5));
+    let executed = async |validator| rig.metric(validator, "transactions_total").await;
+    assert!(executed(0).await >= executed(3).await + 4, "it replayed the log");
+    rig.finish().await;
+}
