@@ -45,6 +45,7 @@ Each part's own journal has the bugs that its own tests found. These were found 
 | One download took every turn of a paced connection, and the same user's other streams waited for it to end. | [Streams take turns](scheduler.md#turns-inside-one-connection). |
 | A rolled-back validator could contradict a vote that only absent peers held. | Votes to finalize are [pledged first](amnesia-guard.md#the-gap-that-we-first-called-unfixable), `79a122e`. Past `f` faults it is a stated limit. |
 | Reads, orders and replays cost a flooder nothing. | [A toll](toll.md), `91d2a70`. |
+| Strangers could hold a validator's handshakes, memory and threads, and a relay's streams, rations and calls. | [Each is now shared out or charged](floods.md). |
 | A liar that answered slowly could keep a validator from catching up. | [Fixed, with four smaller ones](engine.md#read-again-as-an-enemy), `9d80d0a`. |
 | A relay with its own TCP stack can make late bytes seem to arrive at once. | A stated limit. Not acted out. |
 

@@ -119,11 +119,11 @@ two of four runs had a third pause, probably that. Tighter timeouts would trade 
 | What one liar, or a stranger, could do | What became of it |
 | --- | --- |
 | **Keep a wiped validator from catching up for hours**, by answering each chunk just inside the 5 s limit. An epoch's file may have 1,024 chunks, and a snapshot's window waited for its slowest. | Laggards are asked last, and a whole file has a time limit that doubles. The test never finishes without it. |
-| Ask again and again for paid notes or old epochs to be signed, on every thread. Mere candidates could too. | Three threads for each peer. No test. |
-| The same from the public port, in front of everyone's withdrawals. | Waiting notes are shared out by address. No test. |
-| Send 4 MB reports of empty lists 32 times a second, decoded on the task that delivers final blocks. | Dropped unread, unless a floor is wanted. No test. |
-| Fill the public port and hold 512 handshakes on the other, so that the next file cannot be opened and the validator stops. | 2,048 descriptors are kept back, not 512. No test. |
-| Hold those handshakes, so that validators cannot reconnect. | A stated limit: firewall that port. |
+| Ask again and again for paid notes or old epochs to be signed, on every thread. Mere candidates could too. | Three threads for each peer. [Tested later](floods.md#four-limits-that-had-no-test), as were the next three. |
+| The same from the public port, in front of everyone's withdrawals. | Waiting notes are shared out by address. |
+| Send 4 MB reports of empty lists 32 times a second, decoded on the task that delivers final blocks. | Dropped unread, unless a floor is wanted. |
+| Fill the public port and hold 512 handshakes on the other, so that the next file cannot be opened and the validator stops. | 2,048 descriptors are kept back, not 512. |
+| Hold those handshakes, so that validators cannot reconnect. | At first a stated limit. Now [a password comes first](floods.md#the-validators-own-port). |
 | Have blocks read from disk 8,000 times a second. | Left. Not measured. |
 
 We found nothing in the dealing, the ceremony or the combining of signatures.

@@ -41,3 +41,12 @@ new user could get in. It is now written a few times an epoch.
 Two snapshots and the log back to the older one are on disk. A snapshot must be fetched within one to two epochs, or it
 is replaced under the fetcher: about 300 MB in ten minutes for Driftway. A validator that is down for less than an epoch
 replays blocks and never needs one.
+
+## A log that is still there
+
+A wiped validator once took 22 s to answer again, in a network with a liar and 15 s epochs. We suspected the liar, since its forgeries were all
+that the validator's log showed. But the liar had only made blocks few, so that no peer had pruned any. The validator replayed all 340, with a
+sync or two for each, and on a busy disk that was slow. With 40 ms added to every sync it took 1.65 epochs.
+
+A validator with no snapshot now asks for a peer's first, if the log is longer than 32 blocks, and gives that 2 s. The same run then took 0.43 epochs
+(one run each). One whose disk is only old still replays, as far as peers keep the log.

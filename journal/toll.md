@@ -47,6 +47,8 @@ Payouts, with 200,000 receipts arriving at an epoch's end in the middle of such 
 
 ## What it does not do
 
+The first and the last of these were [taken up later](floods.md).
+
 - **A flooder who never pays still costs us more than itself.** Its requests stay out of the log, but reading and refusing one takes a
   validator 45 µs, twice what sending it took, and five times on a busy machine. That is HTTP, and the same for any request. Delaying refusals would have fooled only a flooder
   that waits for them, such as ours.

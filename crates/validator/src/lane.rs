@@ -177,7 +177,7 @@ impl Lane {
 /// validators must reckon it alike. That is why it is not [`Transaction::work_us`], which prices
 /// what the one validator that takes a transaction in has to do: its request, its proof, and the
 /// signing of its notes. Counting those here would shrink batches of small reads and withdrawals
-/// three to seven times, and each batch costs every validator a sync.
+/// four to seven times, and each batch costs every validator a sync.
 pub fn cost_us(transaction: &Transaction) -> u64 {
     const SIGNATURE: usize = 7;
     const NOTE: usize = 200;

@@ -244,7 +244,7 @@ async fn a_restarted_validator_rejoins_while_strangers_crowd_every_port() {
     }
     let crowded = |calls: &Arc<AtomicUsize>| calls.load(Relaxed) > 4 * SIEGE_CALLS;
     eventually("a crowd", || calls.iter().all(crowded)).await;
-    for index in 0..4 {
+    for index in (0..4).cycle().take(8) {
         cluster.stop(index).await;
         cluster.restart(index);
         // Counted in blocks, which are slower too on a slow machine. It takes a handful.
