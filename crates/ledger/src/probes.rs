@@ -49,7 +49,7 @@ impl Probes {
     /// Long enough for an honest relay to sit out a partition.
     const CLOSING_EPOCHS: u64 = 6;
     /// More than a relay's seats can name in an epoch.
-    const MOST_LISTED: usize = 256;
+    const MAX_LISTED: usize = 256;
 
     /// Keeps the allowances that named nothing, and forgets those that have run out.
     pub fn end_epoch(&mut self, params: &Params, epoch: Epoch, draw: Option<&Draw>) {
@@ -193,7 +193,7 @@ impl Run<'_> {
             let open = channels.state(books, id).is_some_and(|channel| !channel.closed);
             if open
                 && let Ok(place) = rows.binary_search_by_key(&relay, |row| row.relay)
-                && rows[place].unclosed.len() < Probes::MOST_LISTED
+                && rows[place].unclosed.len() < Probes::MAX_LISTED
             {
                 rows[place].unclosed.push(id);
             }

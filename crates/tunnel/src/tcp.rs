@@ -57,7 +57,8 @@ pub struct Watched<Report> {
 impl<Report: Fn(Loss) -> Advice> Watched<Report> {
     const YIELDING: Duration = Duration::from_secs(10);
     /// Under a ceiling, the kernel keeps this many milliseconds of it waiting, or this many bytes.
-    const SHORT_QUEUE: (u64, u64) = (20, 2048);
+    const SHORT_QUEUE_MS: u64 = 20;
+    const SHORTEST_QUEUE_BYTES: u64 = 2048;
 
     /// [Tunes](tune) a connection, and watches it from its beginning.
     pub fn new(stream: TcpStream, unsent_bytes: u32, report: Report) -> Self {
@@ -81,7 +82,8 @@ impl<Report: Fn(Loss) -> Advice> Watched<Report> {
     }
 
     fn fit_queue(&mut self, ceiling: Option<Rate>) {
-        let (usual, (ms, least)) = (self.unsent_bytes.0, Self::SHORT_QUEUE);
+        let (usual, ms, least) =
+            (self.unsent_bytes.0, Self::SHORT_QUEUE_MS, Self::SHORTEST_QUEUE_BYTES);
         let short = |ceiling: Rate| ceiling.over_ms(ms).0.max(least).min(usual.into()) as u32;
         let fitting = ceiling.map_or(usual, short);
         if std::mem::replace(&mut self.unsent_bytes.1, fitting) != fitting {

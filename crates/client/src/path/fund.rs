@@ -71,7 +71,7 @@ struct Treasurer<'a> {
 impl<'a> Treasurer<'a> {
     /// A channel this close to expiry no longer counts towards the reserve.
     const LAST_EPOCHS: u64 = 2;
-    const MOST_PLEAS: u32 = 3;
+    const MAX_PLEAS: u32 = 3;
 
     fn new(path: &'a Path, hop: &'a Hop) -> Self {
         let shared = &hop.hold.shared;
@@ -185,7 +185,7 @@ impl<'a> Treasurer<'a> {
         let mut size = self.budget.next_size(free);
         let is_plea = status.starved && status.remaining >= self.budget.reserve(free);
         if is_plea {
-            if self.pleas >= Self::MOST_PLEAS {
+            if self.pleas >= Self::MAX_PLEAS {
                 return Err(TunnelError::Silent.into());
             }
             size = size.min(self.hop.hold.shared.first_size());

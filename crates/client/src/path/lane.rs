@@ -189,12 +189,13 @@ async fn hear_out(
 async fn extend(first: &Hop) -> Result<Hop, ConnectError> {
     /// Before the first hop is blamed. Exits often die together, and one that has carried for this
     /// client may hold the only channel that works while the ledger is away.
-    const EXITS_TRIED: (usize, usize) = (2, 6);
+    const EXITS_TRIED_IF_NEW: usize = 2;
+    const EXITS_TRIED_IF_PROVEN: usize = 6;
     let (shared, mut attached) = (&first.hold.shared, false);
     let mut failure = ConnectError::NoRelay;
     let channels_here = fund::usable(&shared.wallet, first.hold.relay());
     let has_carried = channels_here.iter().any(|channel| channel.signed.0 > 0);
-    for _ in 0..if has_carried { EXITS_TRIED.1 } else { EXITS_TRIED.0 } {
+    for _ in 0..if has_carried { EXITS_TRIED_IF_PROVEN } else { EXITS_TRIED_IF_NEW } {
         if !has_idle_exit(shared, first.hold.relay()) {
             shared.discover().await?;
         }

@@ -33,12 +33,15 @@ const TICK: Duration = Duration::from_millis(600);
 const WONDER: Duration = Duration::from_secs(1);
 const DOUBT: Duration = Duration::from_secs(1);
 const DESPAIR: Duration = Duration::from_secs(4);
-/// After that, on a path that has been slow to answer within this long.
-const CONGESTED: (Duration, Duration) = (Duration::from_secs(21), Duration::from_secs(60));
+/// After that, on a congested path.
+const FORBEARANCE: Duration = Duration::from_secs(21);
+/// A path counts as congested for this long after a slow answer.
+const CONGESTED_FOR: Duration = Duration::from_secs(60);
 /// How long streams may all go unanswered on a path whose relay is there.
 const BARREN: Duration = Duration::from_secs(6);
 /// An upload this far behind may be waiting on its destination, and is given this long. So is a congested path.
-const HELD_UP: (ByteCount, Duration) = (ByteCount(16 << 10), Duration::from_secs(20));
+const HELD_UP_BYTES: ByteCount = ByteCount(16 << 10);
+const HELD_UP_PATIENCE: Duration = Duration::from_secs(20);
 /// For how long one good burst answers for a path's speed.
 const PEAK_LIFE: Duration = Duration::from_secs(20);
 
@@ -100,7 +103,7 @@ impl Path {
     }
 
     pub(super) fn is_congested(&self) -> bool {
-        self.traffic.laboured.lock().is_some_and(|at| at.elapsed() < CONGESTED.1)
+        self.traffic.laboured.lock().is_some_and(|at| at.elapsed() < CONGESTED_FOR)
             || self.hops().any(|hop| hop.session.tunnel().status().strained)
             || matches!(
                 self.condition.borrow().shunned,
@@ -147,8 +150,11 @@ pub(super) async fn run(path: &Path) {
             if traffic.unanswered.load(Relaxed) == 0 || path.is_unfunded() {
                 barren = Duration::ZERO;
             }
-            let patience =
-                if backlog >= HELD_UP.0 || path.is_congested() { HELD_UP.1 } else { BARREN };
+            let patience = if backlog >= HELD_UP_BYTES || path.is_congested() {
+                HELD_UP_PATIENCE
+            } else {
+                BARREN
+            };
             let is_overdue = barren >= patience && progress == before;
             // A tick after the last ping, so that streams have read whatever came with its pong.
             if std::mem::replace(&mut was_overdue, is_overdue) && is_overdue {
@@ -174,7 +180,7 @@ pub(super) async fn run(path: &Path) {
 async fn ping(path: &Path) -> Result<(), TunnelError> {
     let (progress, mut pong) = (path.progress(), std::pin::pin!(path.tunnel().ping_patiently()));
     let access = &path.shared().access;
-    let (mut knock, mut forbearance) = (None, CONGESTED.0);
+    let (mut knock, mut forbearance) = (None, FORBEARANCE);
     for stage in [Stage::Wonder, Stage::Doubt, Stage::Despair, Stage::Forbearance] {
         let patience = match stage {
             Stage::Wonder => WONDER,

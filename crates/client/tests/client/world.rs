@@ -27,7 +27,7 @@ use tollgate_tunnel::{Advice, Denial, Loss, Target, Transport};
 use crate::chain::{Chain, Fate};
 
 pub const GIFT: Amount = Amount(10 << 30);
-const MOST_RELAYS: usize = 4;
+const MAX_RELAYS: usize = 4;
 /// Only a limit on a failing test: a passing one waits for events, however slow the machine.
 const PATIENCE: Duration = Duration::from_secs(90);
 
@@ -109,7 +109,7 @@ impl World {
 
     pub async fn under(params: Params, exits: &[bool]) -> Self {
         let (gift, stake) = (Gift::new(GIFT), params.relay_stake);
-        let stakes = (0..MOST_RELAYS).map(|number| (relay_key(gift, number).id(), stake));
+        let stakes = (0..MAX_RELAYS).map(|number| (relay_key(gift, number).id(), stake));
         let accounts: Vec<_> = stakes.chain([(gift.account(), GIFT)]).collect();
         let mut world = Self {
             chain: Chain::start(params, &accounts),

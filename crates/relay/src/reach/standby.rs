@@ -20,7 +20,7 @@ use crate::shared::Shared;
 /// Often enough for any NAT, and to notice a dead meeting point before a whole committee has.
 const PING_EVERY: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(6);
-const MOST_CALLS: usize = 128;
+const MAX_CALLS: usize = 128;
 
 /// Stands by. The future that it returns answers calls until the meeting point is lost.
 pub(super) async fn start(
@@ -56,8 +56,7 @@ impl Standby {
         relay: &Arc<Shared>,
         meeting: Meeting,
     ) -> Result<std::convert::Infallible, TunnelError> {
-        let (calls, (picked_up, mut pick_ups)) =
-            (Crowd::new(MOST_CALLS), mpsc::channel(MOST_CALLS));
+        let (calls, (picked_up, mut pick_ups)) = (Crowd::new(MAX_CALLS), mpsc::channel(MAX_CALLS));
         let (mut heard, mut pinged) = (Instant::now(), Instant::now());
         loop {
             tokio::select! {

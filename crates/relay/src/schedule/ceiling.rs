@@ -15,17 +15,19 @@ use tollgate_tunnel::Loss;
 
 const PERIOD: Duration = Duration::from_secs(1);
 /// What one report counts for at most, and what a period needs: three connections, in segments.
-const MOST_WEIGHT: f64 = 20.0;
+const MAX_WEIGHT: f64 = 20.0;
 const LEAST_WEIGHT: f64 = 90.0;
 /// For a few periods on end. A healthy link loses as much for a second whenever a burst begins.
 const HEAVY_LOSS: f64 = 0.15;
 /// A connection clears the link if it has just sent this many segments, and has been spared this many.
-const WITNESS: (u32, u32) = (10, 100);
+const WITNESS_SENT: u32 = 10;
+const WITNESS_SPARED: u32 = 100;
 const STEP_DOWN: f64 = 0.88;
 /// Each calm period raises the ceiling by this much more than the one before.
 const STEP_UP: f64 = 0.012;
 /// Under this share of where loss last began, it rises by this much instead.
-const SAFE: (f64, f64) = (0.8, 0.08);
+const SAFE_SHARE: f64 = 0.8;
+const SAFE_STEP_UP: f64 = 0.08;
 /// The lowest ceiling, as a share of what was getting through.
 const DEEPEST_CUT: f64 = 0.5;
 /// Lossy periods there, by which a backlog in the sockets would have drained.
@@ -96,8 +98,8 @@ impl Ceiling {
     }
 
     pub fn handle_loss(&mut self, Loss { sent, resent, spared }: Loss) {
-        self.is_cleared |= sent >= WITNESS.0 && spared >= WITNESS.1;
-        let weight = f64::from(sent).min(MOST_WEIGHT);
+        self.is_cleared |= sent >= WITNESS_SENT && spared >= WITNESS_SPARED;
+        let weight = f64::from(sent).min(MAX_WEIGHT);
         self.weight += weight;
         self.lost += weight * f64::from(resent.min(sent)) / f64::from(sent.max(1));
     }
@@ -124,8 +126,8 @@ impl Ceiling {
             hold.calm_periods += 1;
             hold.vain_periods = hold.vain_periods.saturating_sub(hold.calm_periods / 3);
             hold.found = hold.found.max(self.usual);
-            let is_safe = hold.speed < SAFE.0 * hold.edge;
-            let step = if is_safe { SAFE.1 } else { STEP_UP * f64::from(hold.calm_periods) };
+            let is_safe = hold.speed < SAFE_SHARE * hold.edge;
+            let step = if is_safe { SAFE_STEP_UP } else { STEP_UP * f64::from(hold.calm_periods) };
             hold.speed *= 1.0 + step * length.as_secs_f64();
             self.hold.take_if(|hold| hold.speed >= limit);
         }

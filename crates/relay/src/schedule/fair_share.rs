@@ -47,7 +47,8 @@ const HANDOVER: Duration = Duration::from_millis(200);
 const BURST: Duration = Duration::from_secs(4);
 const BURST_LINK_SECONDS: f64 = 3.0;
 /// A head that has not reached this share of the link by this time gives way to the next.
-const SLOW_HEAD: (f64, Duration) = (0.25, Duration::from_millis(1200));
+const SLOW_HEAD_SHARE: f64 = 0.25;
+const SLOW_HEAD_AFTER: Duration = Duration::from_millis(1200);
 const OTHERS_SHARE: f64 = 0.05;
 /// The room made for a new channel before it has shown any speed. Behind a full queue it never could.
 const STARTING_ROOM: f64 = 0.6;
@@ -58,7 +59,8 @@ const ROUND_SECONDS: f64 = 0.3;
 /// A round while the others are squeezed. A connection's streams share its turns, and with a packet
 /// only now and then, each that is lost waits for a timeout.
 const SQUEEZED_ROUND_SECONDS: f64 = 0.08;
-const TURN_BYTES: (f64, f64) = (512.0, 1_048_576.0);
+const MIN_TURN_BYTES: f64 = 512.0;
+const MAX_TURN_BYTES: f64 = 1_048_576.0;
 /// How late a timer may be without the link going unused.
 const SLACK_SECONDS: f64 = 0.02;
 /// The others' allowance returns as a burst fades, so it is looked at this often.
@@ -290,7 +292,7 @@ impl FairShare {
             let id = *self.line.front()?;
             let lane = self.lanes.get_mut(&id)?;
             let (began, had) = *lane.burst.get_or_insert((now, 0.0));
-            let is_slow = now >= began + SLOW_HEAD.1 && speed < SLOW_HEAD.0 * link;
+            let is_slow = now >= began + SLOW_HEAD_AFTER && speed < SLOW_HEAD_SHARE * link;
             let is_done = now >= began + BURST || had >= BURST_LINK_SECONDS * link;
             let gives_way = is_slow && self.line.len() > 1;
             if !(is_done || gives_way || lane.has_paused(now)) {
@@ -311,7 +313,7 @@ impl FairShare {
         let head =
             self.line.front().and_then(|id| self.lanes.get(id)).filter(|it| it.carried < link);
         let is_starting =
-            head.and_then(|head| head.burst).is_some_and(|(at, _)| now < at + SLOW_HEAD.1);
+            head.and_then(|head| head.burst).is_some_and(|(at, _)| now < at + SLOW_HEAD_AFTER);
         let room = if is_starting { STARTING_ROOM * link } else { 0.0 };
         let pressure = (SQUEEZE_GAIN * self.head_speed.speed(now)).max(room);
         // With no burst to speak of, the estimate must not stop the link from proving faster.
@@ -325,7 +327,7 @@ impl FairShare {
 
     /// What the others keep during a burst. A crowd gets more, so that each still has its turns.
     fn others_due(&self, link: f64) -> f64 {
-        let rounds = self.busy.len() as f64 * TURN_BYTES.0 / ROUND_SECONDS;
+        let rounds = self.busy.len() as f64 * MIN_TURN_BYTES / ROUND_SECONDS;
         rounds.clamp(OTHERS_SHARE * link, 2.0 * OTHERS_SHARE * link)
     }
 
@@ -350,7 +352,7 @@ impl FairShare {
         let seconds = if is_squeezed { SQUEEZED_ROUND_SECONDS } else { ROUND_SECONDS };
         let round = speed * seconds / (rivals + 1) as f64;
         let turn = (self.link_speed() * TURN_SECONDS).max(8192.0).min(round);
-        turn.clamp(TURN_BYTES.0, TURN_BYTES.1).floor()
+        turn.clamp(MIN_TURN_BYTES, MAX_TURN_BYTES).floor()
     }
 }
 
