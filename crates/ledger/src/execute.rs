@@ -81,12 +81,10 @@ impl Run<'_> {
             Ok(Body::Spend { notes, purpose }) => self.spend(notes, *purpose),
             Ok(Body::Order { account, order }) => self.order(*digest, *account, order),
             Ok(Body::Reports { seat, reports }) => Ok(self.reports(*seat, reports)),
-            Ok(Body::Beacon(beacon)) => {
-                self.state.measurer.draw(self.params, beacon).map(|drawn| {
-                    self.events.extend(drawn.map(Event::Drawn));
-                    Fact::Drawn(beacon.unverified().epoch)
-                })
-            }
+            Ok(Body::Beacon(beacon)) => self.state.scorer.draw(self.params, beacon).map(|drawn| {
+                self.events.extend(drawn.map(Event::Drawn));
+                Fact::Drawn(beacon.unverified().epoch)
+            }),
             Ok(Body::Query(query)) => Ok(self.query(query)),
         };
         Outcome { transaction: *digest, fact: fact.unwrap_or_else(Fact::Refused) }
@@ -130,11 +128,11 @@ impl Run<'_> {
 
     fn reports(&mut self, seat: SeatId, said: &Reports) -> Fact {
         let Reports { epoch, revealed, ref reports, ref channels } = *said;
-        if let Err(refusal) = self.state.measurer.reveal(seat, epoch, revealed) {
+        if let Err(refusal) = self.state.scorer.reveal(seat, epoch, revealed) {
             return Fact::Refused(refusal);
         }
-        let measurer = &mut self.state.measurer;
-        let refused = refusals(reports, |report| measurer.report(self.params, seat, epoch, report));
+        let scorer = &mut self.state.scorer;
+        let refused = refusals(reports, |report| scorer.report(self.params, seat, epoch, report));
         channels.iter().for_each(|channel| self.name(seat, channel));
         Fact::Saved { epoch, refused }
     }

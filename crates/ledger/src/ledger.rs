@@ -11,7 +11,7 @@ use crate::accounts::{Accounts, Now};
 use crate::books::Books;
 use crate::channels::Channels;
 use crate::clock::Clock;
-use crate::measurement::Measurer;
+use crate::measurement::Scorer;
 use crate::notes::Notes;
 use crate::probes::Probes;
 use crate::stakes::{Entry, Stakes};
@@ -47,7 +47,7 @@ state! {
         pub burned: Amount,
         pub validators: Vec<Candidate>,
         pub stakes: Stakes,
-        pub measurer: Measurer,
+        pub scorer: Scorer,
         pub probes: Probes,
         pub books: Books,
         pub accounts: Accounts,
@@ -86,12 +86,12 @@ impl Ledger {
 
     /// The beacon that may be signed and is not in the log yet.
     pub fn awaited_beacon(&self) -> Option<Beacon> {
-        self.state.measurer.awaited()
+        self.state.scorer.awaited()
     }
 
     /// The committees of the epoch being measured, once they are drawn.
     pub fn draw(&self) -> Option<&Arc<Draw>> {
-        self.state.measurer.committees()
+        self.state.scorer.committees()
     }
 
     /// Who should be the validators, in order of id.

@@ -24,7 +24,7 @@ impl Preload {
 
     /// Gives a relay a level that two committees are taken to have confirmed.
     pub fn score(&mut self, id: RelayId, level: Rate) {
-        self.0.state.measurer.inherit(id, level);
+        self.0.state.scorer.inherit(id, level);
     }
 
     /// Adds a seat.

@@ -137,8 +137,8 @@ impl Run<'_> {
     }
 
     fn take_back(&mut self, seat: SeatId, channel: ChannelState, epoch: Epoch) {
-        let State { measurer, probes, channels, books, accounts, .. } = self.state;
-        let Some(draw) = measurer.committees() else { return };
+        let State { scorer, probes, channels, books, accounts, .. } = self.state;
+        let Some(draw) = scorer.committees() else { return };
         let (id, relay) = (channel.terms.id, channel.terms.relay);
         let older = channel.terms.expires < self.params.expiry(epoch);
         let allowance = probes.allowance(self.params, draw, relay, seat, older);

@@ -17,10 +17,9 @@ use crate::{Event, Settlement};
 impl Run<'_> {
     pub fn settle(&mut self, mut span: Span) {
         self.take_back_the_rest(span.epoch);
-        let State { clock, measurer, books, probes, stakes, accounts, fees, burned, .. } =
-            self.state;
-        probes.end_epoch(self.params, span.epoch, measurer.committees().map(|draw| &**draw));
-        let scored = measurer.settle(self.params, *fees);
+        let State { clock, scorer, books, probes, stakes, accounts, fees, burned, .. } = self.state;
+        probes.end_epoch(self.params, span.epoch, scorer.committees().map(|draw| &**draw));
+        let scored = scorer.settle(self.params, *fees);
         if scored.is_patchy() {
             clock.bequeath(self.params, &mut span);
         }
@@ -37,7 +36,7 @@ impl Run<'_> {
                 stakes.bond(Role::Relay, id.account()).is_some()
             });
         for &Payout { relay, amount, fee, paid_bytes, burned_bytes, .. } in &payouts {
-            measurer.earned(relay, paid_bytes);
+            scorer.earned(relay, paid_bytes);
             accounts.credit(self.now, relay.account(), amount);
             *fees += fee;
             *burned += burned_bytes.price();
@@ -76,10 +75,10 @@ impl Run<'_> {
     pub fn freeze(&mut self) {
         let mut roster = self.state.stakes.roster(self.now.epoch);
         if self.state.clock.running().is_long(self.params) {
-            roster.relays.retain(|relay| self.state.measurer.was_listed(relay.id));
+            roster.relays.retain(|relay| self.state.scorer.was_listed(relay.id));
         }
         self.state.probes.bar(&mut roster);
-        self.events.push(Event::Frozen(self.state.measurer.freeze(self.params, roster)));
+        self.events.push(Event::Frozen(self.state.scorer.freeze(self.params, roster)));
     }
 
     /// Forgets some of what has fallen due. At Driftway that is two million records an epoch, which

@@ -12,7 +12,7 @@ use tollgate_protocol::{Amount, RelayId};
 use tollgate_tunnel::{Funding, Rejection, TunnelError, waking_timeout, wire};
 use tollgate_uplink::{Backoff, CallError};
 
-use super::{Condition, Hold, Hop, Path, Traffic, fund, knock};
+use super::{Condition, Hold, Hop, Path, Traffic, fund, redial};
 use crate::client::Shared;
 use crate::relays::roster::{Entry, Place};
 use crate::{ConnectError, Departure, Hops, Session, Stall, WalletError};
@@ -121,7 +121,7 @@ async fn build(shared: &Arc<Shared>, lane: usize, is_spare: bool) -> Result<Path
         Some(extend(&first).await?)
     };
     let (traffic, home) =
-        (Traffic::default(), knock::home_towards(first.hold.entry.contact.address));
+        (Traffic::default(), redial::home_towards(first.hold.entry.contact.address));
     Ok(Path { lane, first, second, traffic, home, condition: Default::default() })
 }
 

@@ -7,8 +7,8 @@
 
 pub(crate) mod budget;
 mod fund;
-mod knock;
 pub(crate) mod lane;
+mod redial;
 pub(crate) mod watch;
 
 use std::net::IpAddr;

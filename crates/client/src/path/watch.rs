@@ -7,11 +7,11 @@
 //! | --- | --- |
 //! | 0.6 to 1.2 s | The relay is pinged. |
 //! | 1 s more | Every other path is checked too. |
-//! | 1 s more | New streams go to another path, a replacement is built, and the client [knocks](Knock). |
+//! | 1 s more | New streams go to another path, a replacement is built, and the client [redials](Redial). |
 //! | 4 s more | The path is condemned, so that applications reconnect. |
 //!
 //! The last step waits for as long as anything at all is arriving. It takes 25 s if the path is known
-//! to be congested or the knock is answered, since the silence is then most likely TCP backing off,
+//! to be congested or the redial is answered, since the silence is then most likely TCP backing off,
 //! and applications that reconnect only add to the load.
 //!
 //! A relay that answers pings is *stalling* if for 6 s no stream has had anything. That time is counted
@@ -26,7 +26,7 @@ use tollgate_protocol::{ByteCount, Rate};
 use tollgate_tunnel::{TunnelError, waking_timeout};
 
 use super::Path;
-use super::knock::Knock;
+use super::redial::Redial;
 use crate::{Departure, Stall};
 
 const TICK: Duration = Duration::from_millis(600);
@@ -180,7 +180,7 @@ pub(super) async fn run(path: &Path) {
 async fn ping(path: &Path) -> Result<(), TunnelError> {
     let (progress, mut pong) = (path.progress(), std::pin::pin!(path.tunnel().ping_patiently()));
     let access = &path.shared().access;
-    let (mut knock, mut forbearance) = (None, FORBEARANCE);
+    let (mut redial, mut forbearance) = (None, FORBEARANCE);
     for stage in [Stage::Wonder, Stage::Doubt, Stage::Despair, Stage::Forbearance] {
         let patience = match stage {
             Stage::Wonder => WONDER,
@@ -220,11 +220,11 @@ async fn ping(path: &Path) -> Result<(), TunnelError> {
             Stage::Doubt => {
                 access.remove_carrier(path.first.hold.relay());
                 path.change(|it| it.quiet = true);
-                knock = (!path.is_congested()).then(|| Knock::on(path));
+                redial = (!path.is_congested()).then(|| Redial::on(path));
             }
             Stage::Despair => {
-                if let Some(knock) = knock.take()
-                    && !knock.answered().await
+                if let Some(redial) = redial.take()
+                    && !redial.answered().await
                 {
                     forbearance = Duration::ZERO;
                 }

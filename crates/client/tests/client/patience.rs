@@ -30,7 +30,7 @@ async fn a_relay_that_is_silent_on_one_connection_and_answers_another_is_waited_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_silent_second_hop_is_knocked_on_through_the_first() {
+async fn a_silent_second_hop_is_redialled_through_the_first() {
     let world = World::new(&[false, true]).await;
     let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
     ask_through_a_silence(&world, &client, &world.relays[1]).await;

@@ -1,7 +1,7 @@
 //! Measurement: from a roster, through a draw and the seats' reports, to scores.
 //!
-//! Each epoch passes through [`Measurer::freeze`], [`Measurer::draw`], any number of
-//! [`Measurer::report`]s, and [`Measurer::settle`]. The rule that turns votes into a score is in
+//! Each epoch passes through [`Scorer::freeze`], [`Scorer::draw`], any number of
+//! [`Scorer::report`]s, and [`Scorer::settle`]. The rule that turns votes into a score is in
 //! [`score`], which needs nothing but published rows, so anyone can check it with [`replay_scores`].
 //!
 //! A seat is paid the same for every report, whatever it says. It loses stake for one thing only,
@@ -25,7 +25,7 @@ pub use self::score::{Discrepancy, replay_scores};
 
 /// All that the ledger keeps for measurement.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Measurer {
+pub struct Scorer {
     round: Round,
     /// Of the relays on the last settled roster.
     standings: Arc<BTreeMap<RelayId, Standing>>,
@@ -75,7 +75,7 @@ impl Scored {
     }
 }
 
-impl Measurer {
+impl Scorer {
     /// Begins an epoch with all who are bonded, and adds to the roster what earlier epochs found.
     pub fn freeze(&mut self, params: &Params, mut roster: Roster) -> Arc<Roster> {
         for relay in &mut roster.relays {

@@ -6,10 +6,10 @@ use tollgate_protocol::{AddressTag, Reason, RosterRelay, RosterSeat, SecretKey};
 
 use super::*;
 
-/// Relays that claim 1000 Mbps, twelve seats, and the ledger's measurer between them.
+/// Relays that claim 1000 Mbps, twelve seats, and the ledger's scorer between them.
 struct World {
     authority: Authority,
-    measurer: Measurer,
+    scorer: Scorer,
     roster: Roster,
 }
 
@@ -22,7 +22,7 @@ impl World {
         let seat = |id| RosterSeat::new(SeatId([id; 32]), Amount(1), Rate::mbps(10_000));
         let (relays, seats) = ((0..).zip(tags).map(relay), (0..12).map(seat));
         let roster = Roster { epoch: Epoch(0), relays: relays.collect(), seats: seats.collect() };
-        Self { authority: Authority::default(), measurer: Measurer::default(), roster }
+        Self { authority: Authority::default(), scorer: Scorer::default(), roster }
     }
 
     /// One relay, whose 100 Mbps has been confirmed.
@@ -38,9 +38,9 @@ impl World {
 
     fn begin(&mut self) -> Arc<Draw> {
         self.roster.epoch = self.roster.epoch.next();
-        let roster = self.measurer.freeze(&self.params(), self.roster.clone());
-        self.measurer.draw(&self.params(), &self.authority.certify(roster.beacon())).unwrap();
-        self.measurer.committees().unwrap().clone()
+        let roster = self.scorer.freeze(&self.params(), self.roster.clone());
+        self.scorer.draw(&self.params(), &self.authority.certify(roster.beacon())).unwrap();
+        self.scorer.committees().unwrap().clone()
     }
 
     /// Runs an epoch in which each seat says this, given the relay's place and its own. Every epoch
@@ -51,10 +51,10 @@ impl World {
             for (place, seat) in draw.committee(draw.group_of(relay.id).unwrap()).enumerate() {
                 let Some(report) = say(index, place) else { continue };
                 let report = Report { relay: relay.id, ..report };
-                self.measurer.report(&params, seat, self.roster.epoch, &report).unwrap();
+                self.scorer.report(&params, seat, self.roster.epoch, &report).unwrap();
             }
         }
-        let scored = self.measurer.settle(&params, Amount(1000));
+        let scored = self.scorer.settle(&params, Amount(1000));
         replay_scores(&params, &draw, &scored.measurements).unwrap();
         scored
     }
@@ -173,7 +173,7 @@ fn raised_claims_come_before_big_earners_and_those_before_the_rest() {
     for _ in 0..2 {
         world.epoch(|_, _| Some(report(100)));
     }
-    world.measurer.earned(RelayId([1; 32]), ByteCount(1 << 30));
+    world.scorer.earned(RelayId([1; 32]), ByteCount(1 << 30));
     world.roster.relays[2].claim = Rate::mbps(2000);
     assert!(world.begin().roster().relays.is_sorted_by(|a, b| a.priority < b.priority));
 }
@@ -185,13 +185,13 @@ fn only_a_drawn_seat_s_first_word_in_the_right_epoch_counts() {
     let drawn = |seat: &&RosterSeat| draw.place(seat.id, RelayId([0; 32])).is_some();
     let (inside, outside): (Vec<_>, Vec<_>) = draw.roster().seats.iter().partition(drawn);
     let mut say = |seat: &RosterSeat, epoch, mbps| {
-        world.measurer.report(&params, seat.id, Epoch(epoch), &report(mbps))
+        world.scorer.report(&params, seat.id, Epoch(epoch), &report(mbps))
     };
     assert_eq!(say(outside[0], 1, 5), Err(Refusal::NotDrawn));
     assert_eq!(say(inside[0], 2, 5), Err(Refusal::WrongEpoch));
     assert_eq!(say(inside[0], 1, 5), Ok(()));
     assert_eq!(say(inside[0], 1, 6), Ok(()));
-    let scored = world.measurer.settle(&params, Amount(9));
+    let scored = world.scorer.settle(&params, Amount(9));
     assert_eq!(scored.measurements[0].reports[0].bps, Rate::mbps(5));
     assert_eq!(scored.seat_pay, [(inside[0].id, Amount(9))]);
 }
@@ -206,11 +206,11 @@ fn a_seat_that_swaps_its_secret_is_slashed_and_one_that_repeats_itself_is_not() 
         let epoch = world.begin().roster().epoch;
         let secret = |key| Some(TurnSecret::of(network, key, epoch.previous().unwrap()));
         for _ in 0..2 {
-            assert_eq!(world.measurer.reveal(honest, epoch, secret(&key)), Ok(()));
-            let answer = world.measurer.reveal(liar, epoch, secret(liars_key));
+            assert_eq!(world.scorer.reveal(honest, epoch, secret(&key)), Ok(()));
+            let answer = world.scorer.reveal(liar, epoch, secret(liars_key));
             assert_eq!(answer.is_ok(), slashed.is_empty());
         }
-        assert_eq!(world.measurer.settle(&params, Amount::ZERO).slashed, slashed);
+        assert_eq!(world.scorer.settle(&params, Amount::ZERO).slashed, slashed);
     }
 }
 
@@ -218,7 +218,7 @@ fn a_seat_that_swaps_its_secret_is_slashed_and_one_that_repeats_itself_is_not() 
 fn a_replay_catches_a_raised_score_and_a_swapped_seat() {
     let mut world = World::new(&[0]);
     let (draw, params) = (world.begin(), world.params());
-    let rows = world.measurer.settle(&params, Amount::ZERO).measurements;
+    let rows = world.scorer.settle(&params, Amount::ZERO).measurements;
     let (mut raised, mut swapped, relay) = (rows.clone(), rows.clone(), rows[0].relay);
     raised[0].capacity_bps = Some(Rate(1));
     swapped[0].committee[0] = SeatId([99; 32]);

@@ -14,9 +14,9 @@ use tollgate_tunnel::{Link, Target, Transport, Tunnel, waking_timeout};
 use super::Path;
 
 /// A handshake with the hop that a path's silence points to.
-pub(super) struct Knock(Option<AbortOnDropHandle<Option<Link>>>);
+pub(super) struct Redial(Option<AbortOnDropHandle<Option<Link>>>);
 
-impl Knock {
+impl Redial {
     /// For a first hop to show that the silence is the second's.
     const PONG_PATIENCE: Duration = Duration::from_millis(1200);
     /// Two lost SYNs. No longer than a silent path is given anyway, so a blocked relay gains no time.
