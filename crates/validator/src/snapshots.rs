@@ -4,10 +4,11 @@
 //! an epoch, when no payout waits, and after so many bytes that a restart would be slow. Two are
 //! kept, and the log back to the older: a peer may be fetching it, or the newer may get damaged.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tollgate_engine::Watch;
@@ -29,6 +30,8 @@ const REPLAY_BYTES: u64 = 512 << 20;
 const LEAST_GAP_MS: u64 = 10_000;
 /// How long a finished state waits for the others' signatures once a newer one is due.
 const LAST_CALL: Duration = Duration::from_secs(2);
+/// A round trip to the far side of the world.
+const LAST_OFFERS: Duration = Duration::from_millis(300);
 const CHUNKS_AT_ONCE: usize = 8;
 
 pub struct Snapshots {
@@ -91,13 +94,13 @@ impl Snapshots {
     /// It is safe to cancel.
     pub async fn fetch(&self, above: u64) -> Option<(Manifest, Loaded)> {
         let (context, peers) = (&self.context, self.peers.shuffled());
-        let offers = join_all(peers.iter().map(|peer| self.peers.ask(*peer, Want::Manifest))).await;
-        let offers = offers.iter().flatten().filter_map(|it| Manifest::check(&context.network, it));
-        let manifest = offers.filter(|it| it.height() > above).max_by_key(Manifest::height)?;
+        let offers = self.offers(&peers, above).await;
+        let silent = peers.iter().copied().filter(|peer| !offers.contains_key(peer)).collect();
+        let manifest = offers.into_values().max_by_key(Manifest::height)?;
         let height = manifest.height();
         tracing::info!(height, chunks = manifest.chunks.len(), "fetching a snapshot");
         let unfinished = Unfinished::new(context, height);
-        self.download(&manifest, &peers).await?;
+        self.download(&manifest, &peers, silent).await?;
         let (disk, network) = (context.disk.clone(), context.network.clone());
         let load = move || Some((manifest.load(&network, &*disk)?, manifest));
         let (loaded, manifest) = context.host.compute(load).await?;
@@ -114,9 +117,38 @@ impl Snapshots {
         self.finish(manifest, filed).await;
     }
 
-    async fn download(&self, manifest: &Manifest, peers: &[ValidatorId]) -> Option<()> {
-        // A peer that fails once is not waited for again.
-        let (height, failed) = (manifest.height(), Mutex::new(Vec::new()));
+    /// The snapshots that peers have above this height. Once more have offered one than may lie, an
+    /// honest one has, and the rest are not waited for long.
+    async fn offers(&self, peers: &[ValidatorId], above: u64) -> BTreeMap<ValidatorId, Manifest> {
+        let (context, mut offers) = (&self.context, BTreeMap::new());
+        let ask = async |peer| {
+            let offer = self.peers.ask(peer, Want::Manifest).await?;
+            let manifest = Manifest::check(&context.network, &offer)?;
+            (manifest.height() > above).then_some((peer, manifest))
+        };
+        let mut asked: FuturesUnordered<_> = peers.iter().copied().map(ask).collect();
+        while offers.len() <= context.committee().max_faults()
+            && let Some(offer) = asked.next().await
+        {
+            offers.extend(offer);
+        }
+        let rest = async {
+            while let Some(offer) = asked.next().await {
+                offers.extend(offer);
+            }
+        };
+        context.host.within(LAST_OFFERS, rest).await;
+        offers
+    }
+
+    /// Peers that have `failed`, before or meanwhile, are asked last.
+    async fn download(
+        &self,
+        manifest: &Manifest,
+        peers: &[ValidatorId],
+        failed: Vec<ValidatorId>,
+    ) -> Option<()> {
+        let (height, failed) = (manifest.height(), Mutex::new(failed));
         let fetch = async |chunk: usize| {
             let mut turns: Vec<_> =
                 peers.iter().cycle().skip(chunk).take(peers.len()).copied().collect();
