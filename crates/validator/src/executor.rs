@@ -86,7 +86,7 @@ impl Executor {
             fetched = rescue(&self.validator) => return Some(fetched),
         };
         (context.engine.status().finalized > LONG_LOG).then_some(())?;
-        context.host.within(SHORTCUT_WITHIN, snapshots.fetch(0)).await?
+        context.host.within(SHORTCUT_WITHIN, snapshots.fetch(0, 1)).await?
     }
 
     async fn execute(
@@ -224,8 +224,10 @@ async fn rescue(validator: &Validator) -> (Manifest, Loaded) {
         context.host.sleep(WATCH_EVERY).await;
         let status = context.engine.status();
         let stuck = status.finalized > status.acknowledged && context.now() > began + STUCK_AFTER;
+        // A liar might offer an old one that only it has, and then send it slowly.
+        let one_honest = context.committee().max_faults() + 1;
         if (status.needs_snapshot || stuck)
-            && let Some(fetched) = validator.snapshots.fetch(status.acknowledged).await
+            && let Some(fetched) = validator.snapshots.fetch(status.acknowledged, one_honest).await
         {
             return fetched;
         }

@@ -91,10 +91,10 @@ impl Snapshots {
     }
 
     /// The newest certified snapshot that peers have above this height, once it is durable here.
-    /// It is safe to cancel.
-    pub async fn fetch(&self, above: u64) -> Option<(Manifest, Loaded)> {
+    /// When `enough` of them have offered one, the rest are not waited for long. It is safe to cancel.
+    pub async fn fetch(&self, above: u64, enough: usize) -> Option<(Manifest, Loaded)> {
         let (context, peers) = (&self.context, self.peers.shuffled());
-        let offers = self.offers(&peers, above).await;
+        let offers = self.offers(&peers, above, enough).await;
         let silent = peers.iter().copied().filter(|peer| !offers.contains_key(peer)).collect();
         let manifest = offers.into_values().max_by_key(Manifest::height)?;
         let height = manifest.height();
@@ -117,9 +117,12 @@ impl Snapshots {
         self.finish(manifest, filed).await;
     }
 
-    /// The snapshots that peers have above this height. Once more have offered one than may lie, an
-    /// honest one has, and the rest are not waited for long.
-    async fn offers(&self, peers: &[ValidatorId], above: u64) -> BTreeMap<ValidatorId, Manifest> {
+    async fn offers(
+        &self,
+        peers: &[ValidatorId],
+        above: u64,
+        enough: usize,
+    ) -> BTreeMap<ValidatorId, Manifest> {
         let (context, mut offers) = (&self.context, BTreeMap::new());
         let ask = async |peer| {
             let offer = self.peers.ask(peer, Want::Manifest).await?;
@@ -127,7 +130,7 @@ impl Snapshots {
             (manifest.height() > above).then_some((peer, manifest))
         };
         let mut asked: FuturesUnordered<_> = peers.iter().copied().map(ask).collect();
-        while offers.len() <= context.committee().max_faults()
+        while offers.len() < enough
             && let Some(offer) = asked.next().await
         {
             offers.extend(offer);

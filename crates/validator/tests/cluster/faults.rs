@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tollgate_engine::wire::{Courier, Lane, Transport};
 use tollgate_engine::{Application, Block, Subject};
 use tollgate_protocol::rpc::Request;
@@ -315,34 +316,35 @@ async fn a_newcomer_replaces_a_founder_and_certifies_under_the_same_key() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_wiped_validator_takes_a_snapshot_even_while_the_whole_log_is_kept() {
-    wipe_one_and_see_it_take_a_snapshot(|_| Hooks::default()).await;
+    wipe_one_and_see_it_take_a_snapshot(Hooks::default()).await;
 }
 
-/// Loses the questions about snapshots that are put to one validator.
-struct Unanswering(ValidatorId);
+/// Loses the questions about snapshots that are put to the second peer to be asked.
+#[derive(Default)]
+struct Unanswering(Mutex<Vec<ValidatorId>>);
 
 impl Courier for Unanswering {
     fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
-        let is_about_snapshots = matches!(
-            (lane, Letter::decode(&body)),
-            (Lane::Letters, Ok(Letter::Ask(_, Want::Manifest | Want::Snapshot { .. })))
-        );
-        if !(is_about_snapshots && to == [self.0]) {
-            wire.send(lane, to, body);
+        if let (Lane::Letters, Ok(Letter::Ask(_, Want::Manifest | Want::Snapshot { .. }))) =
+            (lane, Letter::decode(&body))
+        {
+            let mut asked = self.0.lock();
+            asked.extend(to);
+            if asked.iter().find(|peer| **peer != asked[0]) == to.first() {
+                return;
+            }
         }
+        wire.send(lane, to, body);
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_silent_peer_does_not_keep_a_wiped_validator_from_a_snapshot() {
-    wipe_one_and_see_it_take_a_snapshot(|rig| {
-        let courier = Some(Arc::new(Unanswering(rig.keys[1].id())) as _);
-        Hooks { courier, ..Hooks::default() }
-    })
-    .await;
+    let courier = Some(Arc::new(Unanswering::default()) as _);
+    wipe_one_and_see_it_take_a_snapshot(Hooks { courier, ..Hooks::default() }).await;
 }
 
-async fn wipe_one_and_see_it_take_a_snapshot(hooks: impl FnOnce(&Rig) -> Hooks) {
+async fn wipe_one_and_see_it_take_a_snapshot(hooks: Hooks) {
     let mut rig = Rig::started(12_000).await;
     let channel = rig.open_channel().await;
     rig.save(&channel, 5).await;
@@ -352,7 +354,7 @@ async fn wipe_one_and_see_it_take_a_snapshot(hooks: impl FnOnce(&Rig) -> Hooks) 
     eventually("a snapshot", async || is_long().await.then_some(())).await;
     rig.stop(3).await;
     fs::remove_dir_all(rig.data(3)).unwrap();
-    rig.start_with(3, hooks(&rig));
+    rig.start_with(3, hooks);
     assert_eq!(rig.saved(3, &channel).await, Some(5));
     let executed = async |validator| rig.metric(validator, "transactions_total").await;
     assert!(executed(0).await >= executed(3).await + 4, "it replayed the log");
