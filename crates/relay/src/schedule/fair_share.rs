@@ -297,6 +297,8 @@ impl FairShare {
             let gives_way = is_slow && self.line.len() > 1;
             if !(is_done || gives_way || lane.has_paused(now)) {
                 let is_idle = lane.served.is_some_and(|served| now >= served + HANDOVER);
+                // On an overfull link that is a full socket, and a handover would fill a second.
+                let is_idle = is_idle && self.ceiling.speed().is_infinite();
                 if is_idle && self.line.get(1).is_some_and(|next| self.busy.contains(next)) {
                     self.line.swap(0, 1);
                     continue;

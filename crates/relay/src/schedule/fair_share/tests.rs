@@ -242,3 +242,14 @@ fn a_newcomer_that_is_waiting_in_line_is_not_overtaken_by_those_who_come_later()
     let speeds = world.run(1_500);
     assert!(speeds[2] > 16.0, "{speeds:?}");
 }
+
+#[test]
+fn under_a_ceiling_a_head_whose_socket_is_full_does_not_share_its_exemption_with_the_next() {
+    let (mut world, ceiling) = World::under_a_ceiling();
+    world.add(true, f64::MAX);
+    world.run(100);
+    world.flows[20].own_bytes_a_ms = 20.0;
+    world.add(true, f64::MAX);
+    let second = world.run(900)[21];
+    assert!(second < ceiling / 2.0, "{second} of {ceiling}");
+}
