@@ -11,7 +11,7 @@ Each part's own journal has the bugs that its own tests found. These were found 
 | **A full relay starved its streams**, which in a partition broke promise 5. | The checker, in `bad-night`: four funded channels cut off, among 4,059 transfers that timed out. | Only young channels queue for bursts, `1899624`. |
 | **A relay that spoils whole channels kept its score.** With 30% of channels spoilt, most of a committee sees a perfect relay, and the median says so. | Worked out while writing `drop_and_pad`. Against the plain majority it scores 1.31 to 1.35 times what it offers. | Shortfalls count, and are remembered for four epochs, `5e23980`. |
 | **A relay can tell every probe from every user.** | `probe_detection_auc` was 1.000 in the first run, by three signals that each sufficed. | Open. See [attackers.md](attackers.md). |
-| **An overloaded relay still stalls a stream now and then**, and **a wallet cloned in a partition** takes the first device's channels. | The checker, in `every-event` and `siege`. | Clones [take turns](clones.md). Overload is cured but for [the harshest case](overload.md). |
+| **An overloaded relay still stalls a stream now and then**, and **a wallet cloned in a partition** takes the first device's channels. | The checker, in `every-event` and `siege`. | Clones [take turns](clones.md). Overload is cured but for [the harshest case behind NAT](overload.md). |
 | **Catch-up takes 1.7 epochs** if a partition begins between an epoch's end and its settlement. | `siege`, in all three runs. | The ended epoch is [stretched instead](epochs-and-caps.md#an-outage-in-a-grace), `f276ade`. |
 | A full disk ended a validator with a panic. | Seen once; then by a sweep of free space. | It was [the node's own log](engine.md#wrong-guesses), `db04449`. |
 | In floods the last claims waited for the next epoch. | Three runs in four on a small machine. | The grace waits for [a crowd](admission.md#the-backlog-that-no-validator-could-see), `e04f702`. |

@@ -8,14 +8,14 @@ validator was dead. Three small worlds have a dead validator, 80 to 200 ms betwe
 
     sudo target/release/tollgate-lab run scenarios/overload.toml --form live --no-control --out /tmp/overload
 
-| Cut-offs in a run | Before | Now |
+| Cut-offs in a run | Before | After |
 | --- | ---: | ---: |
 | `crush`: half of the relays throttled to 0.3, with churn and a partition | 2 | 0, 0 |
 | `overload`: 150 users on four links of 3 Mbit/s | 22 | 0, 0 |
 | `collapse`: 80 users on four links of 1.6 Mbit/s, with 20 s epochs | 209 | **20** |
 | The same 50 s of throttling, with 120 s epochs | 85 | **1** |
 
-"Now" is 5a8fe73. Up to six of these runs shared an 8-core machine, and none was void. The last row had 2, 2 and 0 on the
+That is the first round of work, which ended at 5a8fe73. [The second](#the-second-round) made `collapse` clean. Up to six of these runs shared an 8-core machine, and none was void. The last row had 2, 2 and 0 on the
 builds just before. We found no part that the dead validator plays, except that the checker counts cut-offs only while one is. The large run's
 record was not kept, so that its twenty had these causes is an inference.
 
@@ -61,10 +61,83 @@ Reading losses and limiting timeouts are the program's only two `unsafe` blocks.
 - Loss can be staged by anyone who pays for a little traffic. So a new channel's burst ignores the ceiling, a ceiling that cures
   nothing is lifted, and one busy connection that loses nothing clears the link. No attacker in the lab tries this.
 
+## The second round
+
+`collapse` still lost 20, 32 and 30 channels (seeds 1, 2 and 31). We had put that down to probes, whose bursts ignore the ceiling. The relay's
+trace showed a ceiling at four fifths of the link, and 38% loss all the same. `ss -ti` showed why: a dozen sockets at a time each held 30 to
+40 kB unsent, with a window of one to three segments. One burst cannot do that.
+
+- **The exemption leaked.** While a new channel was bursting, every lane's first 32 KiB after a pause ignored the ceiling too. A lane whose
+  socket is full takes long over its turn, and that is what we call a pause. So the fuller the link, the more lanes were exempt.
+- **Queues were sized for the limit**, which was ten times the link: 40 kB in the kernel, and as much again inside TLS.
+
+Now only the head is exempt, with the first 8 KiB of a fresh lane, which bring it into the line. So a probe depends on the ceiling less than
+it did. Under a ceiling a socket keeps 20 ms of it waiting, and the burst is not handed over. TLS never holds more than one write.
+
+| `collapse`, one run a figure | Share of segments lost | Cut-offs |
+| --- | --- | --- |
+| Before | 0.37, 0.38, 0.39 | 20, 32, 30 |
+| Short queues, and only new lanes exempt, for 32 KiB after each pause | 0.36, 0.36 | 18, 17 |
+| The same with nothing exempt, as a bound | 0.17 | 3 |
+| Only their first 32 KiB, no handover, and the client's redial and overtaking (below) | 0.32 | 1 |
+| 8 KiB, and the relay says that it is strained | 0.23, 0.29 | 0, 1 |
+| The same without the kernel's short queue | 0.32 | 2 |
+| The client's other changes, and handovers again (129643b; eight seeds) | 0.17 to 0.34, median 0.30 | 0 in all |
+| **No handovers** (8559c4d; five of those seeds, and lower in each) | 0.17 to 0.29, median 0.22 | 0 in all |
+
+So the relay alone could not have done it. At a fifth lost, some connection is still silent for seven seconds. We logged where each verdict came from:
+
+| The client... | Of 35 in one run | Now |
+| --- | ---: | --- |
+| ended a path after 7 s, unless that same path had been slow before | 16 | It *redials*. A relay that shakes hands on a new connection gets 28 s. |
+| called a relay silent because another's handshake overtook it, after 1.2 s | 10 | It lets the handshake run on, and blames only a failure. |
+| gave a handshake 8 s | 7 | 28 s, once the connection has been taken. Other relays are tried meanwhile. |
+| gave a channel 4 s to be accepted | 2 | 20 s |
+
+Three more showed once those were gone. An upload that was stuck between the relay and its destination looked barren, since pongs came promptly: the
+relay now says that it is `Strained`, and gets 20 s. Late answers to new streams counted as stalling on a path that was delivering: on a
+congested path they count as slow. And a keepalive's pong could be over 40 s behind data that had been sent before the link slowed (we inferred that
+from a verdict 1.6 s after a receipt): the wait now starts again while payload is arriving.
+
+Patience takes cases out of the checker's sight, so it has to be judged by what users got as well:
+
+| | Before | After |
+| --- | --- | --- |
+| `collapse`: transfers that failed | 0.08, 0.12, 0.13 | 0.007 to 0.029 |
+| Its goodput, Mbit/s | 4.8 to 5.0 | 4.7 to 5.2 |
+| Its 99th percentile of stalls, s | 8.8, 13.4, 18.4 | 6.7 to 10.0 |
+| `collapse` with 70% of relays behind NAT: cut-offs, and failed transfers | 77, 0.30 | **9**, 0.08 (before the last changes to the client) |
+| `crush`: cut-offs | 0, 0 | 0 in eight runs of five seeds |
+| Its goodput, seeds 31 and 1 | 35.5, 34.2 | 37.1, 31.9; and 30.4, 30.2 on processors that were up to 96% busy |
+| `overload`: goodput, and honest pay | 8.9, 0.88 | 9.2, 0.97; 8.7, 0.96 |
+| `busy-honest` at a fifth of its size: scores' p5 and p50, and demand met | 0.84, 0.88, 0.92 (at two fifths) | 0.85, 0.90, 0.91 |
+| `behind-walls` at two fifths: recovery from a block, s | 7.2 to 8.9 (at full size) | 6.5 |
+
+The seats' votes [were mended](catch-up.md) at the same time, so pay and scores are not this work's alone.
+
+**A probe that waited was overtaken for ever.** The line was ordered by all that each lane had carried, and a lane that waits gets a trickle. It is now
+ordered by what they had carried on joining, and the newest keep the order of their coming.
+
+**QUIC** now reports its losses too, and a connection that loses much on an overfull link has its send window cut to what it has just delivered.
+
+**The lossy link's miss is not the ceiling's doing.** A ceiling takes three connections, and that benchmark has one. In 170 traced seconds of it there was none.
+
+### Tried and not kept
+
+- **A burst that starts at the ceiling and doubles** each quarter or half second. It lost 0.32 and 0.19, much as without, and honest pay fell to 0.69 both times.
+- **Three tenths of the ceiling for the others**, in place of an eighth. It lost 0.22, but would let staged loss take that much from a probe.
+- **Judging a slow head against the ceiling**, so that bursts change less often. We saw no difference, and probes would wait longer.
+- We dropped the rule against handovers on one run that showed nothing, and took it back after six more.
+- Admission control was not built. A relay cannot refuse a newcomer, which may be a probe, and the regulars were not the trouble.
+
 ## What is left
 
-`collapse` still fails. Its probes are sized for ten times the link and come every two seconds, so a burst that ignores the ceiling
-is nearly always under way. We would rather have that than let staged loss lower a probe. In `overload` the worst hundredth
-of transfers still pause for nearly 5 s, as before, and the ceiling costs a sixth of the goodput (8.9 Mbit/s, from 10.7).
-With links at a tenth they pause for longer than before, 16 s against 9, probably because they now wait where they used to fail.
-Relays behind NAT, which use QUIC, and systems other than Linux have no ceiling.
+`collapse` is clean, but its links still lose a fifth, and one transfer in fifty fails. Nothing makes a cut-off impossible: it now takes
+28 s of silence, or a silent path and a lost handshake together. Relays behind NAT still lose users in such a collapse, since punching a hole has 8 s, and QUIC's timeouts
+double without limit. TCP on systems other than Linux has no ceiling.
+
+`crush` may have lost some goodput before its throttling begins: 25 to 36 Mbit/s in that epoch, against 34 to 41. The runs are few and shared a busy machine,
+and a ceiling was in force for at most a twentieth of that time, so we have no cause.
+
+Patience has a price. A firewall that freezes one connection and lets the next shake hands holds up the streams on it for 28 s, not 7, and a black hole that says it is
+strained is left after 20 s, not 6. New streams leave a silent path after 3 s, as before. That a change of the device's address skips the redial has no test.

@@ -147,4 +147,4 @@ An idle relay has 16.0-16.1 MiB, and one with 2,000 clients 184-192, up from 166
 
 On the lossy link, ten metered downloads of 60 MB got 0.79 once, and otherwise 0.92-1.02 of the unmetered speed. Ten of 5 MB got 0.75-1.13,
 with a median of 0.89. Both are worse than the first look's. We did not find out why. Frame sizes should not matter there, since a turn on
-that link is 25 kB; the scheduler's new reaction to loss is the first suspect. On a machine four times oversubscribed, ten more of 60 MB got 0.72-1.04.
+that link is 25 kB; the scheduler's new reaction to loss was the first suspect, and [has been cleared](overload.md#the-second-round). On a machine four times oversubscribed, ten more of 60 MB got 0.72-1.04.
