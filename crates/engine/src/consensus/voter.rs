@@ -72,12 +72,11 @@ pub(super) async fn vote<E: Runtime>(
                 simplex.abort();
                 doublings = u32::saturating_sub(doublings, 1);
             }
-            view_time = too_hasty(run, at.committee(), timeout), if doublings < MAX_DOUBLINGS => {
-                tracing::warn!(?timeout, ?view_time, "every view times out, so the timeouts are doubled");
+            lengths = too_hasty(run, at.committee(), timeout), if doublings < MAX_DOUBLINGS => {
+                tracing::warn!(?timeout, ?lengths, "every view times out, so the timeouts are doubled");
                 simplex.abort();
                 memory.released(run).await;
-                let steps = if view_time > 2 * timeout { 2 } else { 1 };
-                doublings = (doublings + steps).min(MAX_DOUBLINGS);
+                doublings = (doublings + steps(timeout, &lengths)).min(MAX_DOUBLINGS);
             }
             _ = &mut simplex => return Err(Failure::Other("simplex stopped".into())),
         }
@@ -85,26 +84,40 @@ pub(super) async fn vote<E: Runtime>(
 }
 
 /// Ends once views have been going by with nothing final, for more than faulty leaders can explain.
-/// In a partition no views go by. Returns how long each took.
-async fn too_hasty(run: &Run, committee: &Committee, timeout: Duration) -> Duration {
+/// In a partition no views go by. Returns how long each of those took.
+async fn too_hasty(run: &Run, committee: &Committee, timeout: Duration) -> Vec<Duration> {
     let (shared, views) = (&run.shared, committee.max_faults() as u64 + 3);
     loop {
-        let (finalized, view) = shared.progress.read(|now| (now.finalized, now.round.1));
+        let (finalized, first) = shared.progress.read(|now| (now.finalized, now.round.1));
+        let time_views = async {
+            let (mut view, mut lengths) = (first, Vec::new());
+            while view.abs_diff(first) < views {
+                let began = shared.host.uptime();
+                shared.progress.until(|now| now.round.1 != view).await;
+                view = shared.progress.read(|now| now.round.1);
+                lengths.push(shared.host.uptime() - began);
+            }
+            lengths
+        };
         let fruitless = async {
-            let began = shared.host.uptime();
             // Simplex skips some views at once, and a validator that was away jumps over many.
-            shared.host.sleep(timeout * 3 / 2 * views as u32).await;
-            shared.progress.until(|now| now.round.1.abs_diff(view) >= views).await;
+            let least = shared.host.sleep(timeout * 3 / 2 * views as u32);
+            let (lengths, ()) = futures::join!(time_views, least);
             shared.host.sleep(2 * timeout).await;
-            let passed = shared.progress.read(|now| now.round.1.abs_diff(view));
-            (shared.host.uptime() - began) / u32::try_from(passed.max(1)).unwrap_or(u32::MAX)
+            lengths
         };
         tokio::select! {
             biased;
             () = shared.progress.until(|now| now.finalized != finalized) => {}
-            view_time = fruitless => return view_time,
+            lengths = fruitless => return lengths,
         }
     }
+}
+
+/// How often to double a timeout, after views of these lengths. One long view is only a partition.
+fn steps(timeout: Duration, lengths: &[Duration]) -> u32 {
+    let dragged = lengths.iter().filter(|&&length| length > 2 * timeout).count();
+    if dragged > 1 && 2 * dragged >= lengths.len() { 2 } else { 1 }
 }
 
 /// The last final block of this era, above which votes are cast; or nothing if the era is over.
@@ -201,5 +214,22 @@ impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for Follower<R> 
                 .update(|now| (now.round, now.leader) = (now.round.max(entered), Some(leader)));
         }
         self.marshal.report(activity)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_partition_before_some_failed_views_is_not_taken_for_slow_disks() {
+        let steps = |ms: &[u64]| {
+            steps(
+                Duration::from_secs(1),
+                &Vec::from_iter(ms.iter().copied().map(Duration::from_millis)),
+            )
+        };
+        assert_eq!([steps(&[40_000, 1_600, 1_600, 1_600]), steps(&[40_000])], [1, 1]);
+        assert_eq!(steps(&[1_900, 2_600, 2_900, 2_600]), 2);
     }
 }
