@@ -60,7 +60,42 @@ Two kinds of vote were also wrong, and both fell on the long epoch.
 ## Slow disks
 
 With 400 ms syncs on every validator, nothing settled for the minute that it lasted. Each doubling of the engine's timeouts took half a minute, and two were not enough in time. They now double twice
-when a view lasts over twice its timeout. Epochs then settled during the fault, up to 44 s late, one of them unscored. In the simulation the halt went from 30 s to 10 s at 600 ms, and at 1,000 ms it stayed near 45 s.
+when views last over twice their timeout. Epochs then settled during the fault, up to 44 s late, one of them unscored. In the simulation the halt went from 30 s to 10 s at 600 ms, and at 1,000 ms it stayed near 45 s.
+
+Our first version went by the views' mean length. After a partition that includes the partition, so in `siege` the timeouts were quadrupled for no reason, and every turn of the liar's cost
+seconds. It now takes at least two long views, and half of those that failed. The lab's run with slow disks was not repeated after that; the simulation's was.
+
+## In the lab
+
+    sudo target/release/tollgate-lab run scenarios/aftershocks.toml --form live --no-control --out /tmp/aftershocks
+
+Each run had two cores of a loaded machine, and was 66% to 82% busy. The figures are for each healing in turn.
+
+| | `aftershocks` | `stutter` |
+| --- | --- | --- |
+| Before | 0.69, **1.37**, **1.02**, 0.67, **1.19**, 0.69 | **1.78**, 0.80, 0.98, 0.78, 0.58, 0.38, **1.18** |
+| Now | 0.66, 0.69, 0.93, 0.58, **1.17**, **1.13** | 0.63, 0.66, 0.98, 0.78, 0.58, 0.38, 0.83 |
+| Now, again | 0.66, 0.61, 0.87, 0.52, 0.68, 0.76 | |
+
+Honest pay was 1.000 in all. One partition of 90 s gave 0.61, and five pauses of all validators 0.40 to 0.81.
+
+- In the run that read 1.17, the pause ended just as the engine began a new era, and nothing was final for 8 s, until the timeouts doubled. Ten more pauses did not repeat it, and we did not find the cause. We suspected small batches
+  that are named before a quorum has them, but making them wait changed nothing that we could measure, so that was not kept.
+- On the build before the last rule, one lone outage read 0.87, because its epoch settled 0.3 of an epoch after its end. Two repeats did not show it.
+- The full form read 1.25 on that build. It asks that the whole epoch that was running at a healing be covered, so a second outage that cuts off that epoch's last receipts counts against the first.
+- Our one run of `siege` was void, on four cores and behind 26% of the time, and had the mistake above. It read 2.9, with most scores withheld. [The last check](final-check.md) is the place to look for that scenario.
+
+## Pay left unpaid in `overload`
+
+`overload` ended with 0.88 to 0.91 of honest pay paid. None is burned: it is held above the caps, and the run ends while it is being paid off, most of what was left going in the last epoch. The caps are low because the scores are,
+0.1 to 1 Mbit/s on links of 3 that deliver 1 to 2.
+
+- A newcomer's fetch was cut off 1.5 s after its first byte, while it still waited behind someone's burst of up to 4 s. Its time now counts from when bytes flow. That alone gained nothing (0.91 in a void run, then 0.82).
+- A probe that waited in the relay's line was overtaken by every later arrival. With that mended too, pay was 0.946.
+- With 20 s epochs, nine probes sized for the link before it was throttled do not fit. The first score is then a few hundred kbit/s, and `unconfirmed` holds the next to it.
+
+We hoped that the rest was an effect of short epochs. It is not. With 80 s epochs, and all of the above, pay was 0.90: nearly half of the votes at some relays were still under 0.5 Mbit/s, and scores 0.2 to 1.7 where about 2 was delivered.
+So a relay that stayed this overloaded for a week of scored epochs, or left meanwhile, would lose pay. One whose link recovers loses none. We did not let a relay's volume raise its score.
 
 ## What is left
 
