@@ -65,6 +65,7 @@ forwards a flood would then lose its claims with every break, so after one it se
 | Suspicion | What we saw | What became of it |
 | --- | --- | --- |
 | Pages that are asked for and not read are charged to nobody | One address took a validator from 138 MB to 2.2 GB in 20 s | They are charged like any answer. The same flood reached 255 MB. |
+| So are answers with no body, and those that say "busy" for want of room | By reading: each connection could leave 65,536 unread | Nothing tells when one has left, so it is charged until its connection closes, out of 128 MiB for all. Past its share the connection is closed. |
 | Forged passes wait for the threads that check claims | A claim waited for 7,000 pairings | The directory has half of the threads, and a pairing is charged to its connection |
 | A reader of old epochs who hangs up lets go of its turn, while the read goes on | So any number could be unpacked at once, at 50 MB each | The thread holds the turn. Old summaries, a pairing each, now take it too. |
 | A relay shakes hands without limit | A replayed hello cost it 3.9 s, and the sender 0.8 | Guests pass a turnstile: 2.7 s against 2.1, of which 2 s is the allowance and its burst |
@@ -81,7 +82,6 @@ Left as they are:
 - A relay cannot ask for work and still pass for a web server, so a flooder shuts out guests at its own address. A connection with a channel is not charged for its time.
 - Readers of old epochs can keep one core of a validator busy, and each other waiting, for almost nothing. Asking the mint about notes
   that were never paid for reads the disk, and is limited only by the queue and the rows that an address may have. Neither was measured.
-- An answer that says "busy" is not charged to memory, and a connection can leave 65,536 unread.
 
 ## Four limits that had no test
 

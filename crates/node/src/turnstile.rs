@@ -106,7 +106,12 @@ impl Visit {
         self.charge_ns(nanoseconds(work))
     }
 
-    /// Whether it ran out of time.
+    /// Ends it, and all its tasks.
+    pub fn end(&self) {
+        self.0.over.cancel();
+    }
+
+    /// Whether it ran out of time, or was ended.
     pub fn is_over(&self) -> bool {
         self.0.over.is_cancelled()
     }

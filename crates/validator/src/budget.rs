@@ -30,8 +30,13 @@ impl Budget {
         Self(Arc::new(Mutex::new(Accounts { capacity, free: capacity, held: BTreeMap::new() })))
     }
 
+    /// A grant of nothing yet.
+    pub fn open(&self, line: Line) -> Grant {
+        Grant { budget: self.clone(), line, amount: 0 }
+    }
+
     pub fn take(&self, line: Line, amount: usize) -> Option<Grant> {
-        let mut grant = Grant { budget: self.clone(), line, amount: 0 };
+        let mut grant = self.open(line);
         grant.grow(amount).then_some(grant)
     }
 

@@ -49,7 +49,7 @@ metrics! {
     forgeries: Counter = "Transactions that came with a forged signature",
     stamps: Counter = "Transactions that were paid for with work",
     fares: Counter = "Connections that were paid for with work",
-    hang_ups: Counter = "Connections that were dropped for taking too much time",
+    hang_ups: Counter = "Connections that were dropped for taking too much time or memory",
     fetched_batches: Counter = "Batches that had to be asked for",
     snapshots: Counter = "Certified snapshots written or fetched",
     minted: Counter = "Blind notes signed for those who asked here",

@@ -3,26 +3,30 @@
 //! Connections, and the memory of requests and answers on their way, each come out of a [`Budget`].
 //! A connection that asks nothing is closed, and sooner when they are scarce.
 //!
+//! An answer is charged until its body has left. One with no body, or for which there was no room, gives
+//! no sign of having left. So it stays on its connection's *slate*, and a full slate closes the connection.
+//!
 //! The time that a connection takes comes out of its line's allowance at a [`Turnstile`]. Beyond
 //! that it is dropped, and the line's next ones are not read unless they [pay](crate::fares).
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{Method, StatusCode};
 use axum::middleware::{self, Next};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Router};
-use bytes::Bytes;
+use futures::TryFutureExt;
 use http_body_util::BodyExt;
 use hyper::rt::Executor;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -31,7 +35,7 @@ use tollgate_node::web::{self, Audience};
 use tollgate_protocol::Line;
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, Grant};
 use crate::context::Context;
 use crate::desk::{Desk, REQUEST_BYTES};
 use crate::history::History;
@@ -42,6 +46,9 @@ const MAX_CONNECTIONS: u64 = 80_000;
 /// Left for the validators' own port, and for the disk. A file that cannot be opened stops the validator.
 const RESERVED_FILES: u64 = tollgate_engine::MAX_SOCKETS as u64 + 1024;
 const IN_FLIGHT_BYTES: usize = 768 << 20;
+const SLATES_BYTES: usize = 128 << 20;
+/// What HTTP/2 keeps of a short answer that is not being read.
+const SHORT_ANSWER_BYTES: usize = 2048;
 /// For a connection's first request, and for any request's body.
 const SLOW: Duration = Duration::from_secs(10);
 /// Longer than any request is held.
@@ -51,6 +58,10 @@ const QUIET_SPELLS: usize = 8;
 /// What the directory's threads take for a signature, and for a pass.
 const SIGNATURE: Duration = Duration::from_micros(60);
 const PAIRING: Duration = Duration::from_micros(1200);
+
+/// Marks an answer whose body is charged.
+#[derive(Clone)]
+struct Charged;
 
 /// Runs each of a connection's requests as part of its visit.
 #[derive(Clone)]
@@ -72,6 +83,7 @@ pub async fn serve(
     let files = rlimit::increase_nofile_limit(MAX_CONNECTIONS + RESERVED_FILES).unwrap_or(1024);
     let connections = files.saturating_sub(RESERVED_FILES).clamp(256, MAX_CONNECTIONS);
     let connections = Budget::new(connections as usize);
+    let slates = Budget::new(SLATES_BYTES);
     let turnstile =
         Turnstile::new(allowance.port_us_per_s.get(), allowance.all_port_us_per_s.get());
     loop {
@@ -79,13 +91,14 @@ pub async fn serve(
             Ok((mut stream, peer)) => {
                 let line = Line::of(peer.ip());
                 let Some(grant) = connections.take(line, 1) else { continue };
+                let slate = slates.open(line);
                 let (routes, connections) = (routes.clone(), connections.clone());
                 let (turnstile, shared) = (turnstile.clone(), context.clone());
                 context.spawn(async move {
                     shared.metrics.connections.inc();
                     let entered = fares::collect(&mut stream, line, &turnstile, &shared);
                     if let Ok(Some(visit)) = timeout(SLOW, entered).await {
-                        let talk = converse(stream, (line, &visit), routes, &connections);
+                        let talk = converse(stream, (line, &visit, slate), routes, &connections);
                         visit.run(Box::pin(talk)).await;
                         shared.metrics.hang_ups.inc_by(visit.is_over().into());
                     }
@@ -118,16 +131,25 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
 
 async fn converse(
     stream: TcpStream,
-    (line, visit): (Line, &Visit),
+    (line, visit, slate): (Line, &Visit, Grant),
     routes: Router,
     connections: &Budget,
 ) {
     let (routes, asked) = (TowerToHyperService::new(routes), Notify::new());
+    let slate = Arc::new(Mutex::new(slate));
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         asked.notify_one();
         request.extensions_mut().insert(line);
         request.extensions_mut().insert(visit.clone());
-        routes.call(request)
+        let (is_head, slate, visit) =
+            (request.method() == Method::HEAD, slate.clone(), visit.clone());
+        routes.call(request).inspect_ok(move |answer| {
+            let is_charged = answer.extensions().get::<Charged>().is_some()
+                && !(is_head || answer.body().is_end_stream());
+            if !is_charged && !slate.lock().grow(SHORT_ANSWER_BYTES) {
+                visit.end();
+            }
+        })
     });
     let mut server = auto::Builder::new(Spawner(visit.clone()));
     server.http1().timer(TokioTimer::new()).max_buf_size(32 << 10);
@@ -163,7 +185,8 @@ async fn show(
     let _waiting = desk.memory.take(to, REQUEST_BYTES).ok_or(busy)?;
     let (head, body) = next.run(request).await.into_parts();
     let body = body.collect().await.or(Err(busy))?.to_bytes();
-    Ok(Response::from_parts(head, desk.charge(to, body.into()).or(Err(busy))?.into()))
+    Ok((head, Extension(Charged), Body::from(desk.charge(to, body.into()).or(Err(busy))?))
+        .into_response())
 }
 
 async fn exchange(
@@ -171,7 +194,7 @@ async fn exchange(
     Extension(from): Extension<Line>,
     Extension(visit): Extension<Visit>,
     body: Body,
-) -> (StatusCode, Bytes) {
+) -> Response {
     let reply = async {
         let _waiting = desk.memory.take(from, REQUEST_BYTES).ok_or(RpcError::Busy)?;
         let request = timeout(SLOW, read(&desk, from, body)).await;
@@ -182,9 +205,11 @@ async fn exchange(
     };
     let reply: Reply = reply.await;
     let malformed = matches!(reply, Err(RpcError::Malformed(_)));
-    let bytes = desk.charge(from, rpc::encode(&reply));
-    let bytes = bytes.unwrap_or_else(|busy| rpc::encode(&Reply::Err(busy)).into());
-    (if malformed { StatusCode::BAD_REQUEST } else { StatusCode::OK }, bytes)
+    let status = if malformed { StatusCode::BAD_REQUEST } else { StatusCode::OK };
+    match desk.charge(from, rpc::encode(&reply)) {
+        Ok(bytes) => (status, Extension(Charged), bytes).into_response(),
+        Err(busy) => (status, rpc::encode(&Reply::Err(busy))).into_response(),
+    }
 }
 
 /// What a request takes on other threads than its connection's. A transaction pays a toll for that.

@@ -45,7 +45,8 @@ struct Tail {
 }
 
 impl Store {
-    /// Reads what earlier runs left.
+    /// Reads what earlier runs left. One that was killed may not have synced it, but the engine syncs
+    /// the whole file system as it starts, and so before any vote.
     pub fn open(disk: Arc<dyn Disk>) -> Self {
         let (mut index, mut tail) = (BTreeMap::new(), Tail::default());
         let mut segments: Vec<u64> = disk.list(SHELF).iter().flat_map(|it| it.parse()).collect();

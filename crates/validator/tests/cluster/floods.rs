@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -169,6 +169,39 @@ async fn a_line_that_reads_no_page_is_soon_given_no_more_and_others_still_are() 
         unread.extend(pages.into_iter().map(Result::unwrap));
     }
     assert_eq!(rig.http(0, "GET /page.css", &[]).await.0, 200);
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn answers_that_cannot_be_charged_do_not_pile_up_on_a_connection_for_ever() {
+    let mut rig = Rig::new(600_000, 0);
+    rig.allow(Allowance { port_us_per_s: NonZeroU32::MAX, ..Allowance::default() });
+    rig.start(0);
+    for (method, path, is_charged) in
+        [("GET", "nothing", false), ("HEAD", "page.css", false), ("GET", "page.css", true)]
+    {
+        let handshake = h2::client::handshake(call(&rig, FLOODER).await);
+        let (mut requests, connection) = handshake.await.unwrap();
+        tokio::spawn(connection);
+        let mut answered = 0;
+        while answered < 40_000 {
+            let ask = |_| {
+                let request = hyper::Request::builder().method(method);
+                let request = request.uri(format!("http://test/{path}")).body(()).unwrap();
+                let sent = requests.send_request(request, true);
+                async {
+                    let mut body = sent?.0.await?.into_body();
+                    while let Some(chunk) = body.data().await {
+                        body.flow_control().release_capacity(chunk?.len())?;
+                    }
+                    Ok::<_, h2::Error>(())
+                }
+            };
+            let Ok(pages) = try_join_all((0..20).map(ask)).await else { break };
+            answered += pages.len();
+        }
+        assert!(answered > 1_000 && (answered == 40_000) == is_charged, "{path}: {answered}");
+    }
     rig.finish().await;
 }
 
