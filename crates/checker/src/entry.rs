@@ -74,6 +74,8 @@ pub enum Entry {
     Released { channel: ChannelId, by: RelayId },
     /// The log said in `epoch` that a channel was closed.
     Shut { channel: ChannelId, epoch: Epoch },
+    /// Every user, or every relay, was down.
+    Deserted(Span),
 }
 
 /// Whose word a read is.

@@ -16,6 +16,7 @@ use crate::{Entry, Part, Question, Source, Span};
 pub(crate) struct History {
     pub dishonest: HashSet<PublicKey>,
     pub partitions: Vec<Span>,
+    pub desertions: Vec<Span>,
     pub outages: HashMap<RelayId, Vec<Span>>,
     pub channels: HashMap<ChannelId, Channel>,
     /// The channels most recently acknowledged, which are the likeliest to be lost in a crash.
@@ -91,6 +92,7 @@ impl History {
         match entry {
             Entry::Dishonest(key) => _ = self.dishonest.insert(key),
             Entry::Partition(span) => self.partitions.push(span),
+            Entry::Deserted(span) => self.desertions.push(span),
             Entry::Outage(relay, span) => self.outages.entry(relay).or_default().push(span),
             Entry::Preloaded(state) => {
                 let channel = self.open(state.terms);

@@ -54,6 +54,8 @@ planted! {
     the_newest_epoch_may_be_half_read: LastIsHalfRead => [];
     a_relay_that_needs_the_ledger_cuts_off_a_channel: RefusesInPartition => [CutOff];
     a_partition_with_no_traffic_cut_everyone_off: StallsInPartition => [CutOff];
+    nothing_is_carried_while_every_user_is_away: DesertedInPartition => [];
+    users_who_come_back_in_a_partition_must_be_served: StallsAfterDesertion => [CutOff];
     a_relay_that_was_down_is_excused: DownInPartition => [];
     a_channel_that_was_spent_is_excused: SpentBeforeRefusal => [];
     one_that_was_spent_only_later_is_not: SpentAfterRefusal => [CutOff];
@@ -324,8 +326,13 @@ impl World {
         let (channel, from) = (self.client.id(), self.recorder.now().plus_ms(2_000));
         let span = Span { from, until: from.plus_ms(EPOCH_MS) };
         let mut late = vec![Entry::Partition(span)];
-        if self.bug != Bug::StallsInPartition {
-            late.push(Entry::Signed { channel, total: ByteCount(1) });
+        match self.bug {
+            Bug::StallsInPartition => {}
+            Bug::DesertedInPartition => late.push(Entry::Deserted(span)),
+            Bug::StallsAfterDesertion => {
+                late.push(Entry::Deserted(Span { from, until: from.plus_ms(45_000) }));
+            }
+            _ => late.push(Entry::Signed { channel, total: ByteCount(1) }),
         }
         let spent = match self.bug {
             Bug::SpentBeforeRefusal => Some(from.plus_ms(49_000)),

@@ -2,7 +2,7 @@
 //!
 //! Users say when a relay cuts them off. That is excused only if the relay cheats or was down, or
 //! the channel was by then spent or expired. In case they say nothing, a network that was busy before
-//! a partition must also be busy late in it.
+//! a partition must also be busy late in it, unless all users or all relays were down throughout.
 
 use tollgate_protocol::{ChannelId, Timestamp};
 
@@ -26,7 +26,10 @@ pub(super) fn check(history: &History, findings: &mut Findings) {
         let (start, end) = (from.0 / 1000, until.0 / 1000);
         let half = end.saturating_sub(start) / 2;
         let busy = |seconds| history.busy_seconds.range(seconds).next().is_some();
-        if half >= 5 && busy(start.saturating_sub(half)..start) && !busy(end - half..end) {
+        let late = Timestamp((end - half) * 1000);
+        let deserted = history.desertions.iter().any(|it| it.contains(late) && it.contains(until));
+        let stopped = busy(start.saturating_sub(half)..start) && !busy(end - half..end);
+        if half >= 5 && stopped && !deserted {
             let detail = format_args!("nothing was carried in the last {half} s of a partition");
             findings.add(Breach::CutOff, detail);
         }

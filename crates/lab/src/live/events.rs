@@ -194,6 +194,13 @@ impl Act<'_> {
             let relays = victims.iter().filter(|member| matches!(member, Member::Relay(_)));
             let outage = |&relay| Entry::Outage(stage.cast.key(relay).id(), span);
             stage.recorder.note_all(relays.map(outage).collect());
+            let (all, hit) = (&stage.cast.all, HashSet::<_>::from_iter(victims));
+            let is_away = |it: Member| hit.contains(&it) || all.traits(it).arrives > ends;
+            if (0..all.users.len()).map(Member::User).all(is_away)
+                || (0..all.relays.len()).map(Member::Relay).all(is_away)
+            {
+                stage.recorder.note(Entry::Deserted(span));
+            }
         }
     }
 
