@@ -1,6 +1,6 @@
 //! The lab's command line.
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -58,7 +58,8 @@ struct Run {
 fn main() -> ExitCode {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    log.with_ansi(std::io::stderr().is_terminal()).init();
+    // A node's log may be on a full disk, where a complaint about that would panic.
+    log.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
     let outcome = match Command::parse() {
         Command::Run(run) => run.act(),
         Command::Flood(flood) => flood.run(),
@@ -70,7 +71,7 @@ fn main() -> ExitCode {
         Command::Member { member, folder } => live::member::play(&member, &folder),
     };
     outcome.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        writeln!(std::io::stderr(), "error: {error:#}").ok();
         ExitCode::from(2)
     })
 }
