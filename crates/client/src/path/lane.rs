@@ -193,8 +193,8 @@ async fn extend(first: &Hop) -> Result<Hop, ConnectError> {
     const EXITS_TRIED_IF_PROVEN: usize = 6;
     let (shared, mut attached) = (&first.hold.shared, false);
     let mut failure = ConnectError::NoRelay;
-    let channels_here = fund::usable(&shared.wallet, first.hold.relay());
-    let has_carried = channels_here.iter().any(|channel| channel.signed.0 > 0);
+    let has_carried = (shared.wallet.channels().iter())
+        .any(|channel| channel.relay == first.hold.relay() && channel.signed_bytes.0 > 0);
     for _ in 0..if has_carried { EXITS_TRIED_IF_PROVEN } else { EXITS_TRIED_IF_NEW } {
         if !has_idle_exit(shared, first.hold.relay()) {
             shared.discover().await?;

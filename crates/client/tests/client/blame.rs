@@ -171,6 +171,21 @@ async fn a_first_hop_that_has_carried_is_not_blamed_for_exits_that_die_together(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_first_hop_keeps_its_good_name_when_the_channel_that_it_carried_on_is_closed() {
+    let world = World::new(&[false, true, true, true]).await;
+    let source = Some([127, 0, 0, 3].into());
+    world.relays[1..].iter().for_each(|exit| *exit.wire.barred.lock() = source);
+    let client = world.client(Config { source, ..world.config() }, 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    client.leave().await.unwrap();
+    drop(client);
+    *world.relays[0].conduct.act.lock() = Act::Miss(3);
+    let client = world.client(Config { source, ..world.config() }, 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    assert_eq!(stalls(&world), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn with_an_empty_wallet_a_download_goes_on_over_what_cancelled_ones_left_of_the_window() {
     let world = World::new(&[true, false]).await;
     let client = world.client(Config { hops: Hops::One, ..world.config() }, 1).await;
