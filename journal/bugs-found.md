@@ -18,6 +18,8 @@ Each part's own journal has the bugs that its own tests found. These were found 
 | No epoch ended while every clock said 1970. | The checker's scenarios. | The log counts on by itself, `3440b3a`. |
 | `tollgate wallet unstake` failed with an unexpected error, a moment after its client had started. | A test, once. It did not print the error. | Probably the client took the order's nonce. Such an order is now signed again, `ce8f3cc`, which a test now acts out. |
 | **A slow liar that was the first to reconnect could keep a validator from catching up for 17 minutes.** The peers to ask for an epoch were listed once, when only the liar could be reached, so it got every doubled turn. | Its own fault test, once, on a machine with a load of 170: none of 20 epochs had come after two minutes. | The list is made afresh for each turn. A second test forces that order of connections, and never finishes without the fix. |
+| One silent peer made every attempt to fetch a snapshot wait 5 s, which is longer than a wiped validator gives its shortcut. | By reading. | The rest get 0.3 s once enough have offered one, `92e37f5`. Our first test silenced a peer that was sometimes not yet connected, and passed without the fix two times in seven. |
+| A user blamed a first hop for two dead exits, though it had carried for that user before. | Probably the one cut-off in [`corners`](final-check.md). The record does not say how many exits were tried. | Only open channels were looked at, and now closed ones are too, `48fc408`. |
 | A foreign relay in an invitation could block a newcomer. | A test, in continuous integration. | A spare lane carries ledger requests while it waits for funds. |
 | **An upload kept nearly every turn of a busy connection**, so that its user's other streams brought nothing. | Looking for the cause of a cut-off in `bad-night`, with origins that log their waits. | Fixed, with [five other ways to leave a good relay](stalls.md). |
 | **A channel's expiry ended its whole connection**, whether or not a successor was there or on its way. | A test, once, on a starved machine; then 18 times in 24 when we froze it on purpose. | The channel is [recalled](stalls.md#expiry), and streams go on. |

@@ -62,6 +62,11 @@ of the formats, eight ran again at 10ddbdf, on a core each. Neither run found an
 | `relay` | 14,900 | `letter` | 11.8 M |
 | `ledger` | 23,700 | `epoch` | 3.0 M |
 
+### And again, with the password and the strained relay
+
+All thirteen ran for ten minutes at about 8559c4d, on a busy machine, and found nothing. `relay` had 5,100 inputs, `ledger` 11,700, and the others from 0.8 to 6.1 million.
+It was the first run of `epoch` from a seed that a validator accepts: the old seed had been refused at its version, so the earlier runs of that target say nothing about whole files.
+
 ## What went wrong
 
 The `relay` target died at once and left no report. libFuzzer supplies its own `main`, so the Rust runtime never

@@ -84,7 +84,7 @@ process of a PID namespace, and its network namespaces have no names. There is n
 
 ## Real power loss
 
-`bad-night` ran twice on 14 virtual machines, with each of the 7 validators alone on one. The lab's own power cut and full disk for
+`bad-night` ran three times on 14 virtual machines, with each of the 7 validators alone on one. The lab's own power cut and full disk for
 validators were replaced by real ones: the machines were stopped dead and lost their unsynced writes, twice all seven at once and once
 one, and one machine's disk was filled for 28 s. Everything else, the lying validator included, was as in the file, except that there was
 no control run. Relays' power cuts were the lab's ext4 ones.
@@ -93,6 +93,10 @@ no control run. Relays' power cuts were the lab's ext4 ones.
 | --- | --- | --- | --- | --- | --- |
 | 5a79a5f | 0 | 1.000 | 44.8 s, by the mistaken measure above | 0.67 | 0.14 |
 | 3602f9e | 0 | 1.000 | 6.3 s | 0.62 | 0.11 |
+| 1b737c7, with pledges and the new overtime | 0 | 1.000 | 4.6 s | 0.44 | 0.11 |
 
 A host's notes do not survive its power cut, so rejoin times are only those since each machine's last cut. The first run also showed a
-validator that was restarted on a full disk exiting with a panic, 52 times of 56, instead of with its named error.
+validator that was restarted on a full disk exiting with a panic, 52 times of 56, instead of with its named error. The third did so 41 times of 50:
+we had mended that in `tollgate`'s logging, and not in the lab's own, whose log was cut off mid-line by the same full disk. The lab now does as the program does; we did not fill a real disk again.
+The lab does not know when real faults happen, so its catch-up is of its own faults only. The longest wait covers the real ones too. An attempt just before the third was stopped
+before any real fault, to take in a last change to the engine.
