@@ -1,147 +1,166 @@
 # The last check of the promises
 
-We listed afresh what the design, the README and the guides promise, recorded what clients sent and got back while nodes failed under
-load, and held the record to each promise. The build was d8cfcf5. One fix to the relay came after it, so the main runs were repeated at ff770c6.
+We listed afresh what the design, the README and the guides promise, [made the checker stricter](checker.md#what-a-second-reading-found) where it could not see a breach,
+recorded what clients sent and got back while nodes failed under load, and held the record to each promise.
 
     sudo target/release/tollgate-lab run scenarios/siege.toml --form live --no-control --out /tmp/siege
 
-**No money was lost, doubled or made, and promises 1 to 4 held in every run. Promise 5 did not come through clean:** relays with far more
-demand than link still lose users, and `bad-night` lost one in its valid run on one machine. No scenario's limits, timing or seed were changed, and every run at these builds is below.
+**No money was lost, doubled or made, and promises 1 to 4 held in all 53 runs. Promise 5 and the catch-up target did not come through clean.** Overloaded relays behind NAT still
+lose users, `corners` and one `siege` in four each lost a channel, `hard-ledger` took over an epoch to catch up in both forms, and overloaded relays are paid late. No scenario's limits, timing or seed were changed to get a pass.
 
-## Every run
-
-Each had a virtual machine of 8 cores to itself, unless it says otherwise. Catch-up and rejoin are in epochs, and should be at most 1.
-
-| Scenario | Build | Honest pay | Catch-up | by the old rule | Rejoin | The checker |
-| --- | --- | ---: | ---: | ---: | ---: | --- |
-| `siege` | d8cfcf5 | 0.998 | 0.91 | 0.90 | 0.30 | Nothing |
-| `siege`, seed 26 | d8cfcf5 | 0.998 | 0.99 | 0.98 | 0.33 | Nothing |
-| `siege` | ff770c6 | 0.997 | 0.87 | 0.85 | 0.22 | Nothing |
-| `every-event` | d8cfcf5 | 0.988 | 0.62 | 0.94 | 0.06 | Nothing |
-| `every-event`, seed 23 | d8cfcf5 | 0.988 | 0.62 | 0.81 | 0.06 | Nothing |
-| `every-event` | ff770c6 | 0.988 | 0.63 | 0.80 | 0.07 | Nothing |
-| `bad-night`, **void** | d8cfcf5 | 1.006 | **1.25** | 1.24 | 0.31 | **Promise 5: 323 channels** |
-| `bad-night` | ff770c6 | 1.000 | 0.60 | 0.59 | 0.14 | **Promise 5: one channel** |
-| `bad-night`, on three machines | ff770c6 | 1.000 | 0.58 | 0.57 | 0.10 | Nothing |
-| `epoch-edges` | d8cfcf5 | 0.999 | 0.77 | 0.76 | 0.15 | Nothing |
-| `epoch-edges` | ff770c6 | 0.999 | 0.77 | 0.77 | 0.24 | Nothing |
-| `bad-disks` | d8cfcf5 | 0.991 | 0.83 | 0.81 | 0.26 | Nothing |
-| `bad-disks`, notes' generations of 3 epochs | ff770c6 | 0.994 | 0.87 | 0.85 | 0.25 | Nothing |
-| `hard-ledger` | d8cfcf5 | 0.999 | 0.81 | 0.78 | 0.26 | Nothing |
-| `hard-ledger`, full form | d8cfcf5 | 0.998 | 0.73 | | 0.20 | Nothing |
-| `long-dark` | d8cfcf5 | 0.998 | 0.97 | **2.45** | 0.16 | **Promise 5: one channel** |
-| `lost-seats` | d8cfcf5 | 1.000 | 0.00 | 0.60 | 0.01 | Nothing |
-| `corners` | d8cfcf5 | 1.008 | 0.54 | 0.53 | 0.07 | Nothing |
-| `thieves` | d8cfcf5 | 1.000 | | | | Nothing |
-| `overload` | d8cfcf5 | **0.883** | 0.15 | 0.14 | 0.07 | Nothing |
-| `crush` | d8cfcf5 | 0.995 | 0.76 | 0.76 | 0.10 | **Promise 5: one channel** |
-| `collapse` | d8cfcf5 | 0.981 | 0.13 | 0.13 | 0.08 | **Promise 5: 18 channels** |
-
-We [corrected how catch-up is counted](checker.md#what-catch-up-is-counted-from) in this round, so the old rule's figure is beside it, worked out afterwards from each run's notes.
-Only `long-dark` passes by the correction: the old rule charges faults inside its partition for the rest of the partition. One siege's record holds about
-250,000 acknowledgements, 30,000 reads of 5,500 channels, 7,500 notes and 90,000 reads of accounts.
+Most runs were of 8807446. Two fixes to the program came after it: to the validator's public port (in 2694ae3), and to how a client judges a first hop (48fc408).
+`siege`, `every-event` and `corners` were repeated on the last.
 
 ## Promise by promise
 
 | Promise | Result |
 | --- | --- |
-| 1. No saved receipt is lost or counted twice | Held, through power cuts of every validator, clocks in 1970, and old, wiped, garbled and full disks |
-| 2. Nobody is paid more than was signed | Held. None of over 25,000 tricks worked |
-| 3. A settled epoch is the same for everyone | Held, against over 900 double votes and 1,400 false payouts |
-| 4. No score without a majority | Held, with seats killed, cut off, wiped and rolled back |
-| 5. Funded channels work in a partition | Held in `siege` and `every-event`, cloned wallets included. **Broken** under overload, once in `bad-night`, and once in `long-dark` |
-| Money is conserved; no honest stake is lost | Held. Each honest relay's balance followed its rows |
-| Being probed earns nothing, and takes nothing else | Held: the ring gained 0 in `lost-seats`, and only named channels were netted |
+| 1. No saved receipt is lost or counted twice | Held, through power cuts of every validator, clocks in 1970, and old, wiped, garbled, slow and full disks |
+| No refund overtakes a receipt | Held, also with channels that expire in four epochs. Newly checked |
+| Pay is held only for want of cap, and is not burned early | Held. Newly checked |
+| 2. Nobody is paid more than was signed | Held. None of over 12,000 tricks worked |
+| 3. A settled epoch is the same for everyone | Held, against over 1,000 double votes and 1,100 false payouts. No epoch was short |
+| 4. No score without a majority | Held. None was over its claim, or rose on one committee's word |
+| 5. Funded channels work in a partition | Held under overload at open relays, and in `every-event`, `long-dark` and `walled-split`. **Broken** by overload behind NAT, once in `corners` and once in `siege` |
+| Money is conserved; no honest stake is lost | Held |
+| Being probed and self-dealing earn nothing | Held: the ring gained 0 in `lost-seats`, and lost money wherever it dealt with itself |
 | Anyone can check the books | A new reader verified every epoch then settled, in each scenario that has one |
 | A damaged node answers within an epoch | Held, and no node died unexplained |
-| One liar cannot hold a payout up for long | The longest wait beside one was 8.6 s live, and 18.8 s in the full form |
-| The backlog is paid within an epoch of healing | Held in every valid run, but by as little as 0.01. See below |
-| No user's address or destination is logged | None in some 4,800 lines of nodes' logs, 2,000 of them at the default level |
-| A crash loses at most a second's earnings | Held where only processes died or lost power (0.62 s of a link at most). With old, wiped or garbled disks, up to 4.9 s |
+| The backlog is paid within an epoch of healing | **Missed** in `hard-ledger`. Elsewhere at most 0.94 |
+| Honest relays are paid in full | 0.98 or more, **except** under overload, where as little as 0.89 had been paid when the run ended |
+| A validator's memory levels off | `long-day` at a fifth of its size grew 2.7% over the last four of twenty epochs. The false alarm about dust did not come back |
+| No user's address or destination is logged | None in some 3,500 lines of nodes' logs, 1,100 of them at the default level |
 
-Privacy from relays, the censor's costs, founding and the pages are not things that a fault run shows. They rest on [their tests](../docs/promises.md).
-A score that cannot be inflated is promised too, and is [missed](../docs/threat-model.md).
+What a relay's crash loses was not worked out again: the check before found at most 0.62 s of its link, or 4.9 s with a damaged disk. Privacy from relays, the censor's costs, founding and the
+pages are not things that a fault run shows, and rest on [their tests](../docs/promises.md). A score that cannot be inflated is promised too, and is [missed](../docs/threat-model.md).
+
+## Every run
+
+Each had 4 or 8 cores. Catch-up and rejoin are in epochs, and should be at most 1. Other seeds are given with `--set seed=N`. A random scenario is eight faults and
+two or three adversaries drawn by lot, with 4 to 7 validators; those and the two others without a name were not kept. None had a control, so none gives `partition_goodput_share`.
+
+| Scenario | Build | Honest pay | Catch-up | Rejoin | The checker |
+| --- | --- | ---: | ---: | ---: | --- |
+| `siege` | 8807446 | 0.998 | 0.73 | 0.33 | Nothing |
+| `siege`, seed 71 | 8807446 | 0.999 | 0.71 | 0.28 | Nothing |
+| `siege` | 2694ae3 | 0.998 | 0.77 | 0.28 | **Promise 5: 1 channel** |
+| `siege` | 48fc408 | 0.998 | 0.72 | 0.30 | Nothing |
+| `every-event` | 8807446 | 0.989 | 0.62 | 0.09 | Nothing |
+| `every-event`, seed 78 | 8807446 | 0.986 | 0.64 | 0.07 | Nothing |
+| `every-event` | 48fc408 | 0.990 | 0.62 | 0.09 | Nothing |
+| `epoch-edges` | 8807446 | 0.999 | 0.80 | 0.21 | Nothing |
+| `epoch-edges`, seed 73 | 8807446 | 0.999 | 0.78 | 0.35 | Nothing |
+| `bad-disks` | 8807446 | 0.995 | 0.71 | 0.25 | Nothing |
+| `bad-disks`, seed 72 | 8807446 | 0.993 | 0.69 | 0.23 | Nothing |
+| `hard-ledger` | 8807446 | 0.999 | **1.14** | 0.24 | Nothing |
+| `hard-ledger`, full form | 8807446 | 0.998 | **2.15** | 0.38 | Nothing |
+| `hard-ledger`, full form | 48fc408 | 0.998 | **1.19** | 0.20 | Nothing |
+| `long-dark` | 8807446 | 0.999 | 0.91 | 0.22 | Nothing |
+| `long-dark`, seed 79 | 8807446 | 0.998 | 0.84 | 0.12 | Nothing |
+| `lost-seats` | 8807446 | 1.000 | 0.00 | 0.01 | Nothing |
+| `corners`, **void** | 8559c4d | 1.009 | 0.55 | 0.10 | Nothing |
+| `corners` | 8807446 | 1.011 | 0.55 | 0.07 | **Promise 5: 1 channel** |
+| `corners` | 48fc408 | 1.005 | 0.55 | 0.10 | Nothing |
+| `corners`, seed 81 | 48fc408 | 1.011 | 0.55 | 0.07 | Nothing |
+| `corners`, seed 82 | 48fc408 | 1.004 | 0.00 | 0.07 | Nothing |
+| `corners`, full form | 8559c4d | 0.998 | 0.84 | 0.09 | Nothing |
+| `corners`, full form | 8807446 | 0.998 | 0.84 | 0.05 | Nothing |
+| `thieves` | 8807446 | 1.000 | | | Nothing |
+| `aftershocks` | 8807446 | 1.000 | 0.83 | 0.20 | Nothing |
+| `stutter` | 8807446 | 1.000 | 0.77 | | Nothing |
+| `limping` | 8807446 | 1.000 | 0.69 | 0.15 | Nothing |
+| `limping`, full form | 8807446 | 1.000 | 0.58 | 0.55 | Nothing |
+| `cheats-in-the-dark` | 8807446 | 1.000 | 0.38 | 0.00 | Nothing |
+| `cheats-in-the-dark`, full form | 8807446 | 1.000 | 0.41 | 0.00 | Nothing |
+| `walled-split`, **void** | 8559c4d | 1.007 | 0.49 | 0.00 | Nothing |
+| `walled-split` | 8807446 | 1.007 | 0.46 | 0.00 | Nothing |
+| `moves` | 8807446 | 0.999 | 0.59 | 0.00 | Nothing |
+| `long-day`, full form at a fifth | 8807446 | 0.996 | | | Nothing |
+| Restarts and clock jumps with no ledger | 8807446 | 0.998 | 0.74 | 0.01 | Nothing |
+| A long partition, with channels of 4 epochs | 8807446 | 0.999 | 0.71 | 0.00 | Nothing |
+| Random, seed 122 | 8807446 | 0.998 | 0.87 | 0.24 | A false alarm |
+| Random, seed 127 | 8807446 | 0.990 | 0.94 | 0.03 | Nothing |
+| Random, seed 129 | 8807446 | 1.000 | 0.63 | 0.15 | Nothing |
+| Random, seed 132 | 8807446 | 1.000 | 0.51 | 0.19 | Nothing |
+| Random, seed 133 | 8807446 | 1.000 | 0.26 | 0.18 | Nothing |
+| Random, seed 137 | 8807446 | 0.996 | 0.51 | 0.00 | Nothing |
+| Random, seed 122 | 2694ae3 | 0.999 | 0.77 | 0.23 | Nothing |
+| `overload` | 8807446 | **0.894** | 0.12 | 0.08 | Nothing |
+| `overload`, seed 76 | 8807446 | **0.954** | 0.13 | 0.11 | Nothing |
+| `crush` | 8807446 | 0.997 | 0.72 | 0.20 | Nothing |
+| `crush`, seed 75 | 8807446 | 0.982 | 0.72 | 0.15 | Nothing |
+| `collapse` | 8807446 | **0.939** | 0.31 | 0.11 | Nothing |
+| `collapse`, seed 74 | 8807446 | 0.983 | 0.13 | 0.32 | Nothing |
+| `collapse`, seed 77 | 8807446 | **0.930** | 0.12 | 0.08 | Nothing |
+| `collapse`, every relay behind NAT | 8807446 | | 0.00 | 0.30 | Nothing, but nothing was carried |
+| `collapse`, NAT drawn for half | 2694ae3 | 1.000 | 0.12 | 0.07 | **Promise 5: 8 channels** |
+
+`stutter` restarts no node, so its target for rejoining was listed as not run. Pay is up to 1.1% over what was delivered in the two worlds with second hops, which we did not look into.
+The void runs probably shared their cores with a compiler, as did some of the valid ones. `bad-night` was run apart from these, [on separate machines with real power loss](live-lab.md). One siege's record holds
+about 245,000 acknowledgements, 30,000 reads of 5,500 channels, 7,600 notes and 97,000 reads of accounts.
 
 ## What did not hold
 
-**Overload still costs users their relay.** With every link at a tenth (`collapse`) 18 users gave up on funded channels, and in `crush` one did.
-[It is far rarer than it was](overload.md). In `overload` nobody was cut off and all was saved, but 12% of honest pay had not been paid when the run ended.
+**An overloaded relay behind NAT still loses users.** With every link at a tenth, they gave up after 7 to 32 s of silence, or could not punch a new hole. With open relays nobody did.
+Clients have become more patient, which by itself would hide cut-offs from the checker, so we also compared what users got, with one run from before [that work](overload.md#the-second-round):
 
-**`bad-night` did not pass on one 8-core machine, which it barely fits.** The first run's was 91% busy, where the first check's was 52%, and the lab's own network was behind 23% of the time.
-Such a run measures the machine. Some of that is slower machines, and some is ours: `siege` on one and the same machine went from 56% to 63% busy in this round.
-The second run, 78% busy, was just valid, and one user left a 7.6 Mbps relay whose streams brought nothing, at 4.93. One validator was paused and the quorum stood; the relay
-was carrying about 60% of its link. We did not trace it. A third run, shared among three machines because the first was void, was clean,
-which does not undo the second. None had a control, so none gives `partition_goodput_share`.
+| | Channels cut off | Transfers that failed | Stall, 99th percentile | Demand met |
+| --- | ---: | ---: | ---: | ---: |
+| `collapse`, before | 29 | 12.8% | 15.8 s | 0.36 |
+| `collapse` | 0 | 2.6% | 10.3 s | 0.39 |
+| `crush`, before | 3 | 0.0% | 9.1 s | 0.72 |
+| `crush` | 0 | 0.1% | 5.3 s | **0.61** |
 
-**A refused connection in `long-dark`.** The relay had left six epochs before and come back at another address, and the user probably tried the old one. The lab excuses that
-only if the user had not signed to the relay since it began to leave. We did not widen the excuse to fit.
+So the gain is real, but `crush` may now carry less. A run between the two gave 0.64, with the loss before any link was throttled. We found no cause.
 
-**Catch-up has no margin, and can pass 1.** It is the half epoch by which an outage stretches an epoch, the time to restart, and a grace that a liar can draw out.
-Before the last builds we ran 21 scenarios of nine faults drawn at random. No promise was broken, but in about half of them it read between 1.03 and 1.8. Most had
-a second outage before the first was settled, or one that healed within seconds of an epoch's end. One found a real bug, since fixed. With two of four validators wiped at once it is 1.4.
+**`corners` lost a channel.** While the ring's relays and its validator were dead, one user blamed its funded first hop for reaching no exit. Its traffic went on by another path.
+48fc408 mends a likely cause: a first hop got fewer tries once the channel that it had carried on was closed. Three runs since were clean, which does not prove it.
 
-**One false alarm came after these runs.** The new check of balances took the burning of 275 units of idle dust for a loss, in a 20-epoch full run. It now allows
-a whole balance under the smallest note to go, and nothing else. That run was not repeated.
+**One `siege` lost an idle channel.** In the flapping partition a relay heard from the ledger that one of a user's channels had a higher total than it knew of, and ended the whole session so that the user
+would attach again. The user had signed nothing there lately, so only the new, stricter rule counts it. Nothing has been changed, and the clean run after it does not undo it.
 
-## History: the first check, at ce14b85
+**`hard-ledger` missed the catch-up target.** Live, it read 1.14: a flapping partition healed just after an epoch's end, and the last receipts waited for the next ordinary settlement. That is
+[a known limit](catch-up.md#what-is-left). In the full form it read 2.15. All seven validators lost power and came back with clocks in 1970; they answered within five seconds, but later view after view timed out, and the epoch
+settled only after the clocks were set. A compiler may have been sharing its four cores, though the run was not void. We did not trace it. A second run, on a machine of its own, read 0.72 there,
+but 1.19 for the same partition as the live form.
 
-We listed afresh what the README and the guides promise, and held ce14b85 to it. `siege.toml` was written for this: it puts
-faults on top of one another, with a validator lying throughout, where the other scenarios take them in turn.
+**Overloaded relays are paid late.** All was saved and none burned, but scores are far under what such a relay delivers, so its pay [waits for cap](catch-up.md#pay-left-unpaid-in-overload).
 
-    sudo target/release/tollgate-lab run scenarios/siege.toml --form live --no-control --out /tmp/siege
+**Slow disks make payouts slow.** With every validator's syncs at 400 ms, `limping` waited 27 s of the 30 allowed. Two runs of `siege`, with no slow disk, waited 25 s. These waits count from an epoch's end as the
+ledger has it, which an outage moves; only catch-up counts from the healing.
 
-**No money was lost, doubled or made. Promise 5 and the catch-up target did not come through clean.** Neither the checker nor a
-scenario was changed to make them pass, so `siege.toml` exited with 1, and `every-event.toml` often did.
+**One false alarm.** Random seed 122 takes every user offline while the validators are away, and the checker complained that nothing was carried. It now excuses that only if all users, or all relays, were down for the whole late
+half of the partition.
 
-### Every run
+**A run that proved nothing passed.** With every relay behind NAT there is no meeting point, so no user connected, and the lab still exited with 0. Only its measures show that.
 
-Each had an 8-core machine, or shared one with another. Two sieges at once were too much for it.
+## What the hunt before it found
 
-| Scenario | Build | Honest pay | Catch-up, epochs | Rejoin | The checker |
-| --- | --- | ---: | ---: | ---: | --- |
-| `siege` | ce14b85 | 0.998 | **1.68** | 0.33 | Promise 5: 24 channels, all taken by a clone |
-| `siege`, void | ce14b85 | 0.998 | 1.77 | 0.37 | Clones again, and one false alarm on promise 1 |
-| `siege`, void | earlier | 0.997 | 1.75 | 0.41 | Promise 5: 27 channels; those listed were taken by a clone |
-| `every-event` | ce14b85 | 0.989 | 0.82 | 0.11 | Promise 5: two channels, at a throttled relay's overload |
-| `every-event` | ce14b85 | 0.988 | 0.83 | 0.10 | Nothing |
-| `every-event` | earlier | 0.989 | 0.79 | 0.07 | Promise 5: one channel, likewise |
-| `thieves` | ce14b85 | 1.000 | | | Nothing |
+Some forty runs of new scenarios, by hand and by lot, came before the last fixes. None broke promises 1 to 4.
 
-### Promise by promise
+| Found | By | Then |
+| --- | --- | --- |
+| Syncs of 400 ms on every validator stopped settlement for as long as they lasted | `limping` | [Mended](catch-up.md#slow-disks) |
+| Seats that were cut off while waiting their turn voted 1% of the link, and honest pay fell to 0.92 | 15 s epochs beside a stalling liar; 6 s epochs | 881d27a is meant to mend it. We did not repeat these two runs |
+| A wiped validator beside a liar took 22 s to answer, replaying the whole log | The first of those | Mended in 6101d96 |
+| After one long partition the first block took 12 s, and catch-up was 1.38 | Channels of 4 epochs | Not traced. The same scenario gave 0.71 above |
+| Catch-up of 1.01 to 1.49, mostly after outages in a row or with over a third of the validators damaged | Eight runs | The ledger's overtime was [shortened](catch-up.md), and one read 1.01 even so. Only `long-dark` was repeated |
+| False alarms of the lab's own | `limping`, `moves`, `long-dark` | [Corrected](checker.md#what-a-second-reading-found) |
 
-| Promise | Result |
-| --- | --- |
-| 1. No saved receipt is lost or counted twice | Held, through a power cut of every validator and through old, wiped and garbled disks |
-| 2. Nobody is paid more than was signed | Held. In the valid siege and `thieves`, none of 3,461 tricks worked |
-| 3. A settled epoch is the same for everyone | Held, against 324 double votes and 202 false payouts in those two |
-| 4. No score without a majority | Held. After half the seats were rolled back, 15 of 24 scores were withheld |
-| 5. Funded channels work in a partition | Users got 80 Mbps of 80 with no quorum. Two exceptions, below |
-| Money is conserved; no honest stake is lost | Held |
-| Anyone can check the books | A new reader verified every epoch then settled |
-| A damaged node answers within an epoch | Held, and no node died unexplained |
-| The backlog is paid within an epoch of healing | **Missed** in `siege` |
-| No user's address or destination is logged | None in some 7,000 lines of three sieges, at the default level |
-| A relay's crash loses at most a second's earnings | Not shown by these runs. With disks also wiped, the worst relays got 0.94 to 0.98 of their pay |
+Each change to a fault test, a measure or a rule was read by someone who had not written it. One test became less strict, because the rule that it guards was changed:
+after a short outage in a grace the payout now comes within 14 s and not 4, so that relays have time to reconnect. And a path that is congested and slow to answer is now left as *slow*, with its streams kept, which the checker does not count as cut off.
 
-### What did not hold
+## Earlier checks
 
-**A wallet cloned during a partition takes the first device's channels.** A channel serves one connection at a time, and the
-newest wins. The loser does not take it back, which would be a tug of war, and cannot open another without the ledger. The
-channel goes on working, and nothing is paid twice, but for that device the promise is broken.
+Promises 1 to 4 and conservation held in every run of both. The tables of their runs are in this file's history.
 
-**An overloaded relay can leave a stream without bytes for seconds.** In `every-event` the busiest relay is throttled to 0.3, and a
-user gives up on it while *other* relays are cut off from the ledger. We hoped that serving streams in turn had cured this. It had
-not. With the cut taken out of the scenario three users still gave up during the throttling, so the cause is load and not the
-partition. The second channel in one run was refused a round trip later by a relay that had moved: probably the same user, trying
-its standby at the old address.
+### The second, at d8cfcf5 and ff770c6
 
-**Catch-up can take 1.7 epochs.** The partition begins just after an epoch's end, before that epoch has settled. It settles six
-seconds after healing, but what was carried meanwhile counts in the next one, which ends more than an epoch after healing.
+22 runs. `siege` and `every-event` were clean, with catch-up as high as 0.99; in about half of 21 random scenarios on earlier builds it was 1.03 to 1.8. Promise 5 was broken by overload (18 channels in `collapse`, one in `crush`),
+once in `bad-night` on a relay that was 60% busy, and once in `long-dark` at a relay that had moved: see [stalls.md](stalls.md). A void `bad-night`, on too small a machine, lost 323. `overload` had paid 0.883.
+We [corrected how catch-up is counted](checker.md#what-catch-up-is-counted-from); by the old rule `long-dark` read 2.45 and not 0.97. One false alarm took burned dust for a loss.
 
-### A false alarm
+### The first, at ce14b85
 
-One run reported a lost receipt: block 831 acknowledged 5,477,979 bytes, and a read "asked 572 ms later" showed 4,992,620, also in
-block 831. The record shows a user asking 2.5 s *before* the acknowledgement, and the same question then passing through two relays.
-Each relay's tap timed it from its own forwarding, and got the outcome that the log already had. Later reads show the full total.
-
-The checker [now times it](checker.md#when-a-read-begins) from when the question was made up.
+Seven runs. A wallet cloned during a partition took the first device's channels (24 in `siege`), a throttled relay lost users in `every-event`, and catch-up took 1.7 epochs after a partition that began in a grace.
+One false alarm timed a forwarded read from its forwarding: see [when a read begins](checker.md#when-a-read-begins).

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The last check](final-check.md#what-did-not-hold) had two breaches of promise 5 that overload did not explain. In `bad-night` a user left a
+[The second check](final-check.md#earlier-checks) had two breaches of promise 5 that overload did not explain. In `bad-night` a user left a
 7.6 Mbps relay, 60% busy, whose "streams keep failing or bring nothing". In `long-dark` a relay that had moved refused a connection.
 The first message stood for six different verdicts, and nothing else had been kept.
 
