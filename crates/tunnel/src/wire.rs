@@ -220,8 +220,6 @@ pub enum Ending {
     Superseded(ChannelId),
     #[error("channel {0:.12} has expired or is closed")]
     Expired(ChannelId),
-    #[error("the ledger has a higher total for channel {0:.12}; attach it again")]
-    Behind(ChannelId),
     #[error("the connection was idle for too long")]
     Idle,
     #[error("the relay has stopped")]

@@ -312,7 +312,7 @@ async fn look_up(relay: &Shared, terms: Terms) {
             Ok(answer) => {
                 let mut desk = relay.desk.lock();
                 desk.handle_height(answer.checkpoint.height);
-                break desk.handle_lookup(terms, answer.proof);
+                break desk.handle_lookup(terms, answer.proof, Instant::now().into_std());
             }
             Err(_) => backoff.pause().await,
         }

@@ -147,6 +147,34 @@ async fn whoever_has_forgotten_a_channel_resumes_from_the_highest_total() {
 }
 
 #[tokio::test]
+async fn a_session_that_began_below_the_saved_total_takes_it_up_and_goes_on() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, forgetful) = world.user(&relay, 15 * MB).await;
+    let saved = world.download(&tunnel, MB).await;
+    tunnel.close().await;
+    relay.stop().await.unwrap();
+    std::fs::remove_dir_all(world.config(0).data).unwrap();
+
+    world.chain.cut(true);
+    let relay = world.start(0, world.config(0), Parts::default()).await;
+    let (tunnel, resumed) = world.attach(&relay, &forgetful).await.unwrap();
+    assert_eq!(resumed, 0);
+    world.download(&tunnel, 100_000).await;
+    tunnel.ping().await.unwrap();
+    let mut stream = tunnel.open(&world.target()).await.unwrap();
+
+    world.chain.cut(false);
+    let status = tunnel.wait_for(|it| it.ended.is_some() || it.channels[0].signed.0 >= saved).await;
+    assert_eq!(status.ended, None);
+    stream.write_u64(2 * MB).await.unwrap();
+    stream.read_exact(&mut vec![0; 2 * MB as usize]).await.unwrap();
+    tunnel.close().await;
+    relay.stop().await.unwrap();
+    assert_eq!(world.on_ledger(&forgetful).saved.0, saved + 2 * MB + 8);
+}
+
+#[tokio::test]
 async fn a_closed_channel_stays_closed_when_the_relays_disk_is_garbled() {
     let world = World::new().await;
     let relay = world.relay().await;

@@ -118,18 +118,19 @@ impl Desk {
         !record.map_or(is_recent, |record| record.confirmed || record.closed)
     }
 
-    /// Takes the ledger's fresh answer about a channel.
-    pub fn handle_lookup(&mut self, terms: Terms, proof: Proof) {
+    /// Takes the ledger's fresh answer about a channel. A connection that has been signing below
+    /// the saved total is recalled, and gets the channel back with the proof.
+    pub fn handle_lookup(&mut self, terms: Terms, proof: Proof, now: Instant) {
         // Once the ledger has forgotten a channel, its key can open another, to any relay.
         let state =
             proof.unverified().fact.channel(terms.id).copied().filter(|it| it.terms == terms);
         let record = Self::record(&mut self.records, &self.book, terms);
         let is_over = state.is_none_or(|state| state.closed);
         let saved = state.map_or(ByteCount::ZERO, |state| state.saved);
-        let holder = record.holder.upgrade().filter(|_| is_over || saved > record.account.paid);
-        if let Some(holder) = holder {
-            let ending = if is_over { Ending::Expired } else { Ending::Behind };
-            self.end(&holder, ending(terms.id));
+        match record.holder.upgrade() {
+            Some(holder) if is_over => self.end(&holder, Ending::Expired(terms.id)),
+            Some(holder) if saved > record.account.paid => self.displace(&holder, terms.id, now),
+            _ => {}
         }
         let record = Self::record(&mut self.records, &self.book, terms);
         if record.account.raise(saved).0 > 0 {

@@ -82,7 +82,7 @@ impl Desk {
         Some(Ok(record.highest()))
     }
 
-    /// Frees a channel for a newcomer.
+    /// Frees a channel for a newcomer, or for its own holder to take up afresh.
     pub(super) fn displace(&mut self, newcomer: &Arc<Meter>, channel: ChannelId, now: Instant) {
         let Some(record) = self.records.get_mut(&channel) else { return };
         if let Some(holder) = record.holder.upgrade() {
