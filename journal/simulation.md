@@ -47,11 +47,14 @@ A storm takes 2.5 s of CPU with the toy chain, and about 5 s with real validator
 | c574351, with pledges | engine | 2,000 | 0 | 1.4 s, 14.8 s |
 | c574351 | validators | 2,000 | 0 | 1.6 s, 20.4 s |
 | 86b1702 | [ambushes](amnesia-guard.md#the-gap-that-we-first-called-unfixable), four to a seed | 2,000 | 0 | |
+| 1b737c7, with the shared overtime and the shortcut to a snapshot | engine | 2,000 | 0 | 1.4 s, 13.6 s |
+| 1b737c7 | validators | 2,000 | 0 | 1.5 s, 25.4 s |
+| 1b737c7 | ambushes | 2,000 | 0 | |
 
 At 07df115 the validators' storms held 76,288 acknowledgements, 15,214 settled epochs, and 29,885 votes in
 which the twins contradicted themselves. No storm has forked the log, lost a receipt or changed an epoch.
 
-The validator and the ledger were changed again after c574351, and those changes have had only the tests' 8 seeds.
+Since 1b737c7 only the validator's HTTP server has changed, which the simulation does not run.
 
 A seed replays only at its own commit: a change to the code can deal a different storm. So a seed that
 passes after a fix proves little. Seed 1278's bug was still there at 07df115, where all 2,000 passed.
