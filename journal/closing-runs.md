@@ -1,5 +1,32 @@
 # The closing runs
 
+## The last runs
+
+After the work on [overload](overload.md#the-second-round), [stalls](stalls.md), [catching up](catch-up.md) and [floods](floods.md). Scenarios are unchanged and at full size, none was void, and
+none broke a promise. "Xeon" is one machine of 32 cores, mostly shared with builds and tests. Other machines were virtual, with 8 cores. `driftway:live` was not repeated.
+
+| Run | Commit | Where | Result |
+| --- | --- | --- | --- |
+| `bad-night:live` | 172a880 | Xeon | Every target met: wait 10.5 s, catch-up 0.47, rejoin 0.13, goodput in the partition 1.003 |
+| The same with [real power loss](live-lab.md#real-power-loss) | 1b737c7 | 14 smaller machines | Wait 4.6 s, catch-up 0.44, pay 1.000. No control |
+| `busy-honest:live` | 8559c4d | 4, and 4 for the control | Every target met: scores 0.82 and 0.90, pay 0.998 and 0.977 at the first percentile, goodput 0.988 |
+| `behind-walls:live` | 715de18 | 8 of the Xeon's cores | Every target met: first byte 3.1 s, recovery 6.7 s, relays behind NAT earning 0.973 |
+| `cheaters:live` | 8559c4d | 3, and 3 for the control | **Missed** `cheater_score_ratio`: `favor_probes` 3.15. Other attacks at most 1.10, and paid at most 1.003 |
+| `cheaters:full` | 1b737c7 | 5 | **Missed** the same: 3.10. Others at most 1.03; victims 0.974 |
+| `driftway:full` | 8559c4d | 24 of the Xeon's cores | **Missed** the wait's 99th percentile: 6.3 s against 5. [The rest](../docs/performance.md#driftways-day-in-the-full-form) was met |
+| The flood, four times | 48fc408, 172a880 | Xeon | 372,000-448,000 a second in 1.6 GiB. Its cost was **3.3**, 2.98, 3.0 and 2.9 times bare verification, against 3 |
+| Against shadowsocks-rust, eight times | 48fc408, 172a880 | Xeon | Speed 1.00-1.34x and CPU 0.74-0.99x. The first byte **missed** in four: 0.89-1.32x |
+| On a devnet: bytes moved, signed and paid; every page | 172a880 | Xeon | 24,003,000 moved and 24,003,903 paid; four roles' pages |
+| On a devnet: validators killed, wiped and frozen | 172a880 | Xeon | Passed nine times, and **failed once** |
+
+In that failure not every validator answered after the freeze. The shell that had started the run exited in those very seconds, and we then showed that it hangs up
+whichever of its descendants are stopped at that moment. The run's logs were not kept, so this is an inference. We had first suspected the new allowance for connections, since all of a devnet's nodes share
+one address, but eight devnets put through the same faults dropped none. Twenty-four more were stopped after a minute, once we had the cause.
+
+The flood and the first byte both looked like regressions, until we ran the older build in turns with the new: [it did no better](../docs/performance.md).
+
+## The runs before those
+
 The scenarios at full size, unchanged, all with one binary built at d8cfcf5. Every machine was virtual, with 8 EPYC cores and no other work of
 ours. They share their processors with other tenants: on the five that we sampled, from 1% to 19% of the time was stolen. Control runs had
 machines of their own, and `tollgate-lab report` put the two together. Every run that we made is here.

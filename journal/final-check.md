@@ -9,7 +9,7 @@ recorded what clients sent and got back while nodes failed under load, and held 
 lose users, `corners` and one `siege` in four each lost a channel, `hard-ledger` took over an epoch to catch up in both forms, and overloaded relays are paid late. No scenario's limits, timing or seed were changed to get a pass.
 
 Most runs were of 8807446. Two fixes to the program came after it: to the validator's public port (in 2694ae3), and to how a client judges a first hop (48fc408).
-`siege`, `every-event` and `corners` were repeated on the last.
+`siege`, `every-event` and `corners` were repeated on the last. The check then led to one more fix, 172a880, and [was repeated after it](#after-the-last-fix).
 
 ## Promise by promise
 
@@ -117,7 +117,7 @@ So the gain is real, but `crush` may now carry less. A run between the two gave 
 48fc408 mends a likely cause: a first hop got fewer tries once the channel that it had carried on was closed. Three runs since were clean, which does not prove it.
 
 **One `siege` lost an idle channel.** In the flapping partition a relay heard from the ledger that one of a user's channels had a higher total than it knew of, and ended the whole session so that the user
-would attach again. The user had signed nothing there lately, so only the new, stricter rule counts it. Nothing has been changed, and the clean run after it does not undo it.
+would attach again. The user had signed nothing there lately, so only the new, stricter rule counts it. 172a880 mends it: the relay now recalls that one channel and returns it with the ledger's proof.
 
 **`hard-ledger` missed the catch-up target.** Live, it read 1.14: a flapping partition healed just after an epoch's end, and the last receipts waited for the next ordinary settlement. That is
 [a known limit](catch-up.md#what-is-left). In the full form it read 2.15. All seven validators lost power and came back with clocks in 1970; they answered within five seconds, but later view after view timed out, and the epoch
@@ -133,6 +133,24 @@ ledger has it, which an outage moves; only catch-up counts from the healing.
 half of the partition.
 
 **A run that proved nothing passed.** With every relay behind NAT there is no meeting point, so no user connected, and the lab still exited with 0. Only its measures show that.
+
+## After the last fix
+
+At 172a880, run and judged by someone who had not written it, each on 8 cores. `bad-night` is from [the closing runs](closing-runs.md#the-last-runs).
+
+| Scenario | Honest pay | Catch-up | Rejoin | Longest wait, s | The checker |
+| --- | ---: | ---: | ---: | ---: | --- |
+| `siege` | 0.998 | 0.73 | 0.30 | 7.1 | Nothing |
+| `siege`, seed 91 | 0.998 | 0.68 | 0.32 | 7.0 | Nothing |
+| `siege`, seed 92 | 0.997 | 0.76 | 0.32 | 24.5 | Nothing |
+| `bad-disks` | 0.995 | 0.70 | 0.26 | 4.6 | Nothing |
+| `bad-night`, with its control | 1.000 | 0.47 | 0.13 | 10.5 | Nothing |
+
+Nothing logs the new recall, so we cannot say that a run reached it. Its evidence is its test. The review found no way to charge twice or to take more unpaid, and these, which we left:
+
+- The client takes the recall for a copy of its wallet, and pays for one more channel.
+- A channel that has ever been recalled, and is still in use when it expires, ends its session. So does one that the ledger turns out to have closed.
+- Two of the control stream's endings were renumbered within `/v3`, so builds from just before misname them.
 
 ## What the hunt before it found
 
