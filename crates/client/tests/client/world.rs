@@ -383,8 +383,10 @@ async fn origin() -> SocketAddr {
     tokio::spawn(async move {
         while let Ok((mut stream, _)) = listener.accept().await {
             tokio::spawn(async move {
-                let size = stream.read_u64().await?;
-                stream.write_all(&content(size)).await
+                // A stray TLS hello would read as a request for exabytes.
+                let size =
+                    u32::try_from(stream.read_u64().await?).map_err(std::io::Error::other)?;
+                stream.write_all(&content(size.into())).await
             });
         }
     });
