@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::sleep;
-use tollgate_client::{ChannelSize, Client, Config, Departure, Hops, Session, Stall};
+use tollgate_client::{ChannelSize, Client, Config, Departure, Hops, Session, Stall, WalletError};
 use tollgate_protocol::{ByteCount, Params, RelayId};
 use tollgate_tunnel::Options;
 
@@ -157,27 +157,23 @@ async fn with_no_quorum_a_client_finds_a_funded_relay_at_its_new_address() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_first_hop_that_has_carried_is_not_blamed_for_exits_that_die_together() {
-    let world = World::new(&[false, true, true, true]).await;
-    let source = Some([127, 0, 0, 3].into());
-    world.relays[1..].iter().for_each(|exit| *exit.wire.barred.lock() = source);
-    let client = world.client(Config { source, ..world.config() }, 1).await;
-    world.fetch(&client, 1000).await.unwrap();
-    client.stop().await.unwrap();
-    drop(client);
-    *world.relays[0].conduct.act.lock() = Act::Miss(3);
-    let client = world.client(Config { source, ..world.config() }, 1).await;
-    world.fetch(&client, 1000).await.unwrap();
-    assert_eq!(stalls(&world), []);
+    come_back_to_three_dead_exits_and_blame_nobody(Client::stop).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_first_hop_keeps_its_good_name_when_the_channel_that_it_carried_on_is_closed() {
+    come_back_to_three_dead_exits_and_blame_nobody(Client::leave).await;
+}
+
+async fn come_back_to_three_dead_exits_and_blame_nobody(
+    end: impl AsyncFnOnce(&Client) -> Result<(), WalletError>,
+) {
     let world = World::new(&[false, true, true, true]).await;
     let source = Some([127, 0, 0, 3].into());
     world.relays[1..].iter().for_each(|exit| *exit.wire.barred.lock() = source);
     let client = world.client(Config { source, ..world.config() }, 1).await;
     world.fetch(&client, 1000).await.unwrap();
-    client.leave().await.unwrap();
+    end(&client).await.unwrap();
     drop(client);
     *world.relays[0].conduct.act.lock() = Act::Miss(3);
     let client = world.client(Config { source, ..world.config() }, 1).await;

@@ -208,8 +208,8 @@ impl Courier for Dripping {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_liar_that_sends_an_endless_file_slowly_keeps_nobody_from_catching_up() {
+/// Validator 0 drips, and validator 3 is stopped with its epochs deleted.
+async fn lose_epochs_beside_a_slow_liar() -> Rig {
     let mut rig = Rig::new(1_000, 0);
     let courier = Some(Arc::new(Dripping(tokio::runtime::Handle::current())) as _);
     rig.start_with(0, Hooks { courier, ..Hooks::default() });
@@ -218,6 +218,12 @@ async fn a_liar_that_sends_an_endless_file_slowly_keeps_nobody_from_catching_up(
     eventually("many epochs to be behind a snapshot", long_run).await;
     rig.stop(3).await;
     fs::remove_dir_all(rig.data(3).join("epochs")).unwrap();
+    rig
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_liar_that_sends_an_endless_file_slowly_keeps_nobody_from_catching_up() {
+    let mut rig = lose_epochs_beside_a_slow_liar().await;
     rig.start(3);
     eventually("every epoch", async || rig.validator(3).status().caught_up.then_some(())).await;
     assert_eq!(rig.get(3, "/v1/epochs/1").await, rig.get(1, "/v1/epochs/1").await);
@@ -244,14 +250,7 @@ impl Courier for Cornered {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_slow_liar_that_is_the_first_to_reconnect_does_not_get_every_turn() {
-    let mut rig = Rig::new(1_000, 0);
-    let courier = Some(Arc::new(Dripping(tokio::runtime::Handle::current())) as _);
-    rig.start_with(0, Hooks { courier, ..Hooks::default() });
-    (1..4).for_each(|validator| rig.start(validator));
-    let long_run = async || (rig.metric(3, "snapshots_total").await >= 3).then_some(());
-    eventually("many epochs to be behind a snapshot", long_run).await;
-    rig.stop(3).await;
-    fs::remove_dir_all(rig.data(3).join("epochs")).unwrap();
+    let mut rig = lose_epochs_beside_a_slow_liar().await;
     let cornered = Arc::new(Cornered(rig.keys[0].id(), AtomicBool::new(false)));
     rig.start_with(3, Hooks { courier: Some(cornered), ..Hooks::default() });
     eventually("every epoch", async || rig.validator(3).status().caught_up.then_some(())).await;
