@@ -7,13 +7,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::net::TcpListener;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 use tollgate_node::{files, web};
 use tollgate_protocol::{Amount, Endpoint, Network, SecretKey};
+use tollgate_runtime::net::TcpListener;
 use tollgate_tunnel::{Options, Target};
 use tollgate_uplink::Backoff;
 

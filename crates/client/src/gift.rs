@@ -20,7 +20,7 @@ impl Gift {
 
     /// A new gift. It is worth nothing until its [account](Self::account) has been paid.
     pub fn new(amount: Amount) -> Self {
-        Self { secret: rand::random(), amount }
+        Self { secret: tollgate_runtime::random(), amount }
     }
 
     /// What it is said to be worth.

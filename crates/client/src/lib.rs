@@ -8,6 +8,8 @@
 //! It believes nothing that is not certified, pays only for bytes that its application has taken or
 //! its relay has passed on, and logs no destination. `docs/client.md` tells how it behaves.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod client;
 mod config;
 mod connection;

@@ -1,8 +1,9 @@
 //! A tunnel's control stream in each direction, cut at odd places, into the meter that reads it.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use borsh::BorshDeserialize;
+use tokio::time::Instant;
 use tollgate_protocol::{ByteCount, ChannelId, Rate, Receipt, Terms};
 use tollgate_tunnel::wire::{self, Attach, Deframer, FromClient, FromRelay, Highest, Payment};
 use tollgate_tunnel::{Account, CreditRule, Ending, Payer, Rejection, Tab};

@@ -62,7 +62,7 @@ fn write_with<T>(
     let attempt = || {
         let mut file = private_file().truncate(true).open(&draft)?;
         let produced = produce(&mut file)?;
-        file.sync_all()?;
+        tollgate_runtime::sync(&file)?;
         fs::rename(&draft, path)?;
         sync_parent(path)?;
         Ok::<_, io::Error>(produced)
@@ -162,7 +162,7 @@ fn private_file() -> OpenOptions {
 /// A new name is only durable once the folder that lists it is.
 fn sync_parent(path: &Path) -> io::Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+    tollgate_runtime::sync(&File::open(parent.unwrap_or(Path::new(".")))?)
 }
 
 fn checksum(content: &[u8]) -> Digest {

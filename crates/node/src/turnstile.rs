@@ -11,10 +11,10 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
 use tokio::io::{AsyncRead, ReadBuf};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tollgate_protocol::Line;
 
@@ -149,8 +149,7 @@ impl<R: AsyncRead + Unpin> AsyncRead for Timed<R> {
 
 /// Unlike the time on the clock, it does not grow while a busy machine runs something else.
 fn thread_time_ns() -> i64 {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.tv_sec * 1_000_000_000 + time.tv_nsec
+    nanoseconds(tollgate_runtime::thread_cpu_time())
 }
 
 fn nanoseconds(time: Duration) -> i64 {

@@ -20,8 +20,8 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use prometheus_client::registry::Registry;
-use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::sync::CancellationToken;
+use tollgate_runtime::net::TcpListener;
 
 use crate::crowd::Crowd;
 
@@ -40,15 +40,7 @@ pub enum ListenError {
 
 /// Listens, even if a process that was just killed had the port.
 pub fn listen(address: SocketAddr) -> Result<TcpListener, ListenError> {
-    const BACKLOG: u32 = 4096;
-    let attempt = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.set_nodelay(true)?;
-        socket.bind(address)?;
-        socket.listen(BACKLOG)
-    };
-    attempt().map_err(|error| match error.kind() {
+    TcpListener::bind(address).map_err(|error| match error.kind() {
         io::ErrorKind::AddrInUse => ListenError::PortInUse(address),
         _ => ListenError::Other(address, error),
     })

@@ -54,7 +54,7 @@ impl Fleet {
     /// One machine if any has the `room`, since each leg costs a channel; or else the fastest few.
     pub fn crew(&self, room: Rate) -> Crew<'_> {
         let mut places: Vec<_> = (0..self.0.len()).filter(|&it| self.0[it].is_up()).collect();
-        places.shuffle(&mut rand::rng());
+        places.shuffle(&mut tollgate_runtime::rng());
         places.sort_by_key(|&place| std::cmp::Reverse(self.0[place].link.min(room)));
         let mut together = Rate::ZERO;
         places.truncate(Reports::CHANNELS_A_VISIT);

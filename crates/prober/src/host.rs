@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpListener;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_node::crowd::Crowd;
 use tollgate_node::web;
 use tollgate_protocol::{ByteCount, Network, SecretKey};
+use tollgate_runtime::net::TcpListener;
 use tollgate_tunnel::Transport;
 
 use crate::measurer::{Local, remote};

@@ -12,6 +12,8 @@
 //!
 //! `docs/measurement.md` has the whole scheme.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod config;
 mod error;
 mod fleet;

@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
 
+use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_client::{Wallet, WalletError};
 use tollgate_node::web;
@@ -222,7 +222,7 @@ impl Seat {
         let epoch = next.max(unsettled);
         let (proof, network) = (self.uplink.draw(epoch).await?, self.uplink.network().clone());
         // With 40,000 relays this takes long enough to spoil the timing of a fetch.
-        let draw = tokio::task::spawn_blocking(move || proof.verify(&network)).await;
+        let draw = tollgate_runtime::spawn_blocking(move || proof.verify(&network)).await;
         let draw = draw.ok().and_then(Result::ok).ok_or(CallError::Forged)?;
         self.spawn(round::work(self.clone(), Arc::new(draw)));
         if let Ok(account) = self.uplink.account(self.id.account()).await {

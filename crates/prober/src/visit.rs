@@ -166,8 +166,11 @@ impl<'a> Party<'a> {
             let speed = relay.expected.part(machine.link, crew.link()).min(machine.link);
             let most = speed.over_ms(link_ms + PaidLeg::LONGEST_RAMP_MS) + params.open_fee.buys();
             let size = ChannelSize::covering(most).max(ChannelSize::FIRST);
-            let first_hop =
-                seat.first_hops.iter().filter(|hop| hop.relay != relay.id).choose(&mut rand::rng());
+            let first_hop = seat
+                .first_hops
+                .iter()
+                .filter(|hop| hop.relay != relay.id)
+                .choose(&mut tollgate_runtime::rng());
             let pay = async |contact: &Contact| {
                 let Funding { key, proof, .. } = round.open_channel(contact.relay, size).await?;
                 Some((Fare { contact: contact.clone(), channel_seed: key.seed(), proof }, key))
@@ -177,7 +180,7 @@ impl<'a> Party<'a> {
                 OptionFuture::from(first_hop.map(pay)).await.flatten().unzip();
             let hop_channel = hop_key.map(|key| key.id());
             let (epoch, channel, audit) = (round.epoch(), key.id(), visit.is_audit());
-            let turn = round.at(visit.fetches[0].at_ms).into_std();
+            let turn = round.at(visit.fetches[0].at_ms);
             seat.conduct.before_visit(&Notice { epoch, relay: relay.id, channel, audit, turn });
             let errand = Errand { relay: fare, exit, first_hop };
             let Ok(leg) = machine.measurer.begin(errand).await else {

@@ -8,8 +8,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tollgate_protocol::{ByteCount, Digest, SecretKey, codec};
+use tollgate_runtime::net::TcpStream;
 use tollgate_tunnel::tls::Identity;
 use tollgate_tunnel::{Transport, tcp};
 

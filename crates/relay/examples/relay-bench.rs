@@ -157,7 +157,7 @@ async fn accept<Serve>(address: SocketAddr, serve: fn(TcpStream) -> Serve) -> an
 where
     Serve: Future<Output = anyhow::Result<()>> + Send + 'static,
 {
-    let listener: TcpListener = tollgate_node::web::listen(address)?;
+    let listener: TcpListener = tollgate_node::web::listen(address)?.into_tokio()?;
     loop {
         tokio::spawn(serve(listener.accept().await?.0));
     }
@@ -172,6 +172,7 @@ async fn origin(mut stream: TcpStream) -> anyhow::Result<()> {
 }
 
 async fn serve_unmetered(stream: TcpStream) -> anyhow::Result<()> {
+    let stream = stream.into();
     tcp::tune(&stream, 128 << 10);
     let stream = Identity::of(&key()).acceptor().accept(stream).await?;
     let mut connection = h2::server::handshake(stream).await?;

@@ -1,6 +1,8 @@
 //! A token bucket that may be overdrawn, so that a cost can be charged after it is known.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use tokio::time::Instant;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Bucket {

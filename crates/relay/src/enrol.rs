@@ -95,7 +95,7 @@ pub(crate) async fn run(relay: &Arc<Shared>, listening: SocketAddr) {
             Some(door) if is_done => {
                 backoff = Backoff::default();
                 tokio::select! {
-                    () = sleep(pause.mul_f32(rand::random_range(0.7..1.0))) => {}
+                    () = sleep(pause.mul_f32(tollgate_runtime::random_range(0.7..1.0))) => {}
                     _ = claim.changed() => {}
                     () = door.closed() => {}
                 }

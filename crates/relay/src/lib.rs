@@ -7,6 +7,8 @@
 //!
 //! `docs/relay.md` describes the whole. Nothing here logs or stores a user's address or destination.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod bucket;
 mod carry;
 mod config;

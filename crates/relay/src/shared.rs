@@ -89,7 +89,7 @@ impl Shared {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let turn = self.workers.clone().acquire_owned().await.ok()?;
-        tokio::task::spawn_blocking(move || (work(), turn).0).await.ok()
+        tollgate_runtime::spawn_blocking(move || (work(), turn).0).await.ok()
     }
 
     pub fn change_status(&self, change: impl FnOnce(&mut Status)) {

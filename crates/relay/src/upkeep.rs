@@ -118,7 +118,8 @@ pub(crate) async fn keep_in_touch(relay: &Shared) {
             (status.is_in_touch, status.has_heard_ledger) =
                 (heard, heard || status.has_heard_ledger);
         });
-        sleep(if heard { pause } else { TICK }.mul_f32(rand::random_range(0.5..1.0))).await;
+        sleep(if heard { pause } else { TICK }.mul_f32(tollgate_runtime::random_range(0.5..1.0)))
+            .await;
     }
 }
 

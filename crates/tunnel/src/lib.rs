@@ -9,6 +9,8 @@
 //! signatures it may run. [`Tunnel`] is a [`Link`] driven by a `Payer`; the relay crate drives the
 //! `Tab`.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod error;
 mod link;
 mod loss;

@@ -10,11 +10,11 @@ use bytes::{Bytes, BytesMut};
 use h2::client::{ResponseFuture, SendRequest};
 use h2::{RecvStream, SendStream};
 use http::{HeaderValue, Method, Request, Response, header};
-use tokio::net::TcpStream;
 use tokio_util::io::InspectReader;
 use tokio_util::task::AbortOnDropHandle;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{Contact, Digest, Knock, Meeting};
+use tollgate_runtime::net::TcpStream;
 
 use crate::wire::{self, Binding};
 use crate::{Denial, Target, Transport, TunnelError, punch, tcp, tls, waking_timeout};
@@ -161,7 +161,7 @@ impl Link {
     }
 
     async fn dial_tcp(to: SocketAddr, source: Option<IpAddr>) -> Result<TcpStream, TunnelError> {
-        let stream = waking_timeout(Self::PATIENCE, tcp::connect(to, source))
+        let stream = waking_timeout(Self::PATIENCE, TcpStream::connect(to, source))
             .await
             .map_err(|_| TunnelError::Unreachable("timed out".into()))?
             .map_err(|error| TunnelError::Unreachable(error.to_string()))?;

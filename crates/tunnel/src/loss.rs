@@ -1,8 +1,9 @@
 //! What a connection tells the relay of its losses, and is told of the link in return. TCP and QUIC
 //! count in their own ways, and report alike.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use tokio::time::Instant;
 use tollgate_protocol::Rate;
 
 /// Segments that a connection has lately sent, and how many of those were repeats.

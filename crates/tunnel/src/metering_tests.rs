@@ -1,8 +1,9 @@
 //! A payer and a tab, joined with no network and driven on virtual time.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use proptest::prelude::*;
+use tokio::time::Instant;
 use tollgate_protocol::{
     ByteCount, Epoch, NetworkId, Params, Rate, Receipt, RelayId, SecretKey, Terms,
 };

@@ -12,8 +12,9 @@
 //! has been shown proof of, so whatever the relay says no byte is signed for twice.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use tokio::time::Instant;
 use tollgate_protocol::{ByteCount, ChannelId, NetworkId, Receipt, SecretKey, Terms};
 
 use crate::TunnelError;

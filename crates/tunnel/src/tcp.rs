@@ -1,44 +1,26 @@
 //! TCP, set up for long and lossy paths.
 
 use std::io::{self, IoSlice};
-use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::Instant;
 use tollgate_protocol::Rate;
+use tollgate_runtime::net::TcpStream;
 
 use crate::loss::{Advice, Loss, Reporter};
-
-/// Connects, from `source` if one is given and is of the same family.
-pub async fn connect(to: SocketAddr, source: Option<IpAddr>) -> io::Result<TcpStream> {
-    let socket = if to.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    if let Some(source) = source.filter(|source| source.is_ipv4() == to.is_ipv4()) {
-        socket.bind(SocketAddr::new(source, 0))?;
-    }
-    socket.set_nodelay(true)?;
-    socket.connect(to).await
-}
 
 /// Prepares either end of a tunnel. It does what the system allows, and works without the rest.
 ///
 /// With 1% loss at 150 ms, BBR carries thirty times what CUBIC does. Holding the kernel's queue to
 /// `unsent_bytes` lets a receipt, or a small stream, overtake bulk data that is still waiting.
 pub fn tune(stream: &TcpStream, unsent_bytes: u32) {
-    let _ = stream.set_nodelay(true);
-    set_congestion(stream, &[b"bbr"]);
-    limit_queue(stream, unsent_bytes);
-    limit_backoff(stream);
-}
-
-/// Holds what the kernel keeps waiting to this much, where the system allows.
-pub fn limit_queue(stream: &TcpStream, unsent_bytes: u32) {
-    #[cfg(any(target_os = "linux", target_os = "android"))]
-    let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(unsent_bytes);
-    #[cfg(not(any(target_os = "linux", target_os = "android")))]
-    let _ = (stream, unsent_bytes);
+    stream.set_congestion(&["bbr"]);
+    stream.limit_unsent(unsent_bytes);
+    // Doubling, four losses in a row would be a silence that a client takes for a dead relay.
+    stream.limit_backoff(Duration::from_millis(1500), Duration::from_secs(75));
 }
 
 /// A connection that reports its [`Loss`] while it is written to, if the system tells, and takes [`Advice`].
@@ -72,10 +54,10 @@ impl<Report: Fn(Loss) -> Advice> Watched<Report> {
             self.fit_queue(advice.ceiling);
             if advice.bids_yield(loss) {
                 if self.yields_until.replace(Instant::now() + Self::YIELDING).is_none() {
-                    set_congestion(&self.stream, &[b"cubic", b"reno"]);
+                    self.stream.set_congestion(&["cubic", "reno"]);
                 }
             } else if self.yields_until.take_if(|until| *until <= Instant::now()).is_some() {
-                set_congestion(&self.stream, &[b"bbr"]);
+                self.stream.set_congestion(&["bbr"]);
             }
         }
         Pin::new(&mut self.stream)
@@ -87,7 +69,7 @@ impl<Report: Fn(Loss) -> Advice> Watched<Report> {
         let short = |ceiling: Rate| ceiling.over_ms(ms).0.max(least).min(usual.into()) as u32;
         let fitting = ceiling.map_or(usual, short);
         if std::mem::replace(&mut self.unsent_bytes.1, fitting) != fitting {
-            limit_queue(&self.stream, fitting);
+            self.stream.limit_unsent(fitting);
         }
     }
 }
@@ -132,52 +114,8 @@ impl<Report: Fn(Loss) -> Advice + Unpin> AsyncWrite for Watched<Report> {
     }
 }
 
-/// Retries at least every second and a half, on Linux 6.15 and later. Doubling, four losses in a row
-/// would be a silence that a client takes for a dead relay.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "neither socket2 nor nix sets TCP_RTO_MAX_MS")]
-fn limit_backoff(stream: &TcpStream) {
-    use std::os::fd::AsRawFd;
-    const TCP_RTO_MAX_MS: libc::c_int = 44;
-    let (ms, size): (libc::c_int, _) = (1500, size_of::<libc::c_int>() as libc::socklen_t);
-    let (socket, value) = (stream.as_raw_fd(), (&raw const ms).cast());
-    // SAFETY: the socket is open, and `value` is an integer of that size which outlives the call.
-    if unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, size) } == 0 {
-        // Or the usual fifteen tries would be over in twenty seconds.
-        let _ = socket2::SockRef::from(stream).set_tcp_user_timeout(Some(Duration::from_secs(75)));
-    }
-}
-
-#[cfg(not(target_os = "linux"))]
-fn limit_backoff(_: &TcpStream) {}
-
-/// Takes the first of these that the system allows.
-fn set_congestion(stream: &TcpStream, algorithms: &[&[u8]]) {
-    #[cfg(any(target_os = "linux", target_os = "android"))]
-    algorithms.iter().any(|name| socket2::SockRef::from(stream).set_tcp_congestion(name).is_ok());
-    #[cfg(not(any(target_os = "linux", target_os = "android")))]
-    let _ = (stream, algorithms);
-}
-
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "neither socket2 nor nix reads TCP_INFO")]
 fn total_loss(stream: &TcpStream) -> Option<(u32, u32)> {
-    use std::os::fd::AsRawFd;
-    let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: the struct is all integers, so zeroes are a value of it. The socket is open, and the
-    // kernel writes at most `size` bytes. An old one writes fewer, which leaves nothing sent.
-    let (info, failed) = unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let (socket, place) = (stream.as_raw_fd(), (&raw mut info).cast());
-        let failed = libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut size);
-        (info, failed != 0)
-    };
-    (!failed).then_some((info.tcpi_data_segs_out, info.tcpi_total_retrans))
-}
-
-#[cfg(not(target_os = "linux"))]
-fn total_loss(_: &TcpStream) -> Option<(u32, u32)> {
-    None
+    stream.info().map(|info| (info.segments_sent, info.segments_resent))
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -191,7 +129,7 @@ mod tests {
     #[tokio::test]
     async fn a_watched_connection_reports_each_segment_once() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let stream = connect(listener.local_addr().unwrap(), None).await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap(), None).await.unwrap();
         let reports = Mutex::new(Vec::new());
         let mut watched = Watched::new(stream, 1 << 20, |loss: Loss| {
             reports.lock().push((loss.sent - loss.resent, loss.spared > 0 || loss.resent > 0));
@@ -207,7 +145,7 @@ mod tests {
     #[tokio::test]
     async fn a_connection_keeps_little_waiting_for_as_long_as_there_is_a_ceiling() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let stream = connect(listener.local_addr().unwrap(), None).await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap(), None).await.unwrap();
         let ceiling = Mutex::new(None);
         let advise = |_| Advice { is_overfull: false, ceiling: *ceiling.lock() };
         let mut watched = Watched::new(stream, 40_000, advise);
@@ -215,7 +153,7 @@ mod tests {
             *ceiling.lock() = held_to;
             tokio::time::sleep(Duration::from_millis(510)).await;
             watched.write_u8(0).await.unwrap();
-            let socket = socket2::SockRef::from(&watched.stream);
+            let socket = socket2::SockRef::from(watched.stream.as_tokio().unwrap());
             assert_eq!(socket.tcp_notsent_lowat().unwrap(), waiting);
         }
     }

@@ -15,6 +15,7 @@ use rustls::server::ParsedCertificate;
 use rustls::{ClientConfig, ConnectionCommon, DigitallySignedStruct, ServerConfig};
 use tokio_rustls::TlsAcceptor;
 use tollgate_protocol::{Digest, Knock, SecretKey};
+use tollgate_runtime::host;
 
 #[cfg(feature = "browser-hello")]
 use self::browser::shake;
@@ -36,7 +37,10 @@ impl Identity {
     /// The identity of the relay with this key.
     pub fn of(key: &SecretKey) -> Self {
         const OURS: &str = "the key and the name are made here";
-        let secret = p256_key(key.derive("tollgate/tls-key/1", &()));
+        let seed = key.derive("tollgate/tls-key/1", &());
+        // An ECDSA signature's length depends on a nonce that no simulation can seed, and a second
+        // hop's handshake is metered to the byte.
+        let secret = if host::is_simulated() { ed25519_key(seed) } else { p256_key(seed) };
         let pair = rcgen::KeyPair::try_from(&secret).expect(OURS);
         let name = host_name(key.derive("tollgate/tls-name/1", &()));
         let mut params = rcgen::CertificateParams::new([name.clone()]).expect(OURS);
@@ -145,6 +149,13 @@ fn p256_key(mut scalar: [u8; 32]) -> PrivateKeyDer<'static> {
     // The group's order is just under 2^256, so anything under 2^255 is a scalar.
     scalar[0] &= 0x7f;
     PrivateKeyDer::Sec1([&VERSION_AND_SCALAR[..], &scalar, &CURVE].concat().into())
+}
+
+/// Wraps a seed as RFC 8410's `OneAsymmetricKey`.
+fn ed25519_key(seed: [u8; 32]) -> PrivateKeyDer<'static> {
+    const HEADER: [u8; 16] =
+        [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
+    PrivateKeyDer::Pkcs8([&HEADER[..], &seed].concat().into())
 }
 
 fn host_name([length, ending, letters @ ..]: [u8; 32]) -> String {

@@ -6,14 +6,14 @@
 use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use h2::SendStream;
 use h2::client::ResponseFuture;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::{
     ByteCount, ChannelId, Contact, Network, Proof, Receipt, RelayId, SecretKey, Terms,
@@ -390,7 +390,7 @@ impl Shared {
                 inner.payer.poll_timeout().filter(|_| inner.ended.is_none())
             };
             match due {
-                Some(due) => sleep_until(due.into()).await,
+                Some(due) => sleep_until(due).await,
                 None => self.owing.notified().await,
             }
         }

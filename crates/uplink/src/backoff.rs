@@ -15,7 +15,7 @@ impl Backoff {
 
     /// Waits out the next pause.
     pub async fn pause(&mut self) {
-        let pause = self.next.mul_f32(rand::random_range(0.5..1.0));
+        let pause = self.next.mul_f32(tollgate_runtime::random_range(0.5..1.0));
         self.next = (self.next * 2).min(Self::LONGEST);
         tokio::time::sleep(pause).await;
     }

@@ -251,7 +251,7 @@ impl Uplink {
             Some(now) => now,
             None => self.tip().await?.time,
         };
-        let work = tokio::task::spawn_blocking(move || {
+        let work = tollgate_runtime::spawn_blocking(move || {
             let stamp = Stamp::make(&transaction, time);
             Request::Stamped(transaction, stamp)
         });

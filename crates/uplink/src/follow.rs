@@ -48,7 +48,7 @@ impl Uplink {
                         tracing::warn!(%error, "the new validators' addresses were not saved");
                     }
                 }
-                tokio::time::sleep(epoch.mul_f32(rand::random_range(0.5..1.0))).await;
+                tokio::time::sleep(epoch.mul_f32(tollgate_runtime::random_range(0.5..1.0))).await;
             }
         });
         uplink

@@ -7,9 +7,12 @@
 //! One call ends when each route has had its say, or soon after nearly all have said no. Every request
 //! is safe to repeat, so callers that must get through call again, pausing with [`Backoff`].
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod backoff;
 mod calls;
 mod clock;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not yet simulated")]
 mod direct;
 mod follow;
 mod uplink;

@@ -50,7 +50,7 @@ impl Uplink {
 
     /// An uplink over these routes. It starts with one at random, to spread the load.
     pub fn new(network: Network, routes: Vec<Arc<dyn Route>>) -> Self {
-        let favourite = AtomicUsize::new(rand::random::<u16>().into());
+        let favourite = AtomicUsize::new(tollgate_runtime::random::<u16>().into());
         let routes = Mutex::new(routes.into());
         let shared = Shared { network, routes, favourite, clock: Mutex::new(None) };
         Self { shared: Arc::new(shared), patience: Self::PATIENCE }

@@ -125,7 +125,8 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     let founding = fs::read(&config.founding).map_err(FileError::at(&config.founding))?;
     let (founding, identity) = (Founding::from_bytes(&founding)?, files::read_key(&config.key)?);
     let folder = FolderLock::take(&config.data)?;
-    let listener = web::listen(config.api)?;
+    let listener = web::listen(config.api)?.into_tokio();
+    let listener = listener.map_err(|error| ListenError::Other(config.api, error))?;
     let api = listener.local_addr().map_err(|error| ListenError::Other(config.api, error))?;
     let host = TokioHost::current();
     let workers = config.workers.or(std::thread::available_parallelism().ok());

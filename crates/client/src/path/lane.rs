@@ -51,7 +51,8 @@ pub(crate) async fn run(shared: Arc<Shared>, lane: usize) {
                     _ => 0.0,
                 };
                 shared.report(error);
-                sleep(Duration::from_secs_f32(seconds * rand::random_range(0.5..1.0))).await;
+                sleep(Duration::from_secs_f32(seconds * tollgate_runtime::random_range(0.5..1.0)))
+                    .await;
                 backoff.pause().await;
             }
         }

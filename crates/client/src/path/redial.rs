@@ -4,7 +4,7 @@
 //! over, and from inside it that is just what a firewall looks like. A second connection has luck of
 //! its own. It is dropped after the handshake.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use tokio_util::task::AbortOnDropHandle;
@@ -60,9 +60,5 @@ impl Redial {
 
 /// The address from which this device would now reach a relay. Nothing is sent.
 pub(super) fn home_towards(relay: SocketAddr) -> Option<IpAddr> {
-    let any: IpAddr =
-        if relay.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    let socket = UdpSocket::bind((any, 0)).ok()?;
-    socket.connect(relay).ok()?;
-    socket.local_addr().ok().map(|local| local.ip())
+    tollgate_runtime::net::local_ip_towards(relay).ok()
 }

@@ -14,7 +14,7 @@ use hyper::header::{self, HeaderMap, HeaderValue};
 use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode, Uri, client, server};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::net::TcpStream;
+use tollgate_runtime::net::TcpStream;
 use tollgate_tunnel::{Denial, Target, TunnelError};
 
 use super::{Promise, REQUEST_PATIENCE};

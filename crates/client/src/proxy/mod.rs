@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
+use tollgate_runtime::net::{TcpListener, TcpStream};
 use tollgate_tunnel::Target;
 
 use crate::client::Shared;

@@ -5,8 +5,8 @@ use std::net::{Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
+use tollgate_runtime::net::TcpStream;
 use tollgate_tunnel::{Denial, Target, TunnelError};
 
 use super::{Promise, REQUEST_PATIENCE};

@@ -82,7 +82,7 @@ impl Access {
         greeting.iter().flat_map(|it| it.tip).for_each(|tip| uplink.observe(tip));
 
         let scout = Scout { roster: roster.clone(), links: links.clone() };
-        endpoints.shuffle(&mut rand::rng());
+        endpoints.shuffle(&mut tollgate_runtime::rng());
         let direct =
             |it: &Endpoint| Arc::new(Direct::new(&it.api, config.source)) as Arc<dyn Route>;
         let validators = endpoints.iter().map(|it| hooked(hook.as_ref(), direct(it))).collect();
@@ -111,7 +111,7 @@ impl Access {
     /// have not failed, leads with an exit, and is shortest when none is behind NAT.
     pub fn invitation(&self) -> Option<Invitation> {
         let mut relays: Vec<_> = self.roster.lock().known.relays.values().cloned().collect();
-        relays.shuffle(&mut rand::rng());
+        relays.shuffle(&mut tollgate_runtime::rng());
         relays.sort_by_key(|it| {
             (it.rests[0].is_some(), it.contact.via.is_some(), it.score.is_none())
         });
@@ -142,7 +142,8 @@ impl Access {
     pub(crate) async fn save(&self, folder: &Path) {
         let saved = (self.uplink.network().genesis().clone(), self.roster.lock().known.clone());
         let path = folder.join(Self::FILE);
-        let write = tokio::task::spawn_blocking(move || files::save(&path, Self::FORMAT, &saved));
+        let write =
+            tollgate_runtime::spawn_blocking(move || files::save(&path, Self::FORMAT, &saved));
         if let Ok(Err(error)) = write.await {
             tracing::warn!("the list of relays was not saved: {error}");
         }
@@ -200,9 +201,9 @@ impl Scout {
         let mut contacts = {
             let roster = self.roster.lock();
             let idle = roster.idle(Place::First, true, Instant::now());
-            idle.map(|entry| entry.contact.clone()).sample(&mut rand::rng(), 3)
+            idle.map(|entry| entry.contact.clone()).sample(&mut tollgate_runtime::rng(), 3)
         };
-        contacts.sort_by_key(|contact| (contact.via.is_some(), rand::random::<u8>()));
+        contacts.sort_by_key(|contact| (contact.via.is_some(), tollgate_runtime::random::<u8>()));
         let connect = |(turn, contact): (u32, Contact)| async move {
             tokio::time::sleep(turn * HEAD_START).await;
             Some((contact.relay, self.links.share(&contact).await.ok()?))

@@ -125,7 +125,9 @@ impl Roster {
         let draw = |desperate| {
             let idle: Vec<_> = self.idle(place, desperate, now).collect();
             let weight = |entry: &&Entry| choice_weight(&self.params, entry.score) * pull(entry);
-            idle.choose_weighted(&mut rand::rng(), weight).ok().map(|entry| entry.contact.relay)
+            idle.choose_weighted(&mut tollgate_runtime::rng(), weight)
+                .ok()
+                .map(|entry| entry.contact.relay)
         };
         let relay = draw(false).or_else(|| draw(desperate))?;
         let entry = self.known.relays.get_mut(&relay)?;

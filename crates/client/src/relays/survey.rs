@@ -104,7 +104,7 @@ impl Shared {
                 self.reconsider().await;
                 self.roster_changed.notify_one();
             }
-            sleep(self.epoch_length().mul_f32(rand::random_range(1.5..4.0))).await;
+            sleep(self.epoch_length().mul_f32(tollgate_runtime::random_range(1.5..4.0))).await;
         }
     }
 
@@ -121,7 +121,7 @@ impl Shared {
                     self.roster_changed.notify_one();
                 }
             }
-            sleep(PAUSE.mul_f32(rand::random_range(0.5..1.5))).await;
+            sleep(PAUSE.mul_f32(tollgate_runtime::random_range(0.5..1.5))).await;
         }
     }
 
@@ -141,7 +141,7 @@ impl Shared {
             for (place, relay, then) in path.standings() {
                 if self.read_score(relay).await.is_ok() {
                     let kept = self.access.roster.lock().standing(relay) / then;
-                    if kept < 0.7 && rand::random::<f64>() > kept {
+                    if kept < 0.7 && tollgate_runtime::random::<f64>() > kept {
                         path.shun(place, Departure::Outscored);
                     }
                 }

@@ -210,5 +210,5 @@ impl Keeper<'_> {
 }
 
 fn within(span: Duration) -> Duration {
-    span.mul_f32(rand::random())
+    span.mul_f32(tollgate_runtime::random())
 }

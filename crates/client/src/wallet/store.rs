@@ -79,7 +79,7 @@ impl Core {
         let covered = self.store.asked.load(SeqCst);
         self.unsaved.store(false, SeqCst);
         let (book, path) = (self.state.lock().book.clone(), file.path.clone());
-        let write = tokio::task::spawn_blocking(move || {
+        let write = tollgate_runtime::spawn_blocking(move || {
             files::save(&file.path, Store::FORMAT, &book).map(|()| file.covered = covered)
         });
         let written = write

@@ -1,8 +1,8 @@
 //! A channel as its payer has it, with both ends' real meters.
 
 use std::sync::Arc;
-use std::time::Instant;
 
+use tokio::time::Instant;
 use tollgate_client::ChannelSize;
 use tollgate_protocol::{ByteCount, Purpose, Receipt, SecretKey, Spend, Terms, Transaction};
 use tollgate_tunnel::{Account, Payer, Tab};

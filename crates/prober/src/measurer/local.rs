@@ -45,7 +45,7 @@ impl Local {
             return Err(StartError::NoOrigin);
         }
         let (hosts, mut sources) = (OwnHosts::new(host_key, origins), config.sources.clone());
-        sources.shuffle(&mut rand::rng());
+        sources.shuffle(&mut tollgate_runtime::rng());
         let through_exits: Arc<dyn Origin> = match origin {
             Some(origin) => origin,
             None if config.files.is_empty() => Arc::new(hosts.clone()),

@@ -11,7 +11,8 @@ use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::Finding;
-use tollgate_tunnel::{Transport, tcp, tls};
+use tollgate_runtime::net::TcpStream;
+use tollgate_tunnel::{Transport, tls};
 
 use super::{Errand, Fetched, Leg, Limits, Local, Lost, Measurer};
 use crate::wire::{Badge, Purpose, greet, receive, send};
@@ -65,7 +66,7 @@ const PATIENCE: Duration = Duration::from_secs(15);
 impl Measurer for Remote {
     async fn begin(&self, errand: Errand) -> Result<Box<dyn Leg>, Lost> {
         let reach = async {
-            let stream = tcp::connect(self.address, self.source).await?;
+            let stream = TcpStream::connect(self.address, self.source).await?;
             let (mut host, _) = tls::connect(stream, self.badge.identity.pin).await?;
             greet(&mut host, self.badge.password, Purpose::Errand).await?;
             send(&mut host, &errand).await.map(|()| host)

@@ -40,7 +40,7 @@ impl WebFiles {
     }
 
     async fn ask(&self, tunnel: &Tunnel, size: ByteCount) -> Option<impl Transport + use<>> {
-        let file = self.files.choose(&mut rand::rng())?;
+        let file = self.files.choose(&mut tollgate_runtime::rng())?;
         let (host, port) = (file.name.to_str().into(), file.uri.port_u16().unwrap_or(443));
         let stream = open(tunnel, &Target::Host { host, port }).await.ok()?;
         file.ask(&self.connector, stream, size).await

@@ -46,7 +46,7 @@ pub(super) async fn serve(session: &Session, receive: RecvStream, send: SendStre
     let mut control = Control {
         session,
         send,
-        checks: Bucket::full(CHECKS_A_SECOND, CHECKS_AT_ONCE, now.into_std()),
+        checks: Bucket::full(CHECKS_A_SECOND, CHECKS_AT_ONCE, now),
         heard: now,
         acknowledged: ByteCount::ZERO,
         acknowledge_at: None,
@@ -154,7 +154,7 @@ impl Control<'_> {
             self.say(&FromRelay::Recall(recall)).await?;
         }
         for channel in std::mem::take(&mut self.yielded) {
-            let turn = relay.desk.lock().poll_turn(meter, channel, Instant::now().into_std());
+            let turn = relay.desk.lock().poll_turn(meter, channel, Instant::now());
             match turn {
                 Some(verdict) => {
                     self.replenished();
@@ -167,7 +167,7 @@ impl Control<'_> {
     }
 
     async fn handle(&mut self, message: FromClient) -> Result<(), Over> {
-        let pause = self.checks.wait(Instant::now().into_std());
+        let pause = self.checks.wait(Instant::now());
         if !pause.is_zero() {
             sleep_until(Instant::now() + pause).await;
         }
@@ -231,15 +231,15 @@ impl Control<'_> {
             }
         }
         let (time, now) = (relay.ledger_time(), Instant::now());
-        if !place.make_room(now.into_std()) {
+        if !place.make_room(now) {
             return Err(Rejection::Full);
         }
         if self.yielded.len() >= wire::MAX_CHANNELS {
             return Err(Rejection::TooMany);
         }
-        let attached = relay.desk.lock().attach(&credentials, meter, time, now.into_std());
+        let attached = relay.desk.lock().attach(&credentials, meter, time, now);
         let (highest, is_new) = attached?;
-        place.mark_paying(now.into_std());
+        place.mark_paying(now);
         let (deposit, proved) = (terms.deposit, credentials.checkpoint.time);
         let customer = Customer { channel: terms.id, deposit, proved, address: *address, is_new };
         meter.join(customer, || {
@@ -259,7 +259,7 @@ impl Control<'_> {
             let Some(more) = relay.desk.lock().pay(meter, &receipt, time)? else { continue };
             relay.parts.on_receipt.iter().for_each(|observe| observe(&receipt));
             self.checks.charge(1.0 - more.0 as f64 / BYTES_A_CHECK);
-            place.mark_paying(self.heard.into_std());
+            place.mark_paying(self.heard);
         }
         meter.with_tab(|tab| taken.into_iter().for_each(|(id, bytes)| tab.handle_taken(id, bytes)));
         // What cancelled streams have left of a window may bring a trickle of receipts, and no more.
@@ -312,7 +312,7 @@ async fn look_up(relay: &Shared, terms: Terms) {
             Ok(answer) => {
                 let mut desk = relay.desk.lock();
                 desk.handle_height(answer.checkpoint.height);
-                break desk.handle_lookup(terms, answer.proof, Instant::now().into_std());
+                break desk.handle_lookup(terms, answer.proof, Instant::now());
             }
             Err(_) => backoff.pause().await,
         }

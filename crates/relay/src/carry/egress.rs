@@ -1,18 +1,17 @@
 //! Connecting onward.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use tollgate_protocol::{Contact, Digest};
-use tollgate_tunnel::{Denial, Link, Target, Transport, tcp, tls};
+use tollgate_runtime::net::{self, TcpStream};
+use tollgate_tunnel::{Denial, Link, Target, Transport, tls};
 
 use crate::shared::queue_bytes;
 use crate::{Config, Customer, ExitPolicy};
@@ -37,8 +36,6 @@ pub struct Internet {
 }
 
 impl Internet {
-    /// RFC 8305's head start for each of a host's addresses.
-    const HEAD_START: Duration = Duration::from_millis(250);
     /// Three quarters of a runtime's usual 512 blocking threads.
     const MAX_LOOKUPS: usize = 384;
     const MAX_ADDRESSES: usize = 6;
@@ -65,20 +62,15 @@ impl Internet {
         }
         let found = self.resolve(host, port).await?.into_iter();
         let allowed = found.filter(|address| self.policy.may_exit(host, *address));
-        let mut untried = allowed.take(Self::MAX_ADDRESSES).collect::<Vec<_>>().into_iter();
-        let mut tries = FuturesUnordered::new();
-        tries.push(tcp::connect(untried.next().ok_or(Denial::Forbidden)?, self.source));
-        loop {
-            tokio::select! {
-                tried = tries.next() => if let Ok(stream) = tried.ok_or(Denial::Refused)? {
-                    // Or megabytes of an upload would wait here, paid for and out of the scheduler's reach.
-                    tcp::limit_queue(&stream, self.unsent_bytes);
-                    return Ok(stream);
-                },
-                () = tokio::time::sleep(Self::HEAD_START), if untried.len() > 0 => {}
-            }
-            tries.extend(untried.next().map(|address| tcp::connect(address, self.source)));
+        let allowed: Vec<_> = allowed.take(Self::MAX_ADDRESSES).collect();
+        if allowed.is_empty() {
+            return Err(Denial::Forbidden);
         }
+        let stream = TcpStream::connect_to_any(allowed, self.source).await;
+        let stream = stream.map_err(|_| Denial::Refused)?;
+        // Or megabytes of an upload would wait here, paid for and out of the scheduler's reach.
+        stream.limit_unsent(self.unsent_bytes);
+        Ok(stream)
     }
 
     /// The system's resolver takes a thread and cannot be cancelled. Names that never answer must
@@ -88,9 +80,10 @@ impl Internet {
             return Ok(vec![SocketAddr::new(address, port)]);
         }
         let turn = self.lookups.clone().try_acquire_owned().map_err(|_| Denial::Busy)?;
-        let name = (host.to_owned(), port);
-        let found = tokio::task::spawn_blocking(move || (name.to_socket_addrs(), turn).0).await;
-        found.ok().and_then(Result::ok).map(Vec::from_iter).ok_or(Denial::NoSuchHost)
+        let name = host.to_owned();
+        let found =
+            tollgate_runtime::spawn_blocking(move || (net::resolve(&name, port), turn).0).await;
+        found.ok().and_then(Result::ok).ok_or(Denial::NoSuchHost)
     }
 
     /// The relay shakes hands with the next hop itself, before it passes on a byte of the client's.

@@ -4,9 +4,10 @@
 //! for each connection, each line and the whole relay, and only what a user needs is passed on. A
 //! validator's demand for a toll goes back to the user, who does the work.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use h2::RecvStream;
+use tokio::time::Instant;
 use tollgate_node::limit::Limit;
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 use tollgate_protocol::{Checked, Line, NetworkFile, Spend, Transaction};

@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -13,14 +13,14 @@ use h2::RecvStream;
 use h2::server::SendResponse;
 use http::Response;
 use parking_lot::Mutex;
-use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tollgate_node::crowd::Crowd;
 use tollgate_protocol::{RelayId, Role, codec};
+use tollgate_runtime::net::{self, TcpStream};
 use tollgate_tunnel::punch::{Call, Callback, FromMeeting, OnCall, ToMeeting, stun};
 use tollgate_tunnel::wire::{self, Deframer};
-use tollgate_tunnel::{Denial, poll_drained, tcp, tls};
+use tollgate_tunnel::{Denial, poll_drained, tls};
 
 use super::session::{Session, read_body};
 use crate::shared::Shared;
@@ -44,7 +44,7 @@ pub(crate) struct Switchboard(Mutex<HashMap<RelayId, (mpsc::Sender<Ringing>, Cro
 
 /// Tells callers how their UDP ports look, on the same port number as the relay's TCP.
 pub(crate) async fn reflect(relay: &Shared, address: SocketAddr) {
-    let Ok(socket) = UdpSocket::bind(address).await else {
+    let Ok(socket) = net::bind_udp(address).await else {
         return tracing::warn!(
             "UDP port {} is taken, so this relay is a poor meeting point",
             address.port()
@@ -83,7 +83,7 @@ pub(super) async fn call_back(session: &Session, body: RecvStream) -> Result<Vec
         return Err(Denial::Forbidden);
     }
     let greeting = async {
-        let stream = tcp::connect(door, config.source).await.ok()?;
+        let stream = TcpStream::connect(door, config.source).await.ok()?;
         tls::connect_to_relay(stream, pin, knock).await.ok()
     };
     let greeted = timeout(PATIENCE / 2, greeting).await.ok().flatten();

@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -17,11 +17,11 @@ use h2::RecvStream;
 use h2::server::{Connection, SendResponse};
 use http::{Method, Request, Response, StatusCode, header};
 use parking_lot::Mutex;
-use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_node::turnstile::Visit;
 use tollgate_protocol::{Digest, Line};
+use tollgate_runtime::net::TcpListener;
 use tollgate_tunnel::wire::{self, Binding};
 use tollgate_tunnel::{Denial, Ending, Transport, tcp, tls};
 

@@ -9,13 +9,13 @@ mod standby;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use mapping::Mapping;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::{Contact, Line, Meet, Meeting, Signed, codec};

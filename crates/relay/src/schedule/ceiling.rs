@@ -9,8 +9,9 @@
 //! is lifted and that much loss is taken as normal. And one busy connection that loses nothing while
 //! the others do shows that the link is not to blame, so they cannot slow it down.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use tokio::time::Instant;
 use tollgate_tunnel::Loss;
 
 const PERIOD: Duration = Duration::from_secs(1);

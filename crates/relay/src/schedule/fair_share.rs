@@ -19,8 +19,9 @@
 //! socket that is full looks like a pause, so on such a link nearly every lane is light.
 
 use std::collections::{HashMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use tokio::time::Instant;
 use tollgate_protocol::Rate;
 use tollgate_tunnel::{Advice, Loss};
 

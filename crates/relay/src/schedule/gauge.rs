@@ -1,6 +1,8 @@
 //! Estimates of speed, in bytes a second.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use tokio::time::Instant;
 
 /// An average that forgets exponentially.
 #[derive(Debug)]

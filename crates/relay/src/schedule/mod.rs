@@ -11,11 +11,11 @@ use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
-use std::time::Instant;
 
 use fair_share::{FairShare, LaneId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use tollgate_protocol::{ByteCount, ChannelId, Rate, Timestamp};
 use tollgate_tunnel::{Advice, Loss};

@@ -47,7 +47,7 @@ async fn submit(relay: &Shared, claims: Claims) {
     let Ok(Ok(Answer { fact: Fact::Saved { epoch, refused }, .. })) = answer else {
         let error = answer.ok().and_then(Result::err).map(tracing::field::display);
         tracing::debug!(receipts = claims.receipts.len(), error, "claims were not acknowledged");
-        sleep(Duration::from_millis(rand::random_range(200..600))).await;
+        sleep(Duration::from_millis(tollgate_runtime::random_range(200..600))).await;
         return relay.desk.lock().book.handle_failure(&claims);
     };
     let mut desk = relay.desk.lock();

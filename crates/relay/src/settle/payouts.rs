@@ -43,7 +43,7 @@ impl PayoutPace {
 
     /// Before it asks how it was measured, so that the others get their payouts first.
     pub fn rest(&self) -> Duration {
-        self.longest_rest.mul_f32(rand::random_range(0.5..1.0))
+        self.longest_rest.mul_f32(tollgate_runtime::random_range(0.5..1.0))
     }
 }
 

@@ -72,7 +72,7 @@ impl Store {
             }
             files::save(&path("receipts"), FORMAT, &unsaved)
         };
-        let written = tokio::task::spawn_blocking(write).await;
+        let written = tollgate_runtime::spawn_blocking(write).await;
         written.map_err(|error| FileError::at(&self.folder)(std::io::Error::from(error)))?
     }
 

@@ -2,12 +2,12 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use is::stun::{StunMessage, StunPacket};
 use is::{Candidate, IceAgent, IceAgentEvent, IceCreds, Protocol};
 use tokio::net::UdpSocket;
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 use tollgate_protocol::{Digest, Knock, Line};
 
 use super::stun::LONGEST_MESSAGE;
@@ -46,7 +46,7 @@ pub(super) async fn punch(
     // The relay's own checks may never be answered, so it goes by the caller's.
     let mut proven = None;
     while Instant::now() < deadline {
-        agent.handle_timeout(Instant::now());
+        agent.handle_timeout(Instant::now().into_std());
         while let Some(transmit) = agent.poll_transmit() {
             // A firewall may refuse one datagram and pass the next.
             let _ = socket.send_to(&transmit.contents, transmit.destination).await;
@@ -57,8 +57,9 @@ pub(super) async fn punch(
                 return Ok(destination);
             }
         }
-        let wake = agent.poll_timeout().map_or(deadline, |wake| wake.min(deadline));
-        let Ok(peeked) = timeout_at(wake.into(), socket.peek_from(&mut datagram)).await else {
+        let wake =
+            agent.poll_timeout().map(Instant::from_std).map_or(deadline, |wake| wake.min(deadline));
+        let Ok(peeked) = timeout_at(wake, socket.peek_from(&mut datagram)).await else {
             continue;
         };
         let (size, source) = peeked?;
@@ -68,7 +69,7 @@ pub(super) async fn punch(
             Ok(message) if is_peer => {
                 let packet =
                     StunPacket { proto: Protocol::Udp, source, destination: local, message };
-                if agent.handle_packet(Instant::now(), packet) {
+                if agent.handle_packet(Instant::now().into_std(), packet) {
                     proven = Some(source);
                 }
             }

@@ -21,11 +21,12 @@ mod socket;
 pub mod stun;
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::net::UdpSocket;
 use tollgate_protocol::{Contact, Digest, Knock, Meeting, RelayId, Signature, Statement, codec};
+use tollgate_runtime::net;
 
 use crate::tls::{Identity, Pinned};
 use crate::wire::{self, Binding};
@@ -117,15 +118,11 @@ impl Hole {
 
 /// A UDP socket on the local address that leads to `peer`.
 pub async fn bind_toward(peer: SocketAddr, source: Option<IpAddr>) -> io::Result<UdpSocket> {
-    if let Some(source) = source.filter(|source| source.is_ipv4() == peer.is_ipv4()) {
-        return UdpSocket::bind((source, 0)).await;
-    }
-    let any: IpAddr =
-        if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    // Connecting sends nothing, and makes the system choose a route.
-    let scout = UdpSocket::bind((any, 0)).await?;
-    scout.connect(peer).await?;
-    UdpSocket::bind((scout.local_addr()?.ip(), 0)).await
+    let local = match source.filter(|source| source.is_ipv4() == peer.is_ipv4()) {
+        Some(source) => source,
+        None => net::local_ip_towards(peer)?,
+    };
+    net::bind_udp(SocketAddr::new(local, 0)).await
 }
 
 pub(crate) async fn call(
@@ -135,7 +132,8 @@ pub(crate) async fn call(
 ) -> Result<Box<dyn Transport>, TunnelError> {
     let unreachable = |error: &dyn std::error::Error| TunnelError::Unreachable(error.to_string());
     let (link, hole) = tokio::join!(Link::meet(meeting, source), Hole::open(meeting, source));
-    let (Hole { socket, port }, nonce) = (hole.map_err(|it| unreachable(&it))?, rand::random());
+    let (Hole { socket, port }, nonce) =
+        (hole.map_err(|it| unreachable(&it))?, tollgate_runtime::random());
     let call = Call { relay: contact.relay, port, nonce, ticket: ticket(contact.knock, nonce) };
     let answer = link?.exchange(wire::CALL_PATH, codec::encode(&call).into()).await;
     let port = codec::decode(&answer.map_err(|it| unreachable(&it))?, size_of::<u16>())?;

@@ -22,9 +22,10 @@ pub fn answer(datagram: &[u8], from: SocketAddr, knock: Knock) -> Option<Vec<u8>
 
 /// The address at which a meeting point sees this socket, if it answers within a second.
 pub async fn ask(socket: &UdpSocket, meeting: Meeting) -> Option<SocketAddr> {
-    let (id, [ours, theirs]) = (TransId::new(), rand::random::<[u16; 2]>());
+    let (id, [ours, theirs]) = (TransId::new(), tollgate_runtime::random::<[u16; 2]>());
     let username = format!("{theirs:04x}:{ours:04x}");
-    let request = StunMessage::binding_request(&username, id, true, rand::random(), 1, false);
+    let request =
+        StunMessage::binding_request(&username, id, true, tollgate_runtime::random(), 1, false);
     let request = encode(request, meeting.knock)?;
     let reply = async || {
         let mut datagram = [0; LONGEST_MESSAGE];

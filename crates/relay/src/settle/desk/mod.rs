@@ -10,9 +10,9 @@ mod turns;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
-use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::time::Instant;
 use tollgate_protocol::{
     ByteCount, ChannelId, ChannelState, Checkpoint, Epoch, Network, Proof, Receipt, RelayId, Terms,
     Verified,

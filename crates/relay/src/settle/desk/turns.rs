@@ -8,8 +8,9 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use tokio::time::Instant;
 use tollgate_protocol::ChannelId;
 use tollgate_tunnel::wire::{Highest, Recall};
 use tollgate_tunnel::{Ending, Rejection};

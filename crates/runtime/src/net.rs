@@ -1,0 +1,316 @@
+//! TCP, name resolution and the machine's own address. Nagle's algorithm is always off.
+
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf, ReadHalf, WriteHalf};
+use tokio::net::{TcpSocket, UdpSocket};
+
+use crate::{host, socket_options};
+
+/// A TCP connection.
+pub struct TcpStream(Socket<tokio::net::TcpStream, dyn host::Stream>);
+
+/// A listening TCP socket.
+pub struct TcpListener(Socket<tokio::net::TcpListener, dyn host::Listener>);
+
+enum Socket<Real, Simulated: ?Sized> {
+    Real(Real),
+    Simulated(Box<Simulated>),
+}
+
+/// What the kernel knows about the sending half of a connection (`TCP_INFO`).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TcpInfo {
+    /// Segments that carried data, retransmissions included. It wraps.
+    pub segments_sent: u32,
+    /// Retransmissions. It wraps.
+    pub segments_resent: u32,
+    /// Bytes that the peer has acknowledged in order.
+    pub bytes_acked: u64,
+    /// Bytes written and not yet sent.
+    pub unsent_bytes: u32,
+    /// The smoothed round-trip time.
+    pub rtt: Duration,
+    /// The shortest recent round-trip time.
+    pub min_rtt: Duration,
+}
+
+impl TcpStream {
+    /// Connects, from `source` if one is given and is of the same family.
+    pub async fn connect(to: SocketAddr, source: Option<IpAddr>) -> io::Result<Self> {
+        if let Some(connecting) = host::with(|host| host.connect(to)) {
+            return Ok(Self(Socket::Simulated(connecting.await?)));
+        }
+        let socket = socket_for(to)?;
+        if let Some(source) = source.filter(|source| source.is_ipv4() == to.is_ipv4()) {
+            socket.bind(SocketAddr::new(source, 0))?;
+        }
+        Ok(socket.connect(to).await?.into())
+    }
+
+    /// Connects to whichever address answers first, trying them in order as in RFC 8305.
+    pub async fn connect_to_any(
+        addresses: Vec<SocketAddr>,
+        source: Option<IpAddr>,
+    ) -> io::Result<Self> {
+        const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+        let mut untried = addresses.into_iter();
+        let mut attempts = FuturesUnordered::new();
+        let mut failure = io::ErrorKind::AddrNotAvailable.into();
+        loop {
+            attempts.extend(untried.next().map(|address| Self::connect(address, source)));
+            tokio::select! {
+                attempt = attempts.next() => match attempt {
+                    Some(Ok(stream)) => return Ok(stream),
+                    Some(Err(error)) => failure = error,
+                    None => return Err(failure),
+                },
+                () = tokio::time::sleep(ATTEMPT_DELAY), if untried.len() > 0 => {}
+            }
+        }
+    }
+
+    /// This end's address.
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        match &self.0 {
+            Socket::Real(stream) => stream.local_addr(),
+            Socket::Simulated(stream) => Ok(stream.local_addr()),
+        }
+    }
+
+    /// The other end's address.
+    pub fn peer_addr(&self) -> io::Result<SocketAddr> {
+        match &self.0 {
+            Socket::Real(stream) => stream.peer_addr(),
+            Socket::Simulated(stream) => Ok(stream.peer_addr()),
+        }
+    }
+
+    /// Lets one task read and write at once.
+    pub fn split(&mut self) -> (ReadHalf<&mut Self>, WriteHalf<&mut Self>) {
+        tokio::io::split(self)
+    }
+
+    /// Makes dropping it reset the connection.
+    pub fn set_zero_linger(&self) -> io::Result<()> {
+        match &self.0 {
+            Socket::Real(stream) => stream.set_zero_linger()?,
+            Socket::Simulated(stream) => stream.set_zero_linger(),
+        }
+        Ok(())
+    }
+
+    /// Blocks writes while this many bytes wait to be sent (`TCP_NOTSENT_LOWAT`), where the system
+    /// allows.
+    pub fn limit_unsent(&self, bytes: u32) {
+        match &self.0 {
+            Socket::Real(stream) => socket_options::limit_unsent(stream, bytes),
+            Socket::Simulated(stream) => stream.limit_unsent(bytes),
+        }
+    }
+
+    /// Caps the retransmission timeout, on Linux 6.15 and later. The usual 15 retries would then be
+    /// over too soon, so the connection is given up after a time instead.
+    pub fn limit_backoff(&self, longest_rto: Duration, give_up_after: Duration) {
+        match &self.0 {
+            Socket::Real(stream) => {
+                socket_options::limit_backoff(stream, longest_rto, give_up_after)
+            }
+            Socket::Simulated(stream) => stream.limit_backoff(longest_rto, give_up_after),
+        }
+    }
+
+    /// Uses the first of these congestion controllers that the system allows, if any.
+    pub fn set_congestion(&self, algorithms: &[&str]) {
+        for algorithm in algorithms {
+            match &self.0 {
+                Socket::Real(stream) if socket_options::set_congestion(stream, algorithm) => return,
+                Socket::Real(_) => {}
+                Socket::Simulated(stream) => return stream.set_congestion(algorithm),
+            }
+        }
+    }
+
+    /// The kernel's counters, where the system tells.
+    pub fn info(&self) -> Option<TcpInfo> {
+        match &self.0 {
+            Socket::Real(stream) => socket_options::info(stream),
+            Socket::Simulated(stream) => Some(stream.info()),
+        }
+    }
+
+    /// The operating system's socket, unless this one is simulated.
+    pub fn as_tokio(&self) -> Option<&tokio::net::TcpStream> {
+        match &self.0 {
+            Socket::Real(stream) => Some(stream),
+            Socket::Simulated(_) => None,
+        }
+    }
+}
+
+impl From<tokio::net::TcpStream> for TcpStream {
+    fn from(stream: tokio::net::TcpStream) -> Self {
+        let _ = stream.set_nodelay(true);
+        Self(Socket::Real(stream))
+    }
+}
+
+#[cfg(feature = "hyper")]
+impl hyper_util::client::legacy::connect::Connection for TcpStream {
+    fn connected(&self) -> hyper_util::client::legacy::connect::Connected {
+        hyper_util::client::legacy::connect::Connected::new()
+    }
+}
+
+/// Calls a polling method on whichever stream is inside.
+macro_rules! forward {
+    ($this:ident.$method:ident($($argument:expr),*)) => {
+        match &mut $this.get_mut().0 {
+            Socket::Real(stream) => Pin::new(stream).$method($($argument),*),
+            Socket::Simulated(stream) => Pin::new(stream).$method($($argument),*),
+        }
+    };
+}
+
+impl AsyncRead for TcpStream {
+    #[inline]
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        forward!(self.poll_read(cx, buffer))
+    }
+}
+
+impl AsyncWrite for TcpStream {
+    #[inline]
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        forward!(self.poll_write(cx, bytes))
+    }
+
+    #[inline]
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        forward!(self.poll_write_vectored(cx, slices))
+    }
+
+    #[inline]
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    #[inline]
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        forward!(self.poll_flush(cx))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        forward!(self.poll_shutdown(cx))
+    }
+}
+
+impl TcpListener {
+    /// Listens, even if a process that was just killed had the port.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        const BACKLOG: u32 = 4096;
+        if let Some(listener) = host::with(|host| host.listen(address)) {
+            return Ok(Self(Socket::Simulated(listener?)));
+        }
+        let socket = socket_for(address)?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        Ok(Self(Socket::Real(socket.listen(BACKLOG)?)))
+    }
+
+    /// Where it listens.
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        match &self.0 {
+            Socket::Real(listener) => listener.local_addr(),
+            Socket::Simulated(listener) => Ok(listener.local_addr()),
+        }
+    }
+
+    /// The next connection, and where it is from.
+    pub async fn accept(&self) -> io::Result<(TcpStream, SocketAddr)> {
+        match &self.0 {
+            Socket::Real(listener) => {
+                let (stream, from) = listener.accept().await?;
+                Ok((stream.into(), from))
+            }
+            Socket::Simulated(listener) => {
+                let stream = poll_fn(|cx| listener.poll_accept(cx)).await;
+                let from = stream.peer_addr();
+                Ok((TcpStream(Socket::Simulated(stream)), from))
+            }
+        }
+    }
+
+    /// The operating system's socket, for a server that never runs in the simulation.
+    pub fn into_tokio(self) -> io::Result<tokio::net::TcpListener> {
+        match self.0 {
+            Socket::Real(listener) => Ok(listener),
+            Socket::Simulated(_) => Err(io::ErrorKind::Unsupported.into()),
+        }
+    }
+}
+
+/// Looks a name up. It blocks, and cannot be cancelled: call it in [`crate::spawn_blocking`].
+pub fn resolve(name: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
+    match host::with(|host| name.parse().ok().or_else(|| host.resolve(name))) {
+        Some(Some(address)) => Ok(vec![SocketAddr::new(address, port)]),
+        Some(None) => Err(io::ErrorKind::NotFound.into()),
+        None => Ok((name, port).to_socket_addrs()?.collect()),
+    }
+}
+
+/// Connects to `host:port`, where the host is a name or an address.
+pub async fn connect_to_host(authority: &str, source: Option<IpAddr>) -> io::Result<TcpStream> {
+    if let Ok(address) = authority.parse() {
+        return TcpStream::connect(address, source).await;
+    }
+    let (name, port) = authority.rsplit_once(':').ok_or(io::ErrorKind::InvalidInput)?;
+    let name = name.to_owned();
+    let port = port.parse().map_err(|_| io::ErrorKind::InvalidInput)?;
+    let addresses = crate::spawn_blocking(move || resolve(&name, port)).await??;
+    TcpStream::connect_to_any(addresses, source).await
+}
+
+/// The address from which this machine would now reach `peer`. Nothing is sent.
+pub fn local_ip_towards(peer: SocketAddr) -> io::Result<IpAddr> {
+    if let Some(address) = host::with(|host| host.local_ip()) {
+        return Ok(address);
+    }
+    let any: IpAddr =
+        if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    // Connecting a UDP socket makes the system choose a route.
+    let socket = std::net::UdpSocket::bind((any, 0))?;
+    socket.connect(peer)?;
+    Ok(socket.local_addr()?.ip())
+}
+
+/// Binds a UDP socket. A simulated host has no UDP, like a network that blocks it.
+pub async fn bind_udp(address: SocketAddr) -> io::Result<UdpSocket> {
+    if host::is_simulated() {
+        return Err(io::ErrorKind::Unsupported.into());
+    }
+    UdpSocket::bind(address).await
+}
+
+fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+}

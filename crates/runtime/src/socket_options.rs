@@ -1,0 +1,87 @@
+//! The TCP options that only some systems have. Each does nothing on the others.
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) use self::elsewhere::*;
+#[cfg(target_os = "linux")]
+pub(crate) use self::linux::*;
+
+#[cfg(target_os = "linux")]
+mod linux {
+    use std::os::fd::AsRawFd;
+    use std::time::Duration;
+
+    use socket2::SockRef;
+    use tokio::net::TcpStream;
+
+    use crate::net::TcpInfo;
+
+    pub fn limit_unsent(stream: &TcpStream, bytes: u32) {
+        let _ = SockRef::from(stream).set_tcp_notsent_lowat(bytes);
+    }
+
+    #[allow(unsafe_code, reason = "neither socket2 nor nix sets TCP_RTO_MAX_MS")]
+    pub fn limit_backoff(stream: &TcpStream, longest_rto: Duration, give_up_after: Duration) {
+        const TCP_RTO_MAX_MS: libc::c_int = 44;
+        let ms = longest_rto.as_millis() as libc::c_int;
+        let size = size_of::<libc::c_int>() as libc::socklen_t;
+        let value = (&raw const ms).cast();
+        // SAFETY: the socket is open, and `value` is an integer of that size which outlives the call.
+        let status = unsafe {
+            libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, size)
+        };
+        if status == 0 {
+            let _ = SockRef::from(stream).set_tcp_user_timeout(Some(give_up_after));
+        }
+    }
+
+    pub fn set_congestion(stream: &TcpStream, algorithm: &str) -> bool {
+        SockRef::from(stream).set_tcp_congestion(algorithm.as_bytes()).is_ok()
+    }
+
+    #[allow(unsafe_code, reason = "neither socket2 nor nix reads TCP_INFO")]
+    pub fn info(stream: &TcpStream) -> Option<TcpInfo> {
+        let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+        let socket = stream.as_raw_fd();
+        // SAFETY: the struct is all integers, so zeroes are a value of it. The socket is open, and the
+        // kernel writes at most `size` bytes. An old one writes fewer, which leaves the rest zero.
+        let (info, status) = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let out = (&raw mut info).cast();
+            let status =
+                libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, out, &mut size);
+            (info, status)
+        };
+        (status == 0).then(|| TcpInfo {
+            segments_sent: info.tcpi_data_segs_out,
+            segments_resent: info.tcpi_total_retrans,
+            bytes_acked: info.tcpi_bytes_acked,
+            unsent_bytes: info.tcpi_notsent_bytes,
+            rtt: Duration::from_micros(info.tcpi_rtt.into()),
+            min_rtt: Duration::from_micros(info.tcpi_min_rtt.into()),
+        })
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod elsewhere {
+    use std::time::Duration;
+
+    use tokio::net::TcpStream;
+
+    use crate::net::TcpInfo;
+
+    pub fn limit_unsent(_stream: &TcpStream, _bytes: u32) {
+        #[cfg(target_os = "android")]
+        let _ = socket2::SockRef::from(_stream).set_tcp_notsent_lowat(_bytes);
+    }
+
+    pub fn limit_backoff(_: &TcpStream, _: Duration, _: Duration) {}
+
+    pub fn set_congestion(_: &TcpStream, _: &str) -> bool {
+        false
+    }
+
+    pub fn info(_: &TcpStream) -> Option<TcpInfo> {
+        None
+    }
+}
