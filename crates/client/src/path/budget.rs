@@ -62,6 +62,11 @@ impl Budget {
         )
     }
 
+    /// Whether traffic has raised the reserve above its minimum.
+    pub fn is_busy(&self, free: Amount) -> bool {
+        self.reserve(free).0 > self.first.value().0 / 2
+    }
+
     /// The successor's size. A wallet that is running out puts half of what it has in each.
     pub fn next_size(&self, free: Amount) -> ChannelSize {
         let affordable = ChannelSize::within(Amount(free.0 / 2)).unwrap_or(ChannelSize::SMALLEST);

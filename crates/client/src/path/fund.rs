@@ -57,13 +57,26 @@ pub(super) async fn keep_up(path: &Path, hop: &Hop) {
     }
 }
 
+/// The traffic between two looks at a tunnel's channels. A fall in what remains is no measure of it,
+/// because releasing a channel lowers that too.
+fn newly_signed(before: &[ChannelUse], after: &[ChannelUse]) -> ByteCount {
+    let mut signed = ByteCount::ZERO;
+    for old in before {
+        if let Some(new) = after.iter().find(|new| new.terms.id == old.terms.id) {
+            signed += new.signed.saturating_sub(old.signed);
+        }
+    }
+    signed
+}
+
 struct Treasurer<'a> {
     path: &'a Path,
     hop: &'a Hop,
     wallet: &'a Wallet,
     budget: Budget,
-    /// What was left at the last look, and when that was.
-    seen: (ByteCount, Instant),
+    /// The tunnel's channels at the last look.
+    seen: Vec<ChannelUse>,
+    seen_at: Instant,
     /// Channels added only because the relay said that its credit window was shut.
     pleas: u32,
 }
@@ -76,8 +89,8 @@ impl<'a> Treasurer<'a> {
     fn new(path: &'a Path, hop: &'a Hop) -> Self {
         let shared = &hop.hold.shared;
         let budget = Budget::new(shared.first_size(), shared.epoch_length());
-        let seen = (hop.session.tunnel().status().remaining, Instant::now());
-        Self { path, hop, wallet: &shared.wallet, budget, seen, pleas: 0 }
+        let seen = hop.session.tunnel().status().channels;
+        Self { path, hop, wallet: &shared.wallet, budget, seen, seen_at: Instant::now(), pleas: 0 }
     }
 
     async fn run(mut self) {
@@ -119,9 +132,10 @@ impl<'a> Treasurer<'a> {
     }
 
     fn look(&mut self, status: &Status) {
-        let (before, since) = std::mem::replace(&mut self.seen, (status.remaining, Instant::now()));
-        let carried = before.saturating_sub(status.remaining);
-        self.budget.record(carried, since.elapsed());
+        let carried = newly_signed(&self.seen, &status.channels);
+        self.budget.record(carried, self.seen_at.elapsed());
+        self.seen.clone_from(&status.channels);
+        self.seen_at = Instant::now();
         if carried.0 > 0 && !status.starved {
             self.pleas = self.pleas.saturating_sub(u32::from(carried.0 >= 1 << 20));
         }
@@ -134,8 +148,8 @@ impl<'a> Treasurer<'a> {
         if timeout(self.hop.hold.shared.epoch_length() / 2, tunnel.wait_for(stirred)).await.is_ok()
         {
             // The idle time before a burst is no part of its speed.
-            self.budget.record(ByteCount::ZERO, self.seen.1.elapsed());
-            self.seen.1 = Instant::now();
+            self.budget.record(ByteCount::ZERO, self.seen_at.elapsed());
+            self.seen_at = Instant::now();
             let step = |now: &Status| now.remaining.0 <= before - before / 8 || now.starved;
             timeout(Duration::from_millis(500), tunnel.wait_for(step)).await.ok();
         }
@@ -197,10 +211,10 @@ impl<'a> Treasurer<'a> {
             Some(funding) => funding,
             None => self.wallet.open_channel(relay, size).await?,
         };
-        if ChannelSize::within(Amount(free.0 / 8)) >= Some(size.grown()) && size.grown() > size {
-            self.wallet.expect(size.grown(), 1);
+        let affordable = ChannelSize::within(Amount(free.0 / 8)) >= Some(size.grown());
+        if affordable && size.grown() > size && self.budget.is_busy(free) {
+            self.wallet.anticipate(size.grown());
         }
-        self.look(&self.hop.session.tunnel().status());
         let id = funding.key.id();
         match self.hop.session.attach(funding).await {
             // Another copy of the wallet may have used it up, which is no fault of the relay's.
@@ -213,7 +227,6 @@ impl<'a> Treasurer<'a> {
         };
         // Only now, or a ledger that is away would be held against the relay.
         self.pleas += u32::from(is_plea);
-        self.seen = (self.hop.session.tunnel().status().remaining, Instant::now());
         *self.hop.hold.shared.trouble.lock() = None;
         self.hop.hold.shared.paths.send_modify(|_| ());
         Ok(())

@@ -120,7 +120,7 @@ impl Keeper<'_> {
 
     async fn restock(&mut self) -> Result<(), WalletError> {
         let core = self.core;
-        let plan = |state: &State, budget| stock::restock(&state.held(), &state.expected, budget);
+        let plan = |state: &State, budget| stock::restock(&state.held(), &state.wanted(), budget);
         let wanted = || {
             let state = core.state.lock();
             !plan(&state, state.book.account).is_empty()

@@ -30,6 +30,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -122,6 +123,7 @@ impl Wallet {
                 generation,
                 busy: BTreeSet::new(),
                 expected: BTreeMap::new(),
+                anticipated: None,
                 signed: ByteCount::ZERO,
                 reading: None,
             }),
@@ -150,6 +152,15 @@ impl Wallet {
         if self.core.state.lock().expected.insert(size, count) != Some(count) {
             self.core.chores.notify_one();
         }
+    }
+
+    /// Keeps notes for one more channel of this size for the next few epochs, in place of whatever
+    /// was anticipated before.
+    pub fn anticipate(&self, size: ChannelSize) {
+        const EPOCHS: u32 = 3;
+        let epoch = Duration::from_millis(self.network().params().epoch_ms);
+        self.core.state.lock().anticipated = Some((size, Instant::now() + EPOCHS * epoch));
+        self.core.chores.notify_one();
     }
 
     /// Opens a channel. If the ledger does not answer, the next call for the same relay and size
@@ -370,12 +381,25 @@ struct State {
     /// Blanks and intents that some call is working on.
     busy: BTreeSet<Slot>,
     expected: BTreeMap<ChannelSize, usize>,
+    /// One more channel to keep notes for, and until when.
+    anticipated: Option<(ChannelSize, Instant)>,
     signed: ByteCount,
     /// The wallet's own account, as last read. For a moment it saves the next reader a block's wait.
     reading: Option<(withdraw::Reading, Instant)>,
 }
 
 impl State {
+    /// How many channels of each size to keep notes for.
+    fn wanted(&self) -> BTreeMap<ChannelSize, usize> {
+        let mut wanted = self.expected.clone();
+        if let Some((size, until)) = self.anticipated
+            && Instant::now() < until
+        {
+            *wanted.entry(size).or_default() += 1;
+        }
+        wanted
+    }
+
     /// The notes that can buy something.
     fn held(&self) -> Vec<(Slot, Denomination)> {
         let live = self.book.notes.iter().filter(|(slot, _)| !self.has_lapsed(slot));

@@ -167,7 +167,7 @@ impl Core {
                 Source::Account => {
                     self.empty_gifts().await?;
                     self.withdraw(&self.key, self.recent_reading(), |state, budget| {
-                        stock::cover(&state.held(), &state.expected, size, budget)
+                        stock::cover(&state.held(), &state.wanted(), size, budget)
                     })
                     .await?;
                 }

@@ -114,7 +114,7 @@ impl Core {
         };
         let before = self.state.lock().book.balance().notes;
         let untouched = AccountState { balance: gift.amount(), ..AccountState::default() };
-        let plan = |state: &State, budget| stock::restock(&state.held(), &state.expected, budget);
+        let plan = |state: &State, budget| stock::restock(&state.held(), &state.wanted(), budget);
         let guess = Some((untouched, checkpoint.epoch));
         let guess = guess.filter(|_| !plan(&self.state.lock(), gift.amount()).is_empty());
         let left = self.withdraw(&gift.key(), guess, plan).await?;

@@ -354,6 +354,11 @@ async fn a_connection_outlives_its_channel_and_the_change_comes_home() {
     })
     .await;
     assert_eq!(*world.departures.lock(), []);
+    let channels = client.wallet().channels();
+    assert!(
+        channels.iter().all(|channel| channel.deposit_bytes == first.deposit_bytes),
+        "releasing a channel is not traffic, and earns its relay no larger deposit: {channels:?}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
