@@ -89,7 +89,7 @@ impl Directory {
             // Anyone who was given a descriptor can repeat it, so only a new one is a sign of life.
             Some(known) if known.serial >= new.serial => return Ok(()),
             // Most announcements change nothing, and the line's certificate is the costly check.
-            Some(known) if known.contact == new.contact && known.line == new.line => {
+            Some(known) if known.contact == new.contact && known.prefix == new.prefix => {
                 descriptor.verify(self.network.id()).map_err(|_| BadListing::Descriptor)
             }
             _ => descriptor.verify_descriptor(&self.network),

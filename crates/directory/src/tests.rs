@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use tollgate_protocol::testing::Authority;
-use tollgate_protocol::{Checkpoint, Contact, Digest, Knock, Line, Outcome, SecretKey};
+use tollgate_protocol::{Checkpoint, Contact, Digest, Knock, Outcome, Prefix, SecretKey};
 
 use super::*;
 
@@ -40,7 +40,7 @@ impl World {
                 via: None,
             },
             exit: true,
-            line: self.authority.certify(Line::of(address.ip())),
+            prefix: self.authority.certify(Prefix::of(address.ip())),
             serial: 1,
         }
     }
@@ -87,14 +87,14 @@ fn a_seat_locates_only_the_relays_that_it_is_drawn_for() {
 }
 
 #[test]
-fn nobody_can_announce_for_another_relay_from_another_line_or_without_stake() {
+fn nobody_can_announce_for_another_relay_from_another_prefix_or_without_stake() {
     let mut world = World::new();
     let (relay, other) = (world.relays[0].clone(), world.relays[1].clone());
     let honest = Descriptor { serial: 2, ..world.descriptor(&relay) };
-    let elsewhere = world.authority.certify(Line::of([192, 0, 2, 2].into()));
+    let elsewhere = world.authority.certify(Prefix::of([198, 51, 100, 2].into()));
     for (signer, descriptor, bonded) in [
         (&other, honest.clone(), true),
-        (&relay, Descriptor { line: elsewhere, ..honest.clone() }, true),
+        (&relay, Descriptor { prefix: elsewhere, ..honest.clone() }, true),
         (&relay, honest, false),
     ] {
         let descriptor = world.sign(signer, descriptor);

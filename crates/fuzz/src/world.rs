@@ -83,8 +83,8 @@ pub fn contact() -> Contact {
 }
 
 pub fn descriptor() -> Signed<Descriptor> {
-    let line = AUTHORITY.certify(Line::of(contact().address.ip()));
-    signed(0, Descriptor { contact: contact(), exit: true, line, serial: 1 })
+    let prefix = AUTHORITY.certify(Prefix::of(contact().address.ip()));
+    signed(0, Descriptor { contact: contact(), exit: true, prefix, serial: 1 })
 }
 
 /// Seeds for a target whose input is a string of choices.

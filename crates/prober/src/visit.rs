@@ -10,7 +10,8 @@ use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tollgate_client::{Change, ChannelSize};
 use tollgate_protocol::{
-    ByteCount, ChannelId, Contact, Descriptor, Finding, Line, Rate, Report, RosterRelay, SecretKey,
+    ByteCount, ChannelId, Contact, Descriptor, Finding, Prefix, Rate, Report, RosterRelay,
+    SecretKey,
 };
 use tollgate_tunnel::Funding;
 
@@ -113,9 +114,9 @@ fn check(
     found: Option<Descriptor>,
 ) -> Result<Descriptor, Finding> {
     let descriptor = found.ok_or(Finding::NotListed)?;
-    let line = descriptor.line.verify(round.seat.uplink.network()).ok();
-    let is_there = line == Some(&Line::of(descriptor.contact.address.ip()));
-    if is_there && descriptor.line.tag() == relay.tag {
+    let prefix = descriptor.prefix.verify(round.seat.uplink.network()).ok();
+    let is_there = prefix == Some(&Prefix::of(descriptor.contact.address.ip()));
+    if is_there && descriptor.prefix.tag() == relay.tag {
         Ok(descriptor)
     } else {
         Err(Finding::WrongAddress)

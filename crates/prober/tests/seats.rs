@@ -32,7 +32,7 @@ const RELAY: Rate = Rate::mbps(8);
 async fn an_exit_and_a_non_exit_are_scored_earn_nothing_from_it_and_an_impostor_is_withheld() {
     let world = World::new();
     let (exit, non_exit) = (world.relay(10, true).await, world.relay(11, false).await);
-    let tag = world.uplink().line(None).await.unwrap().tag();
+    let tag = world.uplink().prefix(None).await.unwrap().tag();
     let impostor = Action::Relay { stake: Amount(1 << 30), claim: Rate::mbps(1000), tag };
     world
         .uplink()

@@ -1,15 +1,15 @@
 //! Where relays are. None of this is in the log, which would make it a censor's block list: the log
-//! has only a tag for each address.
+//! has only a tag for each IP prefix.
 
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use crate::{
     Certified, Digest, Epoch, Network, Payout, Proof, RelayId, RowProof, Signed, Statement,
 };
 
 byte_string! {
-    /// Equal for relays at one address. It hashes a certificate, so it cannot be reversed by trying
-    /// every address without a quorum's help.
+    /// Equal for relays in one [`Prefix`]. It hashes a certificate, so it cannot be reversed by trying
+    /// every prefix without a quorum's help.
     AddressTag, 16
 }
 byte_string! {
@@ -21,6 +21,11 @@ message! {
     /// One subscriber's line: an IPv4 address, or an IPv6 /56.
     #[derive(Copy, PartialOrd, Ord, Hash)]
     pub struct Line(IpAddr);
+
+    /// An IPv4 /24 or an IPv6 /48: the smallest block that is routed by itself, and so the largest
+    /// that is likely to hang on one link.
+    #[derive(Copy, PartialOrd, Ord, Hash)]
+    pub struct Prefix(IpAddr);
 
     /// How to reach a relay: all that a client needs to connect.
     pub struct Contact {
@@ -53,8 +58,8 @@ message! {
         pub contact: Contact,
         /// Whether it connects to the open internet, or only to other relays.
         pub exit: bool,
-        /// The validators' certificate over its line, from which its tag follows.
-        pub line: Certified<Line>,
+        /// The validators' certificate over its IP prefix, from which its tag follows.
+        pub prefix: Certified<Prefix>,
         /// A higher one replaces a lower. Each announcement raises it, to show that the relay lives.
         pub serial: u64,
     }
@@ -99,25 +104,40 @@ impl Line {
     pub fn first_address(self) -> IpAddr {
         self.0
     }
+
+    /// The prefix that it is in.
+    pub fn prefix(self) -> Prefix {
+        Prefix::of(self.0)
+    }
 }
 
-impl Certified<Line> {
-    /// What the log knows this line as.
+impl Prefix {
+    /// The prefix that an address is in.
+    pub fn of(address: IpAddr) -> Self {
+        Self(match address.to_canonical() {
+            IpAddr::V4(v4) => Ipv4Addr::from_bits(v4.to_bits() >> 8 << 8).into(),
+            IpAddr::V6(v6) => Ipv6Addr::from_bits(v6.to_bits() >> 80 << 80).into(),
+        })
+    }
+}
+
+impl Certified<Prefix> {
+    /// What the log knows this prefix as.
     pub fn tag(&self) -> AddressTag {
-        let digest = Digest::of("tollgate/tag/1", &self.signature());
+        let digest = Digest::of("tollgate/tag/2", &self.signature());
         AddressTag(digest.prefix())
     }
 }
 
 impl Signed<Descriptor> {
-    /// The descriptor, if the relay that it names signed it, and its address is on its line.
+    /// The descriptor, if the relay that it names signed it, and its address is in its prefix.
     pub fn verify_descriptor(&self, network: &Network) -> Result<&Descriptor, BadListing> {
         let descriptor = self.verify(network.id()).map_err(|_| BadListing::Descriptor)?;
         if descriptor.contact.relay != self.signer() {
             return Err(BadListing::Descriptor);
         }
-        if descriptor.line.verify(network) != Ok(&Line::of(descriptor.contact.address.ip())) {
-            return Err(BadListing::Line);
+        if descriptor.prefix.verify(network) != Ok(&Prefix::of(descriptor.contact.address.ip())) {
+            return Err(BadListing::Prefix);
         }
         Ok(descriptor)
     }
@@ -143,14 +163,14 @@ impl Listing {
 pub enum BadListing {
     #[error("the descriptor was not signed by its relay")]
     Descriptor,
-    #[error("the relay's address is not on the line that validators certified for it")]
-    Line,
+    #[error("the relay's address is not in the IP prefix that validators certified for it")]
+    Prefix,
     #[error("the score is forged, or another relay's")]
     Standing,
 }
 
-impl Statement for Line {
-    const DOMAIN: &'static str = "tollgate/line/1";
+impl Statement for Prefix {
+    const DOMAIN: &'static str = "tollgate/prefix/1";
 }
 
 impl Statement for Descriptor {
@@ -172,4 +192,19 @@ impl Statement for Meet {
 
 impl Statement for Locate {
     const DOMAIN: &'static str = "tollgate/locate/1";
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prefix_is_a_slash_24_or_a_slash_48() {
+        let prefix = |address: &str| Prefix::of(address.parse().unwrap());
+        assert_eq!(prefix("192.0.2.1"), prefix("192.0.2.254"));
+        assert_eq!(prefix("192.0.2.1"), prefix("::ffff:192.0.2.7"));
+        assert_ne!(prefix("192.0.2.1"), prefix("192.0.3.1"));
+        assert_eq!(prefix("2001:db8:1::1"), prefix("2001:db8:1:ffff::1"));
+        assert_ne!(prefix("2001:db8:0::1"), prefix("2001:db8:1::1"));
+    }
 }

@@ -8,14 +8,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::codec::{self, DecodeError};
 use crate::{
     BlindSignature, Blinded, Certified, Checkpoint, Descriptor, Discover, DrawProof, Epoch,
-    EpochSummary, Generation, Line, Listing, Locate, Measurement, Meet, NetworkFile, Payout, Proof,
-    Refusal, RelayId, RowProof, Signed, Stamp, Transaction,
+    EpochSummary, Generation, Line, Listing, Locate, Measurement, Meet, NetworkFile, Payout,
+    Prefix, Proof, Refusal, RelayId, RowProof, Signed, Stamp, Transaction,
 };
 
 /// Where requests are posted.
 pub const PATH: &str = "/v1/rpc";
 /// The first byte of every request and response.
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
 /// The longest request.
 pub const MAX_REQUEST_BYTES: usize = Transaction::MAX_BYTES + 64;
 /// The longest response: a whole epoch's measurements.
@@ -48,7 +48,7 @@ message! {
         Measurements(Epoch),
         /// An epoch's roster and beacon. It waits for the next draw.
         Draw(Epoch),
-        /// The certificate for the line that this request comes from.
+        /// The line that this request comes from, and the certificate for its IP prefix.
         Line,
         /// Gives this validator a relay's address. Relays tell every validator, every so often.
         Announce(Signed<Descriptor>),
@@ -76,7 +76,7 @@ message! {
         Payouts(Certified<EpochSummary>, Vec<Payout>),
         Measurements(Certified<EpochSummary>, Vec<Measurement>),
         Draw(DrawProof),
-        Line(Certified<Line>),
+        Line(Line, Certified<Prefix>),
         Announced,
         /// Answers `Discover`, `Locate` and `Meet`.
         Listings(Vec<Listing>),

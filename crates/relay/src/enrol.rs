@@ -8,8 +8,8 @@ use std::time::Duration;
 use tokio::time::sleep;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, Fact, Line, Rate,
-    Refusal, Role, Signed,
+    AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, Fact, Line, Prefix,
+    Rate, Refusal, Role, Signed,
 };
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
@@ -109,12 +109,13 @@ pub(crate) async fn run(relay: &Arc<Shared>, listening: SocketAddr) {
 pub(crate) async fn line(
     uplink: &Uplink,
     config: &Config,
-) -> Result<(Line, Certified<Line>), CallError> {
+) -> Result<(Line, Certified<Prefix>), CallError> {
     let mut votes = HashMap::new();
     for response in uplink.ask_all(&Request::Line).await? {
-        let Response::Line(certificate) = response else { continue };
-        let Ok(&line) = certificate.verify(uplink.network()) else { continue };
-        votes.entry(line).or_insert((0, certificate)).0 += 1;
+        let Response::Line(line, certificate) = response else { continue };
+        if certificate.verify(uplink.network()) == Ok(&line.prefix()) {
+            votes.entry(line).or_insert((0, certificate)).0 += 1;
+        }
     }
     let stated = config.public_address.map(|address| Line::of(address.ip()));
     let best = votes.into_iter().max_by_key(|(line, (votes, _))| (Some(*line) == stated, *votes));
@@ -149,7 +150,7 @@ impl Enroller<'_> {
             enrolment.contact = Some(contact.clone());
         });
         let (exit, serial) = (config.exit.enabled, self.relay.ledger_time().now.0);
-        let descriptor = Descriptor { contact, exit, line: certificate, serial };
+        let descriptor = Descriptor { contact, exit, prefix: certificate, serial };
         uplink.announce(Signed::new(uplink.network().id(), key, descriptor)).await?;
         Ok(())
     }

@@ -248,10 +248,11 @@ impl Owner {
         let params = self.uplink().network().params();
         let action = match role {
             Stake::Relay { bond, claim_mbps } => {
-                let line =
-                    persist("Finding this machine's line", || self.uplink().line(None)).await?;
+                let prefix =
+                    persist("Finding this machine's address", || self.uplink().prefix(None))
+                        .await?;
                 let stake = bond.stake.unwrap_or(params.relay_stake);
-                Action::Relay { stake, claim: Rate::mbps(claim_mbps), tag: line.tag() }
+                Action::Relay { stake, claim: Rate::mbps(claim_mbps), tag: prefix.tag() }
             }
             Stake::Seat { bond, link_mbps } => Action::Seat {
                 stake: bond.stake.unwrap_or(params.seat_stake),

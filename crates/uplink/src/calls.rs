@@ -4,9 +4,9 @@ use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     AccountId, AccountState, Action, Blank, BlindSignature, Certified, ChannelId, ChannelState,
-    Checkpoint, Descriptor, DrawProof, Epoch, EpochSummary, Fact, Line, Listing, Locate,
-    Measurement, Note, Order, Payout, Proof, Query, Refusal, RelayId, Row, RowProof, SecretKey,
-    Signed, Stamp, Transaction,
+    Checkpoint, Descriptor, DrawProof, Epoch, EpochSummary, Fact, Listing, Locate, Measurement,
+    Note, Order, Payout, Prefix, Proof, Query, Refusal, RelayId, Row, RowProof, SecretKey, Signed,
+    Stamp, Transaction,
 };
 
 use crate::Uplink;
@@ -204,15 +204,15 @@ impl Uplink {
         .await
     }
 
-    /// The certificate for the line that validators see this node on. A liar can name another
-    /// line; pass the one expected, if it is known.
-    pub async fn line(&self, expected: Option<Line>) -> Result<Certified<Line>, CallError> {
+    /// The certificate for the IP prefix that validators see this node in. A liar can name another;
+    /// pass the one expected, if it is known.
+    pub async fn prefix(&self, expected: Option<Prefix>) -> Result<Certified<Prefix>, CallError> {
         // Each validator signs only what it sees for itself, so they are all asked at once.
         self.with_patience(std::time::Duration::ZERO)
             .ask(&Request::Line, |response| {
-                let Response::Line(line) = response else { return None };
-                let named = *line.verify(self.network()).ok()?;
-                expected.is_none_or(|expected| expected == named).then_some(line)
+                let Response::Line(_, prefix) = response else { return None };
+                let named = *prefix.verify(self.network()).ok()?;
+                expected.is_none_or(|expected| expected == named).then_some(prefix)
             })
             .await
     }

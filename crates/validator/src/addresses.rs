@@ -14,8 +14,8 @@ use tollgate_directory::{Directory, DirectorySecret};
 use tollgate_node::limit::Limit;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Certified, Descriptor, Discover, Epoch, Line, Listing, Locate, Meet, RelayId, Role, Signed,
-    codec,
+    Certified, Descriptor, Discover, Epoch, Line, Listing, Locate, Meet, Prefix, RelayId, Role,
+    Signed, codec,
 };
 
 use crate::archive::Archive;
@@ -23,9 +23,9 @@ use crate::context::Context;
 use crate::settled::Settled;
 
 const FILE: &str = "directory/heard";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const SAVES_PER_EPOCH: u64 = 20;
-const REMEMBERED_LINES: usize = 1 << 17;
+const REMEMBERED_PREFIXES: usize = 1 << 17;
 
 pub struct Addresses {
     context: Arc<Context>,
@@ -33,7 +33,7 @@ pub struct Addresses {
     unsaved: Notify,
     /// The newest settled epoch, from which listings take their scores.
     standings: Mutex<Option<Arc<Settled>>>,
-    lines: Mutex<BTreeMap<Line, Certified<Line>>>,
+    prefixes: Mutex<BTreeMap<Prefix, Certified<Prefix>>>,
     signings: Limit<Line>,
     /// Claims wait for the same workers, and must not do so behind a crowd of pairings.
     listers: Semaphore,
@@ -45,7 +45,7 @@ impl Addresses {
             directory: Arc::new(RwLock::new(recall(&context))),
             unsaved: Notify::new(),
             standings: Mutex::default(),
-            lines: Mutex::default(),
+            prefixes: Mutex::default(),
             signings: Limit::new(10, 500),
             listers: Semaphore::new(workers.div_ceil(2)),
             context,
@@ -60,20 +60,21 @@ impl Addresses {
         this
     }
 
-    /// The certificate for the line that a request came from.
-    pub async fn line(&self, line: Line) -> Result<Certified<Line>, RpcError> {
-        if let Some(known) = self.lines.lock().get(&line) {
+    /// The certificate for the IP prefix that a request came from.
+    pub async fn certify_prefix(&self, line: Line) -> Result<Certified<Prefix>, RpcError> {
+        let prefix = line.prefix();
+        if let Some(known) = self.prefixes.lock().get(&prefix) {
             return Ok(known.clone());
         }
         if !self.signings.allows(line, 1, self.context.now()) {
             return Err(RpcError::Busy);
         }
-        let certified = self.context.engine.sign(line).await;
-        let mut lines = self.lines.lock();
-        if lines.len() >= REMEMBERED_LINES {
-            lines.clear();
+        let certified = self.context.engine.sign(prefix).await;
+        let mut prefixes = self.prefixes.lock();
+        if prefixes.len() >= REMEMBERED_PREFIXES {
+            prefixes.clear();
         }
-        lines.insert(line, certified.clone());
+        prefixes.insert(prefix, certified.clone());
         Ok(certified)
     }
 

@@ -95,7 +95,7 @@ impl Validator {
                 self.charge_rows(from, draw.roster.relays.len() + draw.roster.seats.len())?;
                 Response::Draw(DrawProof::clone(&draw))
             }
-            Request::Line => Response::Line(self.addresses.line(from).await?),
+            Request::Line => Response::Line(from, self.addresses.certify_prefix(from).await?),
             Request::Announce(descriptor) => {
                 self.charge_lookup(from)?;
                 // A relay announces itself the moment that some validator has shown it its bond.

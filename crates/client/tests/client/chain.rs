@@ -159,7 +159,8 @@ impl Chain {
                 Response::Payout(Box::new(RowProof::new(settled.payouts[place], path, summary)))
             }
             Request::Line => {
-                Response::Line(self.authority.certify(Line::of(Ipv4Addr::LOCALHOST.into())))
+                let line = Line::of(Ipv4Addr::LOCALHOST.into());
+                Response::Line(line, self.authority.certify(line.prefix()))
             }
             Request::Announce(descriptor) => {
                 self.state.lock().directory.announce(descriptor, |_| true, self.now())?;

@@ -139,7 +139,7 @@ fn directory(authority: &Authority, scores: &[Rate]) -> anyhow::Result<(Director
     let (network, address) = (authority.network(), ([192, 0, 2, 1], 443).into());
     let mut directory = Directory::new(network.clone());
     directory.unlock(&authority.certify(DirectorySecret));
-    let (line, mut rows) = (authority.certify(Line::of([192, 0, 2, 1].into())), Vec::new());
+    let (prefix, mut rows) = (authority.certify(Prefix::of([192, 0, 2, 1].into())), Vec::new());
     for (place, &score) in scores.iter().enumerate() {
         let key = SecretKey::generate();
         let contact = Contact {
@@ -149,7 +149,8 @@ fn directory(authority: &Authority, scores: &[Rate]) -> anyhow::Result<(Director
             knock: Knock([0; 16]),
             via: None,
         };
-        let descriptor = Descriptor { contact, exit: place % 5 < 2, line: line.clone(), serial: 1 };
+        let descriptor =
+            Descriptor { contact, exit: place % 5 < 2, prefix: prefix.clone(), serial: 1 };
         directory.announce(Signed::new(network.id(), &key, descriptor), |_| true, Timestamp(0))?;
         rows.push(Payout {
             relay: key.id(),

@@ -9,7 +9,7 @@ use crate::population::{Member, Population};
 
 /// Every user.
 pub const USERS: &str = "11.64.0.0/10";
-/// Every relay.
+/// Every relay. Each has a /24 to itself, since the relays in one are measured together.
 pub const RELAYS: &str = "11.16.0.0/12";
 /// Every host has the same destinations, so a relay always finds them next door.
 pub const ORIGINS: &str = "11.2.0.0/24";
@@ -47,7 +47,7 @@ impl Owner {
             Self::Member(Member::Validator(index), _) => (1, index + 1),
             Self::Origin(which) => (2, which.into()),
             Self::Observer(host) => (3, host + 1),
-            Self::Member(Member::Relay(index), life) => (16, (index << 2) + 1 + usize::from(life)),
+            Self::Member(Member::Relay(index), life) => (16, (index << 8) + 1 + usize::from(life)),
             Self::Member(Member::Prober(index), which) => (32, (index << 8) + usize::from(which)),
             Self::Member(Member::User(index), which) => (64, (index << 4) + usize::from(which)),
         };
@@ -62,9 +62,7 @@ impl Owner {
             1 => Self::Member(Member::Validator(within(1).checked_sub(1)?), 0),
             2 => Self::Origin(within(2).try_into().ok()?),
             3 => Self::Observer(within(3).checked_sub(1)?),
-            16..32 => {
-                Self::Member(Member::Relay(within(16) >> 2), (bits as u8 & 3).checked_sub(1)?)
-            }
+            16..32 => Self::Member(Member::Relay(within(16) >> 8), (bits as u8).checked_sub(1)?),
             32..64 => Self::Member(Member::Prober(within(32) >> 8), bits as u8),
             64..128 => Self::Member(Member::User(within(64) >> 4), bits as u8 & 15),
             _ => return None,
@@ -73,7 +71,7 @@ impl Owner {
 
     /// Whether the plan has room for everyone.
     pub fn has_room_for(all: &Population) -> bool {
-        all.users.len() <= 1 << 18 && all.relays.len() <= 1 << 18 && all.probers.len() <= 1 << 13
+        all.users.len() <= 1 << 18 && all.relays.len() <= 1 << 12 && all.probers.len() <= 1 << 13
     }
 }
 
@@ -107,7 +105,7 @@ mod tests {
         let members = [
             (Member::Validator(300), 0),
             (Member::Relay(0), 0),
-            (Member::Relay(39_999), 1),
+            (Member::Relay(4_095), 1),
             (Member::Prober(8_191), 254),
             (Member::User((1 << 18) - 1), CLONE_ADDRESS),
         ];

@@ -253,7 +253,8 @@ impl Chain {
                 Response::Tip(self.submit(idle).checkpoint().clone())
             }
             Request::Line => {
-                Response::Line(self.authority.certify(Line::of([127, 0, 0, 1].into())))
+                let line = Line::of([127, 0, 0, 1].into());
+                Response::Line(line, self.authority.certify(line.prefix()))
             }
             Request::Announce(descriptor) => {
                 self.state.lock().descriptors.insert(descriptor.signer(), descriptor);

@@ -151,11 +151,11 @@ async fn a_spent_note_stays_spent_on_validators_that_lost_or_garbled_its_filed_m
 async fn users_still_find_a_relay_after_every_validator_restarts() {
     let mut rig = Rig::started(60_000).await;
     let (id, address) = (rig.network.id(), ([127, 0, 0, 1], 443).into());
-    let line = eventually("a line", async || rig.uplink.line(None).await.ok()).await;
+    let prefix = eventually("a prefix", async || rig.uplink.prefix(None).await.ok()).await;
     let (relay, pin, knock) = (rig.relay.id(), Digest::ZERO, Knock([0; 16]));
     let contact = Contact { relay, address, pin, knock, via: None };
     let descriptor =
-        Signed::new(id, &rig.relay, Descriptor { contact, exit: true, line, serial: 1 });
+        Signed::new(id, &rig.relay, Descriptor { contact, exit: true, prefix, serial: 1 });
     eventually("an announcement", async || rig.through(0).announce(descriptor.clone()).await.ok())
         .await;
     let (owner, pass) = rig.buy(Purpose::Pass).await;

@@ -96,10 +96,10 @@ async fn a_crowd_of_large_and_small_transactions_each_get_their_own_proof() {
 async fn a_line_is_certified_only_when_a_quorum_has_seen_it() {
     let rig = Rig::started(60_000).await;
     rig.get(0, "/v1/supply").await;
-    let alone = rig.through(0).line(None).await;
+    let alone = rig.through(0).prefix(None).await;
     assert_eq!(alone, Err(CallError::Unanswered(RpcError::NotYet)));
     let home = Line::of([127, 0, 0, 1].into());
-    eventually("a line", async || rig.uplink.line(Some(home)).await.ok()).await;
+    eventually("a line", async || rig.uplink.prefix(Some(home.prefix())).await.ok()).await;
     rig.finish().await;
 }
 
