@@ -33,7 +33,7 @@ impl Session {
     /// it resumes. One that the relay will never take is given back.
     pub async fn attach(&self, funding: Funding) -> Result<ByteCount, TunnelError> {
         let id = funding.key.id();
-        let resumed = self.tunnel.attach_patiently(self.wallet.network(), funding).await;
+        let resumed = self.tunnel.attach(self.wallet.network(), funding).await;
         match &resumed {
             Ok(total) => self.wallet.resume(id, *total),
             Err(TunnelError::Rejected(Rejection::Closed | Rejection::Expired)) => {

@@ -1,6 +1,7 @@
 //! What can go wrong at the client's end.
 
 use tollgate_protocol::codec::DecodeError;
+use tollgate_session::SessionError;
 
 use crate::{Denial, Ending, Rejection};
 
@@ -41,6 +42,18 @@ impl TunnelError {
     pub fn is_destinations_fault(&self) -> bool {
         use Denial::{BadTarget, NoSuchHost, Refused, TimedOut};
         matches!(self, Self::Denied(BadTarget | NoSuchHost | Refused | TimedOut))
+    }
+}
+
+impl From<SessionError> for TunnelError {
+    fn from(error: SessionError) -> Self {
+        match error {
+            SessionError::Silent => Self::Silent,
+            SessionError::Ended(ending) => Self::Ended(ending),
+            SessionError::Unasked => Self::Broken(error.to_string()),
+            SessionError::FalseTotal => Self::FalseTotal,
+            SessionError::FalseAcknowledgement => Self::FalseAcknowledgement,
+        }
     }
 }
 

@@ -4,10 +4,8 @@
 //! is a `CONNECT` stream. One more stream carries [`wire`] messages: channels and receipts from the
 //! client, acknowledgements from the relay. Ledger requests are `POST`s, and need no channel.
 //!
-//! Counting is done by two state machines with no sockets or clocks. The client's [`Payer`] signs
-//! for what its application has taken, and the relay's [`Tab`] decides how far ahead of those
-//! signatures it may run. [`Tunnel`] is a [`Link`] driven by a `Payer`; the relay crate drives the
-//! `Tab`.
+//! What is said, and when, is decided by the state machines of `tollgate-session`. A [`Tunnel`] is a
+//! [`Link`] that drives the client's; the relay crate drives the relay's.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
@@ -15,29 +13,23 @@ mod error;
 mod link;
 mod loss;
 mod patience;
-mod payer;
 pub mod punch;
 mod stream;
-mod tab;
 pub mod tcp;
 pub mod tls;
 mod tunnel;
-pub mod wire;
 
 pub use error::TunnelError;
 pub use link::Link;
 pub use loss::{Advice, Loss};
 pub use patience::waking_timeout;
-pub use payer::{ChannelUse, Payer};
-pub use stream::{Stream, poll_drained, poll_read_buffered};
-pub use tab::{Account, CreditRule, Tab};
+pub use stream::{Stream, next_message, poll_drained, poll_read_buffered};
+pub use tollgate_session::{
+    Account, ChannelUse, CreditRule, Denial, Ending, Payer, Rejection, Tab, Target, wire,
+};
 pub use tunnel::{Funding, Observer, Options, Status, Tunnel};
-pub use wire::{Denial, Ending, Rejection, Target};
 
 /// A reliable byte stream that a tunnel can run over, or that a relay can carry.
 pub trait Transport: tokio::io::AsyncRead + tokio::io::AsyncWrite + Send + Unpin + 'static {}
 
 impl<T: tokio::io::AsyncRead + tokio::io::AsyncWrite + Send + Unpin + 'static> Transport for T {}
-
-#[cfg(test)]
-mod metering_tests;

@@ -11,6 +11,7 @@ use h2::client::ResponseFuture;
 use h2::{RecvStream, SendStream};
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tollgate_protocol::ByteCount;
+use tollgate_session::ClientSession;
 
 use crate::wire::Deframer;
 use crate::{Link, Tunnel, TunnelError};
@@ -67,7 +68,7 @@ impl AsyncBufRead for Stream {
         while this.unread.is_empty() {
             let body = ready!(this.poll_open(cx))?;
             let Some(chunk) = ready!(body.poll_data(cx)) else {
-                this.tunnel.meter(|payer, _| payer.handle_end());
+                this.tunnel.report(ClientSession::handle_end);
                 break;
             };
             let released = chunk.and_then(|chunk| {
@@ -82,7 +83,8 @@ impl AsyncBufRead for Stream {
         if bytes > 0 {
             self.unread.advance(bytes);
             let id = self.send.stream_id().as_u32();
-            self.tunnel.meter(|payer, now| payer.handle_taken(id, ByteCount(bytes as u64), now));
+            self.tunnel
+                .report(|session, now| session.handle_taken(id, ByteCount(bytes as u64), now));
         }
     }
 }
@@ -107,7 +109,7 @@ impl AsyncWrite for Stream {
         let bytes = Bytes::copy_from_slice(&bytes[..bytes.len().min(Self::LARGEST_WRITE)]);
         let size = bytes.len();
         // Counted first, or the relay's acknowledgement could overtake the count.
-        self.tunnel.meter(|payer, _| payer.handle_sent(ByteCount(size as u64)));
+        self.tunnel.report(|session, now| session.handle_sent(ByteCount(size as u64), now));
         self.send.send_data(bytes, false).map_err(|error| self.tunnel.explain(error))?;
         Poll::Ready(Ok(size))
     }
@@ -127,22 +129,22 @@ impl AsyncWrite for Stream {
 
 impl Drop for Stream {
     fn drop(&mut self) {
-        self.tunnel.meter(|payer, _| payer.handle_end());
+        self.tunnel.report(ClientSession::handle_end);
     }
 }
 
-impl<T: BorshDeserialize> Deframer<T> {
-    /// The next message of a stream, for a reader that need not hold the sender back. It is safe to
-    /// cancel.
-    pub async fn next(&mut self, from: &mut RecvStream) -> Result<T, TunnelError> {
-        loop {
-            if let Some(message) = self.pop()? {
-                return Ok(message);
-            }
-            let chunk = from.data().await.ok_or(TunnelError::Closed)??;
-            from.flow_control().release_capacity(chunk.len())?;
-            self.push(&chunk);
+/// The next message of a stream, for a reader that need not hold the sender back. It is safe to cancel.
+pub async fn next_message<T: BorshDeserialize>(
+    messages: &mut Deframer<T>,
+    from: &mut RecvStream,
+) -> Result<T, TunnelError> {
+    loop {
+        if let Some(message) = messages.pop()? {
+            return Ok(message);
         }
+        let chunk = from.data().await.ok_or(TunnelError::Closed)??;
+        from.flow_control().release_capacity(chunk.len())?;
+        messages.push(&chunk);
     }
 }
 

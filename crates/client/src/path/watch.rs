@@ -178,7 +178,7 @@ pub(super) async fn run(path: &Path) {
 }
 
 async fn ping(path: &Path) -> Result<(), TunnelError> {
-    let (progress, mut pong) = (path.progress(), std::pin::pin!(path.tunnel().ping_patiently()));
+    let (progress, mut pong) = (path.progress(), std::pin::pin!(path.tunnel().ping()));
     let access = &path.shared().access;
     let (mut redial, mut forbearance) = (None, FORBEARANCE);
     for stage in [Stage::Wonder, Stage::Doubt, Stage::Despair, Stage::Forbearance] {

@@ -98,7 +98,7 @@ pub(super) async fn stand_by(
 ) -> Option<()> {
     let (relay, mut messages) = (&session.relay, Deframer::default());
     let mut send = respond.send_response(Response::new(()), false).ok()?;
-    let mut hear = async || messages.next(&mut receive).await.ok();
+    let mut hear = async || tollgate_tunnel::next_message(&mut messages, &mut receive).await.ok();
     let ToMeeting::Standby(id, signature) = timeout(PATIENCE, hear()).await.ok()?? else {
         return None;
     };

@@ -88,7 +88,7 @@ impl Standby {
     }
 
     async fn hear(&mut self) -> Result<FromMeeting, TunnelError> {
-        self.messages.next(&mut self.receive).await
+        tollgate_tunnel::next_message(&mut self.messages, &mut self.receive).await
     }
 }
 

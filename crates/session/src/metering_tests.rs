@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use proptest::prelude::*;
-use tokio::time::Instant;
 use tollgate_protocol::{
     ByteCount, Epoch, NetworkId, Params, Rate, Receipt, RelayId, SecretKey, Terms,
 };
+use tollgate_runtime::Instant;
 
-use crate::{Account, CreditRule, Ending, Payer, Tab, TunnelError};
+use crate::{Account, CreditRule, Ending, Payer, SessionError, Tab};
 
 const NETWORK: NetworkId = NetworkId([1; 32]);
 const FIRST_WINDOW: u64 = 1 << 20;
@@ -173,7 +173,7 @@ fn an_upload_is_paid_for_once_it_is_forwarded_and_never_beyond_what_was_sent() {
     pair.wait(1_000);
     assert_eq!(pair.signed(), 0);
     let overstated = pair.payer.handle_forwarded(ByteCount(501), pair.now);
-    assert_eq!(overstated, Err(TunnelError::FalseAcknowledgement));
+    assert_eq!(overstated, Err(SessionError::FalseAcknowledgement));
     pair.payer.handle_forwarded(ByteCount(300), pair.now).unwrap();
     pair.wait(0);
     assert_eq!(pair.signed(), 300);

@@ -14,10 +14,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tokio::time::Instant;
 use tollgate_protocol::{ByteCount, ChannelId, NetworkId, Receipt, SecretKey, Terms};
+use tollgate_runtime::Instant;
 
-use crate::TunnelError;
+use crate::SessionError;
 use crate::wire::{Payment, Recall};
 
 /// Counts one connection's bytes and signs for them.
@@ -113,9 +113,9 @@ impl Payer {
     }
 
     /// The relay says that it has passed on this much in all.
-    pub fn handle_forwarded(&mut self, total: ByteCount, now: Instant) -> Result<(), TunnelError> {
+    pub fn handle_forwarded(&mut self, total: ByteCount, now: Instant) -> Result<(), SessionError> {
         let more = total.checked_sub(self.forwarded).filter(|_| total <= self.sent);
-        self.count(more.ok_or(TunnelError::FalseAcknowledgement)?, now);
+        self.count(more.ok_or(SessionError::FalseAcknowledgement)?, now);
         self.forwarded = total;
         // The relay has already waited to gather these.
         self.handle_end();

@@ -7,7 +7,7 @@
 //! | `POST` [`SESSION_PATH`] | [`FromClient`] and [`FromRelay`] messages, each after a 4-byte length |
 //! | `POST` [`LEDGER_PATH`] | One ledger request, forwarded |
 //! | `CONNECT host:port` | A metered stream; with [`CONTACT_HEADER`], to another relay |
-//! | `POST` [`STANDBY_PATH`], [`CALL_PATH`], [`CALLBACK_PATH`] | For relays behind NAT: see [`punch`](crate::punch) |
+//! | `POST` [`STANDBY_PATH`], [`CALL_PATH`], [`CALLBACK_PATH`] | For relays behind NAT: see the tunnel crate's `punch` |
 //!
 //! A request that is turned down has a [`Denial`] as its status.
 

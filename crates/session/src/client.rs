@@ -1,0 +1,284 @@
+//! The client's end of a session: what it says on the control stream, and when.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tollgate_protocol::{ByteCount, ChannelId, Network, SecretKey, Terms};
+use tollgate_runtime::Instant;
+
+use crate::liveness::Due;
+use crate::wire::{Attach, FromClient, FromRelay, Highest};
+use crate::{Ending, Liveness, Payer, Rejection, Responsiveness};
+
+/// The client's end of one session.
+///
+/// After each call of a `handle_*` method, or of one that makes a request, the driver takes every
+/// [`Output`] and sets its timer by [`Self::poll_timeout`]. An error ends the session.
+#[derive(Debug)]
+pub struct ClientSession {
+    payer: Payer,
+    liveness: Liveness,
+    /// Known once a channel is attached.
+    network: Option<Network>,
+    offers: VecDeque<Offer>,
+    /// For each unanswered ping, whether the driver asked for it.
+    pings: VecDeque<bool>,
+    outputs: VecDeque<Output>,
+    is_starved: bool,
+    is_draining: bool,
+    is_strained: bool,
+}
+
+/// A channel that the relay has not answered for yet.
+#[derive(Debug)]
+pub struct Offer {
+    /// The network that it is on.
+    pub network: Network,
+    /// Its key.
+    pub key: SecretKey,
+    /// What the ledger certified.
+    pub terms: Terms,
+    /// The highest total known to have been signed.
+    pub signed: ByteCount,
+}
+
+/// What a session asks of its driver, in order.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Output {
+    /// Put this on the control stream.
+    Send(FromClient),
+    /// The receipt for this total is about to be sent.
+    Signed(Terms, ByteCount),
+    /// The oldest [offer](ClientSession::offer) resumes from this total, or is rejected.
+    Attached(Result<ByteCount, Rejection>),
+    /// The oldest [ping](ClientSession::ping) took this long.
+    Pong(Duration),
+    /// The channels, the relay's flags or its responsiveness may have changed.
+    Changed,
+}
+
+/// Why a session cannot go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum SessionError {
+    #[error("the relay did not answer in time")]
+    Silent,
+    #[error("the relay ended the session: {0}")]
+    Ended(Ending),
+    #[error("the relay answered what was not asked")]
+    Unasked,
+    #[error("the relay claims a total that was never signed")]
+    FalseTotal,
+    #[error("the relay acknowledged more than it was sent")]
+    FalseAcknowledgement,
+}
+
+impl ClientSession {
+    /// A session on a connection that has just been made.
+    pub fn new(now: Instant) -> Self {
+        Self {
+            payer: Payer::default(),
+            liveness: Liveness::new(now),
+            network: None,
+            offers: VecDeque::new(),
+            pings: VecDeque::new(),
+            outputs: VecDeque::new(),
+            is_starved: false,
+            is_draining: false,
+            is_strained: false,
+        }
+    }
+
+    /// Offers a channel. The answer is an [`Output::Attached`].
+    pub fn offer(&mut self, offer: Offer, credentials: Attach, now: Instant) {
+        self.offers.push_back(offer);
+        self.send(FromClient::Attach(Box::new(credentials)));
+        self.liveness.handle_use(now);
+    }
+
+    /// Stops using a channel, and has the relay close it.
+    pub fn release(&mut self, channel: ChannelId) {
+        self.payer.detach(channel);
+        self.send(FromClient::Release(channel));
+    }
+
+    /// Asks for an [`Output::Pong`]. `heard` is the transport's count of bytes received.
+    pub fn ping(&mut self, now: Instant, heard: u64) {
+        self.send_ping(now, heard, true);
+    }
+
+    /// Signs for all that is owed, without waiting for more to gather.
+    pub fn pay_up(&mut self, now: Instant) {
+        self.payer.hurry();
+        self.pay(now);
+    }
+
+    /// A stream was asked for, or something else that the relay should answer.
+    pub fn handle_request(&mut self, now: Instant) {
+        self.liveness.handle_use(now);
+    }
+
+    /// The application wrote these bytes to a stream.
+    pub fn handle_sent(&mut self, bytes: ByteCount, now: Instant) {
+        self.payer.handle_sent(bytes);
+        self.liveness.handle_use(now);
+    }
+
+    /// The application took these bytes from a stream.
+    pub fn handle_taken(&mut self, stream: u32, bytes: ByteCount, now: Instant) {
+        self.payer.handle_taken(stream, bytes, now);
+        self.liveness.handle_payload(now);
+        self.pay(now);
+    }
+
+    /// A stream has ended.
+    pub fn handle_end(&mut self, now: Instant) {
+        self.payer.handle_end();
+        self.pay(now);
+    }
+
+    /// The relay said this on the control stream.
+    pub fn handle_message(&mut self, message: FromRelay, now: Instant) -> Result<(), SessionError> {
+        self.liveness.handle_message();
+        match message {
+            FromRelay::Attached(verdict) => self.handle_attached(verdict)?,
+            FromRelay::Forwarded(total) => {
+                let backlog = self.payer.backlog();
+                self.payer.handle_forwarded(total, now)?;
+                if self.payer.backlog() < backlog {
+                    self.liveness.handle_payload(now);
+                }
+            }
+            FromRelay::Starved(is_starved) => self.is_starved = is_starved,
+            FromRelay::Draining => self.is_draining = true,
+            FromRelay::Strained(is_strained) => self.is_strained = is_strained,
+            FromRelay::Pong => {
+                let round_trip = self.liveness.handle_pong(now).ok_or(SessionError::Unasked)?;
+                if self.pings.pop_front() == Some(true) {
+                    self.outputs.push_back(Output::Pong(round_trip));
+                }
+            }
+            FromRelay::Ended(ending) => return Err(SessionError::Ended(ending)),
+            FromRelay::Recall(recall) => {
+                self.pay_up(now);
+                if self.payer.handle_recall(recall) {
+                    self.send(FromClient::Yield(recall.channel));
+                }
+            }
+            FromRelay::Returned(channel, Ok(highest)) => {
+                let network = self.network.as_ref().ok_or(SessionError::Unasked)?;
+                self.payer.handle_return(channel, proved(highest, network, channel)?);
+            }
+            FromRelay::Returned(channel, Err(_)) => self.payer.detach(channel),
+        }
+        self.pay(now);
+        self.outputs.push_back(Output::Changed);
+        Ok(())
+    }
+
+    /// Does what is due. `heard` is the transport's count of bytes received.
+    pub fn handle_timeout(&mut self, now: Instant, heard: u64) -> Result<(), SessionError> {
+        self.pay(now);
+        match self.liveness.handle_timeout(now, heard) {
+            None => {}
+            Some(Due::Ping) => self.send_ping(now, heard, false),
+            Some(Due::Tick) => self.outputs.push_back(Output::Changed),
+            Some(Due::IdleTimeout) => return Err(SessionError::Silent),
+        }
+        Ok(())
+    }
+
+    /// When to call [`Self::handle_timeout`].
+    pub fn poll_timeout(&self) -> Instant {
+        let ping = self.liveness.poll_timeout();
+        self.payer.poll_timeout().map_or(ping, |payment| payment.min(ping))
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// Its channels, and what is owed on them.
+    pub fn payer(&self) -> &Payer {
+        &self.payer
+    }
+
+    /// How promptly the relay answers.
+    pub fn responsiveness(&self) -> Responsiveness {
+        self.liveness.responsiveness()
+    }
+
+    /// Whether streams are stuck, or crawl, until another channel is attached.
+    pub fn is_starved(&self) -> bool {
+        self.is_starved
+    }
+
+    /// Whether the relay is stopping or crowded, and has asked for new streams to go elsewhere.
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    /// Whether the relay says that its link is overloaded, so that everything may be late.
+    pub fn is_strained(&self) -> bool {
+        self.is_strained
+    }
+
+    fn handle_attached(&mut self, verdict: Result<Highest, Rejection>) -> Result<(), SessionError> {
+        let Offer { network, key, terms, signed } =
+            self.offers.pop_front().ok_or(SessionError::Unasked)?;
+        let resumed = match verdict {
+            Ok(highest) => {
+                let total = proved(highest, &network, terms.id)?.max(signed);
+                self.payer.attach(network.id(), key, terms, total);
+                self.is_starved = false;
+                self.network = Some(network);
+                Ok(total)
+            }
+            Err(rejection) => Err(rejection),
+        };
+        self.outputs.push_back(Output::Attached(resumed));
+        Ok(())
+    }
+
+    fn pay(&mut self, now: Instant) {
+        let Some(payment) = self.payer.poll_payment(now) else { return };
+        for usage in self.payer.channels() {
+            if payment.receipts.iter().any(|receipt| receipt.channel == usage.terms.id) {
+                self.outputs.push_back(Output::Signed(usage.terms, usage.signed));
+            }
+        }
+        self.send(FromClient::Payment(payment));
+        self.outputs.push_back(Output::Changed);
+    }
+
+    fn send_ping(&mut self, now: Instant, heard: u64, is_for_driver: bool) {
+        self.liveness.handle_ping(now, heard);
+        self.pings.push_back(is_for_driver);
+        self.send(FromClient::Ping);
+    }
+
+    fn send(&mut self, message: FromClient) {
+        self.outputs.push_back(Output::Send(message));
+    }
+}
+
+/// The total that a relay's evidence proves.
+fn proved(
+    highest: Highest,
+    network: &Network,
+    channel: ChannelId,
+) -> Result<ByteCount, SessionError> {
+    let shown = match highest {
+        Highest::AsOffered => Some(ByteCount::ZERO),
+        Highest::Signed(receipt) => {
+            let receipt = receipt.verify(network.id()).ok();
+            receipt.filter(|receipt| receipt.channel == channel).map(|receipt| receipt.total)
+        }
+        Highest::Saved(proof) => {
+            let proved = proof.verify(network).ok();
+            proved.and_then(|(outcome, _)| outcome.fact.channel(channel)).map(|state| state.saved)
+        }
+    };
+    shown.ok_or(SessionError::FalseTotal)
+}

@@ -1,0 +1,27 @@
+//! The data plane's logic, with no sockets, clocks or ambient randomness.
+//!
+//! Every type here is a state machine. Its `handle_*` methods take events and the current time, and
+//! its `poll_*` methods return what should be done and when to call again. The `tunnel`, `client`
+//! and `relay` crates drive them over real connections, and tests drive them on virtual time.
+//!
+//! - [`wire`] is what the two ends of a session say to each other.
+//! - [`ClientSession`] is the client's end. Its [`Payer`] signs for what the application has taken,
+//!   and its [`Liveness`] measures the round trip and notices silence.
+//! - [`Tab`] is the relay's meter, which decides how far ahead of the receipts it may run.
+
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
+mod client;
+mod liveness;
+mod payer;
+mod tab;
+pub mod wire;
+
+pub use client::{ClientSession, Offer, Output, SessionError};
+pub use liveness::{Liveness, Responsiveness};
+pub use payer::{ChannelUse, Payer};
+pub use tab::{Account, CreditRule, Tab};
+pub use wire::{Denial, Ending, Rejection, Target};
+
+#[cfg(test)]
+mod metering_tests;
