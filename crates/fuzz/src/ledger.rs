@@ -9,7 +9,7 @@ use tollgate_protocol::*;
 
 use crate::world::*;
 
-/// The keys from [`KEYS`] on are notes', and so channels'.
+/// The keys from [`KEYS`] on are notes'.
 const NOTES: u8 = 12;
 
 /// A ledger, and what has passed through it.
@@ -67,7 +67,7 @@ pub fn sample() -> Run {
         let size = Denomination::LARGEST;
         let request = |it| NoteRequest { denomination: size, blinded: Blinded([it; 48]) };
         let withdraw = driver.order(0, Action::Withdraw((0..64).map(request).collect()));
-        let claims = Claims { receipts: vec![receipt(KEYS, 5_000)], close: Vec::new() };
+        let claims = Claims { receipts: vec![channel_receipt(KEYS, 5_000)], close: Vec::new() };
         let open = spend(&[0], Generation(0), Purpose::Channel(key(0).id()));
         driver.block(1, vec![withdraw, open, Transaction::Claims(signed(0, claims))]);
         for _ in 0..2 {
@@ -125,14 +125,17 @@ impl Driver {
                 spend(&notes, Generation(input.int_in_range(0..=1)?), *input.choose(&purposes)?)
             }
             6 | 7 => {
-                let close =
-                    input.arbitrary::<bool>()?.then(|| key(other).id()).into_iter().collect();
+                let close = input
+                    .arbitrary::<bool>()?
+                    .then(|| channel_key(other).id())
+                    .into_iter()
+                    .collect();
                 Transaction::Claims(signed(
                     who % 3,
-                    Claims { receipts: vec![receipt(other, amount.0)], close },
+                    Claims { receipts: vec![channel_receipt(other, amount.0)], close },
                 ))
             }
-            8 => self.reports(who, [rate; 3], vec![receipt(other, amount.0)]),
+            8 => self.reports(who, [rate; 3], vec![channel_receipt(other, amount.0)]),
             9 => {
                 let rates = [rate, Rate(amount.0), Rate(number(input)?)];
                 let reports =
@@ -167,9 +170,9 @@ impl Driver {
         let (id, epoch) = (network().id(), self.epoch());
         let probe = Probe { seat: key(seat).id(), epoch };
         let own = |&receipt: &Receipt| {
-            let owner =
-                (0..KEYS + NOTES).find(|&it| key(it).id::<ChannelId>() == receipt.channel)?;
-            Some(ProbeChannel { receipt, signature: key(owner).sign(id, &probe) })
+            let owner = (0..KEYS + NOTES)
+                .find(|&it| channel_key(it).id::<ChannelId>() == receipt.channel)?;
+            Some(ProbeChannel { receipt, signature: channel_key(owner).sign(id, &probe) })
         };
         let report = |(relay, bps): (u8, Rate)| {
             let finding = if bps.0 % 4 == 1 { Finding::Corrupt } else { Finding::Measured };
@@ -215,6 +218,15 @@ impl Driver {
             }
         }
     }
+}
+
+/// The key of the channel that a note of the first generation opens.
+fn channel_key(note: u8) -> SecretKey {
+    key(note).bind(Generation(0))
+}
+
+fn channel_receipt(note: u8, total: u64) -> Receipt {
+    *Receipt::sign(network().id(), &channel_key(note), ByteCount(total))
 }
 
 /// Spends notes of the largest size, which the sample has paid for.

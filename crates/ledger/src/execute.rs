@@ -138,11 +138,12 @@ impl Run<'_> {
     }
 
     fn spend(&mut self, notes: &[Note], purpose: Purpose) -> Result<Fact, Refusal> {
-        let (name, now) = (notes[0].key, self.now);
+        let now = self.now;
         let repeat = |state: &State| state.notes.have_bought(now, notes, purpose);
         match purpose {
             Purpose::Channel(relay) => self.open(notes, relay),
             Purpose::Pass => {
+                let name = notes[0].purchase_key();
                 if !repeat(self.state) {
                     let worth = self.redeem(notes, purpose, self.params.pass_fee)?;
                     self.state.fees += self.params.pass_fee;
@@ -164,7 +165,8 @@ impl Run<'_> {
     }
 
     fn open(&mut self, notes: &[Note], relay: RelayId) -> Result<Fact, Refusal> {
-        let (id, fee) = (notes[0].key.into(), self.params.open_fee);
+        let id = notes[0].purchase_key().into();
+        let fee = self.params.open_fee;
         if let Some(channel) = self.state.channel(id) {
             let worth: Amount = notes.iter().map(|note| note.denomination.value()).sum();
             // Once the notes' generation is forgotten, the terms are all that is left to go by.

@@ -140,7 +140,7 @@ impl Lookup {
         Self::since(generation, Fingerprint::of("spent", &(generation, key)))
     }
 
-    /// A channel of one note has that note's key for its name, and such channels are most of what
+    /// A channel of one note is named after that note, and such channels are most of what
     /// notes buy. Leaving them out saves a third of the marks.
     fn purchase(notes: &[Note], purpose: Purpose) -> Option<Self> {
         let is_its_own_record = notes.len() == 1 && matches!(purpose, Purpose::Channel(_));

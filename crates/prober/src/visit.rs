@@ -174,7 +174,7 @@ impl<'a> Party<'a> {
                 .choose(&mut tollgate_runtime::rng());
             let pay = async |contact: &Contact| {
                 let Funding { key, proof, .. } = round.open_channel(contact.relay, size).await?;
-                Some((Fare { contact: contact.clone(), channel_seed: key.seed(), proof }, key))
+                Some((Fare { contact: contact.clone(), key: key.clone(), proof }, key))
             };
             let (fare, key) = pay(&contact).await?;
             let (first_hop, hop_key) =

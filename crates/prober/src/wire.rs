@@ -13,7 +13,7 @@ use tollgate_runtime::net::TcpStream;
 use tollgate_tunnel::tls::Identity;
 use tollgate_tunnel::{Transport, tcp};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// What a seat's hosts know each other by.
 #[derive(Clone)]

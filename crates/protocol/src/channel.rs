@@ -6,7 +6,7 @@ document! {
     /// What a channel is. Terms never change, so a proof of them never goes stale.
     #[derive(Copy)]
     pub struct Terms {
-        /// The key of the first note that funded it. A note is spent once, so it is never reused.
+        /// The [purchase key](crate::Note::purchase_key) of its first note. It is never reused.
         pub id: ChannelId,
         /// The only relay that it can pay.
         pub relay: RelayId,

@@ -4,13 +4,21 @@
 //! Everything in Tollgate is named by its public key. The types differ so that a relay is never
 //! mistaken for a channel, but any of them can hold money as an [`AccountId`].
 
-use borsh::BorshSerialize;
-use commonware_codec::{DecodeFixed, EncodeFixed};
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::DecodeFixed;
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
 use commonware_parallel::Sequential;
+use commonware_utils::union_unique;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
+use ed25519_dalek::{Sha512, VerifyingKey};
 
-use crate::{Digest, NetworkId, codec};
+use crate::{Digest, Generation, NetworkId, codec};
 
 byte_string! {
     /// An Ed25519 public key. It may not be a curve point, and then nothing verifies under it.
@@ -60,7 +68,15 @@ identities! {
 
 /// The secret half of a key.
 #[derive(Clone)]
-pub struct SecretKey(signing::SigningKey);
+pub struct SecretKey(Arc<Secret>);
+
+struct Secret {
+    seed: [u8; 32],
+    /// Set if the key came from [`SecretKey::bind`].
+    generation: Option<Generation>,
+    expanded: ExpandedSecretKey,
+    public: VerifyingKey,
+}
 
 impl SecretKey {
     /// A new key from the system's randomness.
@@ -70,22 +86,37 @@ impl SecretKey {
 
     /// The key that these bytes stand for.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(signing::SigningKey::decode_fixed(seed).expect("any 32 bytes are a seed"))
+        Self::new(seed, None, ExpandedSecretKey::from(&seed))
+    }
+
+    /// The secret half of [`PublicKey::bind`]: the key of whatever a note with this key buys.
+    pub fn bind(&self, generation: Generation) -> Self {
+        let expanded = ExpandedSecretKey {
+            scalar: self.0.expanded.scalar + self.public().tweak(generation),
+            // Two related keys that shared a nonce would give both away.
+            hash_prefix: self.derive("tollgate/bound-nonce/1", &generation),
+        };
+        Self::new(self.seed(), Some(generation), expanded)
     }
 
     /// The bytes to keep secret.
+    ///
+    /// # Panics
+    ///
+    /// If the key is [bound](Self::bind). Such a key has no seed; store its Borsh encoding.
     pub fn seed(&self) -> [u8; 32] {
-        self.0.encode_fixed()
+        assert!(self.0.generation.is_none(), "a bound key has no seed of its own");
+        self.0.seed
     }
 
     /// A secret that this key alone can reproduce, and that says nothing about it.
     pub fn derive<T: BorshSerialize + ?Sized>(&self, domain: &str, path: &T) -> [u8; 32] {
-        Digest::of(domain, &(self.seed(), path)).0
+        Digest::of(domain, &(self.0.seed, path)).0
     }
 
     /// The public half.
     pub fn public(&self) -> PublicKey {
-        PublicKey(self.0.verifying_key().encode_fixed())
+        PublicKey(self.0.public.to_bytes())
     }
 
     /// The public half, as the name of an account, relay, seat, validator or channel.
@@ -95,7 +126,29 @@ impl SecretKey {
 
     /// Signs a statement for one network.
     pub fn sign<T: Statement>(&self, network: NetworkId, statement: &T) -> Signature {
-        Signature(self.0.sign(T::DOMAIN.as_bytes(), &statement.message(network)).encode_fixed())
+        let message = union_unique(T::DOMAIN.as_bytes(), &statement.message(network));
+        Signature(raw_sign::<Sha512>(&self.0.expanded, &message, &self.0.public).to_bytes())
+    }
+
+    fn new(seed: [u8; 32], generation: Option<Generation>, expanded: ExpandedSecretKey) -> Self {
+        let public = VerifyingKey::from(&expanded);
+        Self(Arc::new(Secret { seed, generation, expanded, public }))
+    }
+}
+
+impl BorshSerialize for SecretKey {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.0.seed, self.0.generation).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for SecretKey {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let key = Self::from_seed(BorshDeserialize::deserialize_reader(reader)?);
+        Ok(match BorshDeserialize::deserialize_reader(reader)? {
+            Some(generation) => key.bind(generation),
+            None => key,
+        })
     }
 }
 
@@ -117,6 +170,19 @@ pub trait Statement: BorshSerialize {
 }
 
 impl PublicKey {
+    /// A key that commits to this one and a generation: `A + H(A, generation) * B`, as in
+    /// pay-to-contract (Gerhardt and Hanke, 2012). No other pair can be found that gives the same.
+    ///
+    /// Bytes that are not a curve point stay as they are. Nothing verifies under them.
+    pub fn bind(self, generation: Generation) -> Self {
+        let Some(point) = CompressedEdwardsY(self.0).decompress() else { return self };
+        Self((point + EdwardsPoint::mul_base(&self.tweak(generation))).compress().0)
+    }
+
+    fn tweak(self, generation: Generation) -> Scalar {
+        Scalar::from_bytes_mod_order(Digest::of("tollgate/bound-key/1", &(self, generation)).0)
+    }
+
     /// Checks that this key signed the statement.
     pub fn verify<T: Statement>(
         self,
@@ -216,5 +282,27 @@ impl Check {
 
     fn holds(&self) -> bool {
         self.key.verify(self.domain.as_bytes(), &self.message, &self.signature)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ByteCount, Receipt};
+
+    #[test]
+    fn a_bound_key_signs_for_the_public_key_that_anyone_can_derive_and_for_no_other() {
+        let network = NetworkId([1; 32]);
+        let key = SecretKey::generate();
+        let bound = key.bind(Generation(7));
+        assert_eq!(bound.public(), key.public().bind(Generation(7)));
+        let restored: SecretKey = codec::decode(&codec::encode(&bound), 64).expect("it decodes");
+        let receipt = *Receipt::sign(network, &restored, ByteCount(1));
+        assert_eq!(receipt.channel, bound.id());
+        assert!(receipt.verify(network).is_ok());
+        for other in [key.public(), key.public().bind(Generation(8))] {
+            let moved = Receipt { channel: other.into(), ..receipt };
+            assert_eq!(moved.verify(network), Err(BadSignature));
+        }
     }
 }

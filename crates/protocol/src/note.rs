@@ -181,6 +181,14 @@ impl Blank {
 }
 
 impl Note {
+    /// The key of the channel or pass that a spend buys, if this is its first note.
+    ///
+    /// The mint cannot see a note's key, so a buyer can use one key in two generations. Binding the
+    /// generation in makes this as unique as the nullifier, so no channel's id ever comes back.
+    pub fn purchase_key(&self) -> PublicKey {
+        self.key.bind(self.generation)
+    }
+
     /// Whether the mint signed each note. It costs one pairing check for each denomination, plus a
     /// few more for each forgery.
     pub fn verify_all(network: &Network, notes: &[Note]) -> Vec<bool> {

@@ -43,7 +43,7 @@ message! {
 
     /// Notes, and their owners' consent to one use of them all.
     pub struct Spend {
-        /// The first one's key names the channel or pass.
+        /// The first one's [purchase key](Note::purchase_key) names the channel or pass.
         pub notes: Vec<Note>,
         /// What they buy.
         pub purpose: Purpose,

@@ -442,7 +442,13 @@ impl Drop for Claim<'_> {
 }
 
 impl Core {
+    /// The key of the channel, pass or account that a slot's note buys.
     fn key_of(&self, slot: Slot) -> SecretKey {
+        self.note_key(slot).bind(slot.generation)
+    }
+
+    /// The key that spends a slot's note.
+    fn note_key(&self, slot: Slot) -> SecretKey {
         let path = (self.uplink.network().id(), slot);
         SecretKey::from_seed(self.key.derive("tollgate/wallet/1", &path))
     }

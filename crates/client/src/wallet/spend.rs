@@ -113,7 +113,7 @@ impl Core {
     async fn conclude(&self, intent: &Intent) -> Result<(), WalletError> {
         self.save().await?;
         let notes: Vec<_> =
-            intent.notes.iter().map(|(at, note)| (*note, self.key_of(*at))).collect();
+            intent.notes.iter().map(|(at, note)| (*note, self.note_key(*at))).collect();
         let spend = Spend::new(self.uplink.network().id(), &notes, intent.purpose);
         self.take_outcome(intent, self.uplink.submit(Transaction::Spend(spend)).await)?;
         // A spare channel is for when the ledger is away, so its proof must not depend on asking
@@ -139,7 +139,7 @@ impl Core {
                 }
             }
         })?;
-        match (&answer.fact, answer.fact.channel(intent.notes[0].1.key.into())) {
+        match (&answer.fact, answer.fact.channel(intent.notes[0].1.purchase_key().into())) {
             (_, Some(channel)) => book.update(first, channel, &answer.proof),
             (Fact::Pass { .. }, _) => drop(book.passes.insert(first, answer.proof)),
             _ => drop(book.purses.insert(first, (intent.value(), Change::Notes))),

@@ -263,6 +263,6 @@ impl Core {
     }
 
     pub(super) fn blanks(&self, slots: &[Slot]) -> Vec<Blank> {
-        slots.iter().map(|slot| Blank::new(&self.key_of(*slot), slot.generation)).collect()
+        slots.iter().map(|slot| Blank::new(&self.note_key(*slot), slot.generation)).collect()
     }
 }

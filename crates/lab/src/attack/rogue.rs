@@ -132,7 +132,7 @@ impl Rogue {
     ) -> Result<Channel, CallError> {
         let spend = Spend::new(self.network.id(), notes, Purpose::Channel(relay));
         let answer = insist(|| uplink.submit(Transaction::Spend(spend.clone()))).await?;
-        let key = notes[0].1.clone();
+        let key = notes[0].1.bind(notes[0].0.generation);
         let terms = answer.fact.channel(key.id()).ok_or(CallError::Forged)?.terms;
         Ok(Channel { key, terms, proof: answer.proof })
     }

@@ -32,10 +32,10 @@ impl Channel {
         size: ChannelSize,
         honest: bool,
     ) -> Option<Self> {
-        let mut notes = world.bank.take(world, size).await?;
+        let notes = world.bank.take(world, size).await?;
         let spend = Spend::new(world.network.id(), &notes, Purpose::Channel(relay.id));
         let answer = persist(|| uplink.submit(Transaction::Spend(spend.clone()))).await.ok()?;
-        let key = notes.swap_remove(0).1;
+        let key = notes[0].1.bind(notes[0].0.generation);
         let terms = answer.fact.channel(key.id())?.terms;
         world.tally.opened.add(1);
         Some(Self { opened: world.now() as f32, ..Self::new(key, relay, terms, honest) })

@@ -39,7 +39,7 @@ fn an_opening_with_other_notes_behind_the_first_is_not_taken_for_a_repeat() {
     let channel = Purpose::Channel(relay(0).id());
     let opening = world.spend(&[first.clone(), second], channel);
     let opened = world.submit(opening.clone());
-    assert!(opened.channel(first.1.id()).is_some());
+    assert!(opened.channel(first.0.purchase_key().into()).is_some());
     assert_eq!(world.submit(opening), opened);
     let rival = world.spend(&[first, third.clone()], channel);
     assert_eq!(world.submit(rival.clone()), Fact::Refused(Refusal::SpentNote));
@@ -124,4 +124,28 @@ fn a_mint_that_signs_unpaid_notes_cannot_add_to_the_supply() {
     let note = world.authority.note(&key, Generation(0), size(6));
     let spend = world.spend(&[(note, key.clone())], Purpose::Deposit(key.id()));
     assert_eq!(world.submit(spend), Fact::Refused(Refusal::ForgedNote));
+}
+
+#[test]
+fn one_key_in_two_generations_names_two_channels_and_a_receipt_counts_in_one() {
+    let mut world = World::new();
+    world.skip(params().generation_epochs);
+    let key = key("reused", 0);
+    let open = |world: &mut World, generation| {
+        let note = world.note_with(key.clone(), generation, size(3));
+        let channel = key.bind(generation);
+        let opened = world.submit(world.spend(&[note], Purpose::Channel(relay(0).id())));
+        assert!(opened.channel(channel.id()).is_some(), "{opened:?}");
+        channel
+    };
+    let first = open(&mut world, Generation(0));
+    world.claim(&first, 3 << 20).unwrap();
+    world.skip(params().closed_epochs + 2);
+    assert_eq!(world.ledger.channel(first.id()), None);
+
+    let second = open(&mut world, Generation(1));
+    assert_eq!(world.claim(&first, 3 << 20), Err(Refusal::UnknownChannel));
+    world.submit(world.claims(&relay(0), vec![], &[first.id()]));
+    let state = world.ledger.channel(second.id()).unwrap();
+    assert_eq!((state.saved, state.closed), (ByteCount::ZERO, false));
 }

@@ -197,13 +197,15 @@ impl Trial {
         let (params, model) = (self.world.params(), &mut self.model);
         match transaction {
             Transaction::Spend(spend) => {
-                let key = spend.notes[0].key;
+                let first = spend.notes[0];
+                let key = first.key;
                 assert!(self.spent.insert(key), "a note was spent twice");
-                if let Some(&ChannelState { terms, .. }) = fact.channel(key.into()) {
+                if let Some(&ChannelState { terms, .. }) = fact.channel(first.purchase_key().into())
+                {
                     assert_eq!(terms.deposit.price() + params.open_fee, spend.value());
                     model.open(params, terms);
                     let (_, key) = self.notes.iter().find(|(note, _)| note.key == key).unwrap();
-                    self.channels.push((key.clone(), terms.deposit));
+                    self.channels.push((key.bind(first.generation), terms.deposit));
                 }
             }
             Transaction::Claims(claims) => {

@@ -248,8 +248,18 @@ impl World {
     /// The first user pays for a note of this generation.
     pub fn note(&mut self, denomination: Denomination) -> (Note, SecretKey) {
         self.keys_made += 1;
-        let key = key("note", self.keys_made);
-        let blank = Blank::new(&key, self.params().generation(self.epoch()));
+        let generation = self.params().generation(self.epoch());
+        self.note_with(key("note", self.keys_made), generation, denomination)
+    }
+
+    /// The same, with a key and a generation of the buyer's choosing.
+    pub fn note_with(
+        &mut self,
+        key: SecretKey,
+        generation: Generation,
+        denomination: Denomination,
+    ) -> (Note, SecretKey) {
+        let blank = Blank::new(&key, generation);
         let request = NoteRequest { denomination, blinded: blank.blind(self.id()) };
         self.act(&user(0), Action::Withdraw(vec![request]));
         assert_eq!(
@@ -267,7 +277,8 @@ impl World {
     pub fn open(&mut self) -> (SecretKey, Terms) {
         let note = [self.note(size(6))];
         let fact = self.submit(self.spend(&note, Purpose::Channel(relay(0).id())));
-        let [(_, key)] = note;
+        let [(note, key)] = note;
+        let key = key.bind(note.generation);
         let terms = fact.channel(key.id()).unwrap().terms;
         (key, terms)
     }

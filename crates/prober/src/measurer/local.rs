@@ -93,8 +93,7 @@ struct Hop {
 }
 
 impl From<Fare> for Hop {
-    fn from(Fare { contact, channel_seed, proof }: Fare) -> Self {
-        let key = SecretKey::from_seed(channel_seed);
+    fn from(Fare { contact, key, proof }: Fare) -> Self {
         Self { contact, funding: Funding { key, proof, signed: ByteCount::ZERO }, tunnel: None }
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{ByteCount, Contact, Finding, Proof, Receipt};
+use tollgate_protocol::{ByteCount, Contact, Finding, Proof, Receipt, SecretKey};
 
 pub use self::local::Local;
 use crate::Trace;
@@ -49,7 +49,7 @@ pub struct Errand {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Fare {
     pub contact: Contact,
-    pub channel_seed: [u8; 32],
+    pub key: SecretKey,
     pub proof: Proof,
 }
 

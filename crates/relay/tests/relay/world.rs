@@ -92,7 +92,7 @@ impl World {
         let spend = Spend::new(self.network().id(), &notes, Purpose::Channel(relay));
         let proof = self.chain.submit(Transaction::Spend(spend));
         assert!(matches!(proof.unverified().fact, Fact::Channels(_)), "{:?}", proof.unverified());
-        Funding { key: notes[0].1.clone(), proof, signed: ByteCount::ZERO }
+        Funding { key: notes[0].1.bind(Generation(0)), proof, signed: ByteCount::ZERO }
     }
 
     fn pay_for(&self, notes: &[(Note, SecretKey)]) {

@@ -159,6 +159,7 @@ async fn users_still_find_a_relay_after_every_validator_restarts() {
     eventually("an announcement", async || rig.through(0).announce(descriptor.clone()).await.ok())
         .await;
     let (owner, pass) = rig.buy(Purpose::Pass).await;
+    let owner = owner.bind(Generation(0));
     eventually("the file", async || fs::metadata(rig.data(0).join("directory/heard")).ok()).await;
     for validator in 0..4 {
         rig.stop(validator).await;

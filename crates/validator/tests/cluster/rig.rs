@@ -159,10 +159,10 @@ impl Rig {
     }
 
     pub async fn open_channel(&self) -> SecretKey {
-        self.buy(Purpose::Channel(self.relay.id())).await.0
+        self.buy(Purpose::Channel(self.relay.id())).await.0.bind(Generation(0))
     }
 
-    /// Withdraws a note and spends it. Returns its key, and what the ledger said.
+    /// Withdraws a note and spends it. Returns the note's key, and what the ledger said.
     pub async fn buy(&self, purpose: Purpose) -> (SecretKey, Answer) {
         let (key, id) = (SecretKey::generate(), self.network.id());
         let (blank, denomination) = ([Blank::new(&key, Generation(0))], Denomination::all().last());

@@ -83,6 +83,7 @@ impl<'a> Customers<'a> {
         let spend =
             Spend::new(network.id(), &[(note, channel.clone())], Purpose::Channel(key(RELAY).id()));
         let (fact, _) = self.submit(Transaction::Spend(spend)).await;
+        let channel = channel.bind(note.generation);
         assert!(fact.channel(channel.id()).is_some(), "{fact:?}");
         self.channels.borrow_mut().push(Channel { key: channel, signed: 0, acknowledged: 0 });
     }
