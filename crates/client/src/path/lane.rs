@@ -1,11 +1,11 @@
 //! Building paths, and building another when one is shunned or ends.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, TryFutureExt};
+use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Amount, RelayId};
@@ -24,37 +24,70 @@ const SECOND_HOP_PATIENCE: Duration = Duration::from_secs(4);
 /// A wallet with less than this keeps it for the path in use, and has none standing by.
 const TOO_POOR_FOR_A_SPARE: Amount = Amount(32 << 20);
 
+/// Which relays an attempt at a path may use.
+#[derive(Clone, Copy, PartialEq)]
+enum Among {
+    /// Those that no other path has chosen. They may have to be discovered and funded.
+    Idle,
+    /// Those that hold a channel with money left, so that the attempt never waits for the ledger.
+    Prepaid,
+}
+
 /// Keeps one path up. Streams prefer the lanes with the lowest numbers.
 pub(crate) async fn run(shared: Arc<Shared>, lane: usize) {
-    let (mut backoff, mut old) = (Backoff::default(), None::<Arc<Path>>);
+    let mut old = None::<Arc<Path>>;
     let is_spare = lane >= shared.config.relays_at_once;
+    let is_last = lane + 1 == shared.config.relays_at_once.max(2);
     let mut loyalty = if is_spare { shared.epoch_length() } else { Duration::ZERO };
     loop {
-        match build(&shared, lane, is_spare).await {
-            Ok(path) => {
-                let path = Arc::new(path);
-                *shared.trouble.lock() = None;
-                path.clone().launch();
-                old.take().map(|old| old.change(|it| it.leaving = true));
-                loyalty = outlast(&path, loyalty).await;
-                (backoff, old) = (Backoff::default(), Some(path));
-            }
-            Err(error) => {
-                // Each try is several requests, and a ledger that is overloaded must not be hammered
-                // by users who can wait.
-                let seconds = match &error {
-                    _ if error.is_empty_wallet() => 5.0,
-                    ConnectError::Wallet(_) if !shared.is_desperate() => 8.0,
-                    ConnectError::Wallet(WalletError::Ledger(CallError::Unanswered(
-                        RpcError::Busy,
-                    ))) => 2.0,
-                    _ => 0.0,
-                };
-                shared.report(error);
-                sleep(Duration::from_secs_f32(seconds * tollgate_runtime::random_range(0.5..1.0)))
-                    .await;
-                backoff.pause().await;
-            }
+        let path = Arc::new(tokio::select! {
+            path = build_with_retries(&shared, lane, is_spare) => path,
+            path = build_prepaid(&shared, lane), if is_last => path,
+        });
+        *shared.trouble.lock() = None;
+        path.clone().launch();
+        old.take().map(|old| old.change(|it| it.leaving = true));
+        loyalty = outlast(&path, loyalty).await;
+        old = Some(path);
+    }
+}
+
+async fn build_with_retries(shared: &Arc<Shared>, lane: usize, is_spare: bool) -> Path {
+    let mut backoff = Backoff::default();
+    loop {
+        let error = match build(shared, lane, is_spare).await {
+            Ok(path) => return path,
+            Err(error) => error,
+        };
+        // Each try is several requests, and a ledger that is overloaded must not be hammered by
+        // users who can wait.
+        let seconds = match &error {
+            _ if error.is_empty_wallet() => 5.0,
+            ConnectError::Wallet(_) if !shared.is_desperate() => 8.0,
+            ConnectError::Wallet(WalletError::Ledger(CallError::Unanswered(RpcError::Busy))) => 2.0,
+            _ => 0.0,
+        };
+        shared.report(error);
+        sleep(Duration::from_secs_f32(seconds * rand::random_range(0.5..1.0))).await;
+        backoff.pause().await;
+    }
+}
+
+/// Keeps promise 5: while the client has no path, tries to build one from prepaid channels alone,
+/// whatever the other attempts are waiting for. They get a head start.
+async fn build_prepaid(shared: &Arc<Shared>, lane: usize) -> Path {
+    let mut changes = shared.paths.subscribe();
+    loop {
+        while !shared.is_desperate() {
+            changes.changed().await.ok();
+        }
+        sleep(HEAD_START).await;
+        if shared.is_desperate()
+            && let Ok(first) = reach(shared, Among::Prepaid, true).await
+            && let Ok(path) = complete(first, lane, Among::Prepaid).await
+        {
+            shared.access.add_carrier(path.first.session.tunnel());
+            return path;
         }
     }
 }
@@ -101,10 +134,10 @@ async fn build(shared: &Arc<Shared>, lane: usize, is_spare: bool) -> Result<Path
     if is_spare && !hurried {
         wait_until_a_spare_is_affordable(shared).await;
     }
-    let first = match reach(shared, hurried).await {
+    let first = match reach(shared, Among::Idle, hurried).await {
         Err(ConnectError::NoRelay) => {
             shared.discover().await?;
-            reach(shared, hurried).await?
+            reach(shared, Among::Idle, hurried).await?
         }
         first => first?,
     };
@@ -115,11 +148,18 @@ async fn build(shared: &Arc<Shared>, lane: usize, is_spare: bool) -> Result<Path
         wait_until_a_spare_is_affordable(shared).await;
         return Err(ConnectError::NoRelay);
     }
-    let second = if first.hold.entry.exit && shared.config.hops != Hops::Two {
-        attach(&first, channels(&first.hold, &first).await?).await?;
+    complete(first, lane, Among::Idle).await
+}
+
+/// Makes a path of a first hop.
+async fn complete(first: Hop, lane: usize, among: Among) -> Result<Path, ConnectError> {
+    let second = if first.hold.entry.exit && first.hold.shared.config.hops != Hops::Two {
+        let funding = channels(&first.hold, &first).await?;
+        Hold::claim(&[&first.hold])?;
+        attach(&first, funding).await?;
         None
     } else {
-        Some(extend(&first).await?)
+        Some(extend(&first, among).await?)
     };
     let (traffic, home) =
         (Traffic::default(), redial::home_towards(first.hold.entry.contact.address));
@@ -127,15 +167,20 @@ async fn build(shared: &Arc<Shared>, lane: usize, is_spare: bool) -> Result<Path
 }
 
 /// Connects to a first hop. A blocked relay is silent, so the next is tried without waiting for it.
-async fn reach(shared: &Arc<Shared>, hurried: bool) -> Result<Hop, ConnectError> {
+async fn reach(shared: &Arc<Shared>, among: Among, hurried: bool) -> Result<Hop, ConnectError> {
     let mut attempts = FuturesUnordered::new();
     let mut overtaken = Vec::<Arc<Hold>>::new();
     loop {
         let hops = shared.config.hops;
         let exits_only = hurried && hops == Hops::Auto;
-        let next = choose(shared, Place::First, if exits_only { Hops::One } else { hops });
-        let any = || attempts.is_empty().then(|| choose(shared, Place::First, hops)).flatten();
-        let next = next.or_else(any).map(Arc::new);
+        let next = if among == Among::Prepaid {
+            let dialled: Vec<_> = overtaken.iter().map(|hold| hold.relay()).collect();
+            choose_prepaid(shared, Place::First, &dialled)
+        } else {
+            let any = || attempts.is_empty().then(|| choose(shared, Place::First, hops)).flatten();
+            choose(shared, Place::First, if exits_only { Hops::One } else { hops }).or_else(any)
+        };
+        let next = next.map(Arc::new);
         let head_start = match &next {
             _ if hurried => HEAD_START / 4,
             // Punching a hole takes longer, and only a user who has been cut off cannot wait for it.
@@ -187,7 +232,7 @@ async fn hear_out(
 }
 
 /// Funds a first hop, and adds an exit to it. Both channels are opened at once.
-async fn extend(first: &Hop) -> Result<Hop, ConnectError> {
+async fn extend(first: &Hop, among: Among) -> Result<Hop, ConnectError> {
     /// Before the first hop is blamed. Exits often die together, and one that has carried for this
     /// client may hold the only channel that works while the ledger is away.
     const EXITS_TRIED_IF_NEW: usize = 2;
@@ -197,23 +242,28 @@ async fn extend(first: &Hop) -> Result<Hop, ConnectError> {
     let has_carried = (shared.wallet.channels().iter())
         .any(|channel| channel.relay == first.hold.relay() && channel.signed_bytes.0 > 0);
     for _ in 0..if has_carried { EXITS_TRIED_IF_PROVEN } else { EXITS_TRIED_IF_NEW } {
-        if !has_idle_exit(shared, first.hold.relay()) {
-            shared.discover().await?;
-        }
-        let hold =
-            choose(shared, Place::Second, shared.config.hops).ok_or(ConnectError::NoRelay)?;
-        let patience = SECOND_HOP_PATIENCE * if hold.entry.contact.via.is_some() { 2 } else { 1 };
-        let reached = async {
-            let own = if attached { Vec::new() } else { channels(&first.hold, first).await? };
-            let extended = first.session.extend(&hold.entry.contact, &shared.options);
-            let attach = async { if attached { Ok(()) } else { attach(first, own).await } };
-            let (attach, extended) =
-                tokio::join!(biased; attach, waking_timeout(patience, extended));
-            attach.map(|()| extended.unwrap_or(Err(TunnelError::Silent)))
+        // No relay stays claimed while the ledger is waited for.
+        first.hold.unclaim();
+        let hold = if among == Among::Prepaid {
+            choose_prepaid(shared, Place::Second, &[first.hold.relay()])
+        } else {
+            if !has_idle_exit(shared, first.hold.relay()) {
+                shared.discover().await?;
+            }
+            choose(shared, Place::Second, shared.config.hops)
         };
-        let (reached, funding) = tokio::try_join!(reached, channels(&hold, first))?;
+        let hold = hold.ok_or(ConnectError::NoRelay)?;
+        let own =
+            async { if attached { Ok(Vec::new()) } else { channels(&first.hold, first).await } };
+        let (own, funding) = tokio::try_join!(own, channels(&hold, first))?;
+        Hold::claim(&[&first.hold, &hold])?;
+        let patience = SECOND_HOP_PATIENCE * if hold.entry.contact.via.is_some() { 2 } else { 1 };
+        let extended = first.session.extend(&hold.entry.contact, &shared.options);
+        let paid = async { if attached { Ok(()) } else { attach(first, own).await } };
+        let (paid, extended) = tokio::join!(biased; paid, waking_timeout(patience, extended));
+        paid?;
         attached = true;
-        match reached {
+        match extended.unwrap_or(Err(TunnelError::Silent)) {
             Ok(session) => {
                 let second = Hop { session, hold };
                 match attach(&second, funding).await {
@@ -276,14 +326,41 @@ async fn attach(hop: &Hop, channels: Vec<Funding>) -> Result<(), ConnectError> {
     Err(error.into())
 }
 
+/// The relays that hold an open channel with money left.
+fn funded_relays(shared: &Shared) -> Vec<RelayId> {
+    let mut channels = shared.wallet.channels();
+    channels.retain(|channel| channel.open && channel.signed_bytes < channel.deposit_bytes);
+    channels.iter().map(|channel| channel.relay).collect()
+}
+
+/// Any funded relay that could take this place in a path of funded relays, even one that another
+/// attempt has chosen.
+fn choose_prepaid(shared: &Arc<Shared>, place: Place, besides: &[RelayId]) -> Option<Hold> {
+    let funded = funded_relays(shared);
+    let now = Instant::now();
+    let mut roster = shared.access.roster.lock();
+    let prepaid = |place| {
+        roster.unattached(place, true, now).filter(|entry| funded.contains(&entry.contact.relay))
+    };
+    let leads_out = |entry: &Entry| {
+        let has_exit = || prepaid(Place::Second).any(|exit| exit.contact != entry.contact);
+        match shared.config.hops {
+            _ if place == Place::Second => true,
+            Hops::One => entry.exit,
+            Hops::Auto => entry.exit || has_exit(),
+            Hops::Two => has_exit(),
+        }
+    };
+    let fitting =
+        prepaid(place).filter(|entry| !besides.contains(&entry.contact.relay) && leads_out(entry));
+    let relay = fitting.choose(&mut rand::rng())?.contact.relay;
+    let entry = roster.hold(relay)?;
+    Some(Hold::new(shared, &roster, entry, place))
+}
+
 fn choose(shared: &Arc<Shared>, place: Place, hops: Hops) -> Option<Hold> {
     let (desperate, now) = (shared.is_desperate(), Instant::now());
-    let open = shared
-        .wallet
-        .channels()
-        .into_iter()
-        .filter(|it| it.open && it.signed_bytes < it.deposit_bytes);
-    let funded: Vec<_> = open.map(|it| it.relay).collect();
+    let funded = funded_relays(shared);
     let mut roster = shared.access.roster.lock();
     let exits: Vec<_> =
         roster.idle(Place::Second, desperate, now).map(|it| it.contact.relay).collect();
@@ -307,8 +384,7 @@ fn choose(shared: &Arc<Shared>, place: Place, hops: Hops) -> Option<Hold> {
     let kept = (shared.config.keep_relays || ledger_away)
         .then(|| roster.choose(place, ledger_away, now, |it| f64::from(is_funded(it)) * pull(it)));
     let entry = kept.flatten().or_else(|| roster.choose(place, desperate, now, pull))?;
-    let standing = roster.standing(entry.contact.relay);
-    Some(Hold { shared: shared.clone(), entry, place, standing, freed: AtomicBool::new(false) })
+    Some(Hold::new(shared, &roster, entry, place))
 }
 
 fn has_idle_exit(shared: &Shared, besides: RelayId) -> bool {

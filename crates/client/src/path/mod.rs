@@ -25,8 +25,8 @@ use tollgate_protocol::{Rate, RelayId};
 use tollgate_tunnel::{Tunnel, TunnelError};
 
 use crate::client::Shared;
-use crate::relays::roster::{Entry, Place};
-use crate::{Change, Departure, Session, Stall};
+use crate::relays::roster::{Entry, Place, Roster};
+use crate::{Change, ConnectError, Departure, Session, Stall};
 
 /// How a path is doing, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -258,16 +258,48 @@ impl Drop for Listing {
     }
 }
 
-/// Keeps other paths off a relay, since a channel can be on only one connection.
+/// A path's choice of a relay. Other paths avoid the relay, so as not to fund it twice, but only
+/// [`Hold::claim`] excludes them.
 pub(crate) struct Hold {
     pub shared: Arc<Shared>,
     pub entry: Entry,
     pub place: Place,
     standing: f64,
+    claimed: AtomicBool,
     freed: AtomicBool,
 }
 
 impl Hold {
+    fn new(shared: &Arc<Shared>, roster: &Roster, entry: Entry, place: Place) -> Self {
+        Self {
+            shared: shared.clone(),
+            standing: roster.standing(entry.contact.relay),
+            entry,
+            place,
+            claimed: AtomicBool::new(false),
+            freed: AtomicBool::new(false),
+        }
+    }
+
+    /// Takes the sole right to attach channels at all of these relays, or at none. Claiming a path's
+    /// hops one at a time would let two paths each take the relay that the other needs.
+    fn claim(holds: &[&Self]) -> Result<(), ConnectError> {
+        let relays: Vec<_> = holds.iter().map(|hold| hold.relay()).collect();
+        if !holds[0].shared.access.roster.lock().attach(&relays) {
+            return Err(ConnectError::NoRelay);
+        }
+        for hold in holds {
+            hold.claimed.store(true, Relaxed);
+        }
+        Ok(())
+    }
+
+    fn unclaim(&self) {
+        if self.claimed.swap(false, Relaxed) {
+            self.shared.access.roster.lock().detach(self.relay());
+        }
+    }
+
     pub fn relay(&self) -> RelayId {
         self.entry.contact.relay
     }
@@ -290,9 +322,9 @@ impl Hold {
 
     /// Not left to the drop, since an application may keep a dead stream, and so its path, for long.
     fn free(&self) {
-        if !self.freed.swap(true, Relaxed) {
+        self.unclaim();
+        if !self.freed.swap(true, Relaxed) && self.shared.access.roster.lock().free(self.relay()) {
             self.shared.access.remove_carrier(self.relay());
-            self.shared.access.roster.lock().free(self.relay());
         }
     }
 }

@@ -129,7 +129,10 @@ impl Access {
     /// The newest comes first, as the one most lately known to be there.
     pub(crate) fn add_carrier(&self, tunnel: &Tunnel) {
         let route = hooked(self.hook.as_ref(), Arc::new(Carrier(tunnel.clone())));
-        self.change_carriers(|carriers| carriers.insert(0, (tunnel.relay(), route)));
+        self.change_carriers(|carriers| {
+            carriers.retain(|(relay, _)| *relay != tunnel.relay());
+            carriers.insert(0, (tunnel.relay(), route));
+        });
     }
 
     pub(crate) fn remove_carrier(&self, relay: RelayId) {

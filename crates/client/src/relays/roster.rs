@@ -38,8 +38,12 @@ pub(crate) struct Entry {
     pub score: Option<Rate>,
     /// Of its descriptor. One known only from an invitation has none.
     pub serial: Option<u64>,
+    /// How many paths, built or not, have chosen it.
     #[borsh(skip)]
-    pub in_use: bool,
+    pub holds: u32,
+    /// Whether one of them has attached its channels, which can be on only one connection.
+    #[borsh(skip)]
+    pub attached: bool,
     /// By [`Place`]: a relay that the censor blocks may still make a good second hop.
     #[borsh(skip)]
     pub rests: [Option<Rest>; 2],
@@ -106,11 +110,21 @@ impl Roster {
         desperate: bool,
         now: Instant,
     ) -> impl Iterator<Item = &Entry> {
+        self.unattached(place, desperate, now).filter(|entry| entry.holds == 0)
+    }
+
+    /// The same, and also those that a path has chosen but is only dialling or funding.
+    pub fn unattached(
+        &self,
+        place: Place,
+        desperate: bool,
+        now: Instant,
+    ) -> impl Iterator<Item = &Entry> {
         let over =
             move |rest: &Rest| now >= rest.since + if desperate { rest.least } else { rest.length };
         self.known.relays.values().filter(move |entry| {
             let fits = place == Place::First || entry.exit;
-            fits && !entry.in_use && entry.rests[place as usize].as_ref().is_none_or(over)
+            fits && !entry.attached && entry.rests[place as usize].as_ref().is_none_or(over)
         })
     }
 
@@ -130,13 +144,37 @@ impl Roster {
                 .map(|entry| entry.contact.relay)
         };
         let relay = draw(false).or_else(|| draw(desperate))?;
+        self.hold(relay)
+    }
+
+    /// Marks a relay as in use by one more path.
+    pub fn hold(&mut self, relay: RelayId) -> Option<Entry> {
         let entry = self.known.relays.get_mut(&relay)?;
-        entry.in_use = true;
+        entry.holds += 1;
         Some(entry.clone())
     }
 
-    pub fn free(&mut self, relay: RelayId) {
-        self.known.relays.entry(relay).and_modify(|entry| entry.in_use = false);
+    /// Undoes one [`Self::hold`], and says whether it was the last.
+    pub fn free(&mut self, relay: RelayId) -> bool {
+        let Some(entry) = self.known.relays.get_mut(&relay) else { return true };
+        entry.holds -= 1;
+        entry.holds == 0
+    }
+
+    /// Marks all of these relays as attached, or none of them if one already is.
+    pub fn attach(&mut self, relays: &[RelayId]) -> bool {
+        let is_free = |relay| self.known.relays.get(relay).is_some_and(|entry| !entry.attached);
+        let all_free = relays.iter().all(is_free);
+        if all_free {
+            for relay in relays {
+                self.known.relays.entry(*relay).and_modify(|entry| entry.attached = true);
+            }
+        }
+        all_free
+    }
+
+    pub fn detach(&mut self, relay: RelayId) {
+        self.known.relays.entry(relay).and_modify(|entry| entry.attached = false);
     }
 
     /// A relay's weight over the mean of all that are known.
@@ -185,7 +223,7 @@ impl Roster {
         let relays = &mut self.known.relays;
         if relays.len() >= Self::MAX_RELAYS && !relays.contains_key(&contact.relay) {
             let worth = |entry: &&Entry| (entry.rests[0].is_none(), entry.score);
-            let worst = relays.values().filter(|entry| !entry.in_use).min_by_key(worth);
+            let worst = relays.values().filter(|entry| entry.holds == 0).min_by_key(worth);
             worst.map(|entry| entry.contact.relay).and_then(|worst| relays.remove(&worst));
         }
         let rests = [None, None];
@@ -194,7 +232,8 @@ impl Roster {
             exit,
             score: None,
             serial: None,
-            in_use: false,
+            holds: 0,
+            attached: false,
             rests,
         };
         let entry = relays.entry(contact.relay).or_insert(new);

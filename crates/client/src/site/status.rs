@@ -79,7 +79,7 @@ impl Shared {
         let idle: Vec<_> =
             roster.idle(Place::First, false, Instant::now()).map(|it| it.contact.relay).collect();
         let resting =
-            roster.known.relays.iter().filter(|(id, it)| !it.in_use && !idle.contains(id));
+            roster.known.relays.iter().filter(|(id, it)| it.holds == 0 && !idle.contains(id));
         Status {
             network: self.wallet.network().id(),
             account: self.wallet.account(),

@@ -1,5 +1,6 @@
 //! A client keeps going when relays and the ledger fail it, and pays for exactly what it got.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -280,6 +281,32 @@ async fn a_killed_client_starts_again_without_the_ledger_from_the_relays_total()
     let after = world.fetch(&client, 1_000_000).await.unwrap();
     client.stop().await.unwrap();
     assert_eq!(signed(&client, None), before + after);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_funded_relays_make_a_two_hop_path_after_a_restart_without_the_ledger() {
+    let world = World::new(&[true, true, true]).await;
+    let config = Config { hops: Hops::Two, ..world.config() };
+    let client = world.client(config.clone(), 1).await;
+    world.ledger_up.send_replace(false);
+    client.stop().await.unwrap();
+    drop(client);
+    let client = world.client(Config { invite: None, ..config }, 0).await;
+    world.fetch(&client, 1000).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dialling_a_blocked_exit_does_not_keep_it_from_being_a_second_hop_without_the_ledger() {
+    let world = World::new(&[false, true]).await;
+    let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
+    world.ledger_up.send_replace(false);
+    client.stop().await.unwrap();
+    drop(client);
+    let user = IpAddr::from([127, 0, 0, 7]);
+    *world.relays[1].wire.blackholed.lock() = Some(user);
+    let config = Config { source: Some(user), invite: None, ..world.config() };
+    let client = world.client(config, 0).await;
+    world.fetch(&client, 1000).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -93,6 +93,8 @@ pub struct Wire {
     pub first_waits: Mutex<Vec<Duration>>,
     /// It hangs up on whoever comes from this address.
     pub barred: Mutex<Option<IpAddr>>,
+    /// It never answers whoever comes from this address.
+    pub blackholed: Mutex<Option<IpAddr>>,
 }
 
 impl Member {
@@ -405,6 +407,9 @@ async fn carry(
         }
         let (mut reachable, state) = (reachable.clone(), state.clone());
         tokio::spawn(async move {
+            if *state.blackholed.lock() == Some(from.ip()) {
+                return tokio::io::copy(&mut outer, &mut tokio::io::sink()).await.map(drop);
+            }
             let mut inner = TcpStream::connect(relay).await?;
             [&outer, &inner].into_iter().try_for_each(|stream| stream.set_nodelay(true))?;
             let ((mut from_user, mut to_user), (mut from_relay, mut to_relay)) =
