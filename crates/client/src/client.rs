@@ -168,6 +168,10 @@ pub(crate) struct Shared {
     pub trouble: Mutex<Option<ConnectError>>,
     pub floor: Mutex<Floor>,
     pub passes: tokio::sync::Mutex<Passes>,
+    /// When the passes were last asked again for new descriptors.
+    pub refreshed: tokio::sync::Mutex<Option<tokio::time::Instant>>,
+    /// Makes connections that wait for the same exit share one new path.
+    pub adding_path: tokio::sync::Mutex<()>,
     pub roster_changed: Notify,
     /// A relay that holds a channel was not found at its address.
     pub relay_missed: Notify,
@@ -201,6 +205,8 @@ impl Shared {
             trouble: Mutex::default(),
             floor: Mutex::default(),
             passes: tokio::sync::Mutex::default(),
+            refreshed: tokio::sync::Mutex::default(),
+            adding_path: tokio::sync::Mutex::default(),
             roster_changed: Notify::new(),
             relay_missed: Notify::new(),
             counts: Counts::default(),
@@ -244,7 +250,7 @@ impl Shared {
 
     /// Whether no path can take a stream.
     pub fn is_desperate(&self) -> bool {
-        self.pick_path(&[]).is_none()
+        self.pick_path(None, &[]).is_none()
     }
 
     /// Whether that is because relays have failed it, and not because it has only just started.

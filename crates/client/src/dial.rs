@@ -5,12 +5,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tollgate_tunnel::{Denial, Target, TunnelError, waking_timeout};
+use tollgate_uplink::Backoff;
 
 use crate::client::Shared;
-use crate::path::{Health, Path};
+use crate::path::{Health, Path, lane};
 use crate::proxy::framing;
+use crate::relays::roster::Need;
 use crate::{ConnectError, Connection, Stall};
 
 /// How long a connection waits for there to be a path.
@@ -63,7 +65,7 @@ impl Shared {
         opening: &mut Opening<R>,
     ) -> Result<Connection, ConnectError> {
         let (mut tried, mut failures) = (Vec::new(), Vec::new());
-        let mut path = self.wait_for_path().await?;
+        let mut path = self.wait_for_path_to(target).await?;
         let error = loop {
             tried.push(path.clone());
             let began = Instant::now();
@@ -77,6 +79,15 @@ impl Shared {
                 Err(ConnectError::Relay(error)) => error,
                 Err(error) => return Err(error),
             };
+            if error == Denial::Forbidden.into() || error == Denial::NotAnExit.into() {
+                // The exit's policy may have changed, and then this was no fair try.
+                timeout(ANSWER_PATIENCE, self.refresh_descriptors()).await.ok();
+                if !self.allows(&path, target) {
+                    tried.pop();
+                    path = self.wait_for_path_to(target).await?;
+                    continue;
+                }
+            }
             failures.push((began, Stall::of(&error)));
             let denied = matches!(error, TunnelError::Denied(_));
             if tried.len() == ATTEMPTS
@@ -86,14 +97,14 @@ impl Shared {
                 break error;
             }
             let final_word = error.is_destinations_fault() || error == Denial::Forbidden.into();
-            path = match self.pick_path(&tried) {
+            path = match self.pick_path(Some(target), &tried) {
                 Some(_) if final_word && tried.len() > 1 => break error,
                 Some(other) => other,
                 None if final_word => break error,
                 None => {
                     path.let_down(began, Stall::of(&error));
                     sleep(Duration::from_millis(250)).await;
-                    self.wait_for_path().await?
+                    self.wait_for_path_to(target).await?
                 }
             };
         };
@@ -101,11 +112,41 @@ impl Shared {
         Err(error.into())
     }
 
+    /// Waits for a path whose exit allows a destination, and builds one if the others do not.
+    async fn wait_for_path_to(&self, target: &Target) -> Result<Arc<Path>, ConnectError> {
+        let mut backoff = Backoff::default();
+        let deadline = Instant::now() + PATH_PATIENCE;
+        loop {
+            let shared = self.wait_for_path().await?.shared().clone();
+            if let Some(path) = self.pick_path(Some(target), &[]) {
+                return Ok(path);
+            }
+            let error = match timeout_at(deadline, lane::add_path_to(&shared, target)).await {
+                Ok(Ok(())) => continue,
+                Ok(Err(error)) => error,
+                Err(_) => ConnectError::NoRelay,
+            };
+            if matches!(error, ConnectError::NoExit)
+                || error.is_empty_wallet()
+                || Instant::now() >= deadline
+            {
+                self.counts.failures.fetch_add(1, Relaxed);
+                tracing::warn!("a connection found no path: {error}");
+                return Err(error);
+            }
+            backoff.pause().await;
+        }
+    }
+
+    fn allows(&self, path: &Path, target: &Target) -> bool {
+        self.access.roster.lock().suits(path.exit().hold.relay(), Need::Destination(target))
+    }
+
     /// Waits until some path can take a stream. An empty wallet is not waited for.
     pub(crate) async fn wait_for_path(&self) -> Result<Arc<Path>, ConnectError> {
         let (deadline, mut changes) = (Instant::now() + PATH_PATIENCE, self.paths.subscribe());
         loop {
-            if let Some(path) = self.pick_path(&[]) {
+            if let Some(path) = self.pick_path(None, &[]) {
                 return Ok(path);
             }
             if self.stopping.is_cancelled() {
@@ -121,9 +162,14 @@ impl Shared {
         }
     }
 
-    /// The least busy of the healthiest paths.
-    pub(crate) fn pick_path(&self, besides: &[Arc<Path>]) -> Option<Arc<Path>> {
-        let paths = self.paths.borrow().clone();
+    /// The least busy of the healthiest paths whose exits allow the target, if one is given.
+    pub(crate) fn pick_path(
+        &self,
+        target: Option<&Target>,
+        besides: &[Arc<Path>],
+    ) -> Option<Arc<Path>> {
+        let mut paths = self.paths.borrow().clone();
+        paths.retain(|path| target.is_none_or(|target| self.allows(path, target)));
         let untried =
             paths.into_iter().filter(|it| !besides.iter().any(|old| Arc::ptr_eq(it, old)));
         let mut ranked: Vec<_> = untried.map(|path| (path.health(), path)).collect();
@@ -144,7 +190,7 @@ impl Shared {
         let impatient = async {
             waking_timeout(ANSWER_PATIENCE, path.doubted()).await.ok();
             let mut changes = self.paths.subscribe();
-            while self.pick_path(tried).is_none() {
+            while self.pick_path(Some(target), tried).is_none() {
                 changes.changed().await.ok();
             }
         };

@@ -41,6 +41,8 @@ pub enum StartError {
 pub enum ConnectError {
     #[error("no relay: none that is known can be used now, and others are being looked for")]
     NoRelay,
+    #[error("no exit: none that is known allows this destination")]
+    NoExit,
     #[error(transparent)]
     Wallet(#[from] WalletError),
     #[error(transparent)]

@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    BadListing, Certified, Descriptor, Discover, Epoch, Fact, Locate, Meet, Network, Payout, Rate,
-    RelayId, SeatId, Signed, Statement, Timestamp, Transaction,
+    BadListing, Certified, Descriptor, Discover, Epoch, ExitPolicy, Fact, Locate, Meet, Network,
+    Payout, Rate, RelayId, SeatId, Signed, Statement, Timestamp, Transaction,
 };
 
 use crate::sample::{Candidate, Ring};
@@ -140,7 +140,12 @@ impl Directory {
             let weight = self.scores.get(&relay).map_or(params.starter_bps.0 / 4, |score| score.0);
             Some(Candidate {
                 weight,
-                exit: entry.descriptor.unverified().exit,
+                exit: entry
+                    .descriptor
+                    .unverified()
+                    .exit
+                    .as_ref()
+                    .is_some_and(ExitPolicy::is_general),
                 fresh: self.is_fresh(entry, now),
             })
         });

@@ -39,7 +39,7 @@ impl World {
                 knock: Knock([0; 16]),
                 via: None,
             },
-            exit: true,
+            exit: Some(Default::default()),
             prefix: self.authority.certify(Prefix::of(address.ip())),
             serial: 1,
         }

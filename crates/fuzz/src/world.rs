@@ -84,7 +84,7 @@ pub fn contact() -> Contact {
 
 pub fn descriptor() -> Signed<Descriptor> {
     let prefix = AUTHORITY.certify(Prefix::of(contact().address.ip()));
-    signed(0, Descriptor { contact: contact(), exit: true, prefix, serial: 1 })
+    signed(0, Descriptor { contact: contact(), exit: Some(Default::default()), prefix, serial: 1 })
 }
 
 /// Seeds for a target whose input is a string of choices.

@@ -183,7 +183,7 @@ impl<'a> Party<'a> {
             let (epoch, channel, audit) = (round.epoch(), key.id(), visit.is_audit());
             let turn = round.at(visit.fetches[0].at_ms);
             seat.conduct.before_visit(&Notice { epoch, relay: relay.id, channel, audit, turn });
-            let errand = Errand { relay: fare, exit, first_hop };
+            let errand = Errand { relay: fare, exit: exit.is_some(), first_hop };
             let Ok(leg) = machine.measurer.begin(errand).await else {
                 machine.note_lost();
                 hop_channel.inspect(|&id| seat.wallet.give_back(id, Change::Notes));

@@ -22,7 +22,7 @@ use tollgate_prober::{
     RemoteMeasurer, StartError, host_key,
 };
 use tollgate_protocol::*;
-use tollgate_relay::{ExitPolicy, Parts, Relay};
+use tollgate_relay::{ExitConfig, Parts, Relay};
 use tollgate_tunnel::{Observer, Tunnel, tls};
 use tollgate_uplink::{Direct, Route, Uplink};
 
@@ -56,6 +56,17 @@ async fn an_exit_and_a_non_exit_are_scored_earn_nothing_from_it_and_an_impostor_
     let row = rows.iter().find(|row| row.relay == key(12).id()).unwrap();
     assert_eq!((row.capacity_bps, row.reason), (None, Reason::Failed));
     assert!(row.reports.iter().all(|vote| vote.finding == Finding::NotListed));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exit_whose_policy_forbids_the_probers_origin_is_scored() {
+    let world = World::new();
+    let open = ExitConfig { enabled: true, allow_private: true, ..ExitConfig::default() };
+    let allow_hosts = vec!["example.org".parse().unwrap()];
+    let _relay =
+        world.relay_with(10, ExitConfig { allow_ports: vec![443], allow_hosts, ..open }).await;
+    let _seats = [20, 21].map(|seat| world.seat(seat, alone(), Hooks::default()).unwrap());
+    world.epoch_when(|rows, _| rows.iter().any(|row| row.capacity_bps.is_some())).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -250,12 +261,17 @@ impl World {
         Uplink::direct(self.network.clone(), &self.endpoints, None)
     }
 
-    async fn relay(&self, id: u8, exit: bool) -> Relay {
+    async fn relay(&self, id: u8, enabled: bool) -> Relay {
+        self.relay_with(id, ExitConfig { enabled, allow_private: true, ..ExitConfig::default() })
+            .await
+    }
+
+    async fn relay_with(&self, id: u8, exit: ExitConfig) -> Relay {
         let config = tollgate_relay::Config {
             data: self.folder.path().join(id.to_string()),
             listen: loopback(),
             claim_mbps: RELAY.0 as f64 / 1e6,
-            exit: ExitPolicy { enabled: exit, allow_private: true, ..ExitPolicy::default() },
+            exit,
             ..Default::default()
         };
         let relay = tollgate_relay::start_with(config, key(id), self.uplink(), Parts::default());

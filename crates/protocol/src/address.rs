@@ -4,7 +4,8 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use crate::{
-    Certified, Digest, Epoch, Network, Payout, Proof, RelayId, RowProof, Signed, Statement,
+    Certified, Digest, Epoch, ExitPolicy, Network, Payout, Proof, RelayId, RowProof, Signed,
+    Statement,
 };
 
 byte_string! {
@@ -56,8 +57,8 @@ message! {
     pub struct Descriptor {
         /// How to reach it.
         pub contact: Contact,
-        /// Whether it connects to the open internet, or only to other relays.
-        pub exit: bool,
+        /// Where it connects to on the open internet, unless it connects only to other relays.
+        pub exit: Option<ExitPolicy>,
         /// The validators' certificate over its IP prefix, from which its tag follows.
         pub prefix: Certified<Prefix>,
         /// A higher one replaces a lower. Each announcement raises it, to show that the relay lives.
@@ -136,6 +137,9 @@ impl Signed<Descriptor> {
         if descriptor.contact.relay != self.signer() {
             return Err(BadListing::Descriptor);
         }
+        if descriptor.exit.as_ref().is_some_and(|policy| !policy.fits()) {
+            return Err(BadListing::Policy);
+        }
         if descriptor.prefix.verify(network) != Ok(&Prefix::of(descriptor.contact.address.ip())) {
             return Err(BadListing::Prefix);
         }
@@ -165,6 +169,8 @@ pub enum BadListing {
     Descriptor,
     #[error("the relay's address is not in the IP prefix that validators certified for it")]
     Prefix,
+    #[error("the relay's exit policy is too long")]
+    Policy,
     #[error("the score is forged, or another relay's")]
     Standing,
 }
@@ -174,7 +180,7 @@ impl Statement for Prefix {
 }
 
 impl Statement for Descriptor {
-    const DOMAIN: &'static str = "tollgate/descriptor/1";
+    const DOMAIN: &'static str = "tollgate/descriptor/2";
 }
 
 impl Discover {

@@ -17,7 +17,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tollgate_node::{config, files};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::*;
-use tollgate_relay::{Config, ExitPolicy};
+use tollgate_relay::{Config, ExitConfig};
 use tollgate_tunnel::tls::Identity;
 use tollgate_tunnel::{Funding, Link, Options, Tunnel, poll_drained, tcp};
 
@@ -53,7 +53,7 @@ async fn main() -> anyhow::Result<()> {
     let bytes = match Command::parse() {
         Command::Serve { folder, relay, unmetered, mbps } => {
             let (genesis, endpoints) = (authority.network().genesis().clone(), Vec::new());
-            let exit = ExitPolicy { enabled: true, allow_private: true, ..ExitPolicy::default() };
+            let exit = ExitConfig { enabled: true, allow_private: true, ..ExitConfig::default() };
             let relay = Config { listen: relay, claim_mbps: mbps, exit, ..Config::default() };
             config::save(&folder.join("network.toml"), &NetworkFile { genesis, endpoints })?;
             files::write_key(&folder.join("relay.key"), &key())?;

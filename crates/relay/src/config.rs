@@ -8,7 +8,7 @@ use tollgate_node::config::anchor;
 use tollgate_node::files::FileError;
 use tollgate_protocol::Rate;
 
-use crate::{ExitPolicy, Hours};
+use crate::{ExitConfig, Hours};
 
 /// A relay's configuration, `relay.toml`. Only `claim_mbps` has no useful default.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ pub struct Config {
     /// A file to show strangers as the home page of an ordinary web server.
     pub decoy_page: Option<PathBuf>,
     /// Where it will connect.
-    pub exit: ExitPolicy,
+    pub exit: ExitConfig,
 }
 
 impl Default for Config {
@@ -70,7 +70,7 @@ impl Default for Config {
             guests_ms_per_s: 200,
             drain_seconds: 10,
             decoy_page: None,
-            exit: ExitPolicy::default(),
+            exit: ExitConfig::default(),
         }
     }
 }
@@ -103,6 +103,10 @@ impl Config {
                 "claim_mbps must be set to the link's upload speed, at least 0.1",
             ),
             (self.limit() >= SLOWEST, "limit_mbps must be at least 0.1"),
+            (
+                self.exit.published().is_none_or(|policy| policy.fits()),
+                "[exit] lists too many ports and allowed hosts: about 100 hosts or 1,000 ports fit",
+            ),
             (self.max_clients > 0, "max_clients must be at least 1"),
             (self.guests_ms_per_s > 0, "guests_ms_per_s must be at least 1"),
         ];

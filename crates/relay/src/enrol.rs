@@ -79,7 +79,7 @@ pub(crate) async fn run(relay: &Arc<Shared>, listening: SocketAddr) {
     // A validator that has lost the directory gets it back within this time.
     let epoch = Duration::from_millis(relay.network().params().epoch_ms);
     let pause = (epoch / 4).min(Duration::from_secs(120));
-    let mut enroller = Enroller { relay, listening, registered: None, door: None };
+    let mut enroller = Enroller { relay, listening, registered: None, recorded: None, door: None };
     let (mut backoff, mut claim) = (Backoff::default(), relay.claim.subscribe());
     loop {
         let _ = relay.status.subscribe().wait_for(|status| status.rest.is_none()).await;
@@ -126,6 +126,8 @@ struct Enroller<'a> {
     relay: &'a Arc<Shared>,
     listening: SocketAddr,
     registered: Option<(Rate, AddressTag)>,
+    /// The public address that is on disk.
+    recorded: Option<Line>,
     door: Option<Door>,
 }
 
@@ -133,6 +135,12 @@ impl Enroller<'_> {
     async fn renew(&mut self) -> Result<(), Obstacle> {
         let Shared { uplink, config, key, .. } = &**self.relay;
         let (line, certificate) = line(uplink, config).await?;
+        if self.recorded != Some(line) {
+            match crate::carry::record_public_address(&config.data, line) {
+                Ok(()) => self.recorded = Some(line),
+                Err(error) => tracing::warn!(%error, "the relay's public address was not saved"),
+            }
+        }
         let entry = (*self.relay.claim.borrow(), certificate.tag());
         if self.registered != Some(entry) {
             self.register(entry.0, entry.1).await?;
@@ -149,7 +157,7 @@ impl Enroller<'_> {
             }
             enrolment.contact = Some(contact.clone());
         });
-        let (exit, serial) = (config.exit.enabled, self.relay.ledger_time().now.0);
+        let (exit, serial) = (config.exit.published(), self.relay.ledger_time().now.0);
         let descriptor = Descriptor { contact, exit, prefix: certificate, serial };
         uplink.announce(Signed::new(uplink.network().id(), key, descriptor)).await?;
         Ok(())

@@ -28,7 +28,7 @@ pub use carry::{Dial, Internet};
 pub use config::Config;
 pub use hours::{BadHours, Hours};
 pub use overview::{Notice, Overview};
-pub use policy::{BadHostRule, ExitPolicy, HostRule};
+pub use policy::ExitConfig;
 pub use reach::{Reach, check_door};
 pub use relay::{PaidObserver, Parts, ReceiptObserver, Relay, StartError, start, start_with};
 pub use schedule::{Customer, Fair, Lane, Pace, Scheduler};

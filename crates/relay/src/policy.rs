@@ -3,21 +3,20 @@
 //! An address is judged after its name is resolved, and the relay then connects to that very
 //! address, so no trick of DNS leads into the operator's own network. Denials win over allowances.
 
-use std::fmt;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::str::FromStr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::LazyLock;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+use tollgate_protocol::{ExitPolicy, HostRule, embedded_ipv4_or_same};
 
 /// The `[exit]` table of a relay's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct ExitPolicy {
+pub struct ExitConfig {
     /// Whether to connect to the open internet. Otherwise it forwards only to other relays.
     pub enabled: bool,
-    /// Whether to connect to loopback, private and link-local addresses. For test networks.
+    /// Whether to connect to private addresses, to this host and to its neighbours. For test networks.
     pub allow_private: bool,
     /// If there are any, the only ports that it exits to.
     pub allow_ports: Vec<u16>,
@@ -29,7 +28,7 @@ pub struct ExitPolicy {
     pub deny_hosts: Vec<HostRule>,
 }
 
-impl Default for ExitPolicy {
+impl Default for ExitConfig {
     fn default() -> Self {
         Self {
             enabled: false,
@@ -42,7 +41,16 @@ impl Default for ExitPolicy {
     }
 }
 
-impl ExitPolicy {
+impl ExitConfig {
+    /// What its descriptor tells users, if it is an exit. Denied hosts stay private.
+    pub fn published(&self) -> Option<ExitPolicy> {
+        self.enabled.then(|| ExitPolicy {
+            allow_ports: self.allow_ports.clone(),
+            deny_ports: self.deny_ports.clone(),
+            allow_hosts: self.allow_hosts.clone(),
+        })
+    }
+
     /// Whether a name is worth resolving.
     pub fn may_resolve(&self, host: &str, port: u16) -> bool {
         !self.deny_ports.contains(&port)
@@ -66,69 +74,6 @@ impl ExitPolicy {
     }
 }
 
-/// A domain with all that is under it, an address, or a range such as `203.0.113.0/24`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-#[allow(missing_docs, reason = "the names say it all")]
-pub enum HostRule {
-    Domain(String),
-    Range(IpNet),
-}
-
-/// Text that should have been a [`HostRule`].
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("`{0}` is not a domain, an address or a range of addresses")]
-pub struct BadHostRule(String);
-
-impl HostRule {
-    fn names(&self, host: &str) -> bool {
-        let Self::Domain(domain) = self else { return false };
-        let host = host.trim_end_matches('.').to_ascii_lowercase();
-        host.strip_suffix(domain).is_some_and(|rest| rest.is_empty() || rest.ends_with('.'))
-    }
-
-    fn covers(&self, address: IpAddr) -> bool {
-        matches!(self, Self::Range(range) if range.contains(&unwrapped(address)))
-    }
-}
-
-impl FromStr for HostRule {
-    type Err = BadHostRule;
-
-    fn from_str(text: &str) -> Result<Self, BadHostRule> {
-        if let Ok(range) = text.parse().or_else(|_| text.parse::<IpAddr>().map(IpNet::from)) {
-            return Ok(Self::Range(range));
-        }
-        let domain = text.trim_start_matches("*.").trim_matches('.').to_ascii_lowercase();
-        let fits = |letter: char| letter.is_ascii_alphanumeric() || "-_.".contains(letter);
-        let sound = !domain.is_empty() && domain.chars().all(fits);
-        sound.then_some(Self::Domain(domain)).ok_or_else(|| BadHostRule(text.into()))
-    }
-}
-
-impl fmt::Display for HostRule {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Domain(domain) => domain.fmt(f),
-            Self::Range(range) => range.fmt(f),
-        }
-    }
-}
-
-impl TryFrom<String> for HostRule {
-    type Error = BadHostRule;
-
-    fn try_from(text: String) -> Result<Self, BadHostRule> {
-        text.parse()
-    }
-}
-
-impl From<HostRule> for String {
-    fn from(rule: HostRule) -> Self {
-        rule.to_string()
-    }
-}
-
 /// Whether an address belongs to the open internet, by IANA's registries of special addresses.
 pub(crate) fn is_public(address: IpAddr) -> bool {
     static SPECIAL: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
@@ -137,19 +82,8 @@ pub(crate) fn is_public(address: IpAddr) -> bool {
             224.0.0.0/3 ::/3 4000::/2 8000::/1 2001::/23 2001:db8::/32 2002::/16 3fff::/20";
         ranges.split(' ').map(|range| range.parse().expect("each is a range")).collect()
     });
-    let address = unwrapped(address);
+    let address = embedded_ipv4_or_same(address);
     !SPECIAL.iter().any(|range| range.contains(&address))
-}
-
-/// The IPv4 address that a mapped or NAT64 address stands for.
-fn unwrapped(address: IpAddr) -> IpAddr {
-    const NAT64: u128 = 0x64_ff9b << 64;
-    match address.to_canonical() {
-        IpAddr::V6(v6) if v6.to_bits() >> 32 == NAT64 => {
-            Ipv4Addr::from_bits(v6.to_bits() as u32).into()
-        }
-        plain => plain,
-    }
 }
 
 #[cfg(test)]
@@ -157,7 +91,7 @@ mod tests {
     use super::*;
 
     fn exits(policy: &str, host: &str, address: &str) -> bool {
-        toml::from_str::<ExitPolicy>(policy).unwrap().may_exit(host, address.parse().unwrap())
+        toml::from_str::<ExitConfig>(policy).unwrap().may_exit(host, address.parse().unwrap())
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Building paths, and building another when one is shunned or ends.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -9,12 +10,12 @@ use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Amount, RelayId};
-use tollgate_tunnel::{Funding, Rejection, TunnelError, waking_timeout, wire};
+use tollgate_tunnel::{Funding, Rejection, Target, TunnelError, waking_timeout, wire};
 use tollgate_uplink::{Backoff, CallError};
 
 use super::{Condition, Hold, Hop, Path, Traffic, fund, redial};
 use crate::client::Shared;
-use crate::relays::roster::{Entry, Place};
+use crate::relays::roster::{Entry, Need, Place};
 use crate::{ConnectError, Departure, Hops, Session, Stall, WalletError};
 
 /// A relay gets this long to itself before the next is tried as well: a handshake on a long path.
@@ -25,10 +26,10 @@ const SECOND_HOP_PATIENCE: Duration = Duration::from_secs(4);
 const TOO_POOR_FOR_A_SPARE: Amount = Amount(32 << 20);
 
 /// Which relays an attempt at a path may use.
-#[derive(Clone, Copy, PartialEq)]
-enum Among {
+#[derive(Clone, Copy)]
+enum Among<'a> {
     /// Those that no other path has chosen. They may have to be discovered and funded.
-    Idle,
+    Idle(Need<'a>),
     /// Those that hold a channel with money left, so that the attempt never waits for the ledger.
     Prepaid,
 }
@@ -68,7 +69,7 @@ async fn build_with_retries(shared: &Arc<Shared>, lane: usize, is_spare: bool) -
             _ => 0.0,
         };
         shared.report(error);
-        sleep(Duration::from_secs_f32(seconds * rand::random_range(0.5..1.0))).await;
+        sleep(Duration::from_secs_f32(seconds * tollgate_runtime::random_range(0.5..1.0))).await;
         backoff.pause().await;
     }
 }
@@ -90,6 +91,46 @@ async fn build_prepaid(shared: &Arc<Shared>, lane: usize) -> Path {
             return path;
         }
     }
+}
+
+/// Builds one more path, for a destination that the exits of the others do not allow. It is not
+/// replaced when it fails, and is closed when it has been idle for some time.
+pub(crate) async fn add_path_to(shared: &Arc<Shared>, target: &Target) -> Result<(), ConnectError> {
+    /// An hour, by default. Coming back costs a new channel, and staying costs one a day.
+    const IDLE_EPOCHS: u32 = 6;
+    let need = Need::Destination(target);
+    let is_known = || !shared.access.roster.lock().exits_for(need).is_empty();
+    if !is_known() {
+        shared.discover().await.ok();
+    }
+    if !is_known() {
+        return Err(ConnectError::NoExit);
+    }
+    let _one_at_a_time = shared.adding_path.lock().await;
+    if shared.pick_path(Some(target), &[]).is_some() {
+        return Ok(());
+    }
+    let first = match reach(shared, Among::Idle(need), true).await {
+        Err(ConnectError::NoRelay) => {
+            shared.discover().await?;
+            reach(shared, Among::Idle(need), true).await?
+        }
+        first => first?,
+    };
+    let path = Arc::new(complete(first, usize::MAX, Among::Idle(need)).await?);
+    path.clone().launch();
+    let idle_time = IDLE_EPOCHS * shared.epoch_length();
+    shared.serve(async move {
+        let mut received = 0;
+        while timeout(idle_time, outlast(&path, Duration::ZERO)).await.is_err() {
+            let before = std::mem::replace(&mut received, path.traffic.received.load(Relaxed));
+            if received == before {
+                break;
+            }
+        }
+        path.change(|it| it.leaving = true);
+    });
+    Ok(())
 }
 
 /// Waits until a path should be replaced, and returns how long the next should be kept at least.
@@ -134,10 +175,10 @@ async fn build(shared: &Arc<Shared>, lane: usize, is_spare: bool) -> Result<Path
     if is_spare && !hurried {
         wait_until_a_spare_is_affordable(shared).await;
     }
-    let first = match reach(shared, Among::Idle, hurried).await {
+    let first = match reach(shared, Among::Idle(Need::General), hurried).await {
         Err(ConnectError::NoRelay) => {
             shared.discover().await?;
-            reach(shared, Among::Idle, hurried).await?
+            reach(shared, Among::Idle(Need::General), hurried).await?
         }
         first => first?,
     };
@@ -148,12 +189,14 @@ async fn build(shared: &Arc<Shared>, lane: usize, is_spare: bool) -> Result<Path
         wait_until_a_spare_is_affordable(shared).await;
         return Err(ConnectError::NoRelay);
     }
-    complete(first, lane, Among::Idle).await
+    complete(first, lane, Among::Idle(Need::General)).await
 }
 
 /// Makes a path of a first hop.
-async fn complete(first: Hop, lane: usize, among: Among) -> Result<Path, ConnectError> {
-    let second = if first.hold.entry.exit && first.hold.shared.config.hops != Hops::Two {
+async fn complete(first: Hop, lane: usize, among: Among<'_>) -> Result<Path, ConnectError> {
+    let shared = &first.hold.shared;
+    let is_exit = exits_among(shared, among).contains(&first.hold.relay());
+    let second = if is_exit && shared.config.hops != Hops::Two {
         let funding = channels(&first.hold, &first).await?;
         Hold::claim(&[&first.hold])?;
         attach(&first, funding).await?;
@@ -167,18 +210,19 @@ async fn complete(first: Hop, lane: usize, among: Among) -> Result<Path, Connect
 }
 
 /// Connects to a first hop. A blocked relay is silent, so the next is tried without waiting for it.
-async fn reach(shared: &Arc<Shared>, among: Among, hurried: bool) -> Result<Hop, ConnectError> {
+async fn reach(shared: &Arc<Shared>, among: Among<'_>, hurried: bool) -> Result<Hop, ConnectError> {
     let mut attempts = FuturesUnordered::new();
     let mut overtaken = Vec::<Arc<Hold>>::new();
     loop {
         let hops = shared.config.hops;
         let exits_only = hurried && hops == Hops::Auto;
-        let next = if among == Among::Prepaid {
+        let next = if let Among::Idle(need) = among {
+            let first_hop = |hops| choose(shared, Place::First, hops, need);
+            let any = || attempts.is_empty().then(|| first_hop(hops)).flatten();
+            first_hop(if exits_only { Hops::One } else { hops }).or_else(any)
+        } else {
             let dialled: Vec<_> = overtaken.iter().map(|hold| hold.relay()).collect();
             choose_prepaid(shared, Place::First, &dialled)
-        } else {
-            let any = || attempts.is_empty().then(|| choose(shared, Place::First, hops)).flatten();
-            choose(shared, Place::First, if exits_only { Hops::One } else { hops }).or_else(any)
         };
         let next = next.map(Arc::new);
         let head_start = match &next {
@@ -232,7 +276,7 @@ async fn hear_out(
 }
 
 /// Funds a first hop, and adds an exit to it. Both channels are opened at once.
-async fn extend(first: &Hop, among: Among) -> Result<Hop, ConnectError> {
+async fn extend(first: &Hop, among: Among<'_>) -> Result<Hop, ConnectError> {
     /// Before the first hop is blamed. Exits often die together, and one that has carried for this
     /// client may hold the only channel that works while the ledger is away.
     const EXITS_TRIED_IF_NEW: usize = 2;
@@ -244,13 +288,13 @@ async fn extend(first: &Hop, among: Among) -> Result<Hop, ConnectError> {
     for _ in 0..if has_carried { EXITS_TRIED_IF_PROVEN } else { EXITS_TRIED_IF_NEW } {
         // No relay stays claimed while the ledger is waited for.
         first.hold.unclaim();
-        let hold = if among == Among::Prepaid {
-            choose_prepaid(shared, Place::Second, &[first.hold.relay()])
-        } else {
-            if !has_idle_exit(shared, first.hold.relay()) {
+        let hold = if let Among::Idle(need) = among {
+            if !has_idle_exit(shared, need) {
                 shared.discover().await?;
             }
-            choose(shared, Place::Second, shared.config.hops)
+            choose(shared, Place::Second, shared.config.hops, need)
+        } else {
+            choose_prepaid(shared, Place::Second, &[first.hold.relay()])
         };
         let hold = hold.ok_or(ConnectError::NoRelay)?;
         let own =
@@ -333,45 +377,63 @@ fn funded_relays(shared: &Shared) -> Vec<RelayId> {
     channels.iter().map(|channel| channel.relay).collect()
 }
 
+/// The relays at which an attempt's path may end. Of the prepaid, an exit that allows only some
+/// hosts is better than none.
+fn exits_among(shared: &Shared, among: Among<'_>) -> Vec<RelayId> {
+    let funded = funded_relays(shared);
+    let roster = shared.access.roster.lock();
+    if let Among::Idle(need) = among {
+        return roster.exits_for(need);
+    }
+    let known = funded.iter().filter_map(|relay| roster.known.relays.get(relay));
+    let (general, narrow): (Vec<_>, Vec<_>) =
+        known.filter(|entry| entry.exit.is_some()).partition(|entry| entry.is_general_exit());
+    let exits = if general.is_empty() { narrow } else { general };
+    exits.iter().map(|entry| entry.contact.relay).collect()
+}
+
 /// Any funded relay that could take this place in a path of funded relays, even one that another
 /// attempt has chosen.
 fn choose_prepaid(shared: &Arc<Shared>, place: Place, besides: &[RelayId]) -> Option<Hold> {
     let funded = funded_relays(shared);
+    let exits = exits_among(shared, Among::Prepaid);
     let now = Instant::now();
     let mut roster = shared.access.roster.lock();
     let prepaid = |place| {
         roster.unattached(place, true, now).filter(|entry| funded.contains(&entry.contact.relay))
     };
     let leads_out = |entry: &Entry| {
-        let has_exit = || prepaid(Place::Second).any(|exit| exit.contact != entry.contact);
+        let is_exit = |entry: &Entry| exits.contains(&entry.contact.relay);
+        let has_exit =
+            || prepaid(Place::Second).any(|next| is_exit(next) && next.contact != entry.contact);
         match shared.config.hops {
-            _ if place == Place::Second => true,
-            Hops::One => entry.exit,
-            Hops::Auto => entry.exit || has_exit(),
+            _ if place == Place::Second => is_exit(entry),
+            Hops::One => is_exit(entry),
+            Hops::Auto => is_exit(entry) || has_exit(),
             Hops::Two => has_exit(),
         }
     };
     let fitting =
         prepaid(place).filter(|entry| !besides.contains(&entry.contact.relay) && leads_out(entry));
-    let relay = fitting.choose(&mut rand::rng())?.contact.relay;
+    let relay = fitting.choose(&mut tollgate_runtime::rng())?.contact.relay;
     let entry = roster.hold(relay)?;
     Some(Hold::new(shared, &roster, entry, place))
 }
 
-fn choose(shared: &Arc<Shared>, place: Place, hops: Hops) -> Option<Hold> {
+fn choose(shared: &Arc<Shared>, place: Place, hops: Hops, need: Need<'_>) -> Option<Hold> {
     let (desperate, now) = (shared.is_desperate(), Instant::now());
     let funded = funded_relays(shared);
     let mut roster = shared.access.roster.lock();
-    let exits: Vec<_> =
-        roster.idle(Place::Second, desperate, now).map(|it| it.contact.relay).collect();
+    let suitable = roster.exits_for(need);
+    let idle = roster.idle(Place::Second, desperate, now).map(|entry| entry.contact.relay);
+    let exits: Vec<_> = idle.filter(|relay| suitable.contains(relay)).collect();
     let pull = |entry: &Entry| {
         let relay = entry.contact.relay;
         let fits = match (place, hops) {
-            (Place::Second, _) => true,
-            (Place::First, Hops::One) => entry.exit,
+            (Place::Second, _) | (Place::First, Hops::One) => suitable.contains(&relay),
             // With no way out at all, any relay will do to look for an exit through.
             (Place::First, hops) => {
-                (entry.exit && hops == Hops::Auto)
+                (suitable.contains(&relay) && hops == Hops::Auto)
                     || desperate
                     || exits.iter().any(|it| *it != relay)
             }
@@ -387,8 +449,10 @@ fn choose(shared: &Arc<Shared>, place: Place, hops: Hops) -> Option<Hold> {
     Some(Hold::new(shared, &roster, entry, place))
 }
 
-fn has_idle_exit(shared: &Shared, besides: RelayId) -> bool {
+fn has_idle_exit(shared: &Shared, need: Need<'_>) -> bool {
     let desperate = shared.is_desperate();
     let roster = shared.access.roster.lock();
-    roster.idle(Place::Second, desperate, Instant::now()).any(|it| it.contact.relay != besides)
+    roster
+        .idle(Place::Second, desperate, Instant::now())
+        .any(|entry| roster.suits(entry.contact.relay, need))
 }

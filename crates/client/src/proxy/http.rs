@@ -119,7 +119,9 @@ fn strip_hop_headers(headers: &mut HeaderMap) {
 
 fn status_of(error: &ConnectError) -> StatusCode {
     match error {
-        ConnectError::Relay(TunnelError::Denied(Denial::Forbidden)) => StatusCode::FORBIDDEN,
+        ConnectError::NoExit | ConnectError::Relay(TunnelError::Denied(Denial::Forbidden)) => {
+            StatusCode::FORBIDDEN
+        }
         ConnectError::Relay(TunnelError::Denied(Denial::TimedOut)) => StatusCode::GATEWAY_TIMEOUT,
         ConnectError::Relay(_) => StatusCode::BAD_GATEWAY,
         _ if error.is_empty_wallet() => StatusCode::PAYMENT_REQUIRED,

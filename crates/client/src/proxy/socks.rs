@@ -90,6 +90,7 @@ impl Reply {
 
     fn to(error: &ConnectError) -> Self {
         match error {
+            ConnectError::NoExit => Self::NotAllowed,
             ConnectError::Relay(TunnelError::Denied(denial)) => match denial {
                 Denial::Forbidden => Self::NotAllowed,
                 Denial::BadTarget | Denial::NoSuchHost => Self::HostUnreachable,

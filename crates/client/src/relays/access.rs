@@ -44,7 +44,7 @@ pub struct Access {
 
 impl Access {
     const FILE: &str = "relays";
-    const FORMAT: u32 = 1;
+    const FORMAT: u32 = 2;
 
     /// Finds the network from `given`, the configuration's network file, its data folder or its
     /// invitation, in that order. It writes nothing, so it can run beside a client.
@@ -115,9 +115,9 @@ impl Access {
         relays.sort_by_key(|it| {
             (it.rests[0].is_some(), it.contact.via.is_some(), it.score.is_none())
         });
-        let exit = relays.iter().position(|relay| relay.exit).unwrap_or(0);
+        let exit = relays.iter().position(Entry::is_general_exit).unwrap_or(0);
         relays.get_mut(..=exit)?.rotate_right(1);
-        let introduce = |it: Entry| Introduction { contact: it.contact, exit: it.exit };
+        let introduce = |it: Entry| Introduction { exit: it.exit.is_some(), contact: it.contact };
         let relays = relays.into_iter().take(3).map(introduce).collect();
         Some(Invitation { network: self.uplink.network().id(), relays, gift: None })
     }

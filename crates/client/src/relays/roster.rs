@@ -6,8 +6,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
-use tollgate_protocol::{Contact, Descriptor, Discover, Params, Rate, RelayId, Signed};
-use tollgate_tunnel::{Rejection, TunnelError};
+use tollgate_protocol::{Contact, Descriptor, Discover, ExitPolicy, Params, Rate, RelayId, Signed};
+use tollgate_tunnel::{Rejection, Target, TunnelError};
 
 use crate::{Departure, Introduction};
 
@@ -34,7 +34,8 @@ pub(crate) struct Known {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Entry {
     pub contact: Contact,
-    pub exit: bool,
+    /// `None` if it is no exit. One known only from an invitation is taken to allow everything.
+    pub exit: Option<ExitPolicy>,
     pub score: Option<Rate>,
     /// Of its descriptor. One known only from an invitation has none.
     pub serial: Option<u64>,
@@ -47,6 +48,20 @@ pub(crate) struct Entry {
     /// By [`Place`]: a relay that the censor blocks may still make a good second hop.
     #[borsh(skip)]
     pub rests: [Option<Rest>; 2],
+}
+
+impl Entry {
+    pub fn is_general_exit(&self) -> bool {
+        self.exit.as_ref().is_some_and(ExitPolicy::is_general)
+    }
+}
+
+/// What a path's exit must allow.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Need<'a> {
+    /// HTTPS to any host, or whatever it can if no known exit allows that much.
+    General,
+    Destination(&'a Target),
 }
 
 #[derive(Clone, Debug)]
@@ -82,7 +97,7 @@ impl Roster {
     /// Takes someone's word for a relay, unless the relay's own is known.
     pub fn introduce(&mut self, Introduction { contact, exit }: Introduction) {
         if self.known.relays.get(&contact.relay).is_none_or(|entry| entry.serial.is_none()) {
-            self.insert(contact, exit);
+            self.insert(contact, exit.then(ExitPolicy::default));
         }
     }
 
@@ -92,10 +107,29 @@ impl Roster {
         if old.is_some_and(|old| old.serial > Some(descriptor.serial)) {
             return false;
         }
-        let new = old.is_none_or(|old| old.contact != descriptor.contact);
-        let entry = self.insert(descriptor.contact.clone(), descriptor.exit);
+        let new =
+            old.is_none_or(|old| old.contact != descriptor.contact || old.exit != descriptor.exit);
+        let entry = self.insert(descriptor.contact.clone(), descriptor.exit.clone());
         (entry.serial, entry.score) = (Some(descriptor.serial), score);
         new
+    }
+
+    /// Whether a relay would do as the exit of a path that is built for this need.
+    pub fn suits(&self, relay: RelayId, need: Need) -> bool {
+        let relays = &self.known.relays;
+        let Some(policy) = relays.get(&relay).and_then(|entry| entry.exit.as_ref()) else {
+            return false;
+        };
+        match need {
+            Need::Destination(Target::Host { host, port }) => policy.allows(host, *port),
+            Need::Destination(Target::Relay(_)) => true,
+            Need::General => policy.is_general() || !relays.values().any(Entry::is_general_exit),
+        }
+    }
+
+    /// The known exits that [suit](Self::suits) a need.
+    pub fn exits_for(&self, need: Need) -> Vec<RelayId> {
+        self.known.relays.keys().copied().filter(|relay| self.suits(*relay, need)).collect()
     }
 
     pub fn keep_pass(&mut self, pass: Signed<Discover>) {
@@ -123,7 +157,7 @@ impl Roster {
         let over =
             move |rest: &Rest| now >= rest.since + if desperate { rest.least } else { rest.length };
         self.known.relays.values().filter(move |entry| {
-            let fits = place == Place::First || entry.exit;
+            let fits = place == Place::First || entry.exit.is_some();
             fits && !entry.attached && entry.rests[place as usize].as_ref().is_none_or(over)
         })
     }
@@ -219,7 +253,7 @@ impl Roster {
         entry.rests[place as usize] = Some(rest);
     }
 
-    fn insert(&mut self, contact: Contact, exit: bool) -> &mut Entry {
+    fn insert(&mut self, contact: Contact, exit: Option<ExitPolicy>) -> &mut Entry {
         let relays = &mut self.known.relays;
         if relays.len() >= Self::MAX_RELAYS && !relays.contains_key(&contact.relay) {
             let worth = |entry: &&Entry| (entry.rests[0].is_none(), entry.score);
@@ -229,7 +263,7 @@ impl Roster {
         let rests = [None, None];
         let new = Entry {
             contact: contact.clone(),
-            exit,
+            exit: None,
             score: None,
             serial: None,
             holds: 0,
@@ -256,7 +290,8 @@ mod tests {
     fn roster(scores: &[Option<u64>]) -> Roster {
         let mut roster = Roster::new(Params::for_epoch_ms(60_000), Known::default());
         for (number, mbps) in (0..).zip(scores) {
-            roster.insert(introduction(number, true).contact, true).score = mbps.map(Rate::mbps);
+            roster.insert(introduction(number, true).contact, Some(ExitPolicy::default())).score =
+                mbps.map(Rate::mbps);
         }
         roster
     }

@@ -15,6 +15,8 @@ use super::roster::Place;
 use crate::client::Shared;
 use crate::{ConnectError, Departure};
 
+const REFRESH_PAUSE: Duration = Duration::from_secs(10);
+
 /// When passes were last used. Its lock makes paths that both need a relay buy one pass.
 #[derive(Default)]
 pub(crate) struct Passes {
@@ -142,18 +144,27 @@ impl Shared {
     /// Asks the passes again when a funded relay is missed, since it may only have a new address.
     /// That needs no quorum, and without one no other relay can take its place.
     pub(crate) async fn follow_moves(&self) {
-        const PAUSE: Duration = Duration::from_secs(20);
         loop {
             self.relay_missed.notified().await;
-            let passes = self.access.roster.lock().known.passes.clone();
-            for pass in passes {
-                let shown = self.wallet.uplink().listings(&Request::Discover(pass)).await;
-                if shown.is_ok_and(|shown| !self.learn(&shown).is_empty()) {
-                    self.roster_changed.notify_one();
-                }
-            }
-            sleep(PAUSE.mul_f32(tollgate_runtime::random_range(0.5..1.5))).await;
+            self.refresh_descriptors().await;
+            sleep(REFRESH_PAUSE.mul_f32(tollgate_runtime::random_range(1.0..3.0))).await;
         }
+    }
+
+    /// Asks the passes again, which is free, unless that was done within [`REFRESH_PAUSE`].
+    pub(crate) async fn refresh_descriptors(&self) {
+        let mut refreshed = self.refreshed.lock().await;
+        if refreshed.is_some_and(|at| at.elapsed() < REFRESH_PAUSE) {
+            return;
+        }
+        let passes = self.access.roster.lock().known.passes.clone();
+        for pass in passes {
+            let shown = self.wallet.uplink().listings(&Request::Discover(pass)).await;
+            if shown.is_ok_and(|shown| !self.learn(&shown).is_empty()) {
+                self.roster_changed.notify_one();
+            }
+        }
+        *refreshed = Some(Instant::now());
     }
 
     /// Keeps the relays on disk.

@@ -5,6 +5,7 @@
 mod blame;
 mod browser;
 mod chain;
+mod exits;
 mod invitations;
 mod paths;
 mod patience;

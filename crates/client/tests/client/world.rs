@@ -20,7 +20,7 @@ use tollgate_client::{
 use tollgate_node::files::FolderLock;
 use tollgate_protocol::*;
 use tollgate_relay::{
-    Customer, Dial, ExitPolicy, Fair, Internet, Lane, Pace, Parts, Relay, Scheduler,
+    Customer, Dial, ExitConfig, Fair, Internet, Lane, Pace, Parts, Relay, Scheduler,
 };
 use tollgate_tunnel::{Advice, Denial, Loss, Target, Transport};
 
@@ -41,6 +41,8 @@ pub struct World {
     /// While false, no relay can reach the ledger.
     pub ledger_up: watch::Sender<bool>,
 
+    /// Applies to the relays that are started from now on.
+    pub allow_ports: Vec<u16>,
     pub departures: Arc<Mutex<Vec<(RelayId, Departure)>>>,
 }
 
@@ -122,6 +124,7 @@ impl World {
             folder: tempfile::tempdir().unwrap(),
             ledger_up: watch::Sender::new(true),
 
+            allow_ports: Vec::new(),
             departures: Arc::default(),
         };
         for (number, &exit) in exits.iter().enumerate() {
@@ -147,7 +150,7 @@ impl World {
         assert!(member.introduction.contact.via.is_some());
     }
 
-    async fn add_wired(&mut self, number: usize, exit: bool) {
+    pub async fn add_wired(&mut self, number: usize, exit: bool) {
         let (wire, inner) = (listen().await, listen().await.local_addr().unwrap());
         let member = self.add(number, exit, inner, wire.local_addr().ok());
         tokio::spawn(carry(wire, inner, member.reachable.subscribe(), member.wire.clone()));
@@ -168,7 +171,12 @@ impl World {
             public_address: public,
             map_port: false,
             claim_mbps: 10_000.0,
-            exit: ExitPolicy { enabled: exit, allow_private: true, ..ExitPolicy::default() },
+            exit: ExitConfig {
+                enabled: exit,
+                allow_private: true,
+                allow_ports: self.allow_ports.clone(),
+                ..ExitConfig::default()
+            },
             ..tollgate_relay::Config::default()
         };
         let (honest, act, targets) = (Internet::new(&config), Mutex::default(), Mutex::default());

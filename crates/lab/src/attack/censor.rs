@@ -149,8 +149,12 @@ fn directory(authority: &Authority, scores: &[Rate]) -> anyhow::Result<(Director
             knock: Knock([0; 16]),
             via: None,
         };
-        let descriptor =
-            Descriptor { contact, exit: place % 5 < 2, prefix: prefix.clone(), serial: 1 };
+        let descriptor = Descriptor {
+            contact,
+            exit: (place % 5 < 2).then(Default::default),
+            prefix: prefix.clone(),
+            serial: 1,
+        };
         directory.announce(Signed::new(network.id(), &key, descriptor), |_| true, Timestamp(0))?;
         rows.push(Payout {
             relay: key.id(),

@@ -70,7 +70,11 @@ impl Origin for OwnHosts {
         arrived: &mut (dyn FnMut(usize) + Send),
     ) -> Result<(), Finding> {
         let target = self.target().ok_or(Finding::Refused)?;
-        let stream = open(tunnel, &target).await?;
+        let stream = match open(tunnel, &target).await {
+            // An exit whose policy forbids this host still forwards to it as a second hop.
+            Err(_) if !self.as_relay => return self.as_relays().fetch(tunnel, size, arrived).await,
+            opened => opened?,
+        };
         let (mut stream, _) =
             tls::connect(stream, self.badge.identity.pin).await.or(Err(Finding::Corrupt))?;
         let asked = greet(&mut stream, self.badge.password, Purpose::Download(size)).await;

@@ -13,8 +13,9 @@ use tollgate_protocol::{Contact, Digest};
 use tollgate_runtime::net::{self, TcpStream};
 use tollgate_tunnel::{Denial, Link, Target, Transport, tls};
 
+use super::own_network::{OwnNetwork, OwnNetworkCache};
 use crate::shared::queue_bytes;
-use crate::{Config, Customer, ExitPolicy};
+use crate::{Config, Customer, ExitConfig};
 
 /// Makes a relay's outgoing connections.
 #[async_trait]
@@ -24,10 +25,11 @@ pub trait Dial: Send + Sync + 'static {
     -> Result<Box<dyn Transport>, Denial>;
 }
 
-/// The [`Dial`] of an honest relay: wherever its [`ExitPolicy`] allows.
+/// The [`Dial`] of an honest relay: wherever its [`ExitConfig`] allows.
 #[derive(Debug)]
 pub struct Internet {
-    policy: ExitPolicy,
+    policy: ExitConfig,
+    own_network: OwnNetworkCache,
     source: Option<IpAddr>,
     unsent_bytes: u32,
     lookups: Arc<Semaphore>,
@@ -47,6 +49,7 @@ impl Internet {
         let lookups = Arc::new(Semaphore::new(Self::MAX_LOOKUPS));
         Self {
             policy: config.exit.clone(),
+            own_network: OwnNetworkCache::new(&config.data),
             source: config.source,
             unsent_bytes: queue_bytes(config.limit()),
             lookups,
@@ -61,7 +64,14 @@ impl Internet {
             return Err(Denial::Forbidden);
         }
         let found = self.resolve(host, port).await?.into_iter();
-        let allowed = found.filter(|address| self.policy.may_exit(host, *address));
+        let off_limits = if self.policy.allow_private {
+            Arc::<OwnNetwork>::default()
+        } else {
+            self.own_network.get().await.ok_or(Denial::Busy)?
+        };
+        let allowed = found.filter(|address| {
+            self.policy.may_exit(host, *address) && !off_limits.contains(address.ip())
+        });
         let allowed: Vec<_> = allowed.take(Self::MAX_ADDRESSES).collect();
         if allowed.is_empty() {
             return Err(Denial::Forbidden);

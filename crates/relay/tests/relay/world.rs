@@ -16,7 +16,7 @@ use tollgate_ledger::{Block, Event, Ledger, Settlement};
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::*;
-use tollgate_relay::{Config, ExitPolicy, Parts, Relay};
+use tollgate_relay::{Config, ExitConfig, Parts, Relay};
 use tollgate_tunnel::{Funding, Options, Target, Tunnel, TunnelError};
 use tollgate_uplink::{Route, Uplink};
 
@@ -56,7 +56,7 @@ impl World {
             listen: ([127, 0, 0, 1], 0).into(),
             map_port: false,
             claim_mbps: 10_000.0,
-            exit: ExitPolicy { enabled: true, allow_private: true, ..ExitPolicy::default() },
+            exit: ExitConfig { enabled: true, allow_private: true, ..ExitConfig::default() },
             ..Config::default()
         }
     }

@@ -10,7 +10,7 @@ use tokio::process::Command;
 use tollgate_node::{config, files};
 use tollgate_prober::MeasurerConfig;
 use tollgate_protocol::{Allocation, Amount, Endpoint, Params, SecretKey};
-use tollgate_relay::ExitPolicy;
+use tollgate_relay::ExitConfig;
 
 use super::Arguments;
 use super::fleet::Node;
@@ -111,7 +111,7 @@ impl Layout {
             api: Some(api),
             claim_mbps: wanted.relay_mbps,
             drain_seconds: 2,
-            exit: ExitPolicy { enabled: true, allow_private: true, ..ExitPolicy::default() },
+            exit: ExitConfig { enabled: true, allow_private: true, ..ExitConfig::default() },
             ..Default::default()
         };
         if let Some(flaw) = config.flaw() {

@@ -8,7 +8,7 @@ use clap::Args;
 use serde_json::json;
 use tollgate_node::{config, files};
 use tollgate_protocol::{Amount, RelayId};
-use tollgate_relay::{Config, ExitPolicy, Hours};
+use tollgate_relay::{Config, ExitConfig, Hours};
 use tollgate_uplink::Uplink;
 
 use crate::output::{Output, spinner};
@@ -55,7 +55,7 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
         claim_mbps: arguments.mbps,
         monthly_quota_gb: arguments.monthly_quota_gb,
         hours: arguments.hours,
-        exit: ExitPolicy { enabled: arguments.exit, ..ExitPolicy::default() },
+        exit: ExitConfig { enabled: arguments.exit, ..ExitConfig::default() },
         ..Config::default()
     };
     ensure!(settings.flaw().is_none(), "--mbps must be at least 0.1");

@@ -154,8 +154,11 @@ async fn users_still_find_a_relay_after_every_validator_restarts() {
     let prefix = eventually("a prefix", async || rig.uplink.prefix(None).await.ok()).await;
     let (relay, pin, knock) = (rig.relay.id(), Digest::ZERO, Knock([0; 16]));
     let contact = Contact { relay, address, pin, knock, via: None };
-    let descriptor =
-        Signed::new(id, &rig.relay, Descriptor { contact, exit: true, prefix, serial: 1 });
+    let descriptor = Signed::new(
+        id,
+        &rig.relay,
+        Descriptor { contact, exit: Some(Default::default()), prefix, serial: 1 },
+    );
     eventually("an announcement", async || rig.through(0).announce(descriptor.clone()).await.ok())
         .await;
     let (owner, pass) = rig.buy(Purpose::Pass).await;

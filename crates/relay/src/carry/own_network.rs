@@ -1,0 +1,113 @@
+//! The addresses that are an exit operator's own, though they look public.
+//!
+//! Services on the relay's host, the router's administration page and devices on an IPv6 LAN all
+//! rely on a firewall that a connection from the relay would bypass.
+
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ipnet::IpNet;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+use tollgate_node::files::{self, FileError};
+use tollgate_protocol::{Line, embedded_ipv4_or_same};
+
+const FILE: &str = "public-address";
+const FORMAT: u32 = 1;
+
+/// Records where validators see this relay: behind NAT, that is the router's public address. It is
+/// kept on disk because a relay that restarts serves users before any validator has answered.
+pub(crate) fn record_public_address(data: &Path, line: Line) -> Result<(), FileError> {
+    files::save(&data.join(FILE), FORMAT, &line)
+}
+
+/// This host's addresses, its on-link prefixes, its gateways and its public address, at one moment.
+#[derive(Debug, Default)]
+pub(super) struct OwnNetwork {
+    prefixes: Vec<IpNet>,
+}
+
+impl OwnNetwork {
+    fn read(data: &Path) -> Self {
+        let mut prefixes = Vec::new();
+        for interface in netdev::get_interfaces() {
+            prefixes.extend(interface.ip_addrs_with_prefix());
+            if let Some(gateway) = interface.gateway {
+                prefixes.extend(gateway.ipv4.into_iter().map(|ip| IpNet::from(IpAddr::from(ip))));
+                prefixes.extend(gateway.ipv6.into_iter().map(|ip| IpNet::from(IpAddr::from(ip))));
+            }
+        }
+        if let Ok(Some(line)) = files::load::<Line>(&data.join(FILE), FORMAT) {
+            prefixes.push(line.first_address().into());
+        }
+        Self { prefixes }
+    }
+
+    /// An IPv6 address stands for its whole /56: a home is often delegated that much, and an address
+    /// from DHCPv6 comes as a /128 whatever the LAN's prefix is.
+    pub fn contains(&self, address: IpAddr) -> bool {
+        let address = embedded_ipv4_or_same(address);
+        let line = Line::of(address);
+        self.prefixes.iter().any(|own| own.contains(&address) || Line::of(own.addr()) == line)
+    }
+}
+
+/// Reads the [`OwnNetwork`] on demand, since addresses change while a relay runs.
+#[derive(Debug)]
+pub(super) struct OwnNetworkCache {
+    data: PathBuf,
+    last: Mutex<Option<(Instant, Arc<OwnNetwork>)>>,
+}
+
+impl OwnNetworkCache {
+    const MAX_AGE: Duration = Duration::from_secs(1);
+
+    pub fn new(data: &Path) -> Self {
+        Self { data: data.to_owned(), last: Mutex::default() }
+    }
+
+    /// `None` if the system lists no address at all, which means that it could not be asked.
+    pub async fn get(&self) -> Option<Arc<OwnNetwork>> {
+        let mut last = self.last.lock().await;
+        if last.as_ref().is_none_or(|(read_at, _)| read_at.elapsed() > Self::MAX_AGE) {
+            let data = self.data.clone();
+            let own =
+                tollgate_runtime::spawn_blocking(move || OwnNetwork::read(&data)).await.ok()?;
+            *last = Some((Instant::now(), Arc::new(own)));
+        }
+        let (_, own) = last.as_ref()?;
+        own.contains(std::net::Ipv4Addr::LOCALHOST.into()).then(|| own.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn contains(own: &OwnNetwork, address: &str) -> bool {
+        own.contains(address.parse().unwrap())
+    }
+
+    #[test]
+    fn neighbours_on_the_link_and_in_the_homes_ipv6_prefix_are_the_operators() {
+        let prefixes =
+            ["81.2.3.4/24", "2a02:8070:1:4500::17/128"].map(|text| text.parse().unwrap());
+        let own = OwnNetwork { prefixes: prefixes.into() };
+        for near in ["81.2.3.1", "::ffff:81.2.3.4", "64:ff9b::81.2.3.4", "2a02:8070:1:45ff::1"] {
+            assert!(contains(&own, near), "{near}");
+        }
+        for far in ["81.2.4.1", "2a02:8070:1:4600::1"] {
+            assert!(!contains(&own, far), "{far}");
+        }
+    }
+
+    #[tokio::test]
+    async fn the_routers_public_address_is_known_after_a_restart() {
+        let data = tempfile::tempdir().unwrap();
+        record_public_address(data.path(), Line::of([81, 2, 3, 4].into())).unwrap();
+        let own = OwnNetworkCache::new(data.path()).get().await.unwrap();
+        assert!(contains(&own, "81.2.3.4") && !contains(&own, "81.2.3.5"));
+    }
+}
