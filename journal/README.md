@@ -36,6 +36,7 @@ With an hour to spare, read [scoring](scoring.md), [epochs and caps](epochs-and-
 | [engine](engine.md) | What did we take from Commonware, and what did we leave? |
 | [amnesia-guard](amnesia-guard.md) | How does a validator with an old disk avoid voting twice? |
 | [keys](keys.md) | How are the threshold keys made and handed on, with no dealer? |
+| [committee](committee.md) | Who becomes a validator, and what does a third of the votes cost? |
 | [spreading](spreading.md) | Should receipts travel in the leader's blocks, or in everyone's batches? |
 | [admission](admission.md) | Who gets into the log when everybody wants to? |
 | [toll](toll.md) | How is a flood of reads made to cost its sender? |

@@ -35,6 +35,18 @@ pub trait Application: Send + Sync + 'static {
     ///
     /// It may wait up to two seconds to catch up with the asker, who also asks again.
     async fn endorse(&self, subject: &Subject, evidence: &[u8]) -> bool;
+
+    /// Whether only the committee may learn this subject's signature, or that it was signed.
+    /// Nominees and former members follow the log, and are given any other that they ask for.
+    fn is_confidential(&self, _subject: &Subject) -> bool {
+        false
+    }
+
+    /// Whether this validator, once it has executed the log, has all else that a member needs. A
+    /// nominee accepts no key shares until then, and so is not seated.
+    fn is_ready_to_sit(&self) -> bool {
+        true
+    }
 }
 
 /// Something for the validators to sign together.

@@ -60,6 +60,14 @@ impl Bookmark {
         self.0.keys.holders()
     }
 
+    /// Who has been dealt shares, and takes over when the era ends whatever is nominated meanwhile.
+    pub fn incoming(&self) -> &[ValidatorId] {
+        match &self.0.succession {
+            Succession::Dealt(keys) => keys.holders().members(),
+            _ => &[],
+        }
+    }
+
     pub(crate) fn genesis(network: NetworkId, founding: &Founding) -> Self {
         let origin = Digest::of("tollgate/origin/1", &(network, founding.era_blocks()));
         let digest = Framed::genesis(origin.0).digest().0;

@@ -96,7 +96,7 @@ impl Engine {
     }
 
     /// Says where validators and candidates are, over what was configured. They may all connect,
-    /// follow the log and send letters. List the most staked first: only so many are admitted.
+    /// follow the log and send letters. Only so many are admitted, the committee first.
     pub fn locate(&self, endpoints: Vec<Endpoint>) {
         self.0.switchboard.locate(endpoints);
     }
@@ -137,7 +137,7 @@ impl Log {
 
     /// Says that the block from [`Self::next`] has been executed, and who should be validating
     /// after it. Every validator must name the same. A new committee takes over, a minute or so
-    /// later, once a quorum of it has been dealt shares.
+    /// later, once a quorum of it, with every newcomer, has accepted shares.
     ///
     /// # Panics
     /// If no block was taken.

@@ -110,6 +110,8 @@ impl Driver {
                     Endpoint { id: key(who).id(), peers: input.arbitrary()?, api: String::new() };
                 self.order(who, Action::Validator { stake: amount, endpoint })
             }
+            4 if other % 3 == 1 => self.order(who, Action::Approve(key(other / 3).id())),
+            4 if other % 3 == 2 => self.order(who, Action::Evict(key(other / 3).id())),
             4 => self.order(
                 who,
                 Action::Unbond(*input.choose(&[Role::Relay, Role::Seat, Role::Validator])?),
@@ -199,6 +201,12 @@ impl Driver {
         self.run.sent.extend(transactions.iter().cloned());
         let last = self.ledger.checkpoint();
         let height = last.map_or(1, |it| it.height + 1);
+        // The founders have no keys, so three accounts are seated beside them to vote.
+        let voters = (0..3).map(|number| key(number).id());
+        let sitting: Vec<_> =
+            network().genesis().validators[..1].iter().copied().chain(voters).collect();
+        self.ledger.follow_committee(&sitting, &[]);
+        self.ledger.nominees();
         let executed = self.ledger.execute(&Block {
             height,
             time: last.map_or(Timestamp(0), |it| it.time).plus_ms(after_ms),
@@ -214,7 +222,6 @@ impl Driver {
                 Event::Settled(settled) => {
                     (self.run.settled, self.run.draw) = (Some(*settled), self.drawn.take())
                 }
-                _ => {}
             }
         }
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
-    Amount, Checked, Checkpoint, DrawProof, Endpoint, EpochSummary, Measurement, Outcome, Payout,
-    Roster, Timestamp, ValidatorId, Verified,
+    Checked, Checkpoint, DrawProof, EpochSummary, Measurement, Outcome, Payout, Roster, Timestamp,
+    ValidatorId, Verified,
 };
 
 /// One finalized block of the log.
@@ -47,8 +47,6 @@ pub enum Event {
     Drawn(DrawProof),
     /// An epoch is final. Keep it for good, and certify its summary.
     Settled(Box<Settlement>),
-    /// These, in order of id, should be the validators from now on.
-    Validators(Vec<Candidate>),
 }
 
 /// A settled epoch in full. The ledger keeps none of it but the root.
@@ -64,15 +62,4 @@ pub struct Settlement {
     pub payout_tree: Tree,
     /// The tree over `measurements`.
     pub measurement_tree: Tree,
-}
-
-/// A validator chosen by stake.
-#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub struct Candidate {
-    /// Who.
-    pub id: ValidatorId,
-    /// Its bond.
-    pub stake: Amount,
-    /// Where it is. A founder has none until it gives one: the network file has its address.
-    pub endpoint: Option<Endpoint>,
 }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use tollgate_protocol::{
     AccountId, AccountState, Amount, Beacon, Blinded, ChannelId, ChannelState, Checkpoint,
-    Denomination, Digest, Draw, Epoch, Generation, Network, PublicKey, Role, Supply,
+    Denomination, Digest, Draw, Epoch, Generation, Network, PublicKey, Role, Supply, Timestamp,
+    ValidatorId,
 };
 
 use crate::accounts::{Accounts, Now};
@@ -15,6 +16,7 @@ use crate::measurement::Scorer;
 use crate::notes::Notes;
 use crate::probes::Probes;
 use crate::stakes::{Entry, Stakes};
+use crate::validators::Validators;
 use crate::{Candidate, Lookup};
 
 /// A network's state after some block. Every read here takes about one cache miss.
@@ -45,7 +47,7 @@ state! {
         pub issued: Amount,
         pub fees: Amount,
         pub burned: Amount,
-        pub validators: Vec<Candidate>,
+        pub validators: Validators,
         pub stakes: Stakes,
         pub scorer: Scorer,
         pub probes: Probes,
@@ -69,7 +71,7 @@ impl Ledger {
             let entry = Entry::Validator { endpoint: None };
             state.stakes.enter(founder.account(), entry, now.params.validator_stake);
         }
-        state.validators = state.stakes.candidates();
+        state.validators = Validators::founded(&genesis.validators);
         state.issued = state.supply().total();
         Self { network: network.clone(), state }
     }
@@ -94,9 +96,26 @@ impl Ledger {
         self.state.scorer.committees()
     }
 
-    /// Who should be the validators, in order of id.
-    pub fn validators(&self) -> &[Candidate] {
-        &self.state.validators
+    /// Says who votes on the next block, and who has been dealt shares to take over from them, if
+    /// anyone has. Every validator must say the same before the same block.
+    pub fn follow_committee(&mut self, sitting: &[ValidatorId], incoming: &[ValidatorId]) {
+        self.state.validators.follow(&self.state.stakes, sitting, incoming);
+    }
+
+    /// Who should be the committee, in order of id.
+    pub fn nominees(&self) -> Vec<ValidatorId> {
+        let now = self.state.checkpoint.map_or(Timestamp(0), |checkpoint| checkpoint.time);
+        self.state.validators.nominees(&self.state.stakes, now)
+    }
+
+    /// Whether this validator is in the committee.
+    pub fn sits(&self, id: ValidatorId) -> bool {
+        self.state.validators.sits(id)
+    }
+
+    /// The validators that sit, are approved, or have been voted for, in order of id.
+    pub fn validators(&self) -> Vec<Candidate> {
+        self.state.validators.candidates(&self.state.stakes)
     }
 
     /// An account's balance, nonce and bonds.

@@ -44,10 +44,12 @@ mod settle;
 mod snapshot;
 mod stakes;
 mod table;
+mod validators;
 
-pub use block::{Block, Candidate, Event, Executed, Settlement};
+pub use block::{Block, Event, Executed, Settlement};
 pub use ledger::{Census, Ledger};
 pub use marks::{Filing, Fingerprint, Lookup, Mark, Recalled};
 pub use measurement::{Discrepancy, replay_scores};
 pub use preload::Preload;
 pub use snapshot::{BadSnapshot, Snapshot};
+pub use validators::{Candidate, Membership};

@@ -3,7 +3,7 @@
 //! Only an order that succeeds uses up its nonce. One that was refused could still run later, if
 //! someone sent it again, until it expires or another order takes that nonce.
 
-use tollgate_protocol::{AccountId, Action, Amount, Digest, Fact, Order, Refusal, Role};
+use tollgate_protocol::{AccountId, Action, Amount, Digest, Epoch, Fact, Order, Refusal, Role};
 
 use crate::execute::Run;
 use crate::stakes::Entry;
@@ -19,6 +19,7 @@ impl Run<'_> {
     }
 
     fn act(&mut self, id: AccountId, action: &Action) -> Result<(), Refusal> {
+        let returns = self.unbonding_ends();
         let (now, state) = (self.now, &mut *self.state);
         match *action {
             // Orders that take no money would let anyone fill the ledger with accounts.
@@ -44,14 +45,28 @@ impl Run<'_> {
             Action::Validator { stake, ref endpoint } => {
                 self.bond(id, Entry::Validator { endpoint: Some(endpoint.clone().into()) }, stake)
             }
-            Action::Unbond(Role::Validator) if !state.stakes.can_spare(&state.validators, id) => {
+            Action::Unbond(Role::Validator)
+                if !state.validators.can_spare(&state.stakes, id.key().into()) =>
+            {
                 Err(Refusal::TooFewValidators)
             }
-            Action::Unbond(role) => {
-                // This epoch's duties are still its own, so the delay starts with the next.
-                state.stakes.leave(role, id, now.epoch.next().plus(now.params.unbond_epochs))
+            Action::Unbond(role) => state.stakes.leave(role, id, returns),
+            Action::Approve(subject) => {
+                state.validators.approve(&state.stakes, id.key().into(), subject)
+            }
+            Action::Evict(subject) => {
+                if state.validators.evict(&state.stakes, id.key().into(), subject)? {
+                    state.stakes.leave(Role::Validator, subject.account(), returns)?;
+                }
+                Ok(())
             }
         }
+    }
+
+    /// When stake that is unbonded now comes back. This epoch's duties are still its owner's, so the
+    /// delay starts with the next.
+    pub fn unbonding_ends(&self) -> Epoch {
+        self.now.epoch.next().plus(self.params.unbond_epochs)
     }
 
     fn bond(&mut self, id: AccountId, entry: Entry, stake: Amount) -> Result<(), Refusal> {

@@ -41,6 +41,11 @@ impl Run<'_> {
             *fees += fee;
             *burned += burned_bytes.price();
         }
+        // A validator's unbonding delay starts only when its vote is no longer needed.
+        let returns = self.unbonding_ends();
+        for validator in self.state.validators.needed() {
+            self.state.stakes.postpone(Role::Validator, validator.account(), returns);
+        }
         for (account, stake) in self.state.stakes.release(span.epoch.next()) {
             self.state.accounts.credit(self.now, account, stake);
         }
@@ -63,12 +68,6 @@ impl Run<'_> {
         self.state.root = Some(summary.root());
         let settled = Settlement { summary, payouts, measurements, payout_tree, measurement_tree };
         self.events.push(Event::Settled(Box::new(settled)));
-
-        let elected = self.state.stakes.elect(&self.state.validators);
-        if elected != self.state.validators {
-            self.state.validators.clone_from(&elected);
-            self.events.push(Event::Validators(elected));
-        }
         self.freeze();
     }
 

@@ -3,15 +3,12 @@
 //! A bond can rise at once but falls only whole: its owner leaves the role, and the stake stays at
 //! risk for `unbond_epochs` more. Bonding again within that time calls the leaving off.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use tollgate_protocol::{
-    AccountId, AddressTag, Amount, Bond, Endpoint, Epoch, Genesis, Params, Rate, Refusal, Role,
-    Roster, RosterRelay, RosterSeat,
+    AccountId, AddressTag, Amount, Bond, Endpoint, Epoch, Params, Rate, Refusal, Role, Roster,
+    RosterRelay, RosterSeat, ValidatorId,
 };
-
-use crate::Candidate;
 
 state! {
     /// Every bond.
@@ -37,9 +34,6 @@ state! {
 }
 
 impl Stakes {
-    /// With fewer, not even one could fail.
-    const FEWEST_VALIDATORS: usize = 4;
-
     /// The sum of all bonds.
     pub fn total(&self) -> Amount {
         self.total
@@ -95,6 +89,13 @@ impl Stakes {
         Ok(())
     }
 
+    /// Keeps the stake of a member that is leaving until the epoch `returns` at least.
+    pub fn postpone(&mut self, role: Role, id: AccountId, returns: Epoch) {
+        if let Some(Member { returns: Some(due), .. }) = self.members.get_mut(&(role, id)) {
+            *due = returns.max(*due);
+        }
+    }
+
     /// Ends a role for a proven fault, and returns the stake that is forfeit.
     pub fn slash(&mut self, role: Role, id: AccountId) -> Amount {
         let stake = self.members.remove(&(role, id)).map_or(Amount::ZERO, |member| member.stake);
@@ -127,40 +128,12 @@ impl Stakes {
         roster
     }
 
-    /// The validators to follow those `sitting`, in order of id.
-    ///
-    /// Each has one vote, so a vote must not come cheaper than it did for those who have one: a
-    /// newcomer needs their median stake, and only one gets in at a time. When there is no room, the
-    /// one with the least stake makes way for one with more.
-    pub fn elect(&self, sitting: &[Candidate]) -> Vec<Candidate> {
-        let (mut chosen, standing): (Vec<_>, Vec<_>) =
-            self.candidates().into_iter().partition(|it| sitting.iter().any(|one| one.id == it.id));
-        chosen.sort_by_key(|candidate| Reverse(candidate.stake));
-        let median = chosen.get(chosen.len() / 2).map_or(Amount::ZERO, |it| it.stake);
-        let richest = standing.into_iter().max_by_key(|candidate| candidate.stake);
-        chosen.extend(richest.filter(|newcomer| newcomer.stake >= median));
-        chosen.sort_by_key(|candidate| Reverse(candidate.stake));
-        chosen.truncate(Genesis::MAX_VALIDATORS.max(sitting.len()));
-        chosen.sort_by_key(|candidate| candidate.id);
-        chosen
-    }
-
-    /// All who stand as validators, in order of id.
-    pub fn candidates(&self) -> Vec<Candidate> {
-        let candidate = |(id, member): (AccountId, &Member)| {
-            let Entry::Validator { endpoint } = &member.entry else { return None };
-            let endpoint = endpoint.as_deref().cloned();
-            Some(Candidate { id: id.key().into(), stake: member.stake, endpoint })
-        };
-        self.serving(Role::Validator).filter_map(candidate).collect()
-    }
-
-    /// Whether enough of those `sitting` would stay if this account left.
-    pub fn can_spare(&self, sitting: &[Candidate], id: AccountId) -> bool {
-        let sitting = sitting.iter().map(|validator| validator.id.account());
-        let staying: Vec<_> =
-            sitting.filter(|&it| self.active(Role::Validator, it).is_some()).collect();
-        staying.len() > Self::FEWEST_VALIDATORS || !staying.contains(&id)
+    /// Where a bonded validator says that it is.
+    pub fn endpoint(&self, id: ValidatorId) -> Option<&Endpoint> {
+        match &self.members.get(&(Role::Validator, id.account()))?.entry {
+            Entry::Validator { endpoint } => endpoint.as_deref(),
+            Entry::Relay { .. } | Entry::Seat { .. } => None,
+        }
     }
 
     fn serving(&self, role: Role) -> impl Iterator<Item = (AccountId, &Member)> {

@@ -134,8 +134,10 @@ document! {
         NotDrawn,
         #[error("the seat's secret is not on the chain of its earlier ones")]
         FalseSecret,
-        #[error("the network would be left with too few validators")]
+        #[error("too few validators would stay: another must sit first, or a quorum vote to evict")]
         TooFewValidators,
+        #[error("only a validator that sits in the committee may vote")]
+        NotSitting,
     }
 }
 

@@ -8,7 +8,8 @@ use std::iter::{once, repeat};
 use crate::{
     AccountId, AddressTag, Amount, Beacon, Certified, ChannelId, Digest, Endpoint, Epoch,
     Generation, Network, NetworkId, Note, NoteRequest, PublicKey, Rate, Receipt, Refusal, RelayId,
-    Reports, SeatId, SecretKey, Signature, SignatureBatch, Signed, Statement, Verified,
+    Reports, SeatId, SecretKey, Signature, SignatureBatch, Signed, Statement, ValidatorId,
+    Verified,
 };
 
 message! {
@@ -100,7 +101,7 @@ message! {
             /// What its measurers can pull together.
             link: Rate,
         },
-        /// Stands as a validator, or changes its entry.
+        /// Applies to be a validator, or changes its entry. It sits only if a quorum approves.
         Validator {
             /// The whole bond.
             stake: Amount,
@@ -109,6 +110,10 @@ message! {
         },
         /// Leaves a role. The stake comes back after the unbonding delay.
         Unbond(Role),
+        /// A sitting validator's vote to admit a bonded candidate, or not to evict a validator after all.
+        Approve(ValidatorId),
+        /// A sitting validator's vote to remove a validator, or not to admit a candidate after all.
+        Evict(ValidatorId),
     }
 
     /// What can be asked of the ledger.

@@ -14,7 +14,9 @@ use tollgate_client::{
     Access, Balance, Config, Gift, Invitation, Wallet, WalletError, key_of, phrase_of,
 };
 use tollgate_node::files;
-use tollgate_protocol::{AccountId, AccountState, Action, Amount, Endpoint, Rate, Role, SecretKey};
+use tollgate_protocol::{
+    AccountId, AccountState, Action, Amount, Endpoint, Rate, Role, SecretKey, ValidatorId,
+};
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
 use crate::client::Home;
@@ -81,6 +83,25 @@ enum Command {
         /// Which.
         role: RoleName,
     },
+    /// As a sitting validator, vote to admit one that has staked. It takes over two thirds.
+    Approve {
+        #[command(subcommand)]
+        subject: Subject,
+    },
+    /// As a sitting validator, vote to remove one that is dead or lying. It takes over two thirds.
+    Evict {
+        #[command(subcommand)]
+        subject: Subject,
+    },
+}
+
+#[derive(Subcommand)]
+enum Subject {
+    /// A validator. This vote replaces your last one about it.
+    Validator {
+        /// Its id, as `tollgate found --key` prints it.
+        id: ValidatorId,
+    },
 }
 
 #[derive(Subcommand)]
@@ -101,7 +122,7 @@ enum Stake {
         #[arg(long)]
         link_mbps: u64,
     },
-    /// As a validator.
+    /// As a validator, which sits once over two thirds of the sitting ones approve it.
     Validator {
         #[command(flatten)]
         bond: Bond,
@@ -166,6 +187,12 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         Command::Restore => restore(&config, is_clients, output).await,
         Command::Stake { role } => owner().await?.stake(role).await,
         Command::Unstake { role } => owner().await?.unstake(role).await,
+        Command::Approve { subject: Subject::Validator { id } } => {
+            owner().await?.vote(Action::Approve(id), "approve", id).await
+        }
+        Command::Evict { subject: Subject::Validator { id } } => {
+            owner().await?.vote(Action::Evict(id), "evict", id).await
+        }
     }
 }
 
@@ -273,6 +300,14 @@ impl Owner {
             RoleName::Validator => Role::Validator,
         };
         self.show_bonds(&order::place(self.uplink(), &self.key, Action::Unbond(role)).await?)
+    }
+
+    async fn vote(&self, action: Action, verb: &str, validator: ValidatorId) -> anyhow::Result<()> {
+        order::place(self.uplink(), &self.key, action).await?;
+        let text = format!(
+            "Voted to {verb} validator {validator:.12}. Any validator's /v1/validators has the count."
+        );
+        self.output.show(&json!({ "validator": validator, "vote": verb }), text)
     }
 
     fn show_bonds(&self, account: &AccountState) -> anyhow::Result<()> {

@@ -7,9 +7,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tollgate_directory::DirectorySecret;
 use tollgate_engine::{Application, Block, Subject, Watch};
+use tollgate_protocol::{Beacon, Checkpoint, EpochSummary, Statement};
 
 use crate::Validator;
 use crate::batch::Payload;
+use crate::snapshot::Seal;
 
 /// How long a validator that is a block behind its asker takes to make up its mind.
 const ENDORSE_WITHIN: Duration = Duration::from_secs(2);
@@ -59,5 +61,17 @@ impl Application for Deputy {
             }
         };
         validator.context.host.within(ENDORSE_WITHIN, endorses).await.unwrap_or(false)
+    }
+
+    /// All but what it takes to follow the log. The rest includes the directory's secret and relays'
+    /// IP prefixes, of which even a hash is easily searched for.
+    fn is_confidential(&self, subject: &Subject) -> bool {
+        let Subject::Statement { domain, .. } = subject else { return false };
+        ![Checkpoint::DOMAIN, EpochSummary::DOMAIN, Beacon::DOMAIN, Seal::DOMAIN]
+            .contains(&domain.as_str())
+    }
+
+    fn is_ready_to_sit(&self) -> bool {
+        self.0.read(Weak::upgrade).is_some_and(|validator| validator.archive.is_whole())
     }
 }

@@ -34,6 +34,8 @@ pub struct Progress {
     pub tip: Checkpoint,
     /// Who votes on the next block.
     pub committee: Committee,
+    /// The members and the nominees: those who may put batches in the log.
+    pub admitted: Arc<[ValidatorId]>,
     /// When the tip was executed, by [`Host::uptime`].
     pub executed_at: Duration,
 }
@@ -62,6 +64,12 @@ impl Context {
 
     pub fn committee(&self) -> Committee {
         self.progress.read(|progress| progress.committee.clone())
+    }
+
+    /// Whether this is a member or a nominee. An evicted founder can still connect, because network
+    /// files name it.
+    pub fn is_admitted(&self, id: ValidatorId) -> bool {
+        self.progress.read(|progress| progress.admitted.contains(&id))
     }
 
     /// Whether the executor is working through old blocks, and not just a moment behind new ones.

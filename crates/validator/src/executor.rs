@@ -7,8 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tollgate_engine::{Block, Log, Stop};
-use tollgate_ledger::{Candidate, Event, Executed, Ledger, Lookup, Recalled};
-use tollgate_protocol::{Body, Checkpoint, Digest, Epoch, RelayId, Role, Timestamp, Transaction};
+use tollgate_ledger::{Event, Executed, Ledger, Lookup, Membership, Recalled};
+use tollgate_protocol::{
+    Body, Checkpoint, Digest, Epoch, RelayId, Role, Timestamp, Transaction, ValidatorId,
+};
 
 use crate::Validator;
 use crate::batch::Payload;
@@ -101,6 +103,8 @@ impl Executor {
         let backlog = payload.drained.is_none() || payload.drained != before.closing();
         let (mut ledger, began) = (context.ledger.clone().write_owned().await, context.now());
         let Block { height, time, proposer, .. } = block;
+        let bookmark = self.log.bookmark();
+        ledger.follow_committee(bookmark.committee().members(), bookmark.incoming());
         let claimants = bonded_claimants(&ledger, &batches);
         let relays = ledger.draw().map_or(0, |draw| draw.roster().relays.len());
         let filed = self.validator.register.filed();
@@ -126,9 +130,8 @@ impl Executor {
         for event in events {
             self.act_on(event, &ledger);
         }
-        let nominees: Vec<_> = ledger.validators().iter().map(|candidate| candidate.id).collect();
-        self.log.acknowledge(&nominees);
-        self.publish(checkpoint);
+        self.log.acknowledge(&ledger.nominees());
+        self.publish(&ledger);
 
         self.unsaved_bytes += payload.size() as u64;
         if snapshots::is_due(context.network.params(), &before, &checkpoint, self.unsaved_bytes) {
@@ -151,7 +154,6 @@ impl Executor {
                 }
                 archive.add(*settlement, draws.current());
             }
-            Event::Validators(candidates) => self.locate(candidates),
         }
     }
 
@@ -171,14 +173,14 @@ impl Executor {
     async fn resume(&self) {
         let Validator { context, archive, .. } = &*self.validator;
         let ledger = context.ledger.read().await;
-        let tip = tip_of(&ledger);
-        archive.expect(tip.settled).await;
-        self.locate(ledger.validators().to_vec());
-        self.publish(tip);
+        archive.expect(tip_of(&ledger).settled).await;
+        self.publish(&ledger);
     }
 
-    fn publish(&self, tip: Checkpoint) {
+    fn publish(&self, ledger: &Ledger) {
         let Validator { context, intake, .. } = &*self.validator;
+        let tip = tip_of(ledger);
+        let admitted = self.admit_peers(ledger);
         let (committee, now) = (self.log.bookmark().committee().clone(), context.now());
         let (params, closing) = (context.network.params(), tip.closing());
         // An outage in a grace can put the closing epoch's end ahead again, and its cutoff with it.
@@ -186,13 +188,17 @@ impl Executor {
         intake.backlog(|backlog| {
             backlog.follow(closing, Duration::from_millis(params.grace_ms), now)
         });
-        context.progress.set(Progress { tip, committee, executed_at: now });
+        context.progress.set(Progress { tip, committee, admitted, executed_at: now });
     }
 
-    fn locate(&self, mut candidates: Vec<Candidate>) {
-        candidates.sort_by_key(|candidate| std::cmp::Reverse(candidate.stake));
-        let endpoints = candidates.into_iter().filter_map(|candidate| candidate.endpoint);
+    /// Lets members and nominees connect, and returns who they are. Applicants may not.
+    fn admit_peers(&self, ledger: &Ledger) -> Arc<[ValidatorId]> {
+        let mut peers = ledger.validators();
+        peers.retain(|candidate| candidate.membership != Membership::Applicant);
+        let admitted = peers.iter().map(|candidate| candidate.id).collect();
+        let endpoints = peers.into_iter().filter_map(|candidate| candidate.endpoint);
         self.validator.context.engine.locate(endpoints.collect());
+        admitted
     }
 }
 

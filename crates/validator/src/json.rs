@@ -10,6 +10,7 @@ use axum::routing::get;
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tollgate_ledger::Candidate;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{ChannelId, Epoch, Line, Measurement, Payout};
 
@@ -38,6 +39,7 @@ pub fn routes() -> Router<Desk> {
         .route("/v1/epochs/{epoch}/probes", get(table::<Measurement>))
         .route("/v1/channels/{id}", get(channel))
         .route("/v1/supply", get(supply))
+        .route("/v1/validators", get(validators))
 }
 
 async fn epoch(desk: State<Desk>, Path(epoch): Path<Epoch>) -> Result<Json<Value>, Failure> {
@@ -66,6 +68,13 @@ async fn supply(desk: State<Desk>) -> Result<Json<Value>, Failure> {
     desk.validator.freshen().await?;
     let ledger = desk.validator.context.ledger.read().await;
     Ok(Json(json!({ "issued": ledger.issued(), "where": ledger.supply() })))
+}
+
+async fn validators(desk: State<Desk>) -> Result<Json<Value>, Failure> {
+    desk.validator.freshen().await?;
+    let candidates = desk.validator.context.ledger.read().await.validators();
+    let row = |Candidate { id, stake, membership, votes, .. }| json!({ "id": id, "stake": stake, "membership": membership.name(), "votes": votes });
+    Ok(Json(candidates.into_iter().map(row).collect()))
 }
 
 async fn table<R: Listed>(

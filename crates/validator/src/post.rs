@@ -27,6 +27,7 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
             Some((slots.clone().try_acquire_owned().ok()?, validator.clone()))
         };
         match Letter::decode(&body) {
+            Ok(Letter::Batch { .. } | Letter::Offer(_)) if !context.is_admitted(from) => {}
             Ok(Letter::Batch { eager, bytes }) => spread.receive(from, eager, bytes.into()),
             Ok(Letter::Held(digests)) => spread.held(from, &digests),
             Ok(Letter::Offer(digests)) => spread.offered(from, digests),

@@ -39,7 +39,8 @@ impl Validator {
     /// Answers a request that came from this line, within [`rpc::WAIT_MS`].
     pub async fn answer(&self, request: Request, from: Line) -> Reply {
         let (context, limit) = (&self.context, Duration::from_millis(rpc::WAIT_MS));
-        let reply = if request == Request::Network || context.engine.status().caught_up {
+        let can_serve = context.engine.status().caught_up && context.is_admitted(context.me);
+        let reply = if request == Request::Network || can_serve {
             context.host.within(limit, self.dispatch(request, from)).await
         } else {
             Some(Err(RpcError::CatchingUp))
@@ -124,10 +125,14 @@ impl Validator {
     async fn network_file(&self, from: Line) -> Result<NetworkFile, RpcError> {
         let genesis = self.context.network.genesis();
         self.charge_rows(from, genesis.accounts.len())?;
-        let ledger = self.context.ledger.read().await;
+        // Relays announce their addresses to whoever is listed, so nominees are not.
+        let mut members = self.context.ledger.read().await.validators();
+        let committee = self.context.committee();
+        members.retain(|candidate| committee.contains(candidate.id));
         let configured = |id| self.endpoints.iter().find(|endpoint| endpoint.id == id).cloned();
-        let endpoints = (ledger.validators().iter())
-            .filter_map(|it| it.endpoint.clone().or_else(|| configured(it.id)));
+        let endpoints = members
+            .into_iter()
+            .filter_map(|member| member.endpoint.or_else(|| configured(member.id)));
         Ok(NetworkFile { genesis: genesis.clone(), endpoints: endpoints.collect() })
     }
 

@@ -119,8 +119,9 @@ impl Validator {
 
         let (tip, awaited) = (executor::tip_of(&ledger), ledger.awaited_beacon());
         let committee = log.bookmark().committee().clone();
+        let admitted = committee.members().into();
         let context = Arc::new(Context {
-            progress: Watch::new(Progress { tip, committee, executed_at: host.uptime() }),
+            progress: Watch::new(Progress { tip, committee, admitted, executed_at: host.uptime() }),
             ledger: Arc::new(RwLock::new(ledger)),
             workers: Semaphore::new(workers.max(1)),
             metrics: Metrics::default(),

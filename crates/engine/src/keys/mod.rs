@@ -5,7 +5,7 @@
 //! *offer*. The player checks it, and answers with an *acceptance*: its acknowledgements, and the
 //! offer's secrets in an *envelope* that only its own identity key opens. The dealer publishes the
 //! acceptances as its [`Dealing`], with the secrets of up to a third of players who gave none in
-//! the clear. A quorum's dealings fix the new [`Keys`].
+//! the clear; a newcomer to the committee is never among those. A quorum's dealings fix the new [`Keys`].
 //!
 //! Because the envelopes are public, a validator stores no share. It opens its shares from the
 //! founding file or the log whenever it starts, so no number of lost disks can lose a key.

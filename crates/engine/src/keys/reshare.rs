@@ -13,7 +13,7 @@ use crate::net::Lane;
 use crate::shared::Shared;
 
 const REPEAT_EVERY: Duration = Duration::from_secs(1);
-/// How long a dealer waits for the last players, before it reveals their secrets to go on.
+/// How long a dealer waits for the last sitting members, before it reveals their secrets to go on.
 const PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -41,7 +41,12 @@ async fn take_part(shared: &Arc<Shared>, round: &Arc<Round>) {
     loop {
         let now = host.uptime();
         let may_miss = if now - started < PATIENCE { 0 } else { round.players().max_faults() };
-        if let Some(done) = dealer.take_if(|dealer| dealer.offers().len() <= may_miss) {
+        let can_finish = |dealer: &mut Dealer| {
+            let unaccepted = dealer.offers();
+            unaccepted.len() <= may_miss
+                && !round.newcomers().any(|newcomer| unaccepted.contains_key(&newcomer))
+        };
+        if let Some(done) = dealer.take_if(can_finish) {
             let dealing = host.compute(|| codec::encode(&done.finish())).await;
             *shared.dealing.lock() = Some((round.number(), dealing.into()));
         }
@@ -56,6 +61,11 @@ async fn take_part(shared: &Arc<Shared>, round: &Arc<Round>) {
         let from = parcel.peer;
         match parcel.decode::<(u64, Message)>() {
             Some((number, Message::Offer(offer))) if number == round.number() => {
+                // A newcomer's acceptance is what seats it. The dealer repeats its offer meanwhile.
+                let is_ready = shared.status().caught_up && shared.application.is_ready_to_sit();
+                if !round.dealers().contains(shared.me) && !is_ready {
+                    continue;
+                }
                 let (terms, identity) = (round.clone(), shared.identity.clone());
                 let answer = host.compute(move || terms.accept(&identity, from, &offer));
                 if let Some(acceptance) = answer.await {

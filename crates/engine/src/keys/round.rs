@@ -102,8 +102,15 @@ impl Round {
         &self.players
     }
 
-    /// Whether a dealing is this dealer's, for this round, with an envelope for every player whose
-    /// secrets it does not reveal. Commonware checks the rest when the round is concluded.
+    /// The players who hold no shares yet. No dealing counts unless all of them have accepted it,
+    /// so that nobody is seated who is not there.
+    pub fn newcomers(&self) -> impl Iterator<Item = ValidatorId> {
+        self.players.members().iter().copied().filter(|&player| !self.dealers.contains(player))
+    }
+
+    /// Whether a dealing is this dealer's, for this round, accepted by every newcomer, and with an
+    /// envelope for every player whose secrets it does not reveal. Commonware checks the rest when
+    /// the round is concluded.
     pub fn admits(&self, dealer: ValidatorId, dealing: &Dealing) -> bool {
         let Some(logs) = self.infos().and_then(|infos| checked(&infos, dealer, dealing)) else {
             return false;
@@ -117,7 +124,9 @@ impl Round {
         let covered = |log: &DealerLog| match log.summary() {
             dkg::DealerLogSummary::TooManyReveals => false,
             dkg::DealerLogSummary::Ok { acks, .. } => {
-                acks.iter().all(|player| dealing.envelopes.contains_key(&validator_id(player)))
+                let accepted: Vec<_> = acks.iter().map(validator_id).collect();
+                accepted.iter().all(|player| dealing.envelopes.contains_key(player))
+                    && self.newcomers().all(|newcomer| accepted.contains(&newcomer))
             }
         };
         self.dealers.contains(dealer)

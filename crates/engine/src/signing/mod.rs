@@ -48,6 +48,14 @@ pub(crate) enum Demand {
     Mine { evidence: Vec<u8> },
 }
 
+/// Who is sent this validator's part without asking.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Audience {
+    Nobody,
+    Committee,
+    AllPeers,
+}
+
 pub(crate) struct Signer {
     me: ValidatorId,
     host: Arc<dyn Host>,
@@ -122,6 +130,13 @@ impl Signer {
         }
         let ask = codec::encode(&Message::Ask { subject: subject.clone(), evidence }).into();
         let minting = matches!(subject, Subject::Notes(_));
+        let audience = if !common {
+            Audience::Nobody
+        } else if self.application.is_confidential(&subject) {
+            Audience::Committee
+        } else {
+            Audience::AllPeers
+        };
         let job = Arc::new(self.compute(minting, move || Job::new(&subject)).await?);
         let signatures = loop {
             let ring = self.ring.find(Option::clone).await;
@@ -129,7 +144,7 @@ impl Signer {
                 biased;
                 () = self.ring.until(|now| now.as_ref().is_some_and(|now| now.round != ring.round)) => {}
                 signatures = self.combine(&job, &ring, &collection.replies) => break signatures,
-                () = self.canvass(&job, &ring, &collection, common, &ask) => {}
+                () = self.canvass(&job, &ring, &collection, audience, &ask) => {}
             }
         };
         if common {
@@ -162,7 +177,7 @@ impl Signer {
         job: &Arc<Job>,
         ring: &Arc<Ring>,
         collection: &Collection<'_>,
-        common: bool,
+        audience: Audience,
         ask: &bytes::Bytes,
     ) {
         let Collection { id, replies, .. } = collection;
@@ -171,12 +186,14 @@ impl Signer {
             replies.read(|got| rest.retain(|id| !got.get(id).is_some_and(|it| it.counts_in(ring))));
             self.switchboard.send(Lane::Signing, &rest, ask.clone());
         };
-        if !common {
+        if audience == Audience::Nobody {
             ask_the_rest();
         }
         if let Some(reply) = self.part(job, ring).await {
-            if common {
-                self.reply(&self.switchboard.peers(), *id, reply.clone());
+            match audience {
+                Audience::Nobody => {}
+                Audience::Committee => self.reply(ring.holders.members(), *id, reply.clone()),
+                Audience::AllPeers => self.reply(&self.switchboard.peers(), *id, reply.clone()),
             }
             replies.update(|got| got.insert(self.me, reply));
         }
@@ -224,6 +241,9 @@ impl Signer {
         subject: Subject,
         evidence: &[u8],
     ) -> Option<Reply> {
+        if self.application.is_confidential(&subject) && !self.ring.get()?.holders.contains(asker) {
+            return None;
+        }
         let agreed = self.state.lock().agreed.get(&id).copied();
         if let Some(Some(signature)) = agreed {
             return Some(Reply::Whole(signature));

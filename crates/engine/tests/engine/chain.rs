@@ -13,8 +13,8 @@ use tollgate_engine::{
     Application, Block, Bookmark, Engine, Founding, Host, Log, Stop, Subject, Watch,
 };
 use tollgate_protocol::{
-    Certified, Digest, Genesis, Network, Params, SecretKey, Statement, Timestamp, ValidatorId,
-    codec,
+    Certified, Digest, Genesis, Network, Params, Prefix, SecretKey, Statement, Timestamp,
+    ValidatorId, codec,
 };
 
 const SNAPSHOT_EVERY: u64 = 40;
@@ -79,6 +79,8 @@ pub struct Chain {
     pub certified: Watch<u64>,
     /// The heights of the links that it was asked to endorse.
     pub asked: Mutex<BTreeSet<u64>>,
+    /// Whether it would sit, if nominated.
+    pub is_ready: Watch<bool>,
 }
 
 pub fn identities(count: usize) -> Vec<SecretKey> {
@@ -113,6 +115,7 @@ impl Chain {
             executed: Watch::default(),
             certified: Watch::default(),
             asked: Mutex::default(),
+            is_ready: Watch::new(true),
         })
     }
 
@@ -224,6 +227,14 @@ impl Application for Chain {
             }
             None => evidence == PAID,
         }
+    }
+
+    fn is_confidential(&self, subject: &Subject) -> bool {
+        subject.statement::<Prefix>(self.world.network.id()).is_some()
+    }
+
+    fn is_ready_to_sit(&self) -> bool {
+        self.is_ready.get()
     }
 }
 

@@ -2,13 +2,15 @@
 //! votes twice, and the application does if the log forks.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tollgate_engine::Subject;
 use tollgate_engine::simulation::{Image, Liar, Machine, Simulation, Weather};
 use tollgate_engine::wire::{self, Courier, Lane, Transport};
 use tollgate_protocol::{
-    Blank, Denomination, Generation, Note, NoteRequest, SecretKey, ValidatorId,
+    Blank, Denomination, Digest, Generation, Note, NoteRequest, Prefix, SecretKey, ValidatorId,
 };
 
 use crate::chain::{Order, PAID};
@@ -231,14 +233,68 @@ fn a_wholly_new_committee_signs_and_mints_under_the_founders_keys() {
 }
 
 #[test]
-fn a_newcomer_who_missed_the_dealing_still_gets_its_shares() {
+fn a_member_who_missed_the_dealing_still_gets_its_shares() {
     with_founders(4, async |_, mut stage| {
+        stage.enter(4, None);
+        stage.actors[3].machine.kill();
         let successors = stage.nominate(1, 1..5);
         stage.committee_becomes(&successors, seconds(40)).await;
-        stage.enter(4, None);
+        stage.actors[3].machine.boot();
         stage.all_well(seconds(20)).await;
         stage.actors[1].machine.kill();
         mints(&stage, 2).await;
+    });
+}
+
+#[test]
+fn a_newcomer_is_not_seated_until_it_runs_and_has_caught_up() {
+    with_founders(4, async |simulation, mut stage| {
+        let founders = stage.world.founding.validators();
+        let successors = stage.nominate(1, 0..5);
+        simulation.wait(seconds(40)).await;
+        assert_eq!(stage.actors[0].engine().status().committee, founders);
+        stage.enter(4, None);
+        stage.actors[4].chain().is_ready.set(false);
+        stage.all_well(seconds(20)).await;
+        simulation.wait(seconds(20)).await;
+        assert_eq!(stage.actors[0].engine().status().committee, founders);
+        stage.actors[4].chain().is_ready.set(true);
+        stage.committee_becomes(&successors, seconds(20)).await;
+    });
+}
+
+#[test]
+fn a_nominee_is_given_no_confidential_signature_and_not_even_its_parts() {
+    /// Counts the messages about signatures that name this subject.
+    struct Eavesdropper(Digest, AtomicUsize);
+    impl Courier for Eavesdropper {
+        fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+            wire.send(lane, to, body);
+        }
+
+        fn incoming(&self, lane: Lane, _: ValidatorId, body: &Bytes) -> bool {
+            let names_it = lane == Lane::Signing && body.windows(32).any(|it| it == self.0.0);
+            self.1.fetch_add(usize::from(names_it), Relaxed);
+            true
+        }
+    }
+    with_founders(4, async |simulation, mut stage| {
+        let prefix = Prefix::of([192, 0, 2, 1].into());
+        let id = Digest::of("tollgate/subject/1", &Subject::of(stage.world.network.id(), &prefix));
+        let eavesdropper = Arc::new(Eavesdropper(id, AtomicUsize::new(0)));
+        stage.enter(4, Some(eavesdropper.clone()));
+        stage.actors[4].chain().is_ready.set(false);
+        let successors = stage.nominate(1, 0..5);
+        stage.all_well(seconds(20)).await;
+        let engines: Vec<_> = stage.actors.iter().map(|actor| actor.engine()).collect();
+        futures::future::join_all(engines[..4].iter().map(|engine| engine.sign(prefix))).await;
+        let ask = async || simulation.host().within(seconds(10), engines[4].sign(prefix)).await;
+        assert!(ask().await.is_none());
+        assert_eq!(eavesdropper.1.load(Relaxed), 0);
+
+        stage.actors[4].chain().is_ready.set(true);
+        stage.committee_becomes(&successors, seconds(20)).await;
+        assert!(ask().await.is_some() && eavesdropper.1.load(Relaxed) > 0);
     });
 }
 

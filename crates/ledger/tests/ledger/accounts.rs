@@ -85,26 +85,3 @@ fn bonding_again_calls_the_leaving_off_and_takes_no_more() {
     assert_eq!(world.ledger.stake(relay(0).public(), Role::Relay), Some(params().relay_stake));
     assert_eq!(world.balance(&relay(0)), RICH - params().relay_stake);
 }
-
-#[test]
-fn validators_join_one_at_each_settlement_and_may_leave() {
-    let (mut world, newcomer) = (World::new(), user(1));
-    let stand = |id| Action::Validator {
-        stake: params().validator_stake,
-        endpoint: Endpoint { id, peers: "a:1".into(), api: "a:2".into() },
-    };
-    assert_eq!(world.act(&newcomer, stand(user(2).id())), Fact::Refused(Refusal::Malformed));
-    world.act(&newcomer, stand(newcomer.id()));
-    assert_eq!(world.ledger.validators().len(), 4);
-    world.skip(1);
-    world.act(&user(2), stand(user(2).id()));
-    world.act(&user(0), stand(user(0).id()));
-    world.skip(3);
-    world.act(&newcomer, Action::Unbond(Role::Validator));
-    world.skip(1);
-    let sizes = world.events.iter().filter_map(|event| match event {
-        Event::Validators(set) => Some(set.len()),
-        _ => None,
-    });
-    assert_eq!(sizes.collect::<Vec<_>>(), [5, 6, 7, 6]);
-}

@@ -11,4 +11,5 @@ mod notes;
 mod probes;
 mod random;
 mod snapshots;
+mod validators;
 mod world;

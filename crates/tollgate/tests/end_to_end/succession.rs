@@ -1,4 +1,4 @@
-//! Validators come and go by stake, and nobody else has to be told.
+//! Validators come and go by consent, and nobody else has to be told.
 
 use std::fs;
 
@@ -46,6 +46,10 @@ fn a_relay_goes_on_claiming_when_the_only_validator_in_its_file_has_left() {
     net.add(newcomer.clone());
     wallet(&rich_key, &["send", &newcomer.id, "1TB"]);
     wallet(&key, &["stake", "validator", "--peers", &peers.to_string(), "--api", &api.to_string()]);
+    for founder in 1..=3 {
+        let key = net.path(&format!("validator-{founder}/validator.key"));
+        wallet(key.to_str().unwrap(), &["approve", "validator", &newcomer.id]);
+    }
 
     // The relay is left knowing only the validator that is about to go.
     let mut file: tollgate_protocol::NetworkFile = config::load(network.as_ref()).unwrap();

@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use axum::response::Html;
-use tollgate_ledger::Candidate;
+use tollgate_ledger::{Candidate, Membership};
 use tollgate_node::chart::{Series, chart};
 use tollgate_node::page::{self, Markup, Tone, badge, exact, html, section, table, text, tiles};
 use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, Supply, ValidatorId};
@@ -33,7 +33,7 @@ pub async fn show(desk: State<Desk>) -> Html<String> {
         (charts(&epochs))
         (recent(&epochs))
         (supply(ledger.issued(), ledger.supply()))
-        (validators(&status, ledger.validators()))
+        (validators(&status, &ledger.validators()))
     };
     frame(validator, body)
 }
@@ -108,24 +108,25 @@ fn supply(issued: Amount, supply: Supply) -> Markup {
     section("Supply", hint, table(["Where", "Credit", "Units"], rows, ""))
 }
 
-fn validators(status: &Status, elected: &[Candidate]) -> Markup {
-    let elected_as = |id| elected.iter().find(|candidate| candidate.id == id);
-    let joining = elected.iter().map(|it| it.id).filter(|id| !status.committee.contains(id));
+fn validators(status: &Status, candidates: &[Candidate]) -> Markup {
+    let others = candidates.iter().map(|it| it.id).filter(|id| !status.committee.contains(id));
     let row = |id: ValidatorId| {
-        let role = match (status.committee.contains(&id), elected_as(id)) {
-            (true, None) if !elected.is_empty() => "leaving",
-            (true, _) => "member",
-            (false, _) => "joining",
+        let candidate = candidates.iter().find(|candidate| candidate.id == id);
+        let membership = candidate.map_or(Membership::Member, |candidate| candidate.membership);
+        let votes = match candidate.map_or(0, |candidate| candidate.votes.len()) {
+            0 => String::new(),
+            count if membership == Membership::Applicant => format!("{count} to approve"),
+            count => format!("{count} to evict"),
         };
         let health = match status.reachable.contains(&id) {
             _ if id == status.id => badge(Tone::Good, "this one"),
             true => badge(Tone::Good, "in touch"),
             false => badge(Tone::Bad, "silent"),
         };
-        let stake = html! { @if let Some(it) = elected_as(id) { (money("stake", it.stake)) } };
-        [page::id(id), text(role), stake, health]
+        let stake = html! { @if let Some(it) = candidate { (money("stake", it.stake)) } };
+        [page::id(id), text(membership.name()), text(votes), stake, health]
     };
-    let rows = status.committee.iter().copied().chain(joining).map(row);
+    let rows = status.committee.iter().copied().chain(others).map(row);
     let hint = format!("More than two thirds must be in touch. This is block {}.", status.height);
-    section("Validators", &hint, table(["Validator", "Role", "Stake", "Health"], rows, ""))
+    section("Validators", &hint, table(["Validator", "Role", "Votes", "Stake", "Health"], rows, ""))
 }

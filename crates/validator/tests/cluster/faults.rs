@@ -1,5 +1,6 @@
 //! Validators that stop, lose their disks, lie, join and leave.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -10,12 +11,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tollgate_engine::wire::{Courier, Lane, Transport};
 use tollgate_engine::{Application, Block, Subject};
-use tollgate_protocol::rpc::Request;
+use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
     Action, Blank, Claims, Contact, Descriptor, Digest, Discover, Epoch, Generation, Knock,
     NetworkId, Purpose, Refusal, Role, Signed, Spend, Transaction, ValidatorId, codec,
 };
-use tollgate_uplink::CallError;
+use tollgate_uplink::{CallError, Uplink};
 use tollgate_validator::Hooks;
 use tollgate_validator::wire::{Batch, Letter, Want};
 
@@ -300,6 +301,9 @@ async fn a_newcomer_replaces_a_founder_and_certifies_under_the_same_key() {
     let channel = rig.open_channel().await;
     let (stake, endpoint) = (rig.network.params().validator_stake, rig.endpoints[4].clone());
     rig.order(&rig.keys[4], Action::Validator { stake, endpoint }).await;
+    for founder in &rig.keys[..3] {
+        rig.order(founder, Action::Approve(rig.keys[4].id())).await;
+    }
     let committee = async |size: usize| {
         let status = rig.get(4, "/v1/status").await?;
         (status["committee"].as_array()?.len() == size && status["voting"] == true).then_some(())
@@ -314,6 +318,40 @@ async fn a_newcomer_replaces_a_founder_and_certifies_under_the_same_key() {
     rig.save(&channel, 100).await;
     rig.open_channel().await;
     assert_eq!(rig.saved(4, &channel).await, Some(100));
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn relays_are_told_of_no_nominee_and_an_evicted_founder_is_shut_out() {
+    let mut rig = Rig::new(2_000, 1);
+    (0..4).for_each(|validator| rig.start(validator));
+    let (stake, endpoint) = (rig.network.params().validator_stake, rig.endpoints[4].clone());
+    rig.order(&rig.keys[4], Action::Validator { stake, endpoint }).await;
+    let listed = async || {
+        let mut listed = BTreeSet::new();
+        for response in rig.uplink.ask_all(&Request::Network).await.unwrap() {
+            let Response::Network(file) = response else { panic!("{response:?}") };
+            listed.extend(file.endpoints.iter().map(|endpoint| endpoint.id));
+        }
+        listed
+    };
+    let ids = |count: usize| BTreeSet::from_iter(rig.keys[..count].iter().map(|key| key.id()));
+    for founder in &rig.keys[..3] {
+        rig.order(founder, Action::Approve(rig.keys[4].id())).await;
+    }
+    assert_eq!(listed().await, ids(4));
+
+    for founder in &rig.keys[..3] {
+        rig.order(founder, Action::Evict(rig.keys[3].id())).await;
+    }
+    // The nominee never starts, and its turn would come first half of the time.
+    for founder in &rig.keys[..3] {
+        rig.order(founder, Action::Evict(rig.keys[4].id())).await;
+    }
+    eventually("the eviction", async || (listed().await == ids(3)).then_some(())).await;
+    let evicted = Uplink::direct(rig.network.clone(), &rig.endpoints[3..4], None);
+    eventually("it to stop serving", async || evicted.tip().await.err()).await;
+    rig.bond_relay().await;
     rig.finish().await;
 }
 

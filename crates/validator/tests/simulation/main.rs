@@ -77,6 +77,9 @@ async fn story(simulation: Simulation, seed: u64) -> Tale {
             let (joiner, leaver) = (key(founders), key(simulation.roll(..founders)));
             let (stake, endpoint) = (params.validator_stake, endpoint(joiner.id()));
             customers.order(&joiner, Action::Validator { stake, endpoint }).await;
+            for founder in (0..founders - (founders - 1) / 3).map(key) {
+                customers.order(&founder, Action::Approve(joiner.id())).await;
+            }
             customers.order(&leaver, Action::Unbond(Role::Validator)).await;
             committee.retain(|&id| id != leaver.id());
             committee.push(joiner.id());

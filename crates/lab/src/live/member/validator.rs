@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::bail;
-use tollgate_protocol::Action;
-use tollgate_uplink::Backoff;
+use tollgate_protocol::{Action, SecretKey};
+use tollgate_uplink::{Backoff, Uplink};
 use tollgate_validator::{Config, Hooks};
 
 use super::Part;
 use crate::attack::{Liar, Rogue};
 use crate::live::Note;
 use crate::live::cast::{API_PORT, Cast, PEER_PORT};
+use crate::population::Member;
 
 /// Runs the validator in this place until `stop`.
 pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
@@ -74,14 +75,21 @@ fn config(part: &Part) -> anyhow::Result<Config> {
     part.cast.script.tune("validator", config)
 }
 
-/// Bonds a validator that was not among the founders.
+/// Bonds a validator that was not among the founders, and has the others approve it.
 async fn stand(part: &Part, index: usize) {
-    let (stake, uplink) = (part.cast.network.params().validator_stake, part.uplink());
-    let (action, mut backoff) = (
-        Action::Validator { stake, endpoint: part.cast.endpoints[index].clone() },
-        Backoff::default(),
-    );
-    let order = async || uplink.submit(uplink.sign_order(&part.key(), action.clone()).await?).await;
+    let stake = part.cast.network.params().validator_stake;
+    let endpoint = part.cast.endpoints[index].clone();
+    place(part.uplink(), part.key(), Action::Validator { stake, endpoint }).await;
+    // Earlier newcomers vote too, since the founders alone may no longer be a quorum.
+    for earlier in 0..index {
+        let key = part.cast.key(Member::Validator(earlier));
+        tokio::spawn(place(part.uplink(), key, Action::Approve(part.key().id())));
+    }
+}
+
+async fn place(uplink: Uplink, key: SecretKey, action: Action) {
+    let mut backoff = Backoff::default();
+    let order = async || uplink.submit(uplink.sign_order(&key, action.clone()).await?).await;
     while order().await.is_err() {
         backoff.pause().await;
     }

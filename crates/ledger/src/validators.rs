@@ -1,0 +1,270 @@
+//! Who may validate: admission and eviction by a quorum of the sitting committee.
+//!
+//! Each validator has one vote, so stake alone buys nothing. With `n` members, `f = (n - 1) / 3` may
+//! be faulty and a quorum is `n - f`.
+//!
+//! - A bonded candidate is *approved* once a quorum of sitting members has voted for it. It stays
+//!   approved until it unbonds, or until a quorum votes to evict it.
+//! - The ledger only *nominates*. The engine deals key shares to the nominees, seats them when they
+//!   have accepted, and reports who really sits through [`Validators::follow`].
+//! - A member may leave by itself only while the committee keeps the `f` that it had at the quorum's
+//!   last decision. Otherwise honest departures could hand a third of the votes to those who stay.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tollgate_protocol::{Amount, Endpoint, Genesis, Refusal, Role, Timestamp, ValidatorId};
+
+use crate::stakes::Stakes;
+
+/// How long one change of committee is tried while others wait. A dealer waits 15 s for an absent
+/// member, and a quorum of dealers must then lead a block each.
+const NOMINATION_MS: u64 = 60_000;
+/// The smallest committee that tolerates a fault.
+const SMALLEST_TOLERANT: usize = 4;
+
+state! {
+    /// The committee, and its members' decisions about who belongs in it.
+    pub struct Validators {
+        /// Who votes on the next block.
+        sitting: BTreeSet<ValidatorId>,
+        /// Who has been dealt shares, and takes over when the era ends. Usually empty.
+        incoming: BTreeSet<ValidatorId>,
+        approved: BTreeSet<ValidatorId>,
+        /// For each validator, the members who want to approve it or, if it is approved, to evict it.
+        votes: BTreeMap<ValidatorId, BTreeSet<ValidatorId>>,
+        /// No member may leave by itself if fewer than this would stay.
+        least_size: u64,
+    }
+}
+
+/// A validator that sits, is approved, or has been voted for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Candidate {
+    /// Who.
+    pub id: ValidatorId,
+    /// Its bond.
+    pub stake: Amount,
+    /// Where it is. A founder has none until it gives one: the network file has its address.
+    pub endpoint: Option<Endpoint>,
+    /// Where it stands.
+    pub membership: Membership,
+    /// The members who have voted to approve an applicant, or to evict anyone else.
+    pub votes: Vec<ValidatorId>,
+}
+
+/// How far a validator has come into the committee, or out of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Membership {
+    /// Bonded, and not approved by a quorum. Other validators do not talk to it.
+    Applicant,
+    /// Approved. It sits once it has caught up and accepted its key shares.
+    Nominee,
+    /// In the committee.
+    Member,
+    /// Unbonded or evicted, but its vote counts until the committee has changed.
+    Leaving,
+}
+
+impl Validators {
+    /// A committee of these founders.
+    pub fn founded(founders: &[ValidatorId]) -> Self {
+        let sitting: BTreeSet<_> = founders.iter().copied().collect();
+        Self {
+            least_size: least_size(sitting.len()),
+            approved: sitting.clone(),
+            sitting,
+            incoming: BTreeSet::new(),
+            votes: BTreeMap::new(),
+        }
+    }
+
+    /// Takes note of the engine's committee, and of the one that has been dealt shares to follow it.
+    pub fn follow(&mut self, stakes: &Stakes, sitting: &[ValidatorId], incoming: &[ValidatorId]) {
+        self.sitting = sitting.iter().copied().collect();
+        self.incoming = incoming.iter().copied().collect();
+        // Whoever has left needs a new approval to come back, and its votes leave with it.
+        let has_part = |id: &ValidatorId| {
+            sitting.contains(id) || incoming.contains(id) || is_bonded(stakes, *id)
+        };
+        self.approved.retain(has_part);
+        self.votes.retain(|subject, voters| {
+            voters.retain(|voter| sitting.contains(voter));
+            has_part(subject) && !voters.is_empty()
+        });
+    }
+
+    /// Whether this validator is in the committee.
+    pub fn sits(&self, id: ValidatorId) -> bool {
+        self.sitting.contains(&id)
+    }
+
+    /// Those whose votes are needed now or from the next era, and whose stake must stay bonded.
+    pub fn needed(&self) -> impl Iterator<Item = ValidatorId> {
+        self.sitting.union(&self.incoming).copied()
+    }
+
+    /// Records a member's vote for `subject`, in place of any vote against it.
+    pub fn approve(
+        &mut self,
+        stakes: &Stakes,
+        voter: ValidatorId,
+        subject: ValidatorId,
+    ) -> Result<(), Refusal> {
+        self.check_voter(voter)?;
+        if !is_bonded(stakes, subject) {
+            return Err(Refusal::NotBonded);
+        }
+        if self.approved.contains(&subject) {
+            self.withdraw_vote(voter, subject);
+        } else if self.carries(voter, subject) {
+            self.approved.insert(subject);
+            self.least_size = least_size(self.sitting.len() + 1);
+        }
+        Ok(())
+    }
+
+    /// Records a member's vote against `subject`, in place of any vote for it. Returns whether that
+    /// has evicted it.
+    pub fn evict(
+        &mut self,
+        stakes: &Stakes,
+        voter: ValidatorId,
+        subject: ValidatorId,
+    ) -> Result<bool, Refusal> {
+        self.check_voter(voter)?;
+        if stakes.bond(Role::Validator, subject.account()).is_none() {
+            return Err(Refusal::NotBonded);
+        }
+        if !self.approved.contains(&subject) {
+            self.withdraw_vote(voter, subject);
+            return Ok(false);
+        }
+        let others = self.kept().filter(|&member| member != subject).count();
+        if others == 0 {
+            return Err(Refusal::TooFewValidators);
+        }
+        let is_evicted = self.carries(voter, subject);
+        if is_evicted {
+            self.approved.remove(&subject);
+            self.least_size = least_size(others);
+        }
+        Ok(is_evicted)
+    }
+
+    /// Whether this validator may unbond without a quorum's consent.
+    pub fn can_spare(&self, stakes: &Stakes, id: ValidatorId) -> bool {
+        let staying: Vec<_> = self.kept().filter(|&member| is_bonded(stakes, member)).collect();
+        !staying.contains(&id) || staying.len() as u64 > self.least_size
+    }
+
+    /// The committee that the engine should deal shares to, in order of id.
+    ///
+    /// The engine completes no change until the newcomer in it has accepted its shares. So each
+    /// newcomer is a change of its own, all departures together are another, and the changes take
+    /// turns. A nominee that never starts then delays the rest, and cannot block them.
+    pub fn nominees(&self, stakes: &Stakes, now: Timestamp) -> Vec<ValidatorId> {
+        let mut changes = Vec::new();
+        let mut remaining: BTreeSet<_> = self.kept().collect();
+        for member in self.kept() {
+            if !is_bonded(stakes, member) && remaining.len() as u64 > self.least_size {
+                remaining.remove(&member);
+            }
+        }
+        if remaining != self.sitting {
+            changes.push(remaining);
+        }
+        if self.sitting.len() < Genesis::MAX_VALIDATORS {
+            for &newcomer in self.approved.difference(&self.sitting) {
+                if is_bonded(stakes, newcomer) {
+                    changes.push(self.sitting.iter().copied().chain([newcomer]).collect());
+                }
+            }
+        }
+        let turn = (now.0 / NOMINATION_MS).checked_rem(changes.len() as u64);
+        let nominees = turn.map_or(&self.sitting, |turn| &changes[turn as usize]);
+        nominees.iter().copied().collect()
+    }
+
+    /// Everyone who sits, is approved, or has a vote for it, in order of id. Only members can make
+    /// this list longer.
+    pub fn candidates(&self, stakes: &Stakes) -> Vec<Candidate> {
+        let mut ids: BTreeSet<_> = self.needed().collect();
+        ids.extend(self.approved.iter().chain(self.votes.keys()));
+        let describe = |id: ValidatorId| {
+            let is_wanted = self.approved.contains(&id) && is_bonded(stakes, id);
+            let membership = match (self.sits(id), is_wanted) {
+                (true, true) => Membership::Member,
+                (true, false) => Membership::Leaving,
+                (false, true) => Membership::Nominee,
+                (false, false) if self.incoming.contains(&id) => Membership::Leaving,
+                (false, false) => Membership::Applicant,
+            };
+            let bond = stakes.bond(Role::Validator, id.account());
+            Candidate {
+                id,
+                stake: bond.map_or(Amount::ZERO, |bond| bond.stake),
+                endpoint: stakes.endpoint(id).cloned(),
+                membership,
+                votes: self.votes.get(&id).into_iter().flatten().copied().collect(),
+            }
+        };
+        ids.into_iter().map(describe).collect()
+    }
+
+    /// The members who have not been evicted.
+    fn kept(&self) -> impl Iterator<Item = ValidatorId> {
+        self.sitting.intersection(&self.approved).copied()
+    }
+
+    fn check_voter(&self, voter: ValidatorId) -> Result<(), Refusal> {
+        if self.sits(voter) { Ok(()) } else { Err(Refusal::NotSitting) }
+    }
+
+    /// Adds a vote to change `subject`'s approval, and returns whether a quorum now wants that.
+    fn carries(&mut self, voter: ValidatorId, subject: ValidatorId) -> bool {
+        let voters = self.votes.entry(subject).or_default();
+        voters.insert(voter);
+        let is_carried = voters.len() >= self.sitting.len() - max_faults(self.sitting.len());
+        if is_carried {
+            self.votes.remove(&subject);
+        }
+        is_carried
+    }
+
+    fn withdraw_vote(&mut self, voter: ValidatorId, subject: ValidatorId) {
+        if let Some(voters) = self.votes.get_mut(&subject) {
+            voters.remove(&voter);
+        }
+    }
+}
+
+impl Default for Validators {
+    fn default() -> Self {
+        Self::founded(&[])
+    }
+}
+
+impl Membership {
+    /// Its name in the JSON API and the explorer.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Applicant => "applicant",
+            Self::Nominee => "nominee",
+            Self::Member => "member",
+            Self::Leaving => "leaving",
+        }
+    }
+}
+
+fn is_bonded(stakes: &Stakes, id: ValidatorId) -> bool {
+    stakes.active(Role::Validator, id.account()).is_some()
+}
+
+fn max_faults(members: usize) -> usize {
+    members.saturating_sub(1) / 3
+}
+
+/// The smallest committee that tolerates as many faults as one of this size, and at least one.
+fn least_size(members: usize) -> u64 {
+    (3 * max_faults(members) + 1).max(SMALLEST_TOLERANT) as u64
+}
