@@ -77,6 +77,53 @@ it was made, because the copy that went on may have been killed in any of them.
 The new test found a race that renewal always had: while the background task had all of a poor wallet's notes in an
 exchange, an opening was told that the wallet was empty.
 
+## Months of use
+
+Every test above ran one start of one wallet. Run for weeks as people run it, the wallet had four faults, and none lost money on the ledger.
+
+**Notes only ever grew.** Parked notes came back in the fewest denominations, so four of 64 MiB became one of 256. Restocking did not
+count larger notes, and withdrew four more. A 2 GB wallet had 51 MB in its account at its seventh start. Weekly renewal did the same.
+
+| Option | Outcome |
+| --- | --- |
+| Count larger notes as stock | Every opening would wait for an exchange, which is the link in time that a stock is there to avoid. |
+| Withdraw change in the sizes that the stock lacks, and use it before the account | Chosen. 30 daily restarts and four generations now leave the account where it was, to the unit. |
+| Also pay a surplus back into the account | Chosen too. Without it one download that ends early in a 4 GiB channel leaves 3.7 GiB in notes for good. |
+
+The surplus first went back in powers of two of one denomination, each after its own random wait, to hide the sum. The months test
+found 1.4 GB still in notes 22 hours later. It now goes in one deposit of whole notes, largest first.
+
+**An idle client prepaid gigabytes.** The budget measured traffic as the fall in what its channels had left, and releasing an expiring
+channel looked like 64 MiB in an instant. It now sums the rise in signed totals.
+
+**Money in motion was counted at both ends:** a closed channel's change and the notes that it had become (54.5 GB shown for a 50 GB
+wallet), and a late answer about the account over a newer one. A pending note now records its payer, recovery applies a channel and its
+account in one step, and notes that another copy may have spent are not counted until the ledger says that they are unspent.
+
+**A new file believed that it was up to date.** It took its first withdrawal's generation for the last in which it had been right, so
+after lost data it looked back only one. The file now records that generation itself, and a new one starts from the network's first.
+That costs a newcomer at most 105 points in two requests to the mint, where a full scan of a year would be 34,000.
+
+## Two leaks through blinded points
+
+A blinded point hides its note, but is itself a name. An audit used that twice.
+
+1. Each start asked the mint about the next points, beside a read of the account. If the next withdrawal was a channel's change, the
+   same point was in an order that the channel's key signed.
+2. A relay that forwarded a withdrawal paid 64 KiB for one of its points first. The wallet took "already issued" for a clone, showed
+   the relay all of its unspent notes, and then opened channels with them.
+
+| Option | Outcome |
+| --- | --- |
+| Never withdraw a point that was asked about | Each start would leave a gap, and recovery stops at gaps. It must ask about exactly what would be used next. |
+| Confirm a clone by asking about one more point, never shown before | The relay buys that one too, before it forwards the question. |
+| Two series of keys, and no question about this generation's next change point | Chosen for the first. |
+| Recover only on what takes the wallet's keys: a spent note or an emptied one-time account | Chosen for the second. |
+
+Not asking loses nothing. A copy can withdraw change only from a channel, a one-time account or notes that this file knows of, or after
+a withdrawal in the account's series, and each of those is noticed. A relay that pays for a point now learns that one note, which is
+exchanged. What remains is that a real recovery shows the next 320 change points.
+
 ## What tests found
 
 The tests run the real ledger in virtual time, and end in an audit: the wallet must hold exactly the

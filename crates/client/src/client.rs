@@ -79,6 +79,11 @@ impl Client {
             addresses,
         };
 
+        // Before parked notes are withdrawn again, so that they come back in the sizes that are needed.
+        let funds = shared.wallet.balance().total();
+        if funds > Amount::ZERO {
+            shared.expect(funds);
+        }
         // Paths connect while the gift is being taken. The spare has first pick of the exits.
         for lane in (0..shared.config.relays_at_once.max(2)).rev() {
             shared.serve(lane::run(shared.clone(), lane));

@@ -4,7 +4,7 @@ mod amount;
 mod order;
 
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -156,10 +156,7 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     config.key = key.unwrap_or(config.key);
     let owner = async || Owner::of(&config, output).await;
     match command {
-        Command::Balance => {
-            let saved = is_clients.then(|| Wallet::saved_balance(&config.data)).transpose()?;
-            owner().await?.balance(saved.unwrap_or_default()).await
-        }
+        Command::Balance => owner().await?.balance(is_clients.then_some(&config.data)).await,
         Command::Send { to, amount } => owner().await?.send(to, amount).await,
         Command::Gift { amount, invite } => owner().await?.gift(&config, amount, invite).await,
         Command::Invite => {
@@ -209,10 +206,14 @@ impl Owner {
         Ok(Self { key, access: Access::find(config, None, None).await?, output })
     }
 
-    async fn balance(&self, saved: Balance) -> anyhow::Result<()> {
+    /// `data` is the client's folder, whose book has the notes and channels.
+    async fn balance(&self, data: Option<&Path>) -> anyhow::Result<()> {
         let id: AccountId = self.key.id();
         let account = persist("Reading the account", || self.uplink().account(id)).await?;
-        let balance = Balance { account: account.balance, ..saved };
+        let balance = match data {
+            Some(data) => Wallet::saved_balance(data, account.balance)?,
+            None => Balance { account: account.balance, ..Balance::default() },
+        };
         let mut lines =
             vec![format!("Account {id}"), format!("{:>10}  of credit in all", balance.total())];
         let parts = [
@@ -345,10 +346,10 @@ async fn restore(config: &Config, is_clients: bool, output: Output) -> anyhow::R
     let owner = Owner::of(config, output).await?;
     let wallet = Wallet::open(key, &config.data, owner.uplink().clone())?;
     let progress = spinner("Looking for notes, channels and change");
-    let balance = wallet.restore().await?;
+    wallet.restore().await?;
     wallet.stop().await?;
     drop(progress);
-    owner.balance(balance).await
+    owner.balance(Some(&config.data)).await
 }
 
 fn read_key(config: &Config) -> anyhow::Result<SecretKey> {

@@ -10,6 +10,7 @@ use tollgate_protocol::{
     NetworkId, Note, Params, Proof, Purpose, Terms,
 };
 
+use super::stock;
 use crate::Gift;
 
 /// Where a channel's change goes.
@@ -47,26 +48,90 @@ impl Balance {
     }
 }
 
-/// A place in the wallet's sequence of one-time keys. Its key is a note's, and if that note comes
+/// A place in the wallet's sequences of one-time keys. Its key is a note's, and if that note comes
 /// first in a spend, it goes on to be the channel's and to own the change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) struct Slot {
     pub generation: Generation,
+    pub series: Series,
     pub index: u32,
+}
+
+impl Slot {
+    /// This slot, and those after it in its sequence.
+    pub fn onwards(self) -> impl Iterator<Item = Self> {
+        (self.index..).map(move |index| Self { index, ..self })
+    }
+}
+
+/// One of the two key sequences of a generation, like BIP-44's external and change chains.
+///
+/// A blinded point is public once it has been in a request. Keeping the sequences apart means that no
+/// point is seen both beside the wallet's account and in an order that a channel's key signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(super) enum Series {
+    /// Notes paid for by the wallet's account, or by a gift.
+    Account,
+    /// Notes paid for by a one-time account.
+    Change,
+}
+
+impl Series {
+    pub const BOTH: [Self; 2] = [Self::Account, Self::Change];
+}
+
+/// The account that pays for a withdrawal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Payer {
+    Account,
+    Gift(Gift),
+    Purse(Slot),
+}
+
+impl Payer {
+    fn series(self) -> Series {
+        match self {
+            Self::Account | Self::Gift(_) => Series::Account,
+            Self::Purse(_) => Series::Change,
+        }
+    }
+}
+
+/// A slot behind its cursor that has no note yet.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Pending {
+    /// Who last ordered it. `None` if a scan passed over it.
+    pub payer: Option<Payer>,
+    /// Its size, once the ledger has certified that order.
+    pub paid: Option<Denomination>,
+    /// The ledger refused that order because some of its notes had been issued already.
+    pub collided: bool,
+}
+
+/// A gift that the wallet has accepted.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct TakenGift {
+    pub gift: Gift,
+    /// The part that has not been seen in notes or in the account.
+    pub left: Amount,
+    /// Whether its account is known to be empty.
+    pub emptied: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Book {
     pub owner: (NetworkId, AccountId),
     pub account: Amount,
-    /// Each generation's first slot that has never been shown to the mint.
-    pub cursors: BTreeMap<Generation, u32>,
-    /// Slots behind the cursors with no note yet, and their size once the ledger has certified
-    /// payment. The others may have been paid for or not, so they are used again: the ledger
+    /// The first slot of each sequence that has never been in a withdrawal.
+    pub cursors: BTreeMap<(Generation, Series), u32>,
+    /// Those that are not known to be paid for may have been, so they are used again: the ledger
     /// refuses to sell a note twice, and that refusal is the proof that it is there to collect.
-    pub blanks: BTreeMap<Slot, Option<Denomination>>,
+    pub blanks: BTreeMap<Slot, Pending>,
     pub notes: BTreeMap<Slot, Note>,
-    /// Notes that the ledger was asked about, and which could so be linked to each other.
+    /// Notes that another copy of the wallet may have spent. They are neither counted nor used until
+    /// the ledger has said that they are unspent.
+    pub unchecked: BTreeMap<Slot, Note>,
+    /// Notes whose serial numbers others have seen. They are exchanged, and never buy anything.
     pub shown: BTreeSet<Slot>,
     /// Spends whose outcome is not known, under their first note.
     pub intents: BTreeMap<Slot, Intent>,
@@ -75,20 +140,13 @@ pub(super) struct Book {
     pub passes: BTreeMap<Slot, Proof>,
     /// One-time accounts that may hold money, and how much it is thought to be.
     pub purses: BTreeMap<Slot, (Amount, Change)>,
-    /// Gifts taken, and what is still to be moved from each.
-    pub gifts: Vec<(Gift, Amount)>,
-    pub behind: Lag,
+    pub gifts: Vec<TakenGift>,
+    /// The last generation in which the book was up to date. For a new book, which may be replacing
+    /// a lost one, it is the network's first.
+    pub synced: Generation,
+    /// Whether the book has to be recovered, from `synced` on.
+    pub behind: bool,
     pub spending: BTreeMap<Epoch, ByteCount>,
-}
-
-/// How much the ledger may know that a book does not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(super) enum Lag {
-    None,
-    /// It has shown that another copy of the wallet has been at work.
-    Recent,
-    /// The book was lost, and nobody knows when it was last used.
-    Unknown,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -141,27 +199,35 @@ impl Book {
             cursors: BTreeMap::new(),
             blanks: BTreeMap::new(),
             notes: BTreeMap::new(),
+            unchecked: BTreeMap::new(),
             shown: BTreeSet::new(),
             intents: BTreeMap::new(),
             channels: BTreeMap::new(),
             passes: BTreeMap::new(),
             purses: BTreeMap::new(),
             gifts: Vec::new(),
-            behind: Lag::None,
+            synced: Generation(0),
+            behind: false,
             spending: BTreeMap::new(),
         }
     }
 
     pub fn balance(&self) -> Balance {
-        let sizes = self.notes.values().map(|note| note.denomination);
-        let sizes = sizes.chain(self.blanks.values().flatten().copied());
-        let gifts = self.gifts.iter().map(|(_, left)| *left);
+        let in_hand = self.notes.values().map(|note| note.denomination);
+        let paid_for = self.blanks.values().filter_map(|blank| blank.paid);
+        let gifts = self.gifts.iter().map(|taken| taken.left);
         let mut balance = Balance {
             account: gifts.fold(self.account, Amount::saturating_add),
-            notes: sizes.map(Denomination::value).sum(),
-            channels: self.intents.values().map(Intent::value).sum(),
+            notes: in_hand.chain(paid_for).map(Denomination::value).sum(),
+            channels: Amount::ZERO,
             returning: self.purses.values().map(|(amount, _)| *amount).sum(),
         };
+        for intent in self.intents.values() {
+            match intent.purpose {
+                Purpose::Channel(_) | Purpose::Pass => balance.channels += intent.value(),
+                Purpose::Deposit(_) => balance.notes += intent.value(),
+            }
+        }
         for channel in self.channels.values() {
             match channel.stage {
                 Stage::Open(_) => balance.channels += channel.left(),
@@ -172,35 +238,97 @@ impl Book {
         balance
     }
 
-    /// Takes note that the ledger knows something that this book does not.
-    pub fn fall_behind(&mut self) {
-        self.behind = self.behind.max(Lag::Recent);
+    /// Records the account's certified balance. A rise is taken to come from gifts that are being
+    /// moved there, so that they are not counted twice.
+    pub fn set_account(&mut self, balance: Amount) {
+        let mut rise = balance.saturating_sub(self.account);
+        for taken in &mut self.gifts {
+            let arrived = taken.left.min(rise);
+            taken.left -= arrived;
+            rise -= arrived;
+        }
+        self.account = balance;
     }
 
-    pub fn cursor(&self, generation: Generation) -> u32 {
-        self.cursors.get(&generation).copied().unwrap_or(0)
+    /// Records a one-time account's certified balance. Only the wallet's keys can empty one, so if
+    /// this book did not, another copy of the wallet has.
+    pub fn set_purse(&mut self, slot: Slot, balance: Amount) {
+        let Some((amount, _)) = self.purses.get_mut(&slot) else { return };
+        let smallest = Denomination::SMALLEST.value();
+        let emptied = *amount >= smallest && balance < smallest;
+        *amount = balance;
+        if emptied && self.blanks.values().all(|blank| blank.payer != Some(Payer::Purse(slot))) {
+            self.behind = true;
+        }
+    }
+
+    /// Has the book recovered from the network's beginning.
+    pub fn distrust(&mut self) {
+        self.synced = Generation(0);
+        self.behind = true;
+    }
+
+    /// The first slot of a sequence that has never been in a withdrawal.
+    pub fn cursor(&self, generation: Generation, series: Series) -> Slot {
+        let index = self.cursors.get(&(generation, series)).copied().unwrap_or(0);
+        Slot { generation, series, index }
     }
 
     /// Slots for a withdrawal, lowest first so that a search for them meets no long gap.
+    ///
+    /// Using a blank that another one-time account ordered would link the two, so that is done only
+    /// when the gap would otherwise grow beyond what recovery looks across.
     pub fn allot(
         &mut self,
         generation: Generation,
+        payer: Payer,
         count: usize,
         busy: &BTreeSet<Slot>,
     ) -> Vec<Slot> {
-        let unpaid = self.blanks.iter().filter(|(_, paid)| paid.is_none()).map(|(slot, _)| *slot);
-        let reused = unpaid.filter(|slot| slot.generation == generation && !busy.contains(slot));
-        let fresh = (self.cursor(generation)..).map(|index| Slot { generation, index });
-        let slots: Vec<_> = reused.chain(fresh).take(count).collect();
-        slots.iter().for_each(|slot| self.reach(*slot));
+        let cursor = self.cursor(generation, payer.series());
+        let behind_cursor = self.blanks.range(Slot { index: 0, ..cursor }..cursor);
+        let mut unpaid: Vec<_> = behind_cursor
+            .filter(|(slot, blank)| blank.paid.is_none() && !busy.contains(slot))
+            .collect();
+        if cursor.series == Series::Change && unpaid.len() < stock::MAX_NOTES {
+            unpaid.retain(|(_, blank)| blank.payer == Some(payer));
+        }
+        let reused = unpaid.into_iter().map(|(slot, _)| *slot);
+        let slots: Vec<_> = reused.chain(cursor.onwards()).take(count).collect();
+        for slot in &slots {
+            self.reach(*slot);
+            self.blanks.entry(*slot).or_default().payer = Some(payer);
+        }
         slots
     }
 
-    /// Takes in a checked note, unless it has been here before.
+    /// Takes in a note whose signature has been checked, unless it has been here before.
     pub fn receive(&mut self, slot: Slot, note: Note) {
         self.reach(slot);
-        if self.blanks.remove(&slot).is_some() {
+        let Some(blank) = self.blanks.remove(&slot) else { return };
+        if blank.paid.is_none() {
+            // The order's answer never came, so its payer's balance may still include this note.
+            let balance = match blank.payer {
+                Some(Payer::Account) => Some(&mut self.account),
+                Some(Payer::Purse(purse)) => self.purses.get_mut(&purse).map(|(amount, _)| amount),
+                Some(Payer::Gift(_)) | None => None,
+            };
+            if let Some(balance) = balance {
+                *balance = balance.saturating_sub(note.denomination.value());
+            }
+        }
+        if blank.paid.is_some() || (blank.payer.is_some() && !blank.collided) {
             self.notes.insert(slot, note);
+        } else {
+            self.unchecked.insert(slot, note);
+        }
+    }
+
+    /// Takes the ledger's word that an unchecked note is unspent. Asking has shown its serial number.
+    pub fn confirm(&mut self, slot: Slot) {
+        if let Some(note) = self.unchecked.remove(&slot) {
+            self.notes.insert(slot, note);
+            self.shown.insert(slot);
         }
     }
 
@@ -211,9 +339,13 @@ impl Book {
         self.intents.entry(slots[0]).or_insert(Intent { notes, purpose }).clone()
     }
 
-    /// Takes back the notes of a spend that the ledger refused.
+    /// Takes back the notes of a spend that the ledger refused. The log has shown them.
     pub fn retract(&mut self, first: Slot) {
-        self.notes.extend(self.intents.remove(&first).into_iter().flat_map(|intent| intent.notes));
+        for (slot, note) in self.intents.remove(&first).into_iter().flat_map(|intent| intent.notes)
+        {
+            self.notes.insert(slot, note);
+            self.shown.insert(slot);
+        }
     }
 
     /// Takes the ledger's word on a channel. `proof` is needed only for one that is new here.
@@ -251,7 +383,7 @@ impl Book {
     pub fn expire(&mut self, epoch: Epoch, params: &Params) {
         let current = params.generation(epoch);
         let alive = |it: Generation| it >= current || it.is_redeemable_in(current, params);
-        self.cursors.retain(|generation, _| alive(*generation));
+        self.cursors.retain(|(generation, _), _| alive(*generation));
         self.blanks.retain(|slot, _| alive(slot.generation));
         self.notes.retain(|slot, _| alive(slot.generation));
         self.shown.retain(|slot| self.notes.contains_key(slot));
@@ -269,15 +401,17 @@ impl Book {
         while self.spending.len() > Self::EPOCHS_OF_SPENDING {
             self.spending.pop_first();
         }
-        if self.gifts.len() > Self::GIFTS && self.gifts[0].1 == Amount::ZERO {
+        if self.gifts.len() > Self::GIFTS && self.gifts[0].emptied {
             self.gifts.remove(0);
         }
     }
 
     /// Moves a cursor past this slot. Those that it passes over become blanks.
-    fn reach(&mut self, Slot { generation, index }: Slot) {
-        let cursor = self.cursors.entry(generation).or_default();
-        self.blanks.extend((*cursor..=index).map(|index| (Slot { generation, index }, None)));
-        *cursor = (*cursor).max(index + 1);
+    fn reach(&mut self, slot: Slot) {
+        let cursor = self.cursor(slot.generation, slot.series);
+        for passed in cursor.onwards().take_while(|passed| *passed <= slot) {
+            self.blanks.insert(passed, Pending::default());
+            self.cursors.insert((slot.generation, slot.series), passed.index + 1);
+        }
     }
 }

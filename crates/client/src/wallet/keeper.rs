@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout_at};
-use tollgate_protocol::{ChannelId, Epoch, Generation, Spend};
+use tollgate_protocol::{Amount, ChannelId, Epoch, Generation, Spend};
 
-use super::book::{Slot, Stage};
-use super::{Core, State, WalletError, stock, withdraw};
+use super::book::{Payer, Slot, Stage};
+use super::{Balance, Change, Core, State, WalletError, stock, withdraw};
 
 /// The longest that a signed total stays off the disk. Relays and the ledger have it meanwhile.
 const SAVE_EVERY: Duration = Duration::from_secs(20);
@@ -31,6 +31,7 @@ pub(super) async fn run(core: Arc<Core>) {
         checks: BTreeMap::new(),
         restock: None,
         renew: None,
+        destock: None,
         reviewed: Instant::now(),
         review: Instant::now() + EPOCHS_UNASKED * epoch,
     };
@@ -74,6 +75,7 @@ struct Keeper<'a> {
     checks: BTreeMap<ChannelId, Check>,
     restock: Option<Instant>,
     renew: Option<Instant>,
+    destock: Option<Instant>,
     review: Instant,
     reviewed: Instant,
 }
@@ -85,11 +87,24 @@ struct Check {
 }
 
 impl Keeper<'_> {
+    /// Does what is due, and saves the book if money has moved, since `wallet balance` reads it.
     async fn round(&mut self) -> Result<(), WalletError> {
+        let core = self.core;
+        // What is in channels moves with every receipt, and is saved at its own pace.
+        let balance = || Balance { channels: Amount::ZERO, ..core.state.lock().book.balance() };
+        let before = balance();
+        self.chores().await?;
+        if balance() != before {
+            core.save().await?;
+        }
+        Ok(())
+    }
+
+    async fn chores(&mut self) -> Result<(), WalletError> {
         let core = self.core;
         core.conclude_abandoned().await?;
         core.collect_blanks().await?;
-        if core.state.lock().book.gifts.iter().any(|(_, left)| left.0 > 0) {
+        if core.state.lock().book.gifts.iter().any(|taken| !taken.emptied) {
             let _turn = core.account.lock().await;
             core.empty_gifts().await?;
         }
@@ -111,10 +126,14 @@ impl Keeper<'_> {
         core.state.lock().catch_up_to(current);
         core.state.lock().book.expire(epoch, params);
         // Before restocking, or the account would be drawn on for notes that the wallet has.
-        core.exchange_lapsed().await?;
+        core.exchange_unusable().await?;
         self.check_channels().await?;
         core.empty_purses().await?;
+        // An empty one-time account may have shown that the book is behind.
+        core.catch_up().await?;
+        core.exchange_unusable().await?;
         self.restock().await?;
+        self.destock().await?;
         self.renew(epoch, current).await
     }
 
@@ -135,9 +154,26 @@ impl Keeper<'_> {
         if bare || due <= Instant::now() {
             while wanted() {
                 let _turn = core.account.lock().await;
-                core.withdraw(&core.key, core.recent_reading(), plan).await?;
+                core.withdraw(Payer::Account, core.recent_reading(), plan).await?;
             }
             self.restock = None;
+        }
+        Ok(())
+    }
+
+    /// Pays surplus notes back into the account. They come from large channels' change, so this waits
+    /// up to a quarter of a channel's life, which keeps the two from being linked by time.
+    async fn destock(&mut self) -> Result<(), WalletError> {
+        let surplus = |state: &State| stock::surplus(&state.held(), &state.wanted());
+        let channel_epochs = self.core.uplink.network().params().channel_epochs;
+        let longest_wait = self.epoch.mul_f64(channel_epochs as f64 / 4.0);
+        if self.destock.take_if(|due| *due <= Instant::now()).is_some() {
+            self.core.deposit(surplus, Change::Account).await?;
+        }
+        if surplus(&self.core.state.lock()).is_empty() {
+            self.destock = None;
+        } else {
+            self.destock.get_or_insert_with(|| Instant::now() + within(longest_wait));
         }
         Ok(())
     }
@@ -173,10 +209,10 @@ impl Keeper<'_> {
         Ok(())
     }
 
-    /// Exchanges notes that are in their last generation, or that have been shown.
+    /// Exchanges notes that are in their last generation.
     async fn renew(&mut self, epoch: Epoch, current: Generation) -> Result<(), WalletError> {
         let worn = |state: &State| -> Vec<Slot> {
-            let worn = |slot: &&Slot| slot.generation < current || state.book.shown.contains(slot);
+            let worn = |slot: &&Slot| slot.generation < current;
             state.book.notes.keys().filter(worn).take(Spend::MAX_NOTES).copied().collect()
         };
         let any = || !worn(&self.core.state.lock()).is_empty();
@@ -205,7 +241,11 @@ impl Keeper<'_> {
 
     fn next_due(&self) -> Instant {
         let checks = self.checks.values().map(|check| check.due);
-        checks.chain(self.restock).chain(self.renew).fold(self.review, Instant::min)
+        checks
+            .chain(self.restock)
+            .chain(self.renew)
+            .chain(self.destock)
+            .fold(self.review, Instant::min)
     }
 }
 

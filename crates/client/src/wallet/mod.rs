@@ -8,11 +8,11 @@
 //!
 //! Four rules keep money safe through crashes, old backups and clones:
 //!
-//! 1. Every one-time key follows from the wallet's key, a generation and a counter.
+//! 1. Every one-time key follows from the wallet's key, a generation, a series and a counter.
 //! 2. What is about to be sent is on disk first, and every transaction is safe to repeat.
 //! 3. Only the ledger's certified word makes the wallet give anything up. Silence changes nothing.
-//! 4. When the ledger refuses a note as spent or issued, the wallet's record is out of date, and it
-//!    reads the truth back from the ledger.
+//! 4. When the ledger shows that a note was spent, or a one-time account emptied, by someone else, that
+//!    is another copy of the wallet, and this one reads the truth back from the ledger.
 //!
 //! Any call may be dropped halfway. One background task finishes what was begun, keeps notes in
 //! stock, exchanges old ones for new, and collects change.
@@ -46,7 +46,7 @@ use tollgate_tunnel::{Funding, Observer};
 use tollgate_uplink::{CallError, Uplink};
 
 pub use self::book::{Balance, Change};
-use self::book::{Book, Lag, Slot, Stage};
+use self::book::{Book, Slot, Stage};
 pub use self::size::ChannelSize;
 use self::store::Store;
 use crate::Gift;
@@ -112,7 +112,7 @@ impl Wallet {
         bank: Uplink,
     ) -> Result<Self, WalletError> {
         let (store, book) = Store::open(folder, uplink.network().id(), key.id())?;
-        let generation = book.cursors.last_key_value().map(|(generation, _)| *generation);
+        let generation = book.cursors.last_key_value().map(|((generation, _), _)| *generation);
         let core = Arc::new(Core {
             key,
             uplink,
@@ -141,9 +141,14 @@ impl Wallet {
         Ok(Self { _keeper: Arc::new(core.stop.clone().drop_guard()), core })
     }
 
-    /// The balance as last saved in a folder, which a running client may be using.
-    pub fn saved_balance(folder: &Path) -> Result<Balance, WalletError> {
-        Ok(Store::read(folder)?.as_ref().map(Book::balance).unwrap_or_default())
+    /// The balance as last saved in a folder, which a running client may be using, with a fresh
+    /// reading of the account.
+    pub fn saved_balance(folder: &Path, account: Amount) -> Result<Balance, WalletError> {
+        let Some(mut book) = Store::read(folder)? else {
+            return Ok(Balance { account, ..Balance::default() });
+        };
+        book.set_account(account);
+        Ok(book.balance())
     }
 
     /// Keeps notes in stock for this many channels of one size, so that opening one does not follow
@@ -173,7 +178,7 @@ impl Wallet {
         let size = size.max(self.least_size());
         for _ in 0..spend::ATTEMPTS {
             let slot = self.core.spend(size, Purpose::Channel(relay)).await?;
-            let id = self.core.key_of(slot).id();
+            let id = self.core.channel_id(slot);
             // An old backup can repeat an opening whose channel has since been closed.
             if let Some(funding) = self.funding(id) {
                 return Ok(funding);
@@ -249,7 +254,7 @@ impl Wallet {
 
     /// Reads everything back from the ledger, as far as the network's beginning.
     pub async fn restore(&self) -> Result<Balance, WalletError> {
-        self.core.state.lock().book.behind = Lag::Unknown;
+        self.core.state.lock().book.distrust();
         self.core.catch_up().await?;
         Ok(self.balance())
     }
@@ -343,7 +348,7 @@ impl Wallet {
         self.core.stop.cancel();
         let some =
             |state: &State| state.book.notes.keys().take(Spend::MAX_NOTES).copied().collect();
-        while self.core.deposit(some).await?.is_some() {}
+        while self.core.deposit(some, Change::Notes).await?.is_some() {}
         Ok(())
     }
 
@@ -376,7 +381,7 @@ struct Core {
 
 struct State {
     book: Book,
-    /// The last in which the book is known to have been up to date.
+    /// The newest that is known to have begun.
     generation: Option<Generation>,
     /// Blanks and intents that some call is working on.
     busy: BTreeSet<Slot>,
@@ -385,7 +390,7 @@ struct State {
     anticipated: Option<(ChannelSize, Instant)>,
     signed: ByteCount,
     /// The wallet's own account, as last read. For a moment it saves the next reader a block's wait.
-    reading: Option<(withdraw::Reading, Instant)>,
+    reading: Option<withdraw::OwnReading>,
 }
 
 impl State {
@@ -402,14 +407,24 @@ impl State {
 
     /// The notes that can buy something.
     fn held(&self) -> Vec<(Slot, Denomination)> {
-        let live = self.book.notes.iter().filter(|(slot, _)| !self.has_lapsed(slot));
-        live.map(|(slot, note)| (*slot, note.denomination)).collect()
+        let usable = self.book.notes.iter().filter(|(slot, _)| self.is_usable(slot));
+        usable.map(|(slot, note)| (*slot, note.denomination)).collect()
     }
 
     /// One spend's worth of the notes that can only be exchanged.
-    fn lapsed(&self) -> Vec<Slot> {
-        let lapsed = self.book.notes.keys().filter(|slot| self.has_lapsed(slot));
-        lapsed.take(Spend::MAX_NOTES).copied().collect()
+    fn unusable(&self) -> Vec<Slot> {
+        let unusable = self.book.notes.keys().filter(|slot| !self.is_usable(slot));
+        unusable.take(Spend::MAX_NOTES).copied().collect()
+    }
+
+    /// What is in notes, or on its way to being new ones.
+    fn withdrawn(&self) -> Amount {
+        let purses = self.book.purses.values().filter(|(_, change)| *change == Change::Notes);
+        purses.map(|(amount, _)| *amount).sum::<Amount>() + self.book.balance().notes
+    }
+
+    fn is_usable(&self, slot: &Slot) -> bool {
+        !self.has_lapsed(slot) && !self.book.shown.contains(slot)
     }
 
     fn has_lapsed(&self, slot: &Slot) -> bool {
@@ -418,6 +433,9 @@ impl State {
 
     fn catch_up_to(&mut self, generation: Generation) {
         self.generation = self.generation.max(Some(generation));
+        if !self.book.behind {
+            self.book.synced = self.book.synced.max(generation);
+        }
     }
 }
 
@@ -450,7 +468,12 @@ impl Core {
     /// The key that spends a slot's note.
     fn note_key(&self, slot: Slot) -> SecretKey {
         let path = (self.uplink.network().id(), slot);
-        SecretKey::from_seed(self.key.derive("tollgate/wallet/1", &path))
+        SecretKey::from_seed(self.key.derive("tollgate/wallet/2", &path))
+    }
+
+    /// The channel that a spend opens if this slot's note comes first in it.
+    fn channel_id(&self, slot: Slot) -> ChannelId {
+        self.key_of(slot).id()
     }
 
     fn refresh_later(&self) {

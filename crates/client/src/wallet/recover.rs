@@ -2,125 +2,178 @@
 //!
 //! The mint is asked for the notes that would come next, until a long run of them was never paid
 //! for. The ledger is asked which notes are spent, and what became of those: a channel, change, or
-//! neither. Asking shows the notes together, so the unspent ones are exchanged afterwards.
+//! neither. This is done for every generation since the book was last up to date, because a copy of
+//! the wallet may have been killed in any of them, with notes in hand.
 //!
-//! This is done for every generation since the book was last up to date, because a copy of the wallet
-//! may have been killed in any of them, with notes in hand.
+//! Recovery shows all of the wallet's notes and channels together, so it starts only on evidence that
+//! takes the wallet's keys to make: a spent note, or an emptied one-time account. An issued note is
+//! not such evidence, since anyone who has seen a blinded point can pay for it.
 
-use std::ops::Range;
+use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
-use tollgate_protocol::{Amount, Fact, Generation, Query, Transaction};
-use tollgate_uplink::CallError;
+use futures::{StreamExt, TryStreamExt, stream};
+use tollgate_protocol::{AccountState, Amount, Fact, Generation, Query, Transaction};
+use tollgate_uplink::{Answer, CallError};
 
-use super::book::{Lag, Slot};
-use super::{Change, Core, State, WalletError, stock, withdraw};
+use super::book::{Series, Slot, Stage};
+use super::withdraw::{CHORES_AT_ONCE, GAP};
+use super::{Change, Core, State, WalletError};
 
-/// The longest run of unused slots that can come before a used one.
-const GAP: u32 = (withdraw::AT_ONCE * stock::MAX_NOTES) as u32;
-const GENERATIONS_AT_ONCE: usize = 4;
-/// Enough slots to notice that another copy of the wallet has gone further.
-const GLANCE: u32 = 2;
+const SCANS_AT_ONCE: usize = 4;
 
 impl Core {
-    /// Recovers if there is any sign that the book is out of date. Once in each run it looks for one.
+    /// Recovers if there is evidence that the book is out of date. Once in each run it looks for some.
     pub(super) async fn catch_up(&self) -> Result<(), WalletError> {
-        let lag = || self.state.lock().book.behind;
-        if lag() == Lag::None {
+        let is_behind = || self.state.lock().book.behind;
+        if !is_behind() {
             self.looked_ahead.get_or_try_init(|| self.look_ahead()).await?;
         }
         let _turn = self.recovery.lock().await;
-        let known = self.state.lock().generation;
-        match lag() {
-            Lag::None => Ok(()),
-            Lag::Recent => self.read_back(known.unwrap_or(Generation(0))).await,
-            Lag::Unknown => self.read_back(Generation(0)).await,
+        if !is_behind() {
+            self.check_found_notes().await?;
         }
-    }
-
-    async fn look_ahead(&self) -> Result<(), WalletError> {
-        let (_, epoch) = self.read_account(self.key.id()).await?;
-        let current = self.uplink.network().params().generation(epoch);
-        let next = |generation| {
-            let cursor = self.state.lock().book.cursor(generation);
-            slots(generation, cursor..cursor + GLANCE)
-        };
-        let known = self.state.lock().generation.unwrap_or(current);
-        let asked: Vec<_> = self.redeemable(known, current).flat_map(next).collect();
-        self.collect(State::has_lapsed).await?;
-        for asked in asked.chunks(GAP as usize) {
-            let found = self.bank.find_notes(&self.blanks(asked)).await?;
-            let book = &mut self.state.lock().book;
-            // A slot that this run has come to use meanwhile is no news.
-            let news = |slot: &Slot| slot.index >= book.cursor(slot.generation);
-            if asked.iter().zip(found).any(|(slot, note)| note.is_some() && news(slot)) {
-                book.fall_behind();
-                break;
-            }
+        if is_behind() {
+            self.read_back().await?;
         }
         Ok(())
     }
 
-    /// Looks for the notes, channels and change of all that has happened since a generation.
-    async fn read_back(&self, since: Generation) -> Result<(), WalletError> {
-        tracing::info!("reading the wallet back from the ledger");
-
-        let (_, epoch) = self.read_account(self.key.id()).await?;
+    /// Asks the mint whether another copy of the wallet has gone beyond this book's cursors.
+    async fn look_ahead(&self) -> Result<(), WalletError> {
+        let (account, epoch) = self.read_account(self.key.id()).await?;
         let params = self.uplink.network().params();
         let current = params.generation(epoch);
-        self.collect(|_, _| true).await?;
-        let generations: Vec<_> = self.redeemable(since, current).collect();
-        for generations in generations.chunks(GENERATIONS_AT_ONCE) {
-            try_join_all(generations.iter().map(|generation| self.scan(*generation))).await?;
-        }
-
-        let held: Vec<_> = self.state.lock().book.notes.clone().into_iter().collect();
-        for held in held.chunks(Transaction::MAX_ITEMS) {
-            let serials = held.iter().map(|(_, note)| (note.generation, note.key)).collect();
-            let Fact::Notes(spent) = self.ask(Query::Notes(serials)).await? else {
-                return Err(CallError::Forged.into());
-            };
-            // The ledger forgets which notes of a void generation were spent.
-            let gone =
-                |slot: &Slot, spent| spent || !slot.generation.is_redeemable_in(current, params);
-            let slots = held.iter().map(|(slot, _)| *slot);
-            let gone: Vec<_> =
-                slots.zip(spent).filter(|it| gone(&it.0, it.1)).map(|it| it.0).collect();
-            self.trace(&gone).await?;
-            let book = &mut self.state.lock().book;
-            book.notes.retain(|slot, _| gone.binary_search(slot).is_err());
-            book.shown.extend(held.iter().map(|(slot, _)| *slot));
-        }
-
-        for generation in
-            since.0.saturating_sub(1)..current.0.saturating_sub(params.redeem_generations)
+        let mut next = Vec::new();
         {
-            // The mint has forgotten these, so only what they left behind shows how far they went.
-            let window = Transaction::MAX_ITEMS as u32;
-            for start in (0..).step_by(window as usize) {
-                let asked: Vec<_> = slots(Generation(generation), start..start + window).collect();
-                if !self.trace(&asked).await? {
-                    break;
+            let book = &mut self.state.lock().book;
+            // The mint has forgotten void generations, so any use of the account has to do as a sign.
+            let missed_void =
+                book.synced < current && !book.synced.is_redeemable_in(current, params);
+            book.behind |= missed_void && account.next_nonce > 0;
+            for generation in self.redeemable(book.synced, current) {
+                next.push(book.cursor(generation, Series::Account));
+                // This generation's next change point will be in an order that a channel's key signs.
+                if generation < current {
+                    next.push(book.cursor(generation, Series::Change));
                 }
             }
         }
-        self.state.lock().book.behind = Lag::None;
+        self.collect(State::has_lapsed).await?;
+        let mut found = self.find_notes(&next).await?;
+        // A slot that this run has come to use meanwhile is no news.
+        found.retain(|slot| self.state.lock().book.unchecked.contains_key(slot));
+        self.scan_all(found.iter().map(|slot| (slot.generation, slot.series)).collect()).await
+    }
+
+    /// Asks about the notes that someone else paid for, and about no others.
+    async fn check_found_notes(&self) -> Result<(), WalletError> {
+        while let Some(batch) = self.unchecked_batch() {
+            if !self.spent_among(&batch).await?.is_empty() {
+                self.state.lock().book.behind = true;
+                break;
+            }
+            let book = &mut self.state.lock().book;
+            batch.into_iter().for_each(|slot| book.confirm(slot));
+            self.save_later();
+            self.chores.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Looks for the notes, channels and change of all that has happened since the book was up to date.
+    async fn read_back(&self) -> Result<(), WalletError> {
+        tracing::info!("reading the wallet back from the ledger");
+        self.conclude_abandoned().await?;
+        let (_, epoch) = self.read_account(self.key.id()).await?;
+        let params = self.uplink.network().params();
+        let current = params.generation(epoch);
+        // A copy that had not heard of a new generation went on withdrawing in the one before.
+        let since = Generation(self.state.lock().book.synced.min(current).0.saturating_sub(1));
+
+        self.collect(|_, _| true).await?;
+        let sequences = self.redeemable(since, current);
+        let sequences =
+            sequences.flat_map(|generation| Series::BOTH.map(|series| (generation, series)));
+        self.scan_all(sequences.collect()).await?;
+
+        let known: Vec<_> = {
+            let book = &mut self.state.lock().book;
+            book.unchecked.append(&mut book.notes);
+            let live =
+                book.channels.values().filter(|channel| !matches!(channel.stage, Stage::Closed));
+            live.map(|channel| channel.slot).chain(book.purses.keys().copied()).collect()
+        };
+        for slots in known.chunks(Transaction::MAX_ITEMS) {
+            self.trace(slots).await?;
+        }
+        while let Some(batch) = self.unchecked_batch() {
+            let mut gone = self.spent_among(&batch).await?;
+            // The ledger forgets which notes of a void generation were spent.
+            gone.extend(
+                batch.iter().filter(|slot| !slot.generation.is_redeemable_in(current, params)),
+            );
+            self.trace(&Vec::from_iter(gone.iter().copied())).await?;
+            let book = &mut self.state.lock().book;
+            book.unchecked.retain(|slot, _| !gone.contains(slot));
+            batch.into_iter().for_each(|slot| book.confirm(slot));
+        }
+        for generation in since.0..current.0.saturating_sub(params.redeem_generations) {
+            for series in Series::BOTH {
+                self.trace_void(Generation(generation), series).await?;
+            }
+        }
+
+        self.state.lock().book.behind = false;
         self.state.lock().catch_up_to(current);
+        self.looked_ahead.set(()).ok();
         self.chores.notify_one();
         self.save().await
     }
 
-    /// The generations in which notes that are still good can have been bought since `since`.
+    /// The generations from `since` on whose notes are still good.
     fn redeemable(&self, since: Generation, now: Generation) -> impl Iterator<Item = Generation> {
         let oldest = now.0.saturating_sub(self.uplink.network().params().redeem_generations);
-        (since.min(now).0.saturating_sub(1).max(oldest)..=now.0).map(Generation)
+        (since.min(now).0.max(oldest)..=now.0).map(Generation)
     }
 
-    async fn scan(&self, generation: Generation) -> Result<(), WalletError> {
+    async fn scan_all(&self, sequences: Vec<(Generation, Series)>) -> Result<(), WalletError> {
+        let scans =
+            stream::iter(sequences).map(|(generation, series)| self.scan(generation, series));
+        scans.buffer_unordered(SCANS_AT_ONCE).try_collect().await
+    }
+
+    async fn scan(&self, generation: Generation, series: Series) -> Result<(), WalletError> {
         loop {
-            let cursor = self.state.lock().book.cursor(generation);
-            let asked: Vec<_> = slots(generation, cursor..cursor + GAP).collect();
-            if !self.find_notes(&asked).await? {
+            let cursor = self.state.lock().book.cursor(generation, series);
+            let asked: Vec<_> = cursor.onwards().take(GAP).collect();
+            if self.find_notes(&asked).await?.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn unchecked_batch(&self) -> Option<Vec<Slot>> {
+        let state = self.state.lock();
+        let batch: Vec<_> =
+            state.book.unchecked.keys().take(Transaction::MAX_ITEMS).copied().collect();
+        (!batch.is_empty()).then_some(batch)
+    }
+
+    async fn spent_among(&self, slots: &[Slot]) -> Result<BTreeSet<Slot>, CallError> {
+        let serials = slots.iter().map(|slot| (slot.generation, self.note_key(*slot).public()));
+        let Fact::Notes(spent) = self.ask(Query::Notes(serials.collect())).await?.fact else {
+            return Err(CallError::Forged);
+        };
+        Ok(slots.iter().zip(spent).filter(|(_, spent)| *spent).map(|(slot, _)| *slot).collect())
+    }
+
+    /// The mint has forgotten a void generation, so only what it left behind shows how far it went.
+    async fn trace_void(&self, generation: Generation, series: Series) -> Result<(), WalletError> {
+        let mut slots = Slot { generation, series, index: 0 }.onwards();
+        loop {
+            let window: Vec<_> = slots.by_ref().take(Transaction::MAX_ITEMS).collect();
+            if !self.trace(&window).await? {
                 return Ok(());
             }
         }
@@ -131,25 +184,40 @@ impl Core {
         if slots.is_empty() {
             return Ok(false);
         }
-        let keys: Vec<_> = slots.iter().map(|slot| self.key_of(*slot).public()).collect();
-        // In this order, a channel that closes between the two reads is seen by both.
-        let channels = self.uplink.channels(keys.iter().map(|&key| key.into()).collect()).await?;
-        let accounts = Query::Accounts(keys.iter().map(|&key| key.into()).collect());
-        let Fact::Accounts(accounts) = self.ask(accounts).await? else {
+        let purses_before = self.state.lock().book.purses.clone();
+        let ids: Vec<_> = slots.iter().map(|slot| self.channel_id(*slot)).collect();
+        let channels = self.uplink.channels(ids.clone()).await?;
+        let found = ids.iter().zip(&channels).filter(|(_, channel)| channel.is_some());
+        let found: Vec<_> = found.map(|(id, _)| *id).collect();
+        let mut answers = Vec::new();
+        for found in found.chunks(CHORES_AT_ONCE) {
+            // Each is read again alone, since its proof will be shown to its relay.
+            let reads = found.iter().map(|id| self.ask(Query::Channels(vec![*id])));
+            answers.extend(try_join_all(reads).await?);
+        }
+        // Accounts are read last, so that they hold the change of every channel that was seen closed.
+        let accounts = Query::Accounts(slots.iter().map(|slot| self.key_of(*slot).id()).collect());
+        let Fact::Accounts(accounts) = self.ask(accounts).await?.fact else {
             return Err(CallError::Forged.into());
         };
-        let found = slots.iter().zip(&channels).filter(|(_, channel)| channel.is_some());
-        let found: Vec<_> = found.map(|(slot, _)| *slot).collect();
-        for found in found.chunks(withdraw::CHORES_AT_ONCE) {
-            // Each is read again alone, since its proof will be shown to its relay.
-            try_join_all(found.iter().map(|slot| self.read_channel(*slot))).await?;
-        }
+
+        let State { book, busy, .. } = &mut *self.state.lock();
         let mut any = !found.is_empty();
-        let book = &mut self.state.lock().book;
-        for (slot, account) in slots.iter().zip(accounts) {
-            if account.balance > Amount::ZERO {
-                book.purses.entry(*slot).or_insert((Amount::ZERO, Change::Notes)).0 =
-                    account.balance;
+        for ((slot, id), AccountState { balance, .. }) in slots.iter().zip(ids).zip(accounts) {
+            if busy.contains(slot) || book.purses.get(slot) != purses_before.get(slot) {
+                // The wallet is at work on this one, and may know better by now.
+                continue;
+            }
+            let channel =
+                answers.iter().find_map(|answer| Some((answer.fact.channel(id)?, answer)));
+            match channel {
+                Some((channel, answer)) => book.update(*slot, channel, &answer.proof),
+                None => book.close(id),
+            }
+            if balance == Amount::ZERO {
+                book.purses.remove(slot);
+            } else if channel.is_none_or(|(channel, _)| channel.closed) {
+                book.purses.entry(*slot).or_insert((balance, Change::Notes)).0 = balance;
                 any = true;
             }
         }
@@ -158,8 +226,8 @@ impl Core {
 
     /// Brings one channel up to date.
     pub(super) async fn read_channel(&self, slot: Slot) -> Result<(), WalletError> {
-        let id = self.key_of(slot).id();
-        let answer = self.uplink.submit(Transaction::query(Query::Channels(vec![id]))).await?;
+        let id = self.channel_id(slot);
+        let answer = self.ask(Query::Channels(vec![id])).await?;
         let book = &mut self.state.lock().book;
         match answer.fact.channel(id) {
             Some(channel) => book.update(slot, channel, &answer.proof),
@@ -169,11 +237,7 @@ impl Core {
         Ok(())
     }
 
-    async fn ask(&self, query: Query) -> Result<Fact, CallError> {
-        Ok(self.uplink.submit(Transaction::query(query)).await?.fact)
+    async fn ask(&self, query: Query) -> Result<Answer, CallError> {
+        self.uplink.submit(Transaction::query(query)).await
     }
-}
-
-fn slots(generation: Generation, indices: Range<u32>) -> impl Iterator<Item = Slot> {
-    indices.map(move |index| Slot { generation, index })
 }

@@ -3,7 +3,7 @@
 use tollgate_protocol::{Amount, Denomination, Fact, Purpose, Refusal, Spend, Transaction};
 use tollgate_uplink::{Answer, CallError};
 
-use super::book::{Intent, Slot};
+use super::book::{Intent, Payer, Slot};
 use super::{Change, ChannelSize, Claim, Core, State, WalletError, stock};
 
 /// How often a step is tried again after the ledger has shown the wallet to be out of date.
@@ -17,27 +17,36 @@ impl Core {
         purpose: Purpose,
     ) -> Result<Slot, WalletError> {
         for _ in 0..ATTEMPTS {
-            let (claim, intent) = match self.set_aside(size, purpose) {
-                Some(ready) => ready,
-                None => {
-                    let _turn = self.account.lock().await;
-                    self.obtain(size).await?;
-                    let Some(ready) = self.set_aside(size, purpose) else { continue };
-                    ready
-                }
-            };
-            self.chores.notify_one();
-            match self.conclude(&intent).await {
+            match self.try_spend(size, purpose).await {
+                Ok(Some(slot)) => return Ok(slot),
+                Ok(None) => {}
                 Err(WalletError::Ledger(CallError::Refused(refusal)))
                     if shows_old_book(refusal) =>
                 {
-                    drop(claim);
                     self.catch_up().await?;
                 }
-                outcome => return outcome.map(|()| intent.first()),
+                Err(error) => return Err(error),
             }
         }
         Err(WalletError::Contested)
+    }
+
+    /// Returns `None` if another call took the notes that were obtained for this one.
+    async fn try_spend(
+        &self,
+        size: ChannelSize,
+        purpose: Purpose,
+    ) -> Result<Option<Slot>, WalletError> {
+        let mut ready = self.set_aside(size, purpose);
+        if ready.is_none() {
+            let _turn = self.account.lock().await;
+            self.obtain(size).await?;
+            ready = self.set_aside(size, purpose);
+        }
+        let Some((_claim, intent)) = ready else { return Ok(None) };
+        self.chores.notify_one();
+        self.conclude(&intent).await?;
+        Ok(Some(intent.first()))
     }
 
     /// Trades notes for new ones, through a one-time account that nothing links to the wallet's.
@@ -48,30 +57,36 @@ impl Core {
         needed: Option<ChannelSize>,
     ) -> Result<(), WalletError> {
         let _turn = self.sweep.lock().await;
-        match self.deposit(choose).await? {
+        match self.deposit(choose, Change::Notes).await? {
             Some(purse) => self.empty_purse(purse.slots[0], needed).await,
             None => Ok(()),
         }
     }
 
-    /// Exchanges the notes that grew too old to buy anything while the wallet was shut.
-    pub(super) async fn exchange_lapsed(&self) -> Result<(), WalletError> {
-        while !self.state.lock().lapsed().is_empty() {
-            self.exchange(State::lapsed, None).await?;
+    /// Exchanges the notes that have been shown, or that grew too old while the wallet was shut.
+    pub(super) async fn exchange_unusable(&self) -> Result<(), WalletError> {
+        while !self.state.lock().unusable().is_empty() {
+            self.exchange(State::unusable, None).await?;
         }
         Ok(())
     }
 
-    /// Puts notes into the account of the first one's key, unless none is chosen.
+    /// Pays notes into the wallet's account, or into the account of the first one's key, on their way
+    /// to being new notes. It returns `None` if none is chosen.
     pub(super) async fn deposit(
         &self,
         choose: impl FnOnce(&State) -> Vec<Slot>,
+        destination: Change,
     ) -> Result<Option<Claim<'_>>, WalletError> {
         let (claim, intent) = {
             let mut state = self.state.lock();
             let slots = choose(&state);
             let Some(&first) = slots.first() else { return Ok(None) };
-            let intent = state.book.intend(&slots, Purpose::Deposit(self.key_of(first).id()));
+            let account = match destination {
+                Change::Notes => self.key_of(first).id(),
+                Change::Account => self.key.id(),
+            };
+            let intent = state.book.intend(&slots, Purpose::Deposit(account));
             (self.claim(&mut state, vec![first]), intent)
         };
         self.conclude(&intent).await?;
@@ -115,50 +130,61 @@ impl Core {
         let notes: Vec<_> =
             intent.notes.iter().map(|(at, note)| (*note, self.note_key(*at))).collect();
         let spend = Spend::new(self.uplink.network().id(), &notes, intent.purpose);
-        self.take_outcome(intent, self.uplink.submit(Transaction::Spend(spend)).await)?;
+        let is_home = intent.purpose == Purpose::Deposit(self.key.id());
+        let uplink = if is_home { &self.bank } else { &self.uplink };
+        let outcome = uplink.submit(Transaction::Spend(spend)).await;
+        self.take_outcome(intent, &outcome);
+        let answer = outcome?;
+        if is_home {
+            self.note_account(self.key.id(), &answer)?;
+        }
         // A spare channel is for when the ledger is away, so its proof must not depend on asking
         // again. If this fails the intent is still on disk, and nothing is lost.
         self.save().await.ok();
         Ok(())
     }
 
-    fn take_outcome(
-        &self,
-        intent: &Intent,
-        outcome: Result<Answer, CallError>,
-    ) -> Result<(), CallError> {
-        let (first, book) = (intent.first(), &mut self.state.lock().book);
+    fn take_outcome(&self, intent: &Intent, outcome: &Result<Answer, CallError>) {
+        let first = intent.first();
+        let book = &mut self.state.lock().book;
         if book.intents.get(&first) != Some(intent) {
-            return outcome.map(drop);
+            return;
         }
-        let answer = outcome.inspect_err(|error| {
-            if let CallError::Refused(refusal) = error {
+        let answer = match outcome {
+            Ok(answer) => answer,
+            Err(CallError::Refused(refusal)) => {
                 book.retract(first);
-                if shows_old_book(*refusal) {
-                    book.fall_behind();
-                }
+                book.behind |= shows_old_book(*refusal);
+                return;
             }
-        })?;
+            Err(_) => return,
+        };
+        book.intents.remove(&first);
         match (&answer.fact, answer.fact.channel(intent.notes[0].1.purchase_key().into())) {
             (_, Some(channel)) => book.update(first, channel, &answer.proof),
-            (Fact::Pass { .. }, _) => drop(book.passes.insert(first, answer.proof)),
-            _ => drop(book.purses.insert(first, (intent.value(), Change::Notes))),
+            (Fact::Pass { .. }, _) => drop(book.passes.insert(first, answer.proof.clone())),
+            (Fact::Accounts(accounts), _) if intent.purpose != Purpose::Deposit(self.key.id()) => {
+                book.purses.insert(first, (intent.value(), Change::Notes));
+                book.set_purse(first, accounts.iter().map(|account| account.balance).sum());
+            }
+            _ => {}
         }
-        book.intents.remove(&first);
-        Ok(())
     }
 
-    /// Gets notes for one size from wherever the wallet has money, trying the quickest place first.
+    /// Gets notes for one size from wherever the wallet has money.
+    ///
+    /// What has left the account already is used first, if it is enough. Otherwise every restart or
+    /// renewal would draw on the account for notes that the wallet has in another form.
     async fn obtain(&self, size: ChannelSize) -> Result<(), WalletError> {
+        const OWN: [Source; 3] = [Source::Unusable, Source::Change, Source::Large];
         let enough = || stock::pick(&self.state.lock().held(), size).is_some();
-        for source in [
-            Source::Paid,
-            Source::Account,
-            Source::Forgotten,
-            Source::Lapsed,
-            Source::Change,
-            Source::Large,
-        ] {
+        let mut sources = vec![Source::Paid];
+        if self.state.lock().withdrawn() >= size.value() {
+            sources.extend(OWN);
+        }
+        sources.extend([Source::Account, Source::Forgotten]);
+        sources.extend(OWN);
+        for source in sources {
             if enough() {
                 return Ok(());
             }
@@ -166,13 +192,13 @@ impl Core {
                 Source::Paid => self.collect_blanks().await?,
                 Source::Account => {
                     self.empty_gifts().await?;
-                    self.withdraw(&self.key, self.recent_reading(), |state, budget| {
+                    self.withdraw(Payer::Account, self.recent_reading(), |state, budget| {
                         stock::cover(&state.held(), &state.wanted(), size, budget)
                     })
                     .await?;
                 }
                 Source::Forgotten => self.catch_up().await?,
-                Source::Lapsed => self.exchange_lapsed().await?,
+                Source::Unusable => self.exchange_unusable().await?,
                 Source::Change => self.empty_purses().await?,
                 Source::Large => self.exchange(|state| breakable(state, size), Some(size)).await?,
             }
@@ -194,7 +220,7 @@ enum Source {
     Paid,
     Account,
     Forgotten,
-    Lapsed,
+    Unusable,
     Change,
     Large,
 }

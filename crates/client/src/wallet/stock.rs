@@ -37,15 +37,10 @@ pub(super) fn restock(
     expected: &BTreeMap<ChannelSize, usize>,
     mut budget: Amount,
 ) -> Vec<Denomination> {
-    let (mut order, mut change) = (Vec::new(), 0);
-    for denomination in Denomination::all() {
-        let value = denomination.value().0;
-        let each = |size: &ChannelSize| size.notes().filter(|it| *it == denomination).count();
-        let wanted: u64 = expected.iter().map(|(size, count)| (each(size) * count) as u64).sum();
-        change += value * held.iter().filter(|(_, it)| *it == denomination).count() as u64;
-        let stocked = (change / value).min(wanted);
-        change -= stocked * value;
+    let mut order = Vec::new();
+    for Level { denomination, stocked, wanted } in levels(held, expected) {
         if stocked < wanted && 2 * stocked <= wanted {
+            let value = denomination.value().0;
             let count = (wanted - stocked).next_power_of_two().min(budget.0 / value);
             let count = count.min((MAX_NOTES - order.len()) as u64);
             budget -= Amount(count * value);
@@ -53,6 +48,83 @@ pub(super) fn restock(
         }
     }
     order
+}
+
+/// The notes to turn a one-time account's balance into: those for a size that is `needed` now, then
+/// what the stock lacks, and then the fewest that make up the rest.
+pub(super) fn refill(
+    held: &[(Slot, Denomination)],
+    expected: &BTreeMap<ChannelSize, usize>,
+    needed: Option<ChannelSize>,
+    mut balance: Amount,
+) -> Vec<Denomination> {
+    let needed = needed.filter(|size| size.value() <= balance);
+    let lacking = levels(held, expected).into_iter().flat_map(|level| {
+        std::iter::repeat_n(level.denomination, (level.wanted - level.stocked) as usize)
+    });
+    let mut order = Vec::new();
+    for denomination in needed.into_iter().flat_map(ChannelSize::notes).chain(lacking) {
+        if let Some(left) = balance.checked_sub(denomination.value()) {
+            balance = left;
+            order.push(denomination);
+        }
+    }
+    order.extend(Denomination::split(balance));
+    order.truncate(MAX_NOTES);
+    order
+}
+
+/// The notes to pay back into the account, where credit can be sent and never expires.
+///
+/// They bring what is held down to twice the stock, which [`restock`] never exceeds. The largest go
+/// first, so that the sum is a round one.
+pub(super) fn surplus(
+    held: &[(Slot, Denomination)],
+    expected: &BTreeMap<ChannelSize, usize>,
+) -> Vec<Slot> {
+    let stock: u64 = expected.iter().map(|(size, count)| size.value().0 * *count as u64).sum();
+    let mut worth: u64 = held.iter().map(|(_, denomination)| denomination.value().0).sum();
+    let levels_before = levels(held, expected);
+    let mut kept = held.to_vec();
+    kept.sort_by_key(|&(slot, denomination)| (denomination, slot));
+    let mut spare = Vec::new();
+    for place in (0..kept.len()).rev() {
+        if stock == 0 || worth <= 2 * stock || spare.len() == Spend::MAX_NOTES {
+            break;
+        }
+        let (slot, denomination) = kept.remove(place);
+        if levels(&kept, expected) == levels_before {
+            worth -= denomination.value().0;
+            spare.push(slot);
+        } else {
+            kept.insert(place, (slot, denomination));
+        }
+    }
+    spare
+}
+
+/// How well one denomination is stocked.
+#[derive(PartialEq)]
+struct Level {
+    denomination: Denomination,
+    /// At most `wanted`. Smaller notes that are left over count towards it.
+    stocked: u64,
+    wanted: u64,
+}
+
+fn levels(held: &[(Slot, Denomination)], expected: &BTreeMap<ChannelSize, usize>) -> Vec<Level> {
+    let mut levels = Vec::new();
+    let mut left_over = 0;
+    for denomination in Denomination::all() {
+        let value = denomination.value().0;
+        let each = |size: &ChannelSize| size.notes().filter(|note| *note == denomination).count();
+        let wanted = expected.iter().map(|(size, count)| (each(size) * count) as u64).sum();
+        left_over += value * held.iter().filter(|(_, note)| *note == denomination).count() as u64;
+        let stocked = (left_over / value).min(wanted);
+        left_over -= stocked * value;
+        levels.push(Level { denomination, stocked, wanted });
+    }
+    levels
 }
 
 /// The notes to withdraw when one size is needed now: those for it, then the usual stock. If the
@@ -87,9 +159,12 @@ mod tests {
     use tollgate_protocol::Generation;
 
     use super::*;
+    use crate::wallet::book::Series;
+
+    const FIRST_SLOT: Slot = Slot { generation: Generation(0), series: Series::Account, index: 0 };
 
     fn hand(sizes: impl IntoIterator<Item = Denomination>) -> Vec<(Slot, Denomination)> {
-        (0..).map(|index| Slot { generation: Generation(0), index }).zip(sizes).collect()
+        FIRST_SLOT.onwards().zip(sizes).collect()
     }
 
     fn worth(held: &[(Slot, Denomination)], slots: &[Slot]) -> Amount {
@@ -100,7 +175,7 @@ mod tests {
     fn change_does_not_pile_up_over_a_thousand_channels() {
         let (mut held, mut next) = (Vec::new(), 0..);
         let mut add = |held: &mut Vec<_>, sizes: Vec<Denomination>| {
-            let slots = next.by_ref().map(|index| Slot { generation: Generation(0), index });
+            let slots = next.by_ref().map(|index| Slot { index, ..FIRST_SLOT });
             held.extend(slots.zip(sizes));
         };
         for turn in 0..1000 {
@@ -124,6 +199,22 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_surplus_is_never_withdrawn_again_and_restocking_never_makes_one(
+            sizes in prop::collection::vec(0..Denomination::COUNT, 0..80),
+            size in 0..7usize,
+            count in 1..50usize,
+        ) {
+            let expected = [(ChannelSize::all().nth(size).unwrap(), count)].into();
+            let order = |held: &[_]| restock(held, &expected, Amount(1 << 50));
+            let mut held = hand(sizes.into_iter().filter_map(|size| Denomination::all().nth(size)));
+            let before = order(&held);
+            let spare = surplus(&held, &expected);
+            held.retain(|(slot, _)| !spare.contains(slot));
+            prop_assert_eq!(order(&held), before);
+            prop_assert!(surplus(&hand(order(&[])), &expected).is_empty());
+        }
+
         #[test]
         fn a_pick_is_exact_and_an_order_is_within_its_budget(
             sizes in prop::collection::vec(0..Denomination::COUNT, 0..80),

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use tollgate_node::files::{self, FileError, FolderLock, Problem};
 use tollgate_protocol::{AccountId, NetworkId};
 
-use super::book::{Book, Lag};
+use super::book::Book;
 use super::{Core, WalletError};
 
 pub(super) struct Store {
@@ -27,7 +27,7 @@ impl Store {
     const NAME: &str = "wallet";
     /// Stands for a book that is behind, until it is known which network the book is for.
     const REQUEST: &str = "restore";
-    const FORMAT: u32 = 1;
+    const FORMAT: u32 = 2;
 
     pub fn open(
         folder: &Path,
@@ -39,7 +39,7 @@ impl Store {
             Ok(book) => book.unwrap_or_else(|| Book::new(network, account)),
             Err(error) if matches!(error.problem, Problem::Damaged) => {
                 tracing::warn!("{error}; reading the wallet back from the ledger");
-                Book { behind: Lag::Unknown, ..Book::new(network, account) }
+                Book { behind: true, ..Book::new(network, account) }
             }
             Err(error) => return Err(error.into()),
         };
@@ -48,7 +48,7 @@ impl Store {
         }
         let request = folder.join(Self::REQUEST);
         if request.exists() {
-            book.behind = Lag::Unknown;
+            book.distrust();
             files::save(&folder.join(Self::NAME), Self::FORMAT, &book).map_err(Arc::new)?;
             std::fs::remove_file(&request).map_err(FileError::at(&request)).map_err(Arc::new)?;
         }

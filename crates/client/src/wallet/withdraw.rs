@@ -11,44 +11,62 @@ use tollgate_protocol::{
 };
 use tollgate_uplink::{Answer, CallError};
 
-use super::book::Slot;
+use super::book::{Payer, Series, Slot, TakenGift};
 use super::spend::ATTEMPTS;
 use super::{Change, ChannelSize, Core, State, WalletError, stock};
 use crate::Gift;
 
 /// Withdrawals under way at one time. It bounds the gaps that recovery has to look across.
 pub(super) const AT_ONCE: usize = 4;
+/// The longest run of unused slots that can come before a used one: those of the withdrawals under
+/// way, and the unpaid blanks that [`Book::allot`](super::book::Book::allot) passes over.
+pub(super) const GAP: usize = (AT_ONCE + 1) * stock::MAX_NOTES;
 /// Ledger calls that the wallet's chores keep under way at one time.
 pub(super) const CHORES_AT_ONCE: usize = 16;
 
 /// An account, and an epoch in which it was so.
 pub(super) type Reading = (AccountState, Epoch);
 
+/// The newest reading of the wallet's own account.
+pub(super) struct OwnReading {
+    reading: Reading,
+    /// The block's height and the account's nonce, which put two readings in order.
+    version: (u64, u64),
+    at: Instant,
+}
+
 impl Core {
     /// Withdraws the notes that `plan` chooses for the payer's balance, and returns what is left.
     /// `guess` saves a read, and does no harm if it is wrong.
     pub(super) async fn withdraw(
         &self,
-        payer: &SecretKey,
+        payer: Payer,
         mut guess: Option<Reading>,
         plan: impl Fn(&State, Amount) -> Vec<Denomination>,
     ) -> Result<Amount, WalletError> {
+        let key = match payer {
+            Payer::Account => self.key.clone(),
+            Payer::Gift(gift) => gift.key(),
+            Payer::Purse(slot) => self.key_of(slot),
+        };
         for _ in 0..ATTEMPTS {
             let guessed = guess.is_some();
             let (account, epoch) = match guess.take() {
                 Some(guess) => guess,
-                None => self.read_account(payer.id()).await?,
+                None => self.read_account(key.id()).await?,
             };
+            if let Payer::Purse(slot) = payer {
+                self.state.lock().book.set_purse(slot, account.balance);
+            }
             let sizes = plan(&self.state.lock(), account.balance);
             if sizes.is_empty() {
                 return Ok(account.balance);
             }
-            match self.buy_notes(payer, account.next_nonce, epoch, &sizes).await {
+            match self.buy_notes(payer, &key, account.next_nonce, epoch, &sizes).await {
                 Err(WalletError::Ledger(CallError::Refused(refusal))) => {
                     // Another copy of this order may have been first, or another copy of the wallet.
                     self.collect_blanks().await?;
                     if refusal == Refusal::IssuedNote {
-                        self.state.lock().book.fall_behind();
                         self.catch_up().await?;
                     }
                 }
@@ -64,8 +82,10 @@ impl Core {
     /// Fetches the notes of withdrawals that were cut short.
     pub(super) async fn collect_blanks(&self) -> Result<(), WalletError> {
         // An old one that was probably never paid for is not worth a question every round.
-        self.collect(|state, slot| !state.has_lapsed(slot) || state.book.blanks[slot].is_some())
-            .await
+        self.collect(|state, slot| {
+            !state.has_lapsed(slot) || state.book.blanks[slot].paid.is_some()
+        })
+        .await
     }
 
     /// Asks the mint about some of the blanks.
@@ -78,34 +98,41 @@ impl Core {
             let idle = state.book.blanks.keys().filter(|slot| !state.busy.contains(slot));
             idle.filter(|slot| is_wanted(&state, slot)).copied().collect()
         };
-        for slots in slots.chunks(AT_ONCE * stock::MAX_NOTES) {
-            self.find_notes(slots).await?;
-        }
-        Ok(())
+        self.find_notes(&slots).await.map(drop)
     }
 
-    /// Takes in whichever of these notes have been paid for, and says whether any had.
-    pub(super) async fn find_notes(&self, slots: &[Slot]) -> Result<bool, WalletError> {
-        let found = self.bank.find_notes(&self.blanks(slots)).await?;
-        let found: Vec<_> =
-            slots.iter().zip(found).filter_map(|(at, it)| Some((*at, it?))).collect();
-        let book = &mut self.state.lock().book;
-        for (slot, note) in &found {
-            book.receive(*slot, *note);
-            self.save_later();
+    /// Takes in whichever of these notes have been paid for, and returns their slots.
+    pub(super) async fn find_notes(&self, slots: &[Slot]) -> Result<Vec<Slot>, WalletError> {
+        let mut found = Vec::new();
+        for (series, uplink) in [(Series::Account, &self.bank), (Series::Change, &self.uplink)] {
+            let slots: Vec<_> =
+                slots.iter().filter(|slot| slot.series == series).copied().collect();
+            for slots in slots.chunks(GAP) {
+                let notes = uplink.find_notes(&self.blanks(slots)).await?;
+                let book = &mut self.state.lock().book;
+                for (slot, note) in slots.iter().zip(notes) {
+                    let Some(note) = note else { continue };
+                    book.receive(*slot, note);
+                    found.push(*slot);
+                    self.save_later();
+                }
+            }
         }
-        Ok(!found.is_empty())
+        if found.iter().any(|slot| slot.series == Series::Account) {
+            self.refresh_later();
+        }
+        Ok(found)
     }
 
     pub(super) async fn read_account(&self, id: AccountId) -> Result<Reading, WalletError> {
         let answer =
             self.uplink_of(id).submit(Transaction::query(Query::Accounts(vec![id]))).await?;
-        Ok(self.note_account(id, answer)?)
+        Ok(self.note_account(id, &answer)?)
     }
 
     pub(super) async fn redeem(&self, gift: Gift) -> Result<(), WalletError> {
         let _turn = self.account.lock().await;
-        if self.state.lock().book.gifts.iter().any(|(taken, _)| *taken == gift) {
+        if self.state.lock().book.gifts.iter().any(|taken| taken.gift == gift) {
             return Ok(());
         }
         let checkpoint = match self.uplink.latest() {
@@ -117,13 +144,12 @@ impl Core {
         let plan = |state: &State, budget| stock::restock(&state.held(), &state.wanted(), budget);
         let guess = Some((untouched, checkpoint.epoch));
         let guess = guess.filter(|_| !plan(&self.state.lock(), gift.amount()).is_empty());
-        let left = self.withdraw(&gift.key(), guess, plan).await?;
-        let book = &mut self.state.lock().book;
-        if left == Amount::ZERO && book.balance().notes <= before {
+        let left = self.withdraw(Payer::Gift(gift), guess, plan).await?;
+        if left == Amount::ZERO && self.state.lock().book.balance().notes <= before {
             return Err(WalletError::SpentGift);
         }
-        book.gifts.push((gift, left));
-        self.save_later();
+        self.state.lock().book.gifts.push(TakenGift { gift, left, emptied: left == Amount::ZERO });
+        self.save().await?;
         self.chores.notify_one();
         Ok(())
     }
@@ -131,12 +157,13 @@ impl Core {
     /// Moves what is left of gifts out of their givers' reach.
     pub(super) async fn empty_gifts(&self) -> Result<(), WalletError> {
         let gifts = self.state.lock().book.gifts.clone();
-        for (gift, _) in gifts.into_iter().filter(|(_, left)| *left > Amount::ZERO) {
+        for TakenGift { gift, .. } in gifts.into_iter().filter(|taken| !taken.emptied) {
             self.bring_home(&gift.key()).await?;
-            let (account, _) = self.read_account(self.key.id()).await?;
+            self.read_account(self.key.id()).await?;
             let book = &mut self.state.lock().book;
-            book.account = account.balance;
-            book.gifts.iter_mut().filter(|it| it.0 == gift).for_each(|it| it.1 = Amount::ZERO);
+            for taken in book.gifts.iter_mut().filter(|taken| taken.gift == gift) {
+                *taken = TakenGift { gift, left: Amount::ZERO, emptied: true };
+            }
             self.save_later();
         }
         Ok(())
@@ -163,17 +190,17 @@ impl Core {
         let Some((_, change)) = self.state.lock().book.purses.get(&slot).copied() else {
             return Ok(());
         };
-        let key = self.key_of(slot);
-        let plan = |_: &State, balance: Amount| {
-            let needed = needed.filter(|size| size.value() <= balance);
-            let rest = balance - needed.map_or(Amount::ZERO, ChannelSize::value);
-            let sizes = needed.into_iter().flat_map(ChannelSize::notes);
-            sizes.chain(Denomination::split(rest)).take(stock::MAX_NOTES).collect()
-        };
-        let has_a_note = |left| Denomination::split(left).next().is_some();
+        let plan =
+            |state: &State, balance| stock::refill(&state.held(), &state.wanted(), needed, balance);
+        let smallest = Denomination::SMALLEST.value();
         match change {
-            Change::Notes => while has_a_note(self.withdraw(&key, None, plan).await?) {},
-            Change::Account => self.bring_home(&key).await.inspect(|()| self.refresh_later())?,
+            Change::Notes => {
+                while self.withdraw(Payer::Purse(slot), None, plan).await? >= smallest {}
+            }
+            Change::Account => {
+                self.bring_home(&self.key_of(slot)).await?;
+                self.refresh_later();
+            }
         }
         self.state.lock().book.purses.remove(&slot);
         self.save_later();
@@ -192,7 +219,8 @@ impl Core {
 
     async fn buy_notes(
         &self,
-        payer: &SecretKey,
+        payer: Payer,
+        key: &SecretKey,
         nonce: u64,
         epoch: Epoch,
         sizes: &[Denomination],
@@ -202,7 +230,7 @@ impl Core {
         let generation = params.generation(epoch);
         let claim = {
             let state = &mut *self.state.lock();
-            let slots = state.book.allot(generation, sizes.len(), &state.busy);
+            let slots = state.book.allot(generation, payer, sizes.len(), &state.busy);
             self.claim(state, slots)
         };
         let (saved, (blanks, requests)) = tokio::join!(self.save(), async {
@@ -219,11 +247,24 @@ impl Core {
         // otherwise have bought notes that had.
         let next_generation = Epoch((generation.0 + 1).saturating_mul(params.generation_epochs));
         let valid_through = epoch.plus(Order::LIFE_EPOCHS).min(next_generation);
-        let account = self.order(payer, nonce, valid_through, Action::Withdraw(requests)).await?;
-        for (slot, size) in claim.slots.iter().zip(sizes) {
-            self.state.lock().book.blanks.entry(*slot).and_modify(|paid| *paid = Some(*size));
-        }
-        let notes = self.uplink_of(payer.id()).notes(&blanks).await?;
+        let outcome = self.order(key, nonce, valid_through, Action::Withdraw(requests)).await;
+        let account = {
+            let book = &mut self.state.lock().book;
+            for (slot, size) in claim.slots.iter().zip(sizes) {
+                let Some(blank) = book.blanks.get_mut(slot) else { continue };
+                match &outcome {
+                    Ok(_) => blank.paid = Some(*size),
+                    Err(CallError::Refused(Refusal::IssuedNote)) => blank.collided = true,
+                    Err(_) => {}
+                }
+            }
+            let account = outcome?;
+            if let Payer::Purse(slot) = payer {
+                book.purses.entry(slot).and_modify(|(amount, _)| *amount = account.balance);
+            }
+            account
+        };
+        let notes = self.uplink_of(key.id()).notes(&blanks).await?;
         let book = &mut self.state.lock().book;
         claim.slots.iter().zip(notes).for_each(|(slot, note)| book.receive(*slot, note));
         self.save_later();
@@ -240,26 +281,38 @@ impl Core {
         let payee = if let Action::Transfer { to, .. } = action { to } else { key.id() };
         let order = Order { nonce, valid_through, action };
         let order = Transaction::Order(Signed::new(self.uplink.network().id(), key, order));
-        Ok(self.note_account(key.id(), self.uplink_of(payee).submit(order).await?)?.0)
+        Ok(self.note_account(key.id(), &self.uplink_of(payee).submit(order).await?)?.0)
     }
 
-    fn note_account(&self, id: AccountId, answer: Answer) -> Result<Reading, CallError> {
-        let Fact::Accounts(accounts) = answer.fact else { return Err(CallError::Forged) };
-        let account = accounts.into_iter().next().ok_or(CallError::Forged)?;
+    /// Reads an answer about one account. The book takes it if that is the wallet's own, unless it
+    /// has had a later one: answers can overtake each other.
+    pub(super) fn note_account(
+        &self,
+        id: AccountId,
+        answer: &Answer,
+    ) -> Result<Reading, CallError> {
+        let Fact::Accounts(accounts) = &answer.fact else { return Err(CallError::Forged) };
+        let account = accounts.first().ok_or(CallError::Forged)?;
         self.uplink.observe(answer.checkpoint);
-        let reading = (account, answer.checkpoint.epoch);
+        let reading = (account.clone(), answer.checkpoint.epoch);
         if id == self.key.id() {
             let mut state = self.state.lock();
-            state.book.account = reading.0.balance;
-            state.reading = Some((reading.clone(), Instant::now()));
+            let version = (answer.checkpoint.height, account.next_nonce);
+            if state.reading.as_ref().is_none_or(|last| last.version <= version) {
+                state.book.set_account(account.balance);
+                state.reading =
+                    Some(OwnReading { reading: reading.clone(), version, at: Instant::now() });
+            }
         }
         Ok(reading)
     }
 
     /// The wallet's own account, if it was read a moment ago.
     pub(super) fn recent_reading(&self) -> Option<Reading> {
-        let reading = self.state.lock().reading.clone();
-        reading.filter(|(_, at)| at.elapsed() < Duration::from_secs(1)).map(|(reading, _)| reading)
+        let state = self.state.lock();
+        let recent =
+            state.reading.as_ref().filter(|last| last.at.elapsed() < Duration::from_secs(1));
+        recent.map(|last| last.reading.clone())
     }
 
     pub(super) fn blanks(&self, slots: &[Slot]) -> Vec<Blank> {

@@ -3,10 +3,12 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
 
 mod blame;
+mod blindness;
 mod browser;
 mod chain;
 mod exits;
 mod invitations;
+mod months;
 mod paths;
 mod patience;
 mod proxies;

@@ -21,22 +21,22 @@ use tollgate_uplink::Uplink;
 
 use crate::chain::{Chain, Fate};
 
-const EPOCH: Duration = Duration::from_secs(10);
-const GENERATION_EPOCHS: u32 = 40;
-const FUNDS: Amount = Amount(8 << 30);
+pub const EPOCH: Duration = Duration::from_secs(10);
+pub const GENERATION_EPOCHS: u32 = 40;
+pub const FUNDS: Amount = Amount(8 << 30);
 const GIFT: Amount = Amount(1 << 30);
-const SIZE: ChannelSize = ChannelSize::FIRST;
+pub const SIZE: ChannelSize = ChannelSize::FIRST;
 
-struct World {
-    chain: Arc<Chain>,
-    key: SecretKey,
-    relay: SecretKey,
-    gift: Gift,
-    folder: TempDir,
+pub struct World {
+    pub chain: Arc<Chain>,
+    pub key: SecretKey,
+    pub relay: SecretKey,
+    pub gift: Gift,
+    pub folder: TempDir,
 }
 
 impl World {
-    async fn new(funds: Amount) -> Self {
+    pub async fn new(funds: Amount) -> Self {
         let params = Params {
             generation_epochs: GENERATION_EPOCHS.into(),
             channel_epochs: 8,
@@ -44,6 +44,10 @@ impl World {
             closed_epochs: 2,
             ..Params::for_epoch_ms(EPOCH.as_millis() as u64)
         };
+        Self::under(params, funds).await
+    }
+
+    pub async fn under(params: Params, funds: Amount) -> Self {
         let (key, relay, gift) = (SecretKey::generate(), SecretKey::generate(), Gift::new(GIFT));
         let stake = params.relay_stake;
         let chain =
@@ -54,27 +58,27 @@ impl World {
         Self { chain, key, relay, gift, folder: tempfile::tempdir().unwrap() }
     }
 
-    fn keep_only_the_phrase(&mut self) {
+    pub fn keep_only_the_phrase(&mut self) {
         self.folder = tempfile::tempdir().unwrap();
         Wallet::restore_later(self.folder.path()).unwrap();
     }
 
-    async fn wallet(&self) -> Wallet {
+    pub async fn wallet(&self) -> Wallet {
         self.wallet_in(self.folder.path(), self.chain.uplink()).await
     }
 
     /// Waits for any wallet that was dropped to let go of the folder.
-    async fn wallet_in(&self, folder: &Path, uplink: Uplink) -> Wallet {
+    pub async fn wallet_in(&self, folder: &Path, uplink: Uplink) -> Wallet {
         sleep(Duration::from_millis(1)).await;
         Wallet::open(self.key.clone(), folder, uplink).unwrap()
     }
 
-    async fn open(&self, wallet: &Wallet) -> Result<Funding, WalletError> {
+    pub async fn open(&self, wallet: &Wallet) -> Result<Funding, WalletError> {
         wallet.open_channel(self.relay.id(), SIZE).await
     }
 
     /// The relay saves a total, and closes the channel if asked.
-    async fn claim(&self, channel: &Funding, total: u64, close: bool) {
+    pub async fn claim(&self, channel: &Funding, total: u64, close: bool) {
         let network = self.chain.network().id();
         let receipts = vec![*Receipt::sign(network, &channel.key, ByteCount(total))];
         let claims =
@@ -88,7 +92,7 @@ impl World {
 
     /// Lets every channel end, and checks that the wallet then holds every note that the ledger has
     /// out, and that all else went to the relay or to fees. It returns what was spent so.
-    async fn audit(&self, wallet: &Wallet) -> Amount {
+    pub async fn audit(&self, wallet: &Wallet) -> Amount {
         sleep(36 * EPOCH).await;
         let balance = wallet.refresh().await.unwrap();
         let supply = self.chain.ledger(|ledger| ledger.supply());
@@ -104,7 +108,7 @@ impl World {
         supply.fees + supply.held + supply.burned
     }
 
-    fn fee(&self, channels: u64) -> Amount {
+    pub fn fee(&self, channels: u64) -> Amount {
         Amount(channels * self.chain.network().params().open_fee.0)
     }
 
@@ -444,4 +448,87 @@ async fn an_old_backup_finds_the_notes_that_a_later_copy_was_killed_with() {
     let wallet = world.wallet_in(backup.path(), world.chain.uplink()).await;
     assert_eq!(world.audit(&wallet).await, Amount::ZERO);
     assert_eq!(wallet.balance().total(), FUNDS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wallet_that_lost_its_data_finds_everything_after_generations_without_being_told_to() {
+    for is_parked in [true, false] {
+        let mut world = World::new(FUNDS).await;
+        let wallet = world.wallet().await;
+        wallet.expect(SIZE, 4);
+        world.open(&wallet).await.unwrap();
+        sleep(EPOCH).await;
+        if is_parked {
+            wallet.park().await.unwrap();
+        }
+        drop(wallet);
+        sleep(4 * GENERATION_EPOCHS * EPOCH).await;
+        world.folder = tempfile::tempdir().unwrap();
+        // It is killed with new notes in its book, before it has heard of the old ones.
+        let deaf = world.chain.uplink_with(|request| match request {
+            Request::Mint(asked) if asked[0].0 == Generation(0) => Fate::LoseRequest,
+            _ => Fate::Answer,
+        });
+        world.open(&world.wallet_in(world.folder.path(), deaf).await).await.unwrap();
+        assert_eq!(world.audit(&world.wallet().await).await, world.fee(2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_backup_finds_the_change_that_a_later_copy_collected() {
+    let world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    let channel = world.open(&wallet).await.unwrap();
+    let backup = world.copy_of_folder();
+    world.claim(&channel, 1 << 20, true).await;
+    wallet.give_back(channel.key.id(), Change::Notes);
+    sleep(2 * EPOCH).await;
+    drop(wallet);
+    let wallet = world.wallet_in(backup.path(), world.chain.uplink()).await;
+    sleep(EPOCH).await;
+    assert_eq!(wallet.balance().total(), FUNDS - world.fee(1) - Amount(1 << 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_does_not_count_change_that_was_collected() {
+    let mut world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    let channel = world.open(&wallet).await.unwrap();
+    world.claim(&channel, 1 << 20, true).await;
+    wallet.give_back(channel.key.id(), Change::Notes);
+    sleep(EPOCH).await;
+    assert_eq!(wallet.balance().returning, Amount::ZERO);
+    drop(wallet);
+    world.keep_only_the_phrase();
+    let restored = world.wallet().await.restore().await.unwrap();
+    assert_eq!(restored.total(), FUNDS - world.fee(1) - Amount(1 << 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_answer_about_the_account_does_not_replace_a_newer_one() {
+    let world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    sleep(EPOCH).await;
+    *world.chain.latency.lock() = Duration::from_secs(2);
+    let withdraw = async {
+        sleep(Duration::from_millis(100)).await;
+        *world.chain.latency.lock() = Duration::ZERO;
+        world.open(&wallet).await.unwrap();
+    };
+    let (late, ()) = tokio::join!(wallet.refresh(), withdraw);
+    assert_eq!(late.unwrap().total(), FUNDS - world.fee(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gift_is_shown_once_all_the_way_into_the_account() {
+    let world = World::new(Amount::ZERO).await;
+    let wallet = world.wallet().await;
+    wallet.expect(SIZE, 4);
+    wallet.redeem(world.gift).await.unwrap();
+    for _ in 0..100 {
+        let account = world.chain.ledger(|ledger| ledger.account(world.key.id())).balance;
+        assert_eq!(Wallet::saved_balance(world.folder.path(), account).unwrap().total(), GIFT);
+        assert_eq!(wallet.refresh().await.unwrap().total(), GIFT);
+    }
+    assert_eq!(world.chain.ledger(|ledger| ledger.account(world.gift.account())).balance.0, 0);
 }
