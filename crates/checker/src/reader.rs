@@ -11,8 +11,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
-use http::{Method, StatusCode};
-use http_body_util::{BodyExt, Full, Limited};
+use http::StatusCode;
+use http_body_util::{BodyExt, Empty, Limited};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
@@ -22,7 +22,9 @@ use serde::de::DeserializeOwned;
 use tollgate_protocol::rpc::{self, Request};
 use tollgate_protocol::{
     AccountId, Amount, ByteCount, ChannelId, Endpoint, Epoch, Network, Query, Stamp, Transaction,
+    ValidatorId,
 };
+use tollgate_uplink::{Direct, Route};
 
 use crate::history::History;
 use crate::{Entry, Part, Recorder, Source};
@@ -38,14 +40,17 @@ pub struct Reader {
     network: Network,
     validators: Vec<Endpoint>,
     recorder: Recorder,
-    http: Client<HttpConnector, Full<Bytes>>,
+    http: Client<HttpConnector, Empty<Bytes>>,
+    routes: BTreeMap<ValidatorId, Direct>,
 }
 
 impl Reader {
     /// A reader of these validators.
     pub fn new(network: Network, validators: Vec<Endpoint>, recorder: Recorder) -> Self {
         let http = Client::builder(TokioExecutor::new()).build_http();
-        Self { network, validators, recorder, http }
+        let route = |endpoint: &Endpoint| (endpoint.id, Direct::new(network.id(), endpoint, None));
+        let routes = validators.iter().map(route).collect();
+        Self { network, validators, recorder, http, routes }
     }
 
     /// Reads until it is dropped, or the record cannot be read.
@@ -205,7 +210,8 @@ impl Reader {
     async fn exchange(&self, validator: &Endpoint, request: &Request) -> Option<rpc::Reply> {
         let (asked, body) = (self.recorder.now(), rpc::encode(request));
         self.recorder.request(request);
-        let (_, body) = self.fetch(validator, Method::POST, rpc::PATH, body).await?;
+        let exchange = self.routes[&validator.id].exchange(body.into());
+        let body = tokio::time::timeout(PATIENCE, exchange).await.ok()?.ok()?;
         let reply = rpc::decode_reply(&body).ok()?;
         self.recorder.reply(&self.network, asked, request, &reply);
         Some(reply)
@@ -222,22 +228,16 @@ impl Reader {
 
     /// `None` is no answer, and `Some(None)` the answer that there is no such thing.
     async fn get(&self, validator: &Endpoint, path: &str) -> Option<Option<Bytes>> {
-        match self.fetch(validator, Method::GET, path, Vec::new()).await? {
+        match self.fetch(validator, path).await? {
             (StatusCode::OK, body) => Some(Some(body)),
             (StatusCode::NOT_FOUND, _) => Some(None),
             _ => None,
         }
     }
 
-    async fn fetch(
-        &self,
-        validator: &Endpoint,
-        method: Method,
-        path: &str,
-        body: Vec<u8>,
-    ) -> Option<(StatusCode, Bytes)> {
+    async fn fetch(&self, validator: &Endpoint, path: &str) -> Option<(StatusCode, Bytes)> {
         let uri = format!("http://{}{path}", validator.api);
-        let request = http::Request::builder().method(method).uri(uri).body(body.into()).ok()?;
+        let request = http::Request::get(uri).body(Empty::new()).ok()?;
         let exchange = async {
             let (head, body) = self.http.request(request).await.ok()?.into_parts();
             let body = Limited::new(body, rpc::MAX_RESPONSE_BYTES).collect().await.ok()?;

@@ -1,6 +1,8 @@
 //! Requests to a validator, and its replies. Whatever decodes must have had its one encoding, since
 //! digests and signatures are over that.
 
+use std::future::ready;
+
 use tollgate_directory::{Directory, DirectorySecret};
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
@@ -21,6 +23,10 @@ pub fn request(bytes: &[u8]) {
     match request {
         Request::Submit(transaction) => drop(Transaction::check_all(network(), vec![transaction])),
         Request::Stamped(transaction, stamp) => _ = stamp.pays_for(&transaction),
+        Request::Sealed(Sealed { key: Epoch(0), .. }) => {
+            let answer = AUTHORITY.gateway(Epoch(0), request, |_| ready(Err(RpcError::NotFound)));
+            drop(futures::executor::block_on(answer));
+        }
         Request::Mint(notes) => notes.iter().for_each(|(_, note)| _ = note.point()),
         Request::Announce(it) => drop(directory().announce(it, |_| true, Timestamp(0))),
         Request::Discover(it) => drop(directory().discover(&it, Timestamp(0))),
@@ -54,8 +60,10 @@ pub fn reply(bytes: &[u8]) {
 
 pub fn requests() -> Vec<Vec<u8>> {
     let (epoch, relay) = (Epoch(1), key(0).id());
+    let gateway = Gateway::new(&AUTHORITY.certify(GatewaySecret { from: Epoch(0) }));
     let others = [
         Request::Tip,
+        Request::Sealed(gateway.key().seal(&rpc::encode(&Request::Tip), 0).expect("it is a key").0),
         Request::Stamped(
             Transaction::Query { nonce: 1, query: Query::Notes(Vec::new()) },
             Stamp { time: Timestamp(2), nonce: 3 },

@@ -54,7 +54,10 @@ pub fn recorded_routes(
     endpoints: &[Endpoint],
     recorder: &Recorder,
 ) -> Vec<Arc<dyn Route>> {
-    endpoints.iter().map(|it| recorder.tap(network, Arc::new(Direct::new(&it.api, None)))).collect()
+    endpoints
+        .iter()
+        .map(|endpoint| recorder.tap(network, Arc::new(Direct::new(network.id(), endpoint, None))))
+        .collect()
 }
 
 /// An uplink over those.

@@ -175,7 +175,10 @@ async fn a_relay_is_not_blamed_for_a_visit_that_failed_while_the_seat_was_cut_of
     let world = World::new();
     let _relay = world.relay(10, true).await;
     let _others = [21, 22].map(|seat| world.seat(seat, alone(), Hooks::default()).unwrap());
-    let way = Arc::new(Partition(Direct::new(&world.endpoints[0].api, None), OnceLock::new()));
+    let way = Arc::new(Partition(
+        Direct::new(world.network.id(), &world.endpoints[0], None),
+        OnceLock::new(),
+    ));
     let (said, uplink) =
         (Arc::new(Said::default()), Uplink::new(world.network.clone(), vec![way.clone()]));
     let hooks = Hooks { origin: Some(way), conduct: Some(said.clone()), signed: None };

@@ -48,6 +48,7 @@ document! {
     }
 
     /// Where a validator was last known to be. Only a hint: what it says is still checked.
+    #[derive(PartialOrd, Ord)]
     pub struct Endpoint {
         /// Who it is.
         pub id: ValidatorId,

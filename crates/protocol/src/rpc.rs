@@ -1,15 +1,16 @@
 //! How nodes talk to validators: one request and one response, as the body of `POST /v1/rpc`.
 //!
-//! Relays forward the same bytes for users who can reach nothing else. No answer is believed for
-//! coming from a validator: each carries a certificate, and an [`RpcError`] only means "ask another".
+//! It goes over TLS. For users who can reach nothing else, relays forward [`Sealed`] requests. No
+//! answer is believed for coming from a validator: each carries a certificate, and an [`RpcError`]
+//! only means "ask another".
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::{self, DecodeError};
 use crate::{
     BlindSignature, Blinded, Certified, Checkpoint, Descriptor, Discover, DrawProof, Epoch,
-    EpochSummary, Generation, Line, Listing, Locate, Measurement, Meet, NetworkFile, Payout,
-    Prefix, Proof, Refusal, RelayId, RowProof, Signed, Stamp, Transaction,
+    EpochSummary, GatewayKey, Generation, Line, Listing, Locate, Measurement, Meet, NetworkFile,
+    Payout, Prefix, Proof, Refusal, RelayId, RowProof, Sealed, Signed, Stamp, Transaction,
 };
 
 /// Where requests are posted.
@@ -60,6 +61,10 @@ message! {
         Meet(Signed<Meet>),
         /// `Submit`, from a sender who was asked for a toll.
         Stamped(Transaction, Stamp),
+        /// The key to seal requests to.
+        GatewayKey,
+        /// A user's request, which a relay forwards.
+        Sealed(Sealed),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -80,6 +85,9 @@ message! {
         Announced,
         /// Answers `Discover`, `Locate` and `Meet`.
         Listings(Vec<Listing>),
+        GatewayKey(Certified<GatewayKey>),
+        /// A [`Reply`] that only the user can open.
+        Sealed(Vec<u8>),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.
@@ -104,6 +112,8 @@ message! {
         NotAdmitted(Refusal),
         #[error("nothing more is free just now; send it again with a stamp")]
         Toll,
+        #[error("the request was sealed to a key that is no longer in use")]
+        StaleKey,
     }
 }
 

@@ -1,19 +1,25 @@
 //! A network whose keys are all in one hand, for tests that need certificates and no validators.
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
+
 use commonware_cryptography::bls12381::primitives::group::{Private, Scalar};
 use commonware_cryptography::bls12381::primitives::ops;
 use commonware_cryptography::bls12381::primitives::variant::MinSig;
 
 use crate::merkle::Tree;
+use crate::rpc::{Reply, Request, Response};
 use crate::{
-    Allocation, Blank, BlindSignature, Certified, Checkpoint, Denomination, Generation, Genesis,
-    Network, Note, NoteRequest, Outcome, Params, Proof, SecretKey, Statement, ValidatorId,
+    Allocation, Blank, BlindSignature, Certified, Checkpoint, Denomination, Epoch, Gateway,
+    GatewayKey, GatewaySecret, Generation, Genesis, Network, Note, NoteRequest, Outcome, Params,
+    Proof, SecretKey, Statement, ValidatorId,
 };
 
 /// Stands in for a quorum of validators. Its keys are the same every time, and no secret.
 #[derive(Clone, Debug)]
 pub struct Authority {
     network: Network,
+    gateways: Arc<Mutex<BTreeMap<Epoch, Arc<Gateway>>>>,
 }
 
 impl Authority {
@@ -29,7 +35,8 @@ impl Authority {
             accounts,
             snapshot: None,
         };
-        Self { network: Network::new(genesis).expect("the test's rules should make sense") }
+        let network = Network::new(genesis).expect("the test's rules should make sense");
+        Self { network, gateways: Arc::default() }
     }
 
     /// The network that it speaks for.
@@ -56,6 +63,28 @@ impl Authority {
         let point = blinded.point().expect("the test should ask for a real note");
         let signature = secret(denomination.index()).expose(|key| point * key).into();
         BlindSignature { denomination, signature }
+    }
+
+    /// Stands in front of a test's ledger as validators' gateway does in this epoch: it hands out
+    /// the key, opens sealed requests, and leaves everything else to `answer`.
+    pub async fn gateway<Answer: Future<Output = Reply>>(
+        &self,
+        epoch: Epoch,
+        request: Request,
+        answer: impl FnOnce(Request) -> Answer,
+    ) -> Reply {
+        let gateway = |from| {
+            let mut gateways = self.gateways.lock().unwrap_or_else(PoisonError::into_inner);
+            let derive = || Arc::new(Gateway::new(&self.certify(GatewaySecret { from })));
+            gateways.entry(from).or_insert_with(derive).clone()
+        };
+        match request {
+            Request::GatewayKey => {
+                Ok(Response::GatewayKey(self.certify(gateway(GatewayKey::period(epoch)).key())))
+            }
+            Request::Sealed(sealed) => gateway(sealed.key).answer(&sealed, answer).await,
+            request => answer(request).await,
+        }
     }
 
     /// A note that nobody paid for.

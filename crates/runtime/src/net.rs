@@ -162,13 +162,6 @@ impl From<tokio::net::TcpStream> for TcpStream {
     }
 }
 
-#[cfg(feature = "hyper")]
-impl hyper_util::client::legacy::connect::Connection for TcpStream {
-    fn connected(&self) -> hyper_util::client::legacy::connect::Connected {
-        hyper_util::client::legacy::connect::Connected::new()
-    }
-}
-
 /// Calls a polling method on whichever stream is inside.
 macro_rules! forward {
     ($this:ident.$method:ident($($argument:expr),*)) => {

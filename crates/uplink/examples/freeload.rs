@@ -1,11 +1,10 @@
 //! Floods a network on this machine with reads, and says how many got into its log.
 //!
-//!     freeload NETWORK_FILE SECONDS ADDRESSES ITEMS refuse|blurt|enter|pay
+//!     freeload NETWORK_FILE SECONDS ADDRESSES ITEMS blurt|enter|pay
 //!
 //! Each read asks for so many accounts. The last word is what it does about paying:
 //!
-//! - `refuse` pays nothing, and calls again when it is hung up on;
-//! - `blurt` does the same as cheaply as it can, writing one request over and over without waiting;
+//! - `blurt` pays nothing, and writes one request over and over without waiting;
 //! - `enter` pays for its connections, and for no read;
 //! - `pay` pays whatever it is asked.
 
@@ -14,25 +13,16 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use async_trait::async_trait;
-use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioExecutor;
 use tokio::io::{self, AsyncWriteExt};
 use tokio::net::TcpSocket;
 use tokio::task::JoinSet;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
-use tollgate_protocol::{AccountId, Query, Stamp, Transaction};
-use tollgate_uplink::{Direct, Route};
+use tollgate_protocol::{AccountId, Endpoint, NetworkId, Query, Stamp, Transaction};
+use tollgate_uplink::{Direct, Route, tls};
 
 const AT_ONCE: usize = 2_000;
 const BLURTERS: usize = 64;
-const USAGE: &str = "usage: freeload NETWORK_FILE SECONDS ADDRESSES ITEMS refuse|blurt|enter|pay";
-
-/// A connection that is never paid for.
-struct Unpaid(String, Client<HttpConnector, Full<Bytes>>);
+const USAGE: &str = "usage: freeload NETWORK_FILE SECONDS ADDRESSES ITEMS blurt|enter|pay";
 
 #[tokio::main(worker_threads = 2)]
 async fn main() {
@@ -40,23 +30,21 @@ async fn main() {
     let number = |place: usize| arguments.get(place).and_then(|it| it.parse().ok()).expect(USAGE);
     let [seconds, addresses, items]: [u32; 3] = [1, 2, 3].map(number);
     let (manner, items) = (arguments.get(4).expect(USAGE).as_str(), items as usize);
-    let (_, endpoints) =
+    let (network, endpoints) =
         tollgate_node::config::load_network(Path::new(&arguments[0])).expect(USAGE);
     let source = |line| Ipv4Addr::from_bits(Ipv4Addr::new(127, 9, 0, 1).to_bits() + line).into();
-    let pairs: Vec<(String, IpAddr)> = (0..addresses)
-        .flat_map(|line| endpoints.iter().map(move |it| (it.api.clone(), source(line))))
+    let pairs: Vec<(Endpoint, IpAddr)> = (0..addresses)
+        .flat_map(|line| endpoints.iter().map(move |it| (it.clone(), source(line))))
         .collect();
     let (ends, mut flooders) =
         (Instant::now() + Duration::from_secs(seconds.into()), JoinSet::new());
     if manner == "blurt" {
-        for (api, source) in pairs.iter().cycle().take(BLURTERS.max(pairs.len())) {
-            flooders.spawn(blurt(api.clone(), *source, items, ends));
+        for (to, source) in pairs.iter().cycle().take(BLURTERS.max(pairs.len())) {
+            flooders.spawn(blurt(network.id(), to.clone(), *source, items, ends));
         }
     } else {
-        let route = |(api, source): &(String, IpAddr)| match manner {
-            "refuse" => Arc::new(Unpaid::new(api, *source)) as Arc<dyn Route>,
-            "enter" | "pay" => Arc::new(Direct::new(api, Some(*source))),
-            _ => panic!("{USAGE}"),
+        let route = |(to, source): &(Endpoint, IpAddr)| {
+            Arc::new(Direct::new(network.id(), to, Some(*source)))
         };
         let routes: Vec<_> = pairs.iter().map(route).collect();
         for route in routes.iter().cycle().take(AT_ONCE.max(routes.len())) {
@@ -68,7 +56,7 @@ async fn main() {
 }
 
 fn read(items: usize) -> Transaction {
-    Transaction::query(Query::Accounts(vec![AccountId(rand::random()); items]))
+    Transaction::query(Query::Accounts(vec![AccountId(tollgate_runtime::random()); items]))
 }
 
 async fn flood(route: Arc<dyn Route>, items: usize, pays: bool, ends: Instant) -> (u64, u64) {
@@ -94,7 +82,13 @@ async fn ask(route: &dyn Route, request: &Request) -> Reply {
 }
 
 /// It reads no answer, so it cannot say what was logged.
-async fn blurt(api: String, source: IpAddr, items: usize, ends: Instant) -> (u64, u64) {
+async fn blurt(
+    network: NetworkId,
+    to: Endpoint,
+    source: IpAddr,
+    items: usize,
+    ends: Instant,
+) -> (u64, u64) {
     let body = rpc::encode(&Request::Submit(read(items)));
     let head = format!("POST {} HTTP/1.1\r\nContent-Length: {}\r\n\r\n", rpc::PATH, body.len());
     let (copies, mut sent) = (1 + 16_384 / (head.len() + body.len()), 0);
@@ -102,8 +96,9 @@ async fn blurt(api: String, source: IpAddr, items: usize, ends: Instant) -> (u64
     let mut call = async || -> io::Result<()> {
         let socket = TcpSocket::new_v4()?;
         socket.bind((source, 0).into())?;
-        let mut stream = socket.connect(api.parse().expect("an address, and no name")).await?;
-        let (mut answers, mut requests) = stream.split();
+        let stream = socket.connect(to.api.parse().expect("an address, and no name")).await?;
+        let stream = tls::connector(network, to.id).connect(tls::server_name(), stream).await?;
+        let (mut answers, mut requests) = io::split(stream);
         let write = async {
             loop {
                 requests.write_all(&volley).await?;
@@ -120,25 +115,4 @@ async fn blurt(api: String, source: IpAddr, items: usize, ends: Instant) -> (u64
         let _ = tokio::time::timeout_at(ends.into(), call()).await;
     }
     (sent, 0)
-}
-
-impl Unpaid {
-    fn new(api: &str, source: IpAddr) -> Self {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        connector.set_local_address(Some(source));
-        let client = Client::builder(TokioExecutor::new()).http2_only(true).build(connector);
-        Self(format!("http://{api}{}", rpc::PATH), client)
-    }
-}
-
-#[async_trait]
-impl Route for Unpaid {
-    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
-        let exchange = async {
-            let request = hyper::Request::post(&self.0).body(Full::new(request)).ok()?;
-            Some(self.1.request(request).await.ok()?.collect().await.ok()?.to_bytes())
-        };
-        exchange.await.ok_or(RpcError::Unreachable)
-    }
 }

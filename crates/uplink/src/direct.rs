@@ -1,11 +1,13 @@
-//! The route straight to one validator.
+//! The route straight to one validator, over [TLS](crate::tls).
 //!
 //! A validator hangs up on a line that takes too much of its time, and this node may share one with
 //! a flooder. So when a connection breaks, the request is sent once more, on a connection that
 //! offers to pay a [`Fare`]. Every request may be repeated. Claims then get a connection of their
 //! own, in case the flooder is one of this relay's users.
 
+use std::io;
 use std::net::IpAddr;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -15,18 +17,20 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::Uri;
-use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::{Connected, Connection};
 use hyper_util::client::legacy::{self, Client};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{Instant, timeout};
-use tollgate_protocol::Fare;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tollgate_protocol::rpc::{self, RpcError};
+use tollgate_protocol::{Endpoint, Fare, NetworkId};
+use tollgate_runtime::net::{self, TcpStream};
 use tower_service::Service;
 
-use crate::Route;
+use crate::{Route, tls};
 
 /// One HTTP/2 connection to a validator, opened when needed.
 #[derive(Debug)]
@@ -37,11 +41,16 @@ pub struct Direct {
     broken: Broken,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 struct Connector {
-    tcp: HttpConnector,
+    api: Arc<str>,
+    source: Option<IpAddr>,
+    tls: TlsConnector,
     broken: Broken,
 }
+
+/// A TLS stream that hyper's pool accepts.
+struct Encrypted(TlsStream<TcpStream>);
 
 /// When a connection last broke.
 #[derive(Clone, Debug, Default)]
@@ -53,12 +62,12 @@ impl Direct {
     /// After a partition, TCP alone would wait out a retransmission timer that has grown to minutes.
     const SILENCE: Duration = Duration::from_secs(5);
 
-    /// The route to the API at `host:port`, from `source` if this machine has several addresses.
-    pub fn new(api: &str, source: Option<IpAddr>) -> Self {
-        let (mut tcp, broken) = (HttpConnector::new(), Broken::default());
-        tcp.set_nodelay(true);
-        tcp.set_local_address(source);
-        tcp.set_connect_timeout(Some(Self::SILENCE));
+    /// The route to a validator's API, from `source` if this machine has several addresses.
+    pub fn new(network: NetworkId, validator: &Endpoint, source: Option<IpAddr>) -> Self {
+        let broken = Broken::default();
+        let tls = tls::connector(network, validator.id);
+        let connector =
+            Connector { api: validator.api.as_str().into(), source, tls, broken: broken.clone() };
         let client = || {
             Client::builder(TokioExecutor::new())
                 .timer(TokioTimer::new())
@@ -66,10 +75,10 @@ impl Direct {
                 .http2_only(true)
                 .http2_keep_alive_interval(Self::SILENCE)
                 .http2_keep_alive_timeout(Self::SILENCE)
-                .build(Connector { tcp: tcp.clone(), broken: broken.clone() })
+                .build(connector.clone())
         };
         Self {
-            url: format!("http://{api}{}", rpc::PATH),
+            url: format!("https://{}{}", validator.api, rpc::PATH),
             client: client(),
             aside: client(),
             broken,
@@ -88,13 +97,14 @@ impl Direct {
 #[async_trait]
 impl Route for Direct {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
-        let (began, mut reply) = (Instant::now(), self.post(request.clone()).await);
-        if let Err(error) = &reply
-            && !error.downcast_ref().is_some_and(legacy::Error::is_connect)
-        {
-            *self.broken.0.lock() = Some(Instant::now());
+        let began = Instant::now();
+        let mut reply = self.post(request.clone()).await;
+        if let Err(error) = &reply {
+            if !error.downcast_ref().is_some_and(legacy::Error::is_connect) {
+                self.broken.record();
+            }
             // A validator that kept silent is not waited for twice.
-            if began.elapsed() < Self::SILENCE {
+            if self.broken.is_since(began) && began.elapsed() < Self::SILENCE {
                 reply = self.post(request).await;
             }
         }
@@ -109,29 +119,73 @@ impl Broken {
     /// An offer costs a round trip, and a second connection costs the validator a file.
     const WARY_FOR: Duration = Duration::from_secs(60);
 
+    fn record(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
+
+    fn is_since(&self, moment: Instant) -> bool {
+        self.0.lock().is_some_and(|at| at >= moment)
+    }
+
     fn lately(&self) -> bool {
         self.0.lock().is_some_and(|at| at.elapsed() < Self::WARY_FOR)
     }
 }
 
 impl Service<Uri> for Connector {
-    type Response = TokioIo<TcpStream>;
+    type Response = TokioIo<Encrypted>;
     type Error = Failure;
     type Future = BoxFuture<'static, Result<Self::Response, Failure>>;
 
-    fn poll_ready(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Failure>> {
-        self.tcp.poll_ready(cx).map_err(Failure::from)
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Failure>> {
+        Poll::Ready(Ok(()))
     }
 
-    fn call(&mut self, target: Uri) -> Self::Future {
-        let (connecting, broken) = (self.tcp.call(target), self.broken.clone());
+    fn call(&mut self, _: Uri) -> Self::Future {
+        let Self { api, source, tls, broken } = self.clone();
         Box::pin(async move {
-            let mut stream = connecting.await?;
+            let mut stream = timeout(Direct::SILENCE, net::connect_to_host(&api, source)).await??;
             if broken.lately() {
-                offer_fare(stream.inner_mut()).await?;
+                offer_fare(&mut stream).await?;
             }
-            Ok(stream)
+            let handshake = timeout(Direct::SILENCE, tls.connect(tls::server_name(), stream));
+            let stream = handshake.await?.inspect_err(|_| broken.record())?;
+            Ok(TokioIo::new(Encrypted(stream)))
         })
+    }
+}
+
+impl Connection for Encrypted {
+    fn connected(&self) -> Connected {
+        Connected::new()
+    }
+}
+
+impl AsyncRead for Encrypted {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Encrypted {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(cx)
     }
 }
 
@@ -140,7 +194,7 @@ async fn offer_fare(stream: &mut TcpStream) -> Result<(), Failure> {
     stream.write_u8(Fare::ASK).await?;
     timeout(Direct::SILENCE, stream.read_exact(&mut fare.0)).await??;
     if fare != Fare::FREE {
-        stream.write_u64(tokio::task::spawn_blocking(move || fare.pay()).await?).await?;
+        stream.write_u64(tollgate_runtime::spawn_blocking(move || fare.pay()).await?).await?;
     }
     Ok(())
 }

@@ -15,7 +15,7 @@ use tollgate_protocol::{Endpoint, Network};
 
 use crate::{Direct, Uplink};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 /// Twice the largest committee.
 const MAX_KNOWN: usize = 64;
 
@@ -30,9 +30,13 @@ impl Uplink {
     ) -> Self {
         let file = data.join("validators");
         let remembered = files::load(&file, FORMAT).ok().flatten().unwrap_or_default();
-        let mut known = joined(endpoints.iter().map(|it| it.api.clone()).collect(), remembered);
-        let routes = move |known: &[String]| {
-            known.iter().map(|api| std::sync::Arc::new(Direct::new(api, source)) as _).collect()
+        let mut known = joined(endpoints.to_vec(), remembered);
+        let id = network.id();
+        let routes = move |known: &[Endpoint]| {
+            known
+                .iter()
+                .map(|endpoint| std::sync::Arc::new(Direct::new(id, endpoint, source)) as _)
+                .collect()
         };
         let epoch = Duration::from_millis(network.params().epoch_ms);
         let uplink = Self::new(network, routes(&known));
@@ -55,15 +59,15 @@ impl Uplink {
     }
 }
 
-fn addresses(response: Response) -> Option<Vec<String>> {
+fn addresses(response: Response) -> Option<Vec<Endpoint>> {
     let Response::Network(file) = response else { return None };
-    Some(file.endpoints.into_iter().map(|endpoint| endpoint.api).collect())
+    Some(file.endpoints)
 }
 
 /// Takes up each address that over a third of the answers name. Others are dropped only when over
 /// two thirds of those asked have answered, since a few who answer may all be liars.
-fn revise(known: &[String], answers: Vec<Vec<String>>) -> Vec<String> {
-    let (answered, mut votes) = (answers.len(), BTreeMap::<String, usize>::new());
+fn revise<T: Ord + Clone>(known: &[T], answers: Vec<Vec<T>>) -> Vec<T> {
+    let (answered, mut votes) = (answers.len(), BTreeMap::<T, usize>::new());
     for address in answers.into_iter().flat_map(|answer| joined(Vec::new(), answer)) {
         *votes.entry(address).or_default() += 1;
     }
@@ -73,7 +77,7 @@ fn revise(known: &[String], answers: Vec<Vec<String>>) -> Vec<String> {
     joined(kept.cloned().collect(), votes.into_keys().collect())
 }
 
-fn joined(mut first: Vec<String>, more: Vec<String>) -> Vec<String> {
+fn joined<T: PartialEq>(mut first: Vec<T>, more: Vec<T>) -> Vec<T> {
     for address in more {
         if first.len() < MAX_KNOWN && !first.contains(&address) {
             first.push(address);

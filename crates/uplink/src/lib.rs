@@ -12,14 +12,16 @@
 mod backoff;
 mod calls;
 mod clock;
-#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "not yet simulated")]
 mod direct;
 mod follow;
+mod oblivious;
+pub mod tls;
 mod uplink;
 
 pub use backoff::Backoff;
 pub use calls::{Answer, CallError};
 pub use direct::Direct;
+pub use oblivious::{GatewayKeys, Oblivious};
 pub use uplink::{Route, Uplink};
 
 #[cfg(test)]

@@ -9,11 +9,12 @@ use tokio::time::Instant;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    Allocation, Blank, BlindSignature, Checkpoint, Denomination, Digest, Epoch, Fact, Generation,
-    NoteRequest, Outcome, Params, Query, Refusal, SecretKey, Timestamp, Transaction,
+    Allocation, Blank, BlindSignature, Certified, Checkpoint, Denomination, Digest, Epoch, Fact,
+    Gateway, GatewayKey, GatewaySecret, Generation, NoteRequest, Outcome, Params, Query, Refusal,
+    SecretKey, Timestamp, Transaction,
 };
 
-use crate::{CallError, Route, Uplink};
+use crate::{CallError, GatewayKeys, Route, Uplink};
 
 #[derive(Clone, Copy)]
 enum Validator {
@@ -42,7 +43,15 @@ impl Route for Validator {
             Self::Foreign => Authority::new(Params::for_epoch_ms(1_000), Vec::<Allocation>::new()),
             _ => Authority::default(),
         };
-        let response = match rpc::decode_request(&request).unwrap() {
+        let request = rpc::decode_request(&request).unwrap();
+        let answer = |request| std::future::ready(Ok(self.answer(&authority, request)));
+        Ok(rpc::encode(&authority.gateway(Epoch(0), request, answer).await).into())
+    }
+}
+
+impl Validator {
+    fn answer(&self, authority: &Authority, request: Request) -> Response {
+        match request {
             Request::Submit(transaction) => {
                 let (transaction, fact) = match self {
                     Self::Evasive => (Digest::ZERO, Fact::Refused(Refusal::Malformed)),
@@ -65,9 +74,69 @@ impl Route for Validator {
                 Response::Minted(signed)
             }
             other => panic!("{other:?}"),
-        };
-        Ok(rpc::encode(&rpc::Reply::Ok(response)).into())
+        }
     }
+}
+
+/// Forwards as a relay does, and hands out this key.
+struct Relay(Uplink, Certified<GatewayKey>);
+
+#[async_trait]
+impl Route for Relay {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let reply = match rpc::decode_request(&request).unwrap() {
+            Request::GatewayKey => Ok(Response::GatewayKey(self.1.clone())),
+            Request::Sealed(sealed) => self.0.forward(sealed).await.or(Err(RpcError::Unreachable)),
+            readable => panic!("the relay was sent {readable:?}"),
+        };
+        Ok(rpc::encode(&reply).into())
+    }
+}
+
+fn gateway_key(from: u64) -> Certified<GatewayKey> {
+    let authority = Authority::default();
+    authority.certify(Gateway::new(&authority.certify(GatewaySecret { from: Epoch(from) })).key())
+}
+
+fn behind(relay: Relay, keys: &GatewayKeys) -> Uplink {
+    Uplink::new(relay.0.network().clone(), vec![Arc::new(keys.through(relay))])
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_behind_a_relay_that_cannot_see_their_lies_do_not_block_a_user() {
+    use Validator::*;
+    for _ in 0..20 {
+        let relay = Relay(uplink(&[Evasive, Evasive, Down, Honest]), gateway_key(0));
+        let keys = GatewayKeys::new(relay.0.network().clone());
+        assert_eq!(read(&behind(relay, &keys)).await, Ok(Fact::Notes(Vec::new())));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_sealed_to_a_key_that_is_not_certified_or_is_known_to_be_old() {
+    let validators = uplink(&[Validator::Honest]);
+    let keys = GatewayKeys::new(validators.network().clone());
+    let [old, new] = [0, GatewayKey::EPOCHS].map(gateway_key);
+    let forged = Certified::new(new.unverified().clone(), old.signature());
+    let refused = read(&behind(Relay(validators, forged), &keys)).await;
+    assert_eq!(refused, Err(RpcError::Unreachable.into()));
+
+    struct Stale(Certified<GatewayKey>);
+    #[async_trait]
+    impl Route for Stale {
+        async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+            let Ok(Request::Sealed(sealed)) = rpc::decode_request(&request) else {
+                return Ok(
+                    rpc::encode(&rpc::Reply::Ok(Response::GatewayKey(self.0.clone()))).into()
+                );
+            };
+            assert_eq!(sealed.key, Epoch(GatewayKey::EPOCHS));
+            Err(RpcError::StaleKey)
+        }
+    }
+    keys.learn(&new);
+    let reply = keys.through(Stale(old)).exchange(rpc::encode(&Request::Tip).into()).await;
+    assert_eq!(reply, Err(RpcError::StaleKey));
 }
 
 fn checkpoint(height: u64, time_ms: u64) -> Checkpoint {

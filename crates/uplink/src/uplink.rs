@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
-use tollgate_protocol::{Checkpoint, Endpoint, Network, Timestamp, Transaction};
+use tollgate_protocol::{Checkpoint, Endpoint, Network, Sealed, Timestamp, Transaction};
 
 use crate::clock::LedgerClock;
 use crate::{CallError, Direct};
@@ -58,7 +58,8 @@ impl Uplink {
 
     /// An uplink straight to these validators, from `source` if this machine has several addresses.
     pub fn direct(network: Network, endpoints: &[Endpoint], source: Option<IpAddr>) -> Self {
-        let route = |endpoint: &Endpoint| Arc::new(Direct::new(&endpoint.api, source)) as _;
+        let id = network.id();
+        let route = |endpoint| Arc::new(Direct::new(id, endpoint, source)) as _;
         Self::new(network, endpoints.iter().map(route).collect())
     }
 
@@ -100,6 +101,27 @@ impl Uplink {
         request: &Request,
         accept: impl Fn(Response) -> Option<T>,
     ) -> Result<T, CallError> {
+        self.ask_after(0, request, accept).await
+    }
+
+    /// Forwards a user's sealed request, and returns the sealed answer.
+    pub async fn forward(&self, sealed: Sealed) -> Result<Response, CallError> {
+        let skip = usize::from(sealed.skip);
+        if skip >= self.routes().len() {
+            return Err(RpcError::Unreachable.into());
+        }
+        let is_sealed = |response: &Response| matches!(response, Response::Sealed(_));
+        self.ask_after(skip, &Request::Sealed(sealed), |response| Some(response).filter(is_sealed))
+            .await
+    }
+
+    /// Like [`Self::ask`], but it begins `skip` routes after the favourite.
+    async fn ask_after<T>(
+        &self,
+        skip: usize,
+        request: &Request,
+        accept: impl Fn(Response) -> Option<T>,
+    ) -> Result<T, CallError> {
         // Claims are large, and when two validators are slow with them it is because all are busy.
         let is_claims = matches!(request.transaction(), Some(Transaction::Claims(_)));
         let growth = if is_claims { 2 } else { 1 };
@@ -107,7 +129,7 @@ impl Uplink {
         let pays_at_once = !is_claims && matches!(request, Request::Submit(_));
         let mut patience = self.patience;
         let (request, routes) = (Bytes::from(rpc::encode(request)), self.routes());
-        let first = self.shared.favourite.load(Relaxed);
+        let first = self.shared.favourite.load(Relaxed) + skip;
         let mut untried = (first..first + routes.len()).map(|place| place % routes.len());
         let ask = |place: usize| {
             let reply = exchange(&*routes[place], request.clone());
@@ -150,7 +172,10 @@ impl Uplink {
             }
             match reply.and_then(|response| accept(response).ok_or(CallError::Forged)) {
                 Ok(answer) => {
-                    self.shared.favourite.store(place, Relaxed);
+                    // A user who skips must not get to choose where this node's own calls go.
+                    if skip == 0 {
+                        self.shared.favourite.store(place, Relaxed);
+                    }
                     return Ok(answer);
                 }
                 Err(CallError::TOLL) if pays_at_once => return Err(CallError::TOLL),

@@ -56,6 +56,10 @@ impl Application for Deputy {
                 validator.draws.endorses(beacon).await
             } else if let Some(seal) = subject.statement(network) {
                 validator.snapshots.endorses(seal)
+            } else if let Some(secret) = subject.statement(network) {
+                validator.gateway.endorses_secret(secret)
+            } else if let Some(key) = subject.statement(network) {
+                validator.gateway.endorses_key(&key).await
             } else {
                 subject.statement::<DirectorySecret>(network).is_some()
             }

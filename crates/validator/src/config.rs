@@ -128,6 +128,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     let listener = web::listen(config.api)?.into_tokio();
     let listener = listener.map_err(|error| ListenError::Other(config.api, error))?;
     let api = listener.local_addr().map_err(|error| ListenError::Other(config.api, error))?;
+    let tls = tollgate_uplink::tls::acceptor(network.id(), &identity);
     let host = TokioHost::current();
     let workers = config.workers.or(std::thread::available_parallelism().ok());
     let setup = Setup {
@@ -158,6 +159,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     let routes = hooks.api.into_iter().fold(server::routes(&validator), |it, wrap| wrap(it));
     validator.context.spawn(server::serve(
         listener,
+        tls,
         routes,
         config.allowance,
         validator.context.clone(),

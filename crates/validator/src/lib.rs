@@ -39,6 +39,7 @@ mod explorer;
 mod fares;
 mod fetcher;
 mod fresh;
+mod gateway;
 mod history;
 mod intake;
 mod json;

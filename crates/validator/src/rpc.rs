@@ -41,7 +41,7 @@ impl Validator {
         let (context, limit) = (&self.context, Duration::from_millis(rpc::WAIT_MS));
         let can_serve = context.engine.status().caught_up && context.is_admitted(context.me);
         let reply = if request == Request::Network || can_serve {
-            context.host.within(limit, self.dispatch(request, from)).await
+            context.host.within(limit, self.open(request, from)).await
         } else {
             Some(Err(RpcError::CatchingUp))
         };
@@ -59,6 +59,12 @@ impl Validator {
         self.limits.lookups.allows(from, 1, self.context.now()).then_some(()).ok_or(RpcError::Busy)
     }
 
+    async fn open(&self, request: Request, from: Line) -> Reply {
+        let Request::Sealed(sealed) = request else { return self.dispatch(request, from).await };
+        let gateway = self.gateway.get(self.near(sealed.key)?).await?;
+        gateway.answer(&sealed, |request| self.dispatch(request, from)).await
+    }
+
     async fn dispatch(&self, request: Request, from: Line) -> Reply {
         Ok(match request {
             Request::Network => Response::Network(Box::new(self.network_file(from).await?)),
@@ -67,6 +73,8 @@ impl Validator {
             Request::Stamped(sent, stamp) => {
                 Response::Proof(self.intake.submit(sent, Some(stamp), from).await?)
             }
+            Request::GatewayKey => Response::GatewayKey(self.gateway.current().await),
+            Request::Sealed(_) => return Err(RpcError::Forbidden),
             Request::Mint(notes) => self.mint(&notes, from).await?,
             Request::Epoch(epoch) => {
                 Response::Epoch(self.archive.summary(self.near(epoch)?).await?)

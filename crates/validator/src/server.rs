@@ -1,4 +1,5 @@
-//! The public port: HTTP/1.1 and cleartext HTTP/2, open to anyone.
+//! The public port, open to anyone. A connection's first byte tells TLS from plain HTTP. Pages and
+//! the JSON API are served over both, and nodes' requests over TLS only.
 //!
 //! Connections, and the memory of requests and answers on their way, each come out of a [`Budget`].
 //! A connection that asks nothing is closed, and sooner when they are scarce.
@@ -27,13 +28,16 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
 use tollgate_node::turnstile::{Timed, Turnstile, Visit};
 use tollgate_node::web::{self, Audience};
 use tollgate_protocol::Line;
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
+use tollgate_uplink::tls;
 
 use crate::budget::{Budget, Grant};
 use crate::context::Context;
@@ -63,6 +67,10 @@ const PAIRING: Duration = Duration::from_micros(1200);
 #[derive(Clone)]
 struct Charged;
 
+/// Marks a request that came over TLS.
+#[derive(Clone)]
+struct Encrypted;
+
 /// Runs each of a connection's requests as part of its visit.
 #[derive(Clone)]
 struct Spawner(Visit);
@@ -76,6 +84,7 @@ impl<Task: Future<Output = ()> + Send + 'static> Executor<Task> for Spawner {
 
 pub async fn serve(
     listener: TcpListener,
+    tls: TlsAcceptor,
     routes: Router,
     allowance: Allowance,
     context: Arc<Context>,
@@ -94,11 +103,12 @@ pub async fn serve(
                 let slate = slates.open(line);
                 let (routes, connections) = (routes.clone(), connections.clone());
                 let (turnstile, shared) = (turnstile.clone(), context.clone());
+                let tls = tls.clone();
                 context.spawn(async move {
                     shared.metrics.connections.inc();
                     let entered = fares::collect(&mut stream, line, &turnstile, &shared);
                     if let Ok(Some(visit)) = timeout(SLOW, entered).await {
-                        let talk = converse(stream, (line, &visit, slate), routes, &connections);
+                        let talk = secure(stream, tls, (line, &visit, slate), routes, &connections);
                         visit.run(Box::pin(talk)).await;
                         shared.metrics.hang_ups.inc_by(visit.is_over().into());
                     }
@@ -129,8 +139,29 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
     web::guard(pages.route(rpc::PATH, post(exchange).with_state(desk)), Audience::Public)
 }
 
-async fn converse(
+/// Serves a connection, inside TLS if that is how it begins.
+async fn secure(
     stream: TcpStream,
+    acceptor: TlsAcceptor,
+    (line, visit, slate): (Line, &Visit, Grant),
+    routes: Router,
+    connections: &Budget,
+) {
+    let mut first = [0];
+    let Ok(Ok(1)) = timeout(SLOW, stream.peek(&mut first)).await else { return };
+    let (reader, writer) = stream.into_split();
+    let stream = tokio::io::join(Timed(visit.clone(), reader), writer);
+    if first != [tls::HANDSHAKE] {
+        Box::pin(converse(stream, None, (line, visit, slate), routes, connections)).await;
+    } else if let Ok(Ok(stream)) = timeout(SLOW, acceptor.accept(stream)).await {
+        Box::pin(converse(stream, Some(Encrypted), (line, visit, slate), routes, connections))
+            .await;
+    }
+}
+
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    encrypted: Option<Encrypted>,
     (line, visit, slate): (Line, &Visit, Grant),
     routes: Router,
     connections: &Budget,
@@ -140,6 +171,7 @@ async fn converse(
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         asked.notify_one();
         request.extensions_mut().insert(line);
+        request.extensions_mut().insert(encrypted.clone());
         request.extensions_mut().insert(visit.clone());
         let (is_head, slate, visit) =
             (request.method() == Method::HEAD, slate.clone(), visit.clone());
@@ -166,8 +198,6 @@ async fn converse(
             spells = if timeout(QUIET, asked.notified()).await.is_ok() { 0 } else { spells + 1 };
         }
     };
-    let (reader, writer) = stream.into_split();
-    let stream = tokio::io::join(Timed(visit.clone(), reader), writer);
     tokio::select! {
         _ = server.serve_connection(TokioIo::new(stream), service) => {}
         () = quiet => {}
@@ -193,9 +223,11 @@ async fn exchange(
     State(desk): State<Desk>,
     Extension(from): Extension<Line>,
     Extension(visit): Extension<Visit>,
+    Extension(encrypted): Extension<Option<Encrypted>>,
     body: Body,
 ) -> Response {
     let reply = async {
+        encrypted.ok_or_else(|| RpcError::Malformed("requests are taken only over TLS".into()))?;
         let _waiting = desk.memory.take(from, REQUEST_BYTES).ok_or(RpcError::Busy)?;
         let request = timeout(SLOW, read(&desk, from, body)).await;
         let request =

@@ -18,6 +18,7 @@ use crate::certifier::Certifier;
 use crate::context::{Context, Progress};
 use crate::draws::Draws;
 use crate::executor::{self, Executor};
+use crate::gateway::GatewayKeys;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::mint::Mint;
@@ -64,6 +65,7 @@ pub struct Validator {
     pub(crate) snapshots: Arc<Snapshots>,
     pub(crate) draws: Arc<Draws>,
     pub(crate) addresses: Arc<Addresses>,
+    pub(crate) gateway: Arc<GatewayKeys>,
     pub(crate) mint: Mint,
     pub(crate) barrier: Barrier,
     pub(crate) limits: Limits,
@@ -150,6 +152,7 @@ impl Validator {
         let validator = Arc::new(Self {
             draws: Draws::start(&context, intake.clone()),
             addresses: Addresses::start(context.clone(), archive.clone(), workers),
+            gateway: GatewayKeys::start(context.clone()),
             mint: Mint::new(context.clone(), register.clone()),
             barrier: Barrier::new(context.clone(), intake.clone()),
             limits: Limits::new(allowance),

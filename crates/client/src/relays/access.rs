@@ -4,7 +4,7 @@
 //! known, and last through some other relay, in case all of those lie. The [`Uplink`] checks every
 //! answer, so the order cannot change what is believed.
 //!
-//! It does change who learns what, since a relay can read what it forwards. What names the wallet's
+//! It does change who learns what, since a relay sees when it forwards, though not what. What names the wallet's
 //! account goes by a second uplink, which turns to the relays that hold its channels only when a
 //! validator and another relay have both failed it.
 
@@ -23,7 +23,7 @@ use tollgate_node::files::{self, FileError, Problem};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Contact, Endpoint, Genesis, Network, RelayId};
 use tollgate_tunnel::{Denial, Link, Tunnel, TunnelError};
-use tollgate_uplink::{Direct, Route, Uplink};
+use tollgate_uplink::{Direct, GatewayKeys, Route, Uplink};
 
 use super::greeting::greet;
 use super::links::Links;
@@ -39,6 +39,7 @@ pub struct Access {
     carriers: Mutex<Vec<(RelayId, Arc<dyn Route>)>>,
     validators: Vec<Arc<dyn Route>>,
     scout: Arc<dyn Route>,
+    gateway_keys: GatewayKeys,
     hook: Option<RouteHook>,
 }
 
@@ -81,12 +82,18 @@ impl Access {
         let (roster, uplink) = (Arc::new(Mutex::new(roster)), Uplink::new(network, Vec::new()));
         greeting.iter().flat_map(|it| it.tip).for_each(|tip| uplink.observe(tip));
 
+        let gateway_keys = GatewayKeys::new(uplink.network().clone());
+        if let Some(key) = greeting.and_then(|greeting| greeting.gateway_key) {
+            gateway_keys.learn(&key);
+        }
+
         let scout = Scout { roster: roster.clone(), links: links.clone() };
         endpoints.shuffle(&mut tollgate_runtime::rng());
-        let direct =
-            |it: &Endpoint| Arc::new(Direct::new(&it.api, config.source)) as Arc<dyn Route>;
+        let direct = |endpoint| {
+            Arc::new(Direct::new(uplink.network().id(), endpoint, config.source)) as Arc<dyn Route>
+        };
         let validators = endpoints.iter().map(|it| hooked(hook.as_ref(), direct(it))).collect();
-        let scout = hooked(hook.as_ref(), Arc::new(scout));
+        let scout = hooked(hook.as_ref(), Arc::new(gateway_keys.through(scout)));
         let bank = Uplink::new(uplink.network().clone(), Vec::new());
         let access = Self {
             uplink,
@@ -96,6 +103,7 @@ impl Access {
             carriers: Mutex::default(),
             validators,
             scout,
+            gateway_keys,
             hook,
         };
         access.change_carriers(|_| ());
@@ -128,7 +136,8 @@ impl Access {
 
     /// The newest comes first, as the one most lately known to be there.
     pub(crate) fn add_carrier(&self, tunnel: &Tunnel) {
-        let route = hooked(self.hook.as_ref(), Arc::new(Carrier(tunnel.clone())));
+        let route = self.gateway_keys.through(Carrier(tunnel.clone()));
+        let route = hooked(self.hook.as_ref(), Arc::new(route));
         self.change_carriers(|carriers| {
             carriers.retain(|(relay, _)| *relay != tunnel.relay());
             carriers.insert(0, (tunnel.relay(), route));

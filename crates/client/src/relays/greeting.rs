@@ -6,7 +6,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 use tollgate_protocol::rpc::{self, Request, Response};
-use tollgate_protocol::{Checkpoint, Contact, Network, NetworkId};
+use tollgate_protocol::{Certified, Checkpoint, Contact, GatewayKey, Network, NetworkId};
 use tollgate_uplink::Backoff;
 
 use super::links::Links;
@@ -16,6 +16,8 @@ use crate::{Invitation, StartError};
 pub(super) struct Greeting {
     pub network: Network,
     pub tip: Option<Checkpoint>,
+    /// Not checked yet.
+    pub gateway_key: Option<Certified<GatewayKey>>,
 }
 
 /// Asks all of an invitation's relays at once, and takes the first true answer.
@@ -60,7 +62,8 @@ async fn ask(contact: &Contact, id: NetworkId, links: &Links) -> Result<Greeting
         let reply = link.rpc(rpc::encode(&request).into()).await.map_err(unanswered)?;
         rpc::decode_reply(&reply).map_err(unanswered)?.map_err(unanswered)
     };
-    let (file, tip) = tokio::join!(ask(Request::Network), ask(Request::Tip));
+    let (file, tip, key) =
+        tokio::join!(ask(Request::Network), ask(Request::Tip), ask(Request::GatewayKey));
     let Response::Network(file) = file? else { return Err(StartError::ForeignRelays) };
     let network = Network::new(file.genesis).ok().filter(|network| network.id() == id);
     let network = network.ok_or(StartError::ForeignRelays)?;
@@ -68,7 +71,11 @@ async fn ask(contact: &Contact, id: NetworkId, links: &Links) -> Result<Greeting
         Ok(Response::Tip(tip)) => tip.verify(&network).ok().copied(),
         _ => None,
     };
-    Ok(Greeting { network, tip })
+    let gateway_key = match key {
+        Ok(Response::GatewayKey(key)) => Some(key),
+        _ => None,
+    };
+    Ok(Greeting { network, tip, gateway_key })
 }
 
 fn unanswered(why: impl ToString) -> StartError {

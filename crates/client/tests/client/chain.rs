@@ -200,12 +200,13 @@ impl<F: Fn(&Request) -> Fate + Send + Sync + 'static> Route for Way<F> {
         // Each way takes time, so that calls interleave and can be cut off on either side of the log.
         sleep(Duration::from_millis(2)).await;
         let fate = self.1(&request);
+        let epoch = self.0.ledger(Ledger::checkpoint).unwrap().epoch;
         let reply = match request {
             _ if fate == Fate::LoseRequest => return Err(RpcError::Unreachable),
             Request::Mint(asked) if fate == Fate::HideNotes => {
                 Ok(Response::Minted(vec![None; asked.len()]))
             }
-            request => self.0.answer(request).await,
+            request => self.0.authority.gateway(epoch, request, |plain| self.0.answer(plain)).await,
         };
         sleep(Duration::from_millis(2)).await;
         if fate == Fate::LoseAnswer {

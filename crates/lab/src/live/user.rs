@@ -177,7 +177,11 @@ impl Life {
         let address =
             Owner::Member(Member::User(self.user), stage.net.internet.user_address(self.user));
         let source = (!walled).then(|| address.address().into());
-        let routes = stage.cast.endpoints.iter().map(|it| Arc::new(Direct::new(&it.api, source)));
+        let routes = stage
+            .cast
+            .endpoints
+            .iter()
+            .map(|endpoint| Arc::new(Direct::new(stage.cast.network.id(), endpoint, source)));
         let routes = routes.map(|route| stage.recorder.tap(&stage.cast.network, route)).collect();
         let Some(rogue) = Rogue::of_user(stage, self.user, routes) else { return Ok(()) };
         let (rogue, stash) = (Rogue { source, ..rogue }, Stash::default());

@@ -34,7 +34,8 @@ impl Lines {
     pub fn to(rig: &Rig, recorder: &Recorder) -> Self {
         let line = |line| {
             let source = rig.local.then_some(Ipv4Addr::new(127, 0, 1, line).into());
-            let route = |it: &Endpoint| Arc::new(Direct::new(&it.api, source));
+            let route =
+                |endpoint: &Endpoint| Arc::new(Direct::new(rig.network.id(), endpoint, source));
             rig.endpoints.iter().map(|it| recorder.tap(&rig.network, route(it))).collect()
         };
         Self { network: rig.network.clone(), routes: (1..=Self::COUNT).map(line).collect() }

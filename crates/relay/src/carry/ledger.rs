@@ -1,16 +1,17 @@
 //! Ledger requests from users who can reach nothing but relays.
 //!
 //! They are free, since a user needs the ledger before it can have a channel. So they are rationed,
-//! for each connection, each line and the whole relay, and only what a user needs is passed on. A
-//! validator's demand for a toll goes back to the user, who does the work.
+//! for each connection, each line and the whole relay. All but a newcomer's first few, which ask for
+//! public facts, are sealed: the relay sees only their padded size. Validators decide what may be
+//! asked that way, and a demand for proof of work goes back to the user.
 
 use std::time::Duration;
 
 use h2::RecvStream;
 use tokio::time::Instant;
 use tollgate_node::limit::Limit;
-use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
-use tollgate_protocol::{Checked, Line, NetworkFile, Spend, Transaction};
+use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
+use tollgate_protocol::{Line, NetworkFile};
 use tollgate_tunnel::Denial;
 use tollgate_tunnel::wire::{MAX_LEDGER_REPLY_BYTES, MAX_LEDGER_REQUEST_BYTES};
 use tollgate_uplink::CallError;
@@ -20,7 +21,6 @@ use crate::shared::Shared;
 
 /// This many bytes cost as much of a ration as one more request.
 const BYTES_A_REQUEST: f64 = 4096.0;
-const REQUESTS_A_PAIRING: f64 = 3.0;
 /// Requests a second.
 const LINES_RATION: f64 = 200.0;
 const WHOLE_RATION: f64 = 400.0;
@@ -69,64 +69,37 @@ pub(super) async fn forward(session: &Session, body: RecvStream) -> Result<Vec<u
     charge(1.0);
     let request = read_body(body, MAX_LEDGER_REQUEST_BYTES).await?;
     charge(request.len() as f64 / BYTES_A_REQUEST);
-    let reply = rpc::encode(&ask(relay, &request, charge).await);
+    let reply = rpc::encode(&ask(relay, &request).await);
     charge(reply.len() as f64 / BYTES_A_REQUEST);
     if reply.len() > MAX_LEDGER_REPLY_BYTES { Err(Denial::Oversized) } else { Ok(reply) }
 }
 
-async fn ask(relay: &Shared, request: &[u8], charge: impl Fn(f64)) -> Reply {
+async fn ask(relay: &Shared, request: &[u8]) -> Reply {
     let request = rpc::decode_request(request).map_err(|it| RpcError::Malformed(it.to_string()))?;
-    let digest = match &request {
-        Request::Submit(transaction) | Request::Stamped(transaction, _) => {
-            if let Transaction::Claims(_) | Transaction::Reports(_) | Transaction::Beacon(_) =
-                transaction
-            {
-                return Err(RpcError::Forbidden);
-            }
-            // Validators distrust a line that sends them forgeries, and all of a relay's users
-            // come from its line.
-            if let Transaction::Spend(spend) = transaction {
-                charge(REQUESTS_A_PAIRING + spend.notes.len().min(Spend::MAX_NOTES) as f64);
-            }
-            let (network, unchecked) = (relay.network().clone(), vec![transaction.clone()]);
-            let checked = relay.compute(move || Transaction::check_all(&network, unchecked).pop());
-            let Checked { digest, body } =
-                checked.await.flatten().ok_or(RpcError::Busy)?.into_inner();
-            body.map_err(RpcError::NotAdmitted)?;
-            Some(digest)
-        }
+    let network = relay.network();
+    let answer = match request {
+        Request::Sealed(sealed) => relay.uplink.forward(sealed).await,
         // The genesis never changes, and whoever asks a relay for it has no use for validators.
         Request::Network => {
-            let file =
-                NetworkFile { genesis: relay.network().genesis().clone(), endpoints: Vec::new() };
-            return Ok(rpc::Response::Network(Box::new(file)));
+            let file = NetworkFile { genesis: network.genesis().clone(), endpoints: Vec::new() };
+            Ok(Response::Network(Box::new(file)))
         }
-        // A validator charges this relay's line a pairing for it.
-        Request::Discover(_) => {
-            charge(REQUESTS_A_PAIRING);
-            None
+        // The user checks these too. Checking here keeps one lying validator from blocking it.
+        Request::Tip | Request::GatewayKey => {
+            let epoch =
+                relay.uplink.latest().map(|checkpoint| checkpoint.epoch).unwrap_or_default();
+            let is_sound = |response: &Response| match (&request, response) {
+                (Request::Tip, Response::Tip(tip)) => tip.verify(network).is_ok(),
+                (Request::GatewayKey, Response::GatewayKey(key)) => {
+                    key.verify(network).is_ok_and(|key| key.is_current(epoch))
+                }
+                _ => false,
+            };
+            relay.uplink.ask(&request, |response| Some(response).filter(is_sound)).await
         }
-        Request::Tip
-        | Request::Mint(_)
-        | Request::Epoch(_)
-        | Request::Payout(..)
-        | Request::Measurement(..) => None,
-        // Whole tables are too big to be free, and `Line` would give away this relay's own.
         _ => return Err(RpcError::Forbidden),
     };
-    // The user checks everything. Checking here too keeps one lying validator from blocking it.
-    let network = relay.network();
-    let answer = relay.uplink.ask(&request, |response| {
-        let is_sound = match &response {
-            rpc::Response::Proof(proof) => {
-                proof.verify(network).is_ok_and(|(it, _)| Some(it.transaction) == digest)
-            }
-            rpc::Response::Tip(tip) => digest.is_none() && tip.verify(network).is_ok(),
-            _ => digest.is_none(),
-        };
-        is_sound.then_some(response)
-    });
-    answer.await.map_err(|error| match error {
+    answer.map_err(|error| match error {
         CallError::Unanswered(error) => error,
         CallError::Refused(_) | CallError::Forged => RpcError::Unreachable,
     })

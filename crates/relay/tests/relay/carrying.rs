@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
-use tollgate_protocol::{Contact, Knock};
+use tollgate_protocol::{Contact, Knock, Query, Transaction};
 use tollgate_tunnel::{Denial, Ending, Options, Rejection, Target, Tunnel, TunnelError};
 
 use crate::world::*;
@@ -193,6 +193,19 @@ async fn a_user_with_no_channel_reaches_the_ledger_within_a_ration_and_nothing_e
     let Ok(Ok(Response::Network(file))) = ask(Request::Network).await else { panic!("no genesis") };
     assert_eq!(&file.genesis, world.network().genesis());
     assert_eq!(ask(Request::Line).await, Ok(Err(RpcError::Forbidden)));
+    let read = Request::Submit(Transaction::query(Query::Accounts(Vec::new())));
+    let Ok(Ok(Response::GatewayKey(key))) = ask(Request::GatewayKey).await else {
+        panic!("no key")
+    };
+    let (sealed, opener) = key.unverified().seal(&rpc::encode(&read), 0).unwrap();
+    let Ok(Ok(Response::Sealed(answer))) = ask(Request::Sealed(sealed)).await else {
+        panic!("not sealed")
+    };
+    assert!(matches!(
+        rpc::decode_reply(&opener.open(&answer).unwrap()),
+        Ok(Ok(Response::Proof(_)))
+    ));
+    assert_eq!(ask(read).await, Ok(Err(RpcError::Forbidden)));
     assert_eq!(tunnel.open(&world.target()).await.unwrap_err(), Denial::Unpaid.into());
     let mut answers = Vec::new();
     for _ in 0..30 {

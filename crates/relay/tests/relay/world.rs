@@ -292,6 +292,9 @@ impl Route for Chain {
         if self.is_cut.load(SeqCst) {
             return Err(RpcError::Unreachable);
         }
-        Ok(rpc::encode(&self.answer(rpc::decode_request(&request).unwrap())).into())
+        let request = rpc::decode_request(&request).unwrap();
+        let epoch = self.state.lock().ledger.checkpoint().map(|tip| tip.epoch).unwrap_or_default();
+        let answer = |request| std::future::ready(self.answer(request));
+        Ok(rpc::encode(&self.authority.gateway(epoch, request, answer).await).into())
     }
 }

@@ -9,7 +9,7 @@ use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{
     ByteCount, Epoch, Fact, Line, Query, Receipt, Refusal, SecretKey, Transaction,
 };
-use tollgate_uplink::CallError;
+use tollgate_uplink::{CallError, Direct, Route};
 
 use crate::rig::{Rig, eventually};
 
@@ -67,8 +67,9 @@ async fn bad_requests_are_refused_by_name_and_one_forgery_sinks_no_other_receipt
     assert_eq!(refusal(rig.claims(&stranger, vec![forged])).await, Refusal::BadSignature);
     assert_eq!(refusal(rig.claims(&rig.relay, vec![good; 1025])).await, Refusal::Oversized);
 
-    let (status, body) = rig.http(0, "POST /v1/rpc", &[rpc::VERSION, 200]).await;
-    assert!(status == 400 && matches!(rpc::decode_reply(&body), Ok(Err(RpcError::Malformed(_)))));
+    let route = Direct::new(rig.network.id(), &rig.endpoints[0], None);
+    let body = route.exchange(vec![rpc::VERSION, 200].into()).await.unwrap();
+    assert!(matches!(rpc::decode_reply(&body), Ok(Err(RpcError::Malformed(_)))));
 
     let mixed = rig.submit(rig.claims(&rig.relay, vec![forged, good])).await;
     assert_eq!(

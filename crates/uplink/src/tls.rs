@@ -1,0 +1,143 @@
+//! TLS 1.3 to a validator, authenticated by the identity that the network file gives for it.
+//!
+//! A validator makes a new TLS key each time it starts, and its identity key signs that key. The
+//! signature travels in the self-signed certificate, as a URI among its alternative names. So the
+//! identity key signs only Tollgate's own statements, each under its domain, and never a handshake.
+
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use rcgen::PublicKeyData;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tollgate_protocol::{NetworkId, SecretKey, Statement, ValidatorId};
+
+/// The first byte of a TLS handshake (RFC 8446, section 5.1). No HTTP request begins with it.
+pub const HANDSHAKE: u8 = 22;
+const URI_SCHEME: &str = "tollgate-validator:";
+const ALPN: &[u8] = b"h2";
+
+/// A TLS public key, as its DER `SubjectPublicKeyInfo`.
+#[derive(BorshSerialize)]
+struct TlsKey<'a>(&'a [u8]);
+
+impl Statement for TlsKey<'_> {
+    const DOMAIN: &'static str = "tollgate/validator-tls/1";
+}
+
+/// Answers handshakes as the validator with this identity key.
+pub fn acceptor(network: NetworkId, identity: &SecretKey) -> TlsAcceptor {
+    const OURS: &str = "the key and the certificate are made here";
+    let key = rcgen::KeyPair::generate().expect(OURS);
+    let signature = identity.sign(network, &TlsKey(&key.subject_public_key_info()));
+    let mut params = rcgen::CertificateParams::default();
+    let uri = format!("{URI_SCHEME}{signature}").try_into().expect(OURS);
+    params.subject_alt_names.push(rcgen::SanType::URI(uri));
+    let certificate = params.self_signed(&key).expect(OURS).der().clone();
+    let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect(OURS)
+        .with_no_client_auth()
+        .with_single_cert(vec![certificate], key.into())
+        .expect(OURS);
+    config.alpn_protocols = vec![ALPN.to_vec()];
+    // Without resumption there is no early data to replay, and nothing that links two connections.
+    config.send_tls13_tickets = 0;
+    Arc::new(config).into()
+}
+
+/// Makes handshakes that only this validator can complete.
+pub fn connector(network: NetworkId, validator: ValidatorId) -> TlsConnector {
+    let provider = Arc::new(aws_lc_rs::default_provider());
+    let verifier = Verifier { network, validator, provider: provider.clone() };
+    let mut config = ClientConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the provider has TLS 1.3's suites")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier))
+        .with_no_client_auth();
+    config.alpn_protocols = vec![ALPN.to_vec()];
+    config.resumption = rustls::client::Resumption::disabled();
+    Arc::new(config).into()
+}
+
+/// The name to connect to. The identity is what is checked, so none is sent.
+pub fn server_name() -> ServerName<'static> {
+    std::net::Ipv4Addr::UNSPECIFIED.into()
+}
+
+#[derive(Debug)]
+struct Verifier {
+    network: NetworkId,
+    validator: ValidatorId,
+    provider: Arc<CryptoProvider>,
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        let certificate = webpki::EndEntityCert::try_from(certificate)
+            .map_err(|_| CertificateError::BadEncoding)?;
+        let signature = certificate
+            .valid_uri_names()
+            .find_map(|uri| uri.strip_prefix(URI_SCHEME)?.parse().ok())
+            .ok_or(CertificateError::UnknownIssuer)?;
+        let key = certificate.subject_public_key_info();
+        match self.validator.key().verify(self.network, &TlsKey(key.as_ref()), &signature) {
+            Ok(()) => Ok(ServerCertVerified::assertion()),
+            Err(_) => Err(CertificateError::UnknownIssuer.into()),
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        let algorithms = &self.provider.signature_verification_algorithms;
+        rustls::crypto::verify_tls13_signature(message, certificate, signed, algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<rustls::SignatureScheme> {
+        self.provider.signature_verification_algorithms.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn connects(acceptor: TlsAcceptor, connector: TlsConnector) -> bool {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        tokio::join!(connector.connect(server_name(), near), acceptor.accept(far)).0.is_ok()
+    }
+
+    #[tokio::test]
+    async fn only_the_named_validator_of_this_network_completes_the_handshake() {
+        let [ours, theirs] = [1, 2].map(|byte| NetworkId([byte; 32]));
+        let [validator, impostor] = [(); 2].map(|()| SecretKey::generate());
+        let client = || connector(ours, validator.id());
+        assert!(connects(acceptor(ours, &validator), client()).await);
+        assert!(!connects(acceptor(ours, &impostor), client()).await);
+        assert!(!connects(acceptor(theirs, &validator), client()).await);
+    }
+}

@@ -1,0 +1,96 @@
+//! This validator's copy of the keys that open requests forwarded by relays.
+//!
+//! Nothing is stored: after a restart the current key is derived again, with a quorum's help.
+
+use std::sync::Arc;
+
+use tollgate_engine::Watch;
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{Certified, Epoch, Gateway, GatewayKey, GatewaySecret};
+
+use crate::context::Context;
+
+pub struct GatewayKeys {
+    context: Arc<Context>,
+    /// The newest key, and the one before it.
+    keys: Watch<[Option<KeyPair>; 2]>,
+}
+
+struct KeyPair {
+    gateway: Arc<Gateway>,
+    /// Absent until a quorum has signed it.
+    certificate: Option<Certified<GatewayKey>>,
+    public: GatewayKey,
+}
+
+impl GatewayKeys {
+    pub fn start(context: Arc<Context>) -> Arc<Self> {
+        let this = Arc::new(Self { context, keys: Watch::default() });
+        this.context.spawn(this.clone().rotate());
+        this
+    }
+
+    /// The key that users should seal to now.
+    pub async fn current(&self) -> Certified<GatewayKey> {
+        let epoch = self.context.tip().epoch;
+        let current = |[newest, _]: &[Option<KeyPair>; 2]| {
+            newest.as_ref().filter(|pair| pair.public.is_current(epoch))?.certificate.clone()
+        };
+        self.keys.find(current).await
+    }
+
+    /// The key pair that begins in this epoch. It waits for one that is still being derived.
+    pub async fn get(&self, from: Epoch) -> Result<Arc<Gateway>, RpcError> {
+        let look = |keys: &[Option<KeyPair>; 2]| {
+            let mut pairs = keys.iter().flatten();
+            match pairs.clone().find(|pair| pair.public.from == from) {
+                Some(pair) => Some(Ok(pair.gateway.clone())),
+                None => {
+                    pairs.any(|pair| pair.public.from > from).then_some(Err(RpcError::StaleKey))
+                }
+            }
+        };
+        self.keys.find(look).await
+    }
+
+    /// A liar must not learn a key ahead of its time, which may come after it is evicted.
+    pub fn endorses_secret(&self, secret: GatewaySecret) -> bool {
+        secret.from == GatewayKey::period(self.context.tip().epoch)
+    }
+
+    pub async fn endorses_key(&self, key: &GatewayKey) -> bool {
+        self.get(key.from).await.is_ok_and(|gateway| gateway.key() == *key)
+    }
+
+    async fn rotate(self: Arc<Self>) {
+        let progress = &self.context.progress;
+        loop {
+            // Past periods' keys are of no use to a validator that is replaying the log.
+            progress.until(|_| self.context.engine.status().caught_up).await;
+            let from = GatewayKey::period(self.context.tip().epoch);
+            let derive = async {
+                self.derive(from).await;
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = progress.until(|now| GatewayKey::period(now.tip.epoch) > from) => {}
+                () = derive => {}
+            }
+        }
+    }
+
+    async fn derive(&self, from: Epoch) {
+        let engine = &self.context.engine;
+        let gateway = Arc::new(Gateway::new(&engine.sign(GatewaySecret { from }).await));
+        let public = gateway.key();
+        let pair = KeyPair { gateway, certificate: None, public: public.clone() };
+        self.keys.update(|keys| *keys = [Some(pair), keys[0].take()]);
+        let certificate = engine.sign(public).await;
+        self.keys.update(|[newest, _]| {
+            if let Some(pair) = newest {
+                pair.certificate = Some(certificate);
+            }
+        });
+    }
+}
