@@ -104,8 +104,8 @@ pub(super) struct Pending {
     pub payer: Option<Payer>,
     /// Its size, once the ledger has certified that order.
     pub paid: Option<Denomination>,
-    /// The ledger refused that order because some of its notes had been issued already.
-    pub collided: bool,
+    /// The ledger refused that order, so if the note exists, someone else may have paid for it.
+    pub refused: bool,
 }
 
 /// A gift that the wallet has accepted.
@@ -317,7 +317,7 @@ impl Book {
                 *balance = balance.saturating_sub(note.denomination.value());
             }
         }
-        if blank.paid.is_some() || (blank.payer.is_some() && !blank.collided) {
+        if blank.paid.is_some() || (blank.payer.is_some() && !blank.refused) {
             self.notes.insert(slot, note);
         } else {
             self.unchecked.insert(slot, note);

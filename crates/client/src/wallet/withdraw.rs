@@ -254,7 +254,11 @@ impl Core {
                 let Some(blank) = book.blanks.get_mut(slot) else { continue };
                 match &outcome {
                     Ok(_) => blank.paid = Some(*size),
-                    Err(CallError::Refused(Refusal::IssuedNote)) => blank.collided = true,
+                    Err(
+                        CallError::Refused(_) | CallError::Unanswered(RpcError::NotAdmitted(_)),
+                    ) => {
+                        blank.refused = true;
+                    }
                     Err(_) => {}
                 }
             }

@@ -26,7 +26,8 @@ async fn an_invited_user_can_invite_another_and_come_back_with_no_link() {
     drop(client);
     let client = world.client(Config { invite: None, ..world.config() }, 1).await;
     world.fetch(&client, 1000).await.unwrap();
-    assert!(client.wallet().refresh().await.unwrap().total().0 > GIFT.0 - (16 << 20));
+    let balance = client.wallet().refresh().await.unwrap();
+    assert!(balance.total().0 > GIFT.0 - (16 << 20), "{balance:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -42,7 +43,8 @@ async fn a_wiped_client_finds_its_money_though_its_invitation_is_spent() {
     let empty = tempfile::tempdir().unwrap();
     let client = world.client(Config { data: empty.path().into(), ..world.config() }, 1).await;
     world.fetch(&client, 1000).await.unwrap();
-    assert!(client.wallet().refresh().await.unwrap().total().0 > GIFT.0 - (16 << 20));
+    let balance = client.wallet().refresh().await.unwrap();
+    assert!(balance.total().0 > GIFT.0 - (16 << 20), "{balance:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -532,3 +532,23 @@ async fn a_gift_is_shown_once_all_the_way_into_the_account() {
     }
     assert_eq!(world.chain.ledger(|ledger| ledger.account(world.gift.account())).balance.0, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_wallet_that_retries_its_gift_does_not_count_the_notes_that_it_once_spent() {
+    let mut world = World::new(Amount::ZERO).await;
+    let wallet = world.wallet().await;
+    wallet.expect(SIZE, 4);
+    wallet.redeem(world.gift).await.unwrap();
+    world.open(&wallet).await.unwrap();
+    sleep(EPOCH).await;
+    drop(wallet);
+    world.folder = tempfile::tempdir().unwrap();
+    let uplink = world.chain.uplink();
+    uplink.tip().await.unwrap();
+    let wallet = world.wallet_in(world.folder.path(), uplink).await;
+    wallet.expect(SIZE, 4);
+    assert!(matches!(wallet.redeem(world.gift).await, Err(WalletError::SpentGift)));
+    wallet.catch_up().await.unwrap();
+    assert_eq!(wallet.open_to(world.relay.id()).len(), 1);
+    assert_eq!(wallet.balance().total(), GIFT - world.fee(1));
+}
