@@ -14,6 +14,7 @@ With an hour to spare, read [scoring](scoring.md), [epochs and caps](epochs-and-
 | [probing](probing.md) | How is a link probed, and how little of it is enough? |
 | [scoring](scoring.md) | How do nine votes become a score? ([The model](scoring_model.py)) |
 | [probe-money](probe-money.md) | How does a seat get back what its probes paid? |
+| [prober-pay](prober-pay.md) | What is a prober paid for, and why can it not buy the draw with its pay? |
 | [witnesses](witnesses.md) | Could users measure a relay that favours probes? Built, and removed. |
 | [covert-audits](covert-audits.md) | Could audits pass for users' sessions? Built, and removed. |
 

@@ -112,6 +112,7 @@ impl Driver {
             }
             4 if other % 3 == 1 => self.order(who, Action::Approve(key(other / 3).id())),
             4 if other % 3 == 2 => self.order(who, Action::Evict(key(other / 3).id())),
+            4 if amount.0 % 2 == 1 => self.order(who, Action::Collect),
             4 => self.order(
                 who,
                 Action::Unbond(*input.choose(&[Role::Relay, Role::Seat, Role::Validator])?),
@@ -174,7 +175,9 @@ impl Driver {
         let own = |&receipt: &Receipt| {
             let owner = (0..KEYS + NOTES)
                 .find(|&it| channel_key(it).id::<ChannelId>() == receipt.channel)?;
-            Some(ProbeChannel { receipt, signature: channel_key(owner).sign(id, &probe) })
+            let signature = channel_key(owner).sign(id, &probe);
+            let sent = Delivery { channel: receipt.channel, bytes: receipt.total };
+            Some(ProbeChannel { receipt, signature, delivery: Some(signed(seat % 3, sent)) })
         };
         let report = |(relay, bps): (u8, Rate)| {
             let finding = if bps.0 % 4 == 1 { Finding::Corrupt } else { Finding::Measured };

@@ -39,6 +39,7 @@ mod measurement;
 mod notes;
 mod orders;
 mod preload;
+mod prober_pay;
 mod probes;
 mod settle;
 mod snapshot;

@@ -60,6 +60,13 @@ impl Run<'_> {
                 }
                 Ok(())
             }
+            Action::Collect => match state.stakes.collect(id)? {
+                Amount::ZERO => Err(Refusal::Malformed),
+                earned => {
+                    state.accounts.credit(now, id, earned);
+                    Ok(())
+                }
+            },
         }
     }
 

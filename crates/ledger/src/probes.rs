@@ -1,12 +1,16 @@
 //! The money side of probing: a relay earns nothing from a seat's channel, and must close it.
 //!
-//! Each place on a committee gives its seat an *allowance* at that relay: so many bytes, on so many
-//! channels. Naming a channel draws on it. What was saved in the epoch that is taking claims goes
-//! straight back to the seat. What an earlier epoch counted cannot be taken out of that epoch, so it
-//! becomes a *debt*, which each settlement collects from the relay's account, once the relay has been
-//! paid for those bytes. A seat that names nothing in an epoch keeps its allowance for a few more.
-//! One that names a channel late may have lost its last total, so whatever is still saved on that
-//! channel goes back too, out of the same allowance.
+//! Each place on a committee gives its seat one *allowance* at that relay: so many bytes, on so many
+//! channels, all opened in that epoch. The ledger cannot see what a channel carried, so this is what
+//! keeps a prober from taking back the pay for ordinary traffic: the most that it can have for nothing
+//! is the probe that the relay owed it anyway.
+//!
+//! Naming a channel draws on the allowance, and refunds the opening fee. What was saved in the epoch
+//! that is taking claims goes straight back to the seat. What an earlier epoch counted cannot be taken
+//! out of that epoch, so it becomes a *debt*, which each settlement collects from the relay's account,
+//! once the relay has been paid for those bytes. An allowance that named nothing keeps for a few
+//! epochs, for a seat that crashed. Such a seat may have lost its last total, so whatever is still
+//! saved on that channel goes back too, out of the same allowance.
 //!
 //! Only a relay can close a channel early. So its row lists the named channels that are still open,
 //! and a relay that leaves them open is not measured, and so locks up no more of the seats' money.
@@ -14,12 +18,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_protocol::{
-    Amount, ByteCount, ChannelId, ChannelState, Draw, Epoch, Measurement, Params, Payout,
-    ProbeChannel, RelayId, Reports, Role, Roster, SeatId,
+    Amount, ByteCount, ChannelId, ChannelState, Denomination, Draw, Epoch, Measurement, Params,
+    Payout, ProbeChannel, RelayId, Reports, Role, Roster, SeatId, Terms,
 };
 
 use crate::execute::Run;
 use crate::ledger::State;
+use crate::prober_pay::Shares;
 
 state! {
     /// What seats may still name, and what relays owe for what they have named.
@@ -27,7 +32,7 @@ state! {
     pub struct Probes {
         /// For each place of this epoch's committees, end to end, once its seat has named something.
         drawn: Vec<Option<Allowance>>,
-        /// Of earlier epochs, under the last in which each can be used.
+        /// Of earlier epochs, under the epoch of each one's draw.
         kept: BTreeMap<(RelayId, SeatId, Epoch), Allowance>,
         debts: BTreeMap<RelayId, BTreeMap<SeatId, ByteCount>>,
         /// Named while they were open, and when. Oldest first.
@@ -40,6 +45,8 @@ state! {
     struct Allowance {
         bytes: ByteCount,
         channels: u8,
+        /// What the relay says that it sent on those channels.
+        delivered: ByteCount,
     }
 }
 
@@ -51,23 +58,44 @@ impl Probes {
     /// More than a relay's seats can name in an epoch.
     const MAX_LISTED: usize = 256;
 
-    /// Keeps the allowances that named nothing, and forgets those that have run out.
-    pub fn end_epoch(&mut self, params: &Params, epoch: Epoch, draw: Option<&Draw>) {
+    /// Counts the probes that were proved, keeps the allowances that named nothing, and forgets those
+    /// that have run out. `rows` are in the order of the draw's roster.
+    pub fn end_epoch(
+        &mut self,
+        params: &Params,
+        epoch: Epoch,
+        draw: Option<&Draw>,
+        rows: &[Measurement],
+    ) -> Shares {
         let drawn = std::mem::take(&mut self.drawn);
-        self.kept.retain(|&(.., last), _| last > epoch);
-        let Some(draw) = draw else { return };
+        self.kept.retain(|&(.., of), _| of.plus(Self::KEPT_EPOCHS) > epoch);
+        let mut shares = Shares::default();
+        let Some(draw) = draw else { return shares };
         for group in draw.groups() {
             for (&index, relay) in group.members.iter().zip(draw.members(group)) {
+                let row = &rows[index as usize];
                 let first = index as usize * params.committee_seats as usize;
                 for (place, seat) in draw.committee(group).enumerate() {
-                    if !relay.barred && drawn.get(first + place).is_none_or(Option::is_none) {
+                    let used = drawn.get(first + place).copied().flatten();
+                    if !relay.barred && used.is_none() {
                         let bytes = relay.allowance(params, group.is_auditor(place));
-                        let key = (relay.id, seat, epoch.plus(Self::KEPT_EPOCHS));
-                        self.kept.insert(key, Allowance::of(bytes));
+                        self.kept.insert((relay.id, seat, epoch), Allowance::of(bytes));
                     }
+                    // Nobody can prove a probe of a relay that is down.
+                    let Some(score) = row.capacity_bps else { continue };
+                    let least = relay.least_probe(params, score);
+                    let reported = row.reports.iter().any(|vote| vote.seat == seat);
+                    shares.count(seat, reported && used.is_some_and(|used| used.delivered > least));
                 }
             }
         }
+        shares
+    }
+
+    /// The opening fees that seats may still ask back.
+    pub fn reserve(&self, params: &Params) -> Amount {
+        let unused = self.kept.values().filter(|kept| kept.channels == Allowance::CHANNELS);
+        Amount(params.open_fee.0.saturating_mul(unused.count() as u64))
     }
 
     /// The relays that have something to give back.
@@ -86,20 +114,22 @@ impl Probes {
         }
     }
 
-    /// What a channel draws on. One that is `older` than the epoch prefers what was kept for it.
+    /// The allowance for channels to `relay` that were opened in the epoch `opened`.
     fn allowance(
         &mut self,
         params: &Params,
         draw: &Draw,
         relay: RelayId,
         seat: SeatId,
-        older: bool,
+        opened: Epoch,
     ) -> Option<&mut Allowance> {
-        let kept = self.kept.range_mut((relay, seat, Epoch(0))..=(relay, seat, Epoch(u64::MAX)));
-        let kept = kept.map(|(_, it)| it).filter(|it| it.channels > 0).max_by_key(|it| it.bytes);
-        let (roster, seats) = (draw.roster(), params.committee_seats as usize);
-        let drawn = roster.relay_place(relay).zip(draw.place(seat, relay));
-        let Some((index, place)) = drawn.filter(|_| !older || kept.is_none()) else { return kept };
+        let roster = draw.roster();
+        if opened < roster.epoch {
+            return self.kept.get_mut(&(relay, seat, opened));
+        }
+        let seats = params.committee_seats as usize;
+        let index = roster.relay_place(relay)?;
+        let place = draw.place(seat, relay)?;
         let audits = draw.group_of(relay).is_some_and(|group| group.is_auditor(place));
         self.drawn.resize(roster.relays.len() * seats, None);
         let whole = Allowance::of(roster.relays[index].allowance(params, audits));
@@ -108,19 +138,33 @@ impl Probes {
 }
 
 impl Allowance {
+    /// A seat that restarts makes its visit again.
+    const CHANNELS: u8 = 2 * Reports::CHANNELS_A_VISIT as u8;
+
     fn of(bytes: ByteCount) -> Self {
-        // A seat that restarts makes its visit again.
-        Self { bytes, channels: 2 * Reports::CHANNELS_A_VISIT as u8 }
+        Self { bytes, channels: Self::CHANNELS, delivered: ByteCount::ZERO }
     }
 }
 
 impl Run<'_> {
     /// Saves a channel's receipt, and takes its bytes from the relay, as far as `seat` may.
-    pub fn name(&mut self, seat: SeatId, ProbeChannel { receipt, .. }: &ProbeChannel) {
-        let Some(channel) = self.state.channel(receipt.channel) else { return };
+    pub fn name(&mut self, seat: SeatId, ProbeChannel { receipt, delivery, .. }: &ProbeChannel) {
+        if self.state.channel(receipt.channel).is_none() {
+            return;
+        }
         // If the relay closed it early, what the relay did save is a probe's all the same.
         self.save(receipt).ok();
-        self.take_back(seat, channel, self.state.clock.claiming());
+        let channel = self.state.channel(receipt.channel).expect("saving forgets no channel");
+        let delivered = match delivery {
+            Some(signed)
+                if signed.signer::<RelayId>() == channel.terms.relay
+                    && signed.unverified().channel == channel.terms.id =>
+            {
+                signed.unverified().bytes
+            }
+            _ => ByteCount::ZERO,
+        };
+        self.take_back(seat, channel, self.state.clock.claiming(), delivered);
     }
 
     /// Takes back what has been saved on channels since they were named late.
@@ -129,30 +173,44 @@ impl Run<'_> {
         late.retain(|&(seat, id)| {
             let Some(channel) = self.state.channel(id) else { return false };
             if self.state.channels.has_risen(epoch, id) {
-                self.take_back(seat, channel, epoch);
+                self.take_back(seat, channel, epoch, ByteCount::ZERO);
             }
             !channel.closed
         });
         self.state.probes.late = late;
     }
 
-    fn take_back(&mut self, seat: SeatId, channel: ChannelState, epoch: Epoch) {
-        let State { scorer, probes, channels, books, accounts, .. } = self.state;
+    fn take_back(
+        &mut self,
+        seat: SeatId,
+        channel: ChannelState,
+        epoch: Epoch,
+        delivered: ByteCount,
+    ) {
+        let State { scorer, probes, channels, books, accounts, fees, .. } = self.state;
         let Some(draw) = scorer.committees() else { return };
-        let (id, relay) = (channel.terms.id, channel.terms.relay);
-        let older = channel.terms.expires < self.params.expiry(epoch);
-        let allowance = probes.allowance(self.params, draw, relay, seat, older);
+        let Terms { id, relay, deposit, expires } = channel.terms;
+        let opened = self.params.opening(expires);
+        let allowance = probes.allowance(self.params, draw, relay, seat, opened);
         let Some(allowance) = allowance.filter(|it| it.channels > 0) else { return };
         let named = channels.name_as_probe(books, epoch, id, allowance.bytes);
         allowance.bytes -= named.fresh + named.counted;
-        allowance.channels -= u8::from(named.first);
+        if named.first {
+            allowance.channels -= 1;
+            allowance.delivered = allowance.delivered.saturating_add(delivered);
+            // Change under the smallest note goes to the fees too.
+            let odd = (deposit - channel.saved).price().0 % Denomination::SMALLEST.value().0;
+            let refund = self.params.open_fee.saturating_add(Amount(odd)).min(*fees);
+            *fees -= refund;
+            accounts.credit(self.now, seat.account(), refund);
+        }
         accounts.credit(self.now, seat.account(), named.fresh.price());
         if named.counted > ByteCount::ZERO {
             *probes.debts.entry(relay).or_default().entry(seat).or_default() += named.counted;
         }
         if named.first && !channel.closed {
             probes.unclosed.push((epoch, relay, id));
-            probes.late.extend(older.then_some((seat, id)));
+            probes.late.extend((opened < epoch).then_some((seat, id)));
         }
     }
 

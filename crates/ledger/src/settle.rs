@@ -18,14 +18,18 @@ impl Run<'_> {
     pub fn settle(&mut self, mut span: Span) {
         self.take_back_the_rest(span.epoch);
         let State { clock, scorer, books, probes, stakes, accounts, fees, burned, .. } = self.state;
-        probes.end_epoch(self.params, span.epoch, scorer.committees().map(|draw| &**draw));
-        let scored = scorer.settle(self.params, *fees);
+        let draw = scorer.committees().cloned();
+        let scored = scorer.settle(self.params);
+        let shares =
+            probes.end_epoch(self.params, span.epoch, draw.as_deref(), &scored.measurements);
         if scored.is_patchy() {
             clock.bequeath(self.params, &mut span);
         }
-        for (seat, pay) in scored.seat_pay {
+        for (seat, pay) in shares.divide(fees.saturating_sub(probes.reserve(self.params))) {
             *fees -= pay;
-            accounts.credit(self.now, seat.account(), pay);
+            if !stakes.earn(seat.account(), pay) {
+                accounts.credit(self.now, seat.account(), pay);
+            }
         }
         for seat in scored.slashed {
             *burned += stakes.slash(Role::Seat, seat.account());

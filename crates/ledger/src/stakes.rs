@@ -29,6 +29,7 @@ state! {
     struct Member {
         entry: Entry,
         stake: Amount,
+        earned: Amount,
         returns: Option<Epoch>,
     }
 }
@@ -41,13 +42,13 @@ impl Stakes {
 
     /// The same, counted afresh.
     pub fn recount(&self) -> u128 {
-        self.members.values().map(|member| u128::from(member.stake.0)).sum()
+        self.members.values().map(|member| u128::from(member.worth().0)).sum()
     }
 
     /// An account's bond in a role, even if it is leaving.
     pub fn bond(&self, role: Role, id: AccountId) -> Option<Bond> {
-        let &Member { stake, returns, .. } = self.members.get(&(role, id))?;
-        Some(Bond { role, stake, returns })
+        let &Member { stake, earned, returns, .. } = self.members.get(&(role, id))?;
+        Some(Bond { role, stake, earned, returns })
     }
 
     /// An account's stake in a role that it is not leaving.
@@ -78,8 +79,25 @@ impl Stakes {
     pub fn enter(&mut self, id: AccountId, entry: Entry, added: Amount) {
         let role = entry.role();
         let stake = self.bond(role, id).map_or(Amount::ZERO, |bond| bond.stake) + added;
-        self.members.insert((role, id), Member { entry, stake, returns: None });
+        let earned = self.bond(role, id).map_or(Amount::ZERO, |bond| bond.earned);
+        self.members.insert((role, id), Member { entry, stake, earned, returns: None });
         self.total += added;
+    }
+
+    /// Adds pay to a prober's bond, and says whether it has one.
+    pub fn earn(&mut self, id: AccountId, pay: Amount) -> bool {
+        let Some(member) = self.members.get_mut(&(Role::Seat, id)) else { return false };
+        member.earned += pay;
+        self.total += pay;
+        true
+    }
+
+    /// Takes a prober's pay out of its bond.
+    pub fn collect(&mut self, id: AccountId) -> Result<Amount, Refusal> {
+        let member = self.members.get_mut(&(Role::Seat, id)).ok_or(Refusal::NotBonded)?;
+        let earned = std::mem::take(&mut member.earned);
+        self.total -= earned;
+        Ok(earned)
     }
 
     /// Leaves a role. The stake is due back when the epoch `returns` begins.
@@ -98,7 +116,7 @@ impl Stakes {
 
     /// Ends a role for a proven fault, and returns the stake that is forfeit.
     pub fn slash(&mut self, role: Role, id: AccountId) -> Amount {
-        let stake = self.members.remove(&(role, id)).map_or(Amount::ZERO, |member| member.stake);
+        let stake = self.members.remove(&(role, id)).map_or(Amount::ZERO, |member| member.worth());
         self.total -= stake;
         stake
     }
@@ -106,8 +124,11 @@ impl Stakes {
     /// Gives up the stakes that are due back in this epoch.
     pub fn release(&mut self, epoch: Epoch) -> Vec<(AccountId, Amount)> {
         let due = |_: &_, member: &mut Member| member.returns.is_some_and(|when| when <= epoch);
-        let released: Vec<_> =
-            self.members.extract_if(.., due).map(|((_, id), member)| (id, member.stake)).collect();
+        let released: Vec<_> = self
+            .members
+            .extract_if(.., due)
+            .map(|((_, id), member)| (id, member.worth()))
+            .collect();
         self.total -= released.iter().map(|&(_, stake)| stake).sum();
         released
     }
@@ -116,7 +137,7 @@ impl Stakes {
     pub fn roster(&self, epoch: Epoch) -> Roster {
         let mut roster = Roster { epoch, relays: Vec::new(), seats: Vec::new() };
         for (id, member) in self.serving(Role::Relay).chain(self.serving(Role::Seat)) {
-            let (key, stake) = (id.key(), member.stake);
+            let (key, stake) = (id.key(), member.worth());
             match member.entry {
                 Entry::Relay { claim, tag } => {
                     roster.relays.push(RosterRelay::new(key.into(), claim, tag));
@@ -140,6 +161,12 @@ impl Stakes {
         (self.members.range((role, AccountId([0; 32]))..=(role, AccountId([u8::MAX; 32]))))
             .filter(|(_, member)| member.returns.is_none())
             .map(|(&(_, id), member)| (id, member))
+    }
+}
+
+impl Member {
+    fn worth(&self) -> Amount {
+        self.stake + self.earned
     }
 }
 

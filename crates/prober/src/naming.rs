@@ -9,24 +9,32 @@ use std::collections::{BTreeMap, BTreeSet};
 use parking_lot::Mutex;
 use tollgate_client::{Change, Wallet};
 use tollgate_protocol::{
-    ByteCount, ChannelId, Epoch, NetworkId, Probe, ProbeChannel, Receipt, RelayId, SeatId,
-    SecretKey, Transaction,
+    ByteCount, ChannelId, Delivery, Epoch, NetworkId, Probe, ProbeChannel, Receipt, RelayId,
+    SeatId, SecretKey, Signed, Transaction,
 };
 
 /// The channels that are waiting to be named.
 #[derive(Default)]
-pub struct Unnamed(Mutex<BTreeMap<ChannelId, (SecretKey, ByteCount)>>);
+pub struct Unnamed(Mutex<BTreeMap<ChannelId, Finished>>);
 
 /// Some of them, on their way to the ledger.
 #[derive(Default)]
-pub struct Names(Vec<(SecretKey, ByteCount)>);
+pub struct Names(Vec<Finished>);
+
+struct Finished {
+    key: SecretKey,
+    total: ByteCount,
+    delivery: Option<Signed<Delivery>>,
+}
 
 impl Unnamed {
-    /// Adds a channel on which nothing beyond `total` will be signed.
-    pub fn add(&self, key: SecretKey, total: ByteCount) {
+    /// Adds a channel on which nothing beyond `total` will be signed, with the relay's statement of
+    /// what it sent. The signature must have been checked: a bad one sinks the whole transaction.
+    pub fn add(&self, key: SecretKey, total: ByteCount, delivery: Option<Signed<Delivery>>) {
         let mut waiting = self.0.lock();
-        let (_, highest) = waiting.entry(key.id()).or_insert((key, total));
-        *highest = total.max(*highest);
+        let known = waiting.entry(key.id()).or_insert(Finished { key, total, delivery: None });
+        known.total = total.max(known.total);
+        known.delivery = delivery.or(known.delivery.take());
     }
 
     /// Takes as many as fit in one transaction.
@@ -38,7 +46,9 @@ impl Unnamed {
 
     /// Keeps for another epoch those that the ledger has not acknowledged.
     pub fn put_back(&self, names: Names) {
-        names.0.into_iter().for_each(|(key, total)| self.add(key, total));
+        for Finished { key, total, delivery } in names.0 {
+            self.add(key, total, delivery);
+        }
     }
 
     /// Adds the wallet's open channels that were opened `before` an epoch. Those to `first_hops` have
@@ -50,7 +60,7 @@ impl Unnamed {
                 Some(_) if first_hops.contains(&channel.relay) => {
                     wallet.give_back(channel.id, Change::Notes);
                 }
-                Some(funding) => self.add(funding.key, funding.signed),
+                Some(funding) => self.add(funding.key, funding.signed, None),
                 None => {}
             }
         }
@@ -60,7 +70,7 @@ impl Unnamed {
 impl Names {
     /// Which channels they are.
     pub fn ids(&self) -> impl Iterator<Item = ChannelId> {
-        self.0.iter().map(|(key, _)| key.id())
+        self.0.iter().map(|finished| finished.key.id())
     }
 
     /// Whether there are none.
@@ -70,9 +80,10 @@ impl Names {
 
     /// Each one's word that it is this seat's.
     pub fn sign(&self, network: NetworkId, seat: SeatId, epoch: Epoch) -> Vec<ProbeChannel> {
-        let name = |(key, total): &(SecretKey, ByteCount)| ProbeChannel {
+        let name = |Finished { key, total, delivery }: &Finished| ProbeChannel {
             receipt: *Receipt::sign(network, key, *total),
             signature: key.sign(network, &Probe { seat, epoch }),
+            delivery: delivery.clone(),
         };
         self.0.iter().map(name).collect()
     }

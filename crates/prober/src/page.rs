@@ -75,6 +75,7 @@ fn notices(seat: &Seat, view: &View) -> Markup {
 fn summary(seat: &Seat, view: &View) -> Markup {
     let now = view.epochs.back().cloned().unwrap_or_default();
     let (stake, wallet) = (bond(view).map_or(Amount::ZERO, |it| it.stake), seat.wallet.balance());
+    let earned = bond(view).map_or(Amount::ZERO, |bond| bond.earned);
     let stake_remark = match bond(view).and_then(|bond| bond.returns) {
         Some(epoch) => html! { "returns in epoch " (epoch) },
         None => html! { "seat " (page::id(seat.id)) },
@@ -92,6 +93,7 @@ fn summary(seat: &Seat, view: &View) -> Markup {
             html! { (now.fetched_bytes) " fetched in this epoch" },
         ),
         ("Stake", figure("stake", stake, stake.0), stake_remark),
+        ("Earned", figure("earned", earned, earned.0), html! { "counts as stake until collected" }),
         (
             "Credit",
             figure("credit", wallet.free(), wallet.free().0),

@@ -10,8 +10,8 @@ use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tollgate_client::{Change, ChannelSize};
 use tollgate_protocol::{
-    ByteCount, ChannelId, Contact, Descriptor, Finding, Prefix, Rate, Report, RosterRelay,
-    SecretKey,
+    ByteCount, ChannelId, Contact, Delivery, Descriptor, Finding, Prefix, Rate, Report,
+    RosterRelay, SecretKey, Signed,
 };
 use tollgate_tunnel::Funding;
 
@@ -31,7 +31,7 @@ pub async fn make(round: &Round, visit: &Visit, deliver: impl FnOnce(Vec<Report>
     let mut reports = reports.await.unwrap_or_default();
     let mut legs: Vec<_> = parties.into_iter().flat_map(|party: Party| party.legs).collect();
     for paid in &legs {
-        round.seat.unnamed.add(paid.key.clone(), paid.signed);
+        round.seat.unnamed.add(paid.key.clone(), paid.signed, paid.delivery.clone());
         paid.hop_channel.inspect(|&id| round.seat.wallet.give_back(id, Change::Notes));
     }
     if reports.iter().any(|it| it.bps == Rate::ZERO) && !round.is_in_touch().await {
@@ -59,6 +59,7 @@ struct PaidLeg<'a> {
     key: SecretKey,
     hop_channel: Option<ChannelId>,
     signed: ByteCount,
+    delivery: Option<Signed<Delivery>>,
     /// The shortest round trip so far, or why it is not connected.
     round_trip: Result<Duration, Finding>,
 }
@@ -187,7 +188,7 @@ impl<'a> Party<'a> {
             let Ok(leg) = machine.measurer.begin(errand).await else {
                 machine.note_lost();
                 hop_channel.inspect(|&id| seat.wallet.give_back(id, Change::Notes));
-                seat.unnamed.add(key, ByteCount::ZERO);
+                seat.unnamed.add(key, ByteCount::ZERO, None);
                 return None;
             };
             Some(PaidLeg {
@@ -197,6 +198,7 @@ impl<'a> Party<'a> {
                 key,
                 hop_channel,
                 signed: ByteCount::ZERO,
+                delivery: None,
                 round_trip: Err(Finding::Unreachable),
             })
         };
@@ -263,6 +265,7 @@ impl PaidLeg<'_> {
         let fetched =
             self.leg.fetch(limits).await.unwrap_or_else(|Lost| Fetched::nothing(self.lose()));
         self.signed = fetched.receipt.map_or(self.signed, |receipt| receipt.total);
+        self.delivery = fetched.delivery.clone().or(self.delivery.take());
         fetched
     }
 

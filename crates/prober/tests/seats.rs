@@ -59,6 +59,25 @@ async fn an_exit_and_a_non_exit_are_scored_earn_nothing_from_it_and_an_impostor_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_real_probe_is_proved_by_the_relay_s_statement_and_paid_from_the_fees() {
+    let world = World::new();
+    let _relay = world.relay(10, true).await;
+    let probers = [20, 21].map(|seat| world.seat(seat, alone(), Hooks::default()).unwrap());
+    // Probes' own fees go back whole, so there is nothing to earn but the price of passes.
+    let has_earned = async |prober: &Prober| {
+        let account = world.uplink().account(prober.id().account()).await.unwrap();
+        account.bonds.iter().any(|bond| bond.earned > Amount::ZERO)
+    };
+    let both_paid = async {
+        while !(has_earned(&probers[0]).await && has_earned(&probers[1]).await) {
+            probers[0].wallet().buy_pass().await.unwrap();
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), both_paid).await.expect("no pay came");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_exit_whose_policy_forbids_the_probers_origin_is_scored() {
     let world = World::new();
     let open = ExitConfig { enabled: true, allow_private: true, ..ExitConfig::default() };

@@ -137,6 +137,12 @@ impl RosterRelay {
         let audit_ms = if audit { 4 * params.audit_ms } else { 0 };
         self.expected.over_ms(3 * params.turn_ms + RAMP_MS + audit_ms)
     }
+
+    /// A probe is paid for only if it downloaded more than this: a quarter of a mean turn at the relay's
+    /// score. The shortest honest turn is 0.6 of the mean, and a delivery statement lags by up to a fifth.
+    pub fn least_probe(&self, params: &Params, score: Rate) -> ByteCount {
+        self.expected.min(score).over_ms(params.turn_ms / 4)
+    }
 }
 
 impl RosterSeat {

@@ -87,6 +87,8 @@ document! {
         pub role: Role,
         /// How much.
         pub stake: Amount,
+        /// A prober's pay, until it is collected. Meanwhile it counts in the draw, as stake does.
+        pub earned: Amount,
         /// When it returns to the balance, if its owner has left.
         pub returns: Option<Epoch>,
     }

@@ -1,8 +1,8 @@
 //! What seats measured, and what the ledger made of it.
 
 use crate::{
-    ChannelId, Epoch, Rate, Receipt, RelayId, SeatId, Signature, SignatureBatch, Statement,
-    TurnSecret,
+    ByteCount, ChannelId, Epoch, Rate, Receipt, RelayId, SeatId, Signature, SignatureBatch, Signed,
+    Statement, TurnSecret,
 };
 
 message! {
@@ -39,6 +39,19 @@ message! {
         pub receipt: Receipt,
         /// The channel key's signature over a [`Probe`].
         pub signature: Signature,
+        /// The relay's last word on what it sent. The prober is paid for this.
+        pub delivery: Option<Signed<Delivery>>,
+    }
+
+    /// A relay's statement of how much it has sent to a channel's owner.
+    ///
+    /// Relays give it to every client unasked. A receipt cannot serve instead, since a client can sign
+    /// one without downloading anything.
+    pub struct Delivery {
+        /// The channel that paid.
+        pub channel: ChannelId,
+        /// The payload sent so far, on one connection.
+        pub bytes: ByteCount,
     }
 
     /// A channel's word that it was a probe.
@@ -220,11 +233,15 @@ impl Measurement {
 }
 
 impl Statement for Reports {
-    const DOMAIN: &'static str = "tollgate/reports/2";
+    const DOMAIN: &'static str = "tollgate/reports/3";
 }
 
 impl Statement for Probe {
     const DOMAIN: &'static str = "tollgate/probe/2";
+}
+
+impl Statement for Delivery {
+    const DOMAIN: &'static str = "tollgate/delivery/1";
 }
 
 impl Reports {
@@ -232,15 +249,18 @@ impl Reports {
     pub const CHANNELS_A_VISIT: usize = 4;
 
     pub(crate) fn gather(&self, seat: SeatId, batch: &mut SignatureBatch) {
-        for ProbeChannel { receipt, signature } in &self.channels {
+        for ProbeChannel { receipt, signature, delivery } in &self.channels {
             receipt.verify_in(batch);
             batch.push(receipt.channel.key(), &Probe { seat, epoch: self.epoch }, signature);
+            if let Some(delivery) = delivery {
+                delivery.verify_in(batch);
+            }
         }
     }
 
     /// How many signatures [`Self::gather`] adds.
     pub(crate) fn signature_count(&self) -> usize {
-        2 * self.channels.len()
+        self.channels.iter().map(|channel| 2 + usize::from(channel.delivery.is_some())).sum()
     }
 }
 

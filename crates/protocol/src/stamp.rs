@@ -61,7 +61,7 @@ impl Transaction {
             },
             Self::Reports(reports) => {
                 let reports = reports.unverified();
-                LOOKUP * reports.reports.len() + 2 * SIGNATURE * reports.channels.len()
+                LOOKUP * reports.reports.len() + 3 * SIGNATURE * reports.channels.len()
             }
             Self::Beacon(_) => PAIRING,
             Self::Query { query: Query::Accounts(ids), .. } => LOOKUP * ids.len(),

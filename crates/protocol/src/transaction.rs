@@ -114,6 +114,8 @@ message! {
         Approve(ValidatorId),
         /// A sitting validator's vote to remove a validator, or not to admit a candidate after all.
         Evict(ValidatorId),
+        /// Moves what a prober has earned from its bond to its balance.
+        Collect,
     }
 
     /// What can be asked of the ledger.

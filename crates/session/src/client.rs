@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tollgate_protocol::{ByteCount, ChannelId, Network, SecretKey, Terms};
+use tollgate_protocol::{ByteCount, ChannelId, Delivery, Network, SecretKey, Signed, Terms};
 use tollgate_runtime::Instant;
 
 use crate::liveness::Due;
@@ -27,6 +27,7 @@ pub struct ClientSession {
     is_starved: bool,
     is_draining: bool,
     is_strained: bool,
+    delivery: Option<Signed<Delivery>>,
 }
 
 /// A channel that the relay has not answered for yet.
@@ -86,6 +87,7 @@ impl ClientSession {
             is_starved: false,
             is_draining: false,
             is_strained: false,
+            delivery: None,
         }
     }
 
@@ -152,6 +154,7 @@ impl ClientSession {
             FromRelay::Starved(is_starved) => self.is_starved = is_starved,
             FromRelay::Draining => self.is_draining = true,
             FromRelay::Strained(is_strained) => self.is_strained = is_strained,
+            FromRelay::Delivered(delivery) => self.delivery = Some(delivery),
             FromRelay::Pong => {
                 let round_trip = self.liveness.handle_pong(now).ok_or(SessionError::Unasked)?;
                 if self.pings.pop_front() == Some(true) {
@@ -222,6 +225,11 @@ impl ClientSession {
     /// Whether the relay says that its link is overloaded, so that everything may be late.
     pub fn is_strained(&self) -> bool {
         self.is_strained
+    }
+
+    /// The relay's newest statement of what it has sent. Its signature has not been checked.
+    pub fn delivery(&self) -> Option<&Signed<Delivery>> {
+        self.delivery.as_ref()
     }
 
     fn handle_attached(&mut self, verdict: Result<Highest, Rejection>) -> Result<(), SessionError> {

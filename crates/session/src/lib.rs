@@ -12,12 +12,14 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod client;
+mod delivery;
 mod liveness;
 mod payer;
 mod tab;
 pub mod wire;
 
 pub use client::{ClientSession, Offer, Output, SessionError};
+pub use delivery::Deliveries;
 pub use liveness::{Liveness, Responsiveness};
 pub use payer::{ChannelUse, Payer};
 pub use tab::{Account, CreditRule, Tab};

@@ -18,10 +18,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes, BytesMut};
 use http::StatusCode;
 use tollgate_protocol::codec::{self, DecodeError};
-use tollgate_protocol::{ByteCount, ChannelId, Contact, Proof, Receipt, Signature, Statement};
+use tollgate_protocol::{
+    ByteCount, ChannelId, Contact, Delivery, Proof, Receipt, Signature, Signed, Statement,
+};
 
 /// The control stream. The number is the version of its messages.
-pub const SESSION_PATH: &str = "/v3/session";
+pub const SESSION_PATH: &str = "/v4/session";
 /// Forwards a request to the validators.
 pub const LEDGER_PATH: &str = "/v1/ledger";
 /// Keeps a relay that is behind NAT on call.
@@ -151,6 +153,8 @@ pub enum FromRelay {
     Returned(ChannelId, Result<Highest, Rejection>),
     /// Whether its link is overloaded, so that everything may be late. It is said before any pong.
     Strained(bool),
+    /// How much it has sent, for a client that must prove that it made a probe.
+    Delivered(Signed<Delivery>),
 }
 
 /// Asks for a [`FromClient::Yield`].

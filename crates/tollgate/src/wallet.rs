@@ -78,6 +78,8 @@ enum Command {
         #[command(subcommand)]
         role: Stake,
     },
+    /// Move a prober's pay from its bond, where it counts as stake, to its account.
+    Collect,
     /// Leave a role. The stake comes back after the unbonding delay.
     Unstake {
         /// Which.
@@ -183,6 +185,7 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         }
         Command::Restore => restore(&config, is_clients, output).await,
         Command::Stake { role } => owner().await?.stake(role).await,
+        Command::Collect => owner().await?.collect().await,
         Command::Unstake { role } => owner().await?.unstake(role).await,
         Command::Approve { subject: Subject::Validator { id } } => {
             owner().await?.vote(Action::Approve(id), "approve", id).await
@@ -294,6 +297,15 @@ impl Owner {
         self.show_bonds(&order::place(self.uplink(), &self.key, action).await?)
     }
 
+    async fn collect(&self) -> anyhow::Result<()> {
+        let id = self.key.id();
+        let before = persist("Reading the account", || self.uplink().account(id)).await?;
+        let has_earned = before.bonds.iter().any(|bond| bond.earned > Amount::ZERO);
+        ensure!(has_earned, "this account has no prober's pay to collect");
+        let account = order::place(self.uplink(), &self.key, Action::Collect).await?;
+        self.output.show(&account, format_args!("Collected. The account has {}.", account.balance))
+    }
+
     async fn unstake(&self, role: RoleName) -> anyhow::Result<()> {
         let role = match role {
             RoleName::Relay => Role::Relay,
@@ -366,7 +378,14 @@ fn describe_bonds(account: &AccountState) -> impl Iterator<Item = String> {
     account.bonds.iter().map(|bond| {
         let role = format!("{:?}", bond.role).to_lowercase();
         let returns = bond.returns.map(|epoch| format!(", and returning in epoch {epoch}"));
-        format!("{:>10}  staked as a {role}{}", bond.stake, returns.unwrap_or_default())
+        let staked =
+            format!("{:>10}  staked as a {role}{}", bond.stake, returns.unwrap_or_default());
+        match bond.earned {
+            Amount::ZERO => staked,
+            earned => {
+                format!("{staked}\n{earned:>10}  earned, and counted as stake until collected")
+            }
+        }
     })
 }
 

@@ -25,7 +25,8 @@ pub use loss::{Advice, Loss};
 pub use patience::waking_timeout;
 pub use stream::{Stream, next_message, poll_drained, poll_read_buffered};
 pub use tollgate_session::{
-    Account, ChannelUse, CreditRule, Denial, Ending, Payer, Rejection, Tab, Target, wire,
+    Account, ChannelUse, CreditRule, Deliveries, Denial, Ending, Payer, Rejection, Tab, Target,
+    wire,
 };
 pub use tunnel::{Funding, Observer, Options, Status, Tunnel};
 

@@ -16,7 +16,8 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::{
-    ByteCount, ChannelId, Contact, Network, Proof, Receipt, RelayId, SecretKey, Terms,
+    ByteCount, ChannelId, Contact, Delivery, Network, Proof, Receipt, RelayId, SecretKey, Signed,
+    Terms,
 };
 use tollgate_session::{ClientSession, Offer, Output, Responsiveness};
 
@@ -218,6 +219,11 @@ impl Tunnel {
     /// The newest receipt of a channel.
     pub fn receipt(&self, channel: ChannelId) -> Option<Receipt> {
         self.driver.state.lock().session.payer().receipt(channel)
+    }
+
+    /// The relay's newest statement of what it has sent. Its signature has not been checked.
+    pub fn delivery(&self) -> Option<Signed<Delivery>> {
+        self.driver.state.lock().session.delivery().cloned()
     }
 
     /// Waits for the next change of [`Self::status`]. It returns at once if the tunnel is over.

@@ -196,7 +196,7 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
         },
         Transaction::Reports(reports) => {
             let reports = reports.unverified();
-            ITEM * reports.reports.len() + 2 * SIGNATURE * reports.channels.len()
+            ITEM * reports.reports.len() + 3 * SIGNATURE * reports.channels.len()
         }
         Transaction::Beacon(_) => PAIRING,
         Transaction::Query { query: Query::Accounts(ids), .. } => ITEM * ids.len(),

@@ -43,7 +43,7 @@ pub fn screen(ledger: &Ledger, transaction: &Transaction) -> Result<(), Refusal>
                 return Ok(());
             }
             let needed = match &order.unverified().action {
-                Action::Unbond(_) => return Err(Refusal::NotBonded),
+                Action::Unbond(_) | Action::Collect => return Err(Refusal::NotBonded),
                 Action::Approve(_) | Action::Evict(_) => return Err(Refusal::NotSitting),
                 Action::Withdraw(notes) => notes.iter().map(|it| it.denomination.value()).sum(),
                 Action::Transfer { amount: needed, .. }

@@ -18,7 +18,7 @@ use crate::letter::CHUNK_BYTES;
 use crate::register::Catalogue;
 
 const SHELF: &str = "snapshots";
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 /// Small syncs along the way keep one huge one from stalling the log's own.
 pub const SYNC_BYTES: usize = 32 * CHUNK_BYTES;
 

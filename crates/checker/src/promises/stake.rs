@@ -13,7 +13,7 @@ pub(super) fn check(history: &History, findings: &mut Findings) {
             continue;
         }
         for (before, (height, after)) in heights.values().zip(heights.iter().skip(1)) {
-            for &Bond { role, stake, returns } in &before.bonds {
+            for &Bond { role, stake, returns, .. } in &before.bonds {
                 let left = returns.is_some() || history.unbonded.contains(&(account, role));
                 let now = after.bonds.iter().find(|bond| bond.role == role).map(|bond| bond.stake);
                 if now.map_or(!left, |now| now < stake) {

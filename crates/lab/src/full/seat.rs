@@ -11,8 +11,8 @@ use tokio::time::{Instant, timeout_at};
 use tollgate_client::ChannelSize;
 use tollgate_prober::{Names, Plan, Unnamed, Visit};
 use tollgate_protocol::{
-    Action, ByteCount, Draw, Epoch, Finding, Rate, RelayId, Report, Reports, RosterRelay, SeatId,
-    SecretKey, Signed, Transaction, TurnSecret,
+    Action, ByteCount, Delivery, Draw, Epoch, Finding, Rate, RelayId, Report, Reports, RosterRelay,
+    SeatId, SecretKey, Signed, Transaction, TurnSecret,
 };
 use tollgate_uplink::Uplink;
 
@@ -136,17 +136,18 @@ impl Seat {
         let (index, relay) = (identity.index, &world.relays[identity.index]);
         let bytes = listed.expected.over_ms(visit.fetches.iter().map(|it| it.link_ms).sum());
         let size = ChannelSize::covering(bytes + params.open_fee.buys()).max(ChannelSize::FIRST);
-        let opening = Channel::open(world, &self.uplink, identity, size, false);
+        let opening = Channel::open(world, &self.uplink, identity.clone(), size, false);
         let channel = timeout_at(round.at(params.epoch_ms), Box::pin(opening)).await.ok()?;
         let last = visit.fetches.last()?;
         world.sleep_until(round.at(last.at_ms + last.link_ms)).await;
         if world.weather.is_down(Member::Prober(self.index), world.now()) {
-            self.unnamed.add(channel?.key, ByteCount::ZERO);
+            self.unnamed.add(channel?.key, ByteCount::ZERO, None);
             return None;
         }
 
         let at_ms = visit.fetches[0].at_ms as u32;
         let mut report = Report::failed(listed.id, Finding::Unreachable, at_ms);
+        let mut delivery = None;
         let mut channel = channel.filter(|_| relay.is_running(world));
         if listed.tag != world.cast.tag(index) {
             report.finding = Finding::WrongAddress;
@@ -164,12 +165,14 @@ impl Seat {
                 (report.bps, report.finding) = time(Visitor::Turn);
                 report.audit_bps = visit.is_audit().then(|| time(Visitor::Audit).0);
                 channel.pay(world, bytes);
+                let sent = Delivery { channel: channel.account.terms.id, bytes };
+                delivery = Some(Signed::new(world.network.id(), &identity.key, sent));
                 let probed = &mut relay.state.lock().probed_bytes;
                 probed.resize(probed.len().max(epoch.0 as usize + 1), 0);
                 probed[epoch.0 as usize] += bytes.0;
             }
         }
-        channel.as_ref().inspect(|it| self.unnamed.add(it.key.clone(), it.account.paid));
+        channel.as_ref().inspect(|it| self.unnamed.add(it.key.clone(), it.account.paid, delivery));
         let report = self.bend(round, index, listed, report);
         gathered.lock().extend(report);
         world.sleep_until(Instant::now() + Duration::from_millis(visit.linger_ms)).await;

@@ -4,8 +4,8 @@
 //! [`Scorer::report`]s, and [`Scorer::settle`]. The rule that turns votes into a score is in
 //! [`score`], which needs nothing but published rows, so anyone can check it with [`replay_scores`].
 //!
-//! A seat is paid the same for every report, whatever it says. It loses stake for one thing only,
-//! which no crash or bad link can cause: signing two secrets that are not on one chain.
+//! A seat loses stake for one thing only, which no crash or bad link can cause: signing two secrets
+//! that are not on one chain.
 
 mod brief;
 mod score;
@@ -15,8 +15,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    Amount, Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Finding, Measurement, Params,
-    Rate, Reason, Refusal, RelayId, Report, Revealed, Roster, SeatId, TurnSecret, Vote,
+    Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Finding, Measurement, Params, Rate,
+    Reason, Refusal, RelayId, Report, Revealed, Roster, SeatId, TurnSecret, Vote,
 };
 
 use self::brief::Standing;
@@ -42,8 +42,6 @@ pub struct Scored {
     pub measurements: Vec<Measurement>,
     /// Each score that stands, and the epoch that measured it.
     pub scores: BTreeMap<RelayId, (Rate, Epoch)>,
-    /// Out of the fees, and never more than them.
-    pub seat_pay: Vec<(SeatId, Amount)>,
     /// Seats with a provable fault.
     pub slashed: Vec<SeatId>,
 }
@@ -163,9 +161,8 @@ impl Scorer {
         Ok(())
     }
 
-    /// Ends the epoch: scores every relay on its roster, and shares out `fees` among the seats.
-    pub fn settle(&mut self, params: &Params, fees: Amount) -> Scored {
-        let mut reports = BTreeMap::<SeatId, u64>::new();
+    /// Ends the epoch: scores every relay on its roster.
+    pub fn settle(&mut self, params: &Params) -> Scored {
         let evidence = |relay: RelayId, votes| Evidence {
             votes,
             before: self.standings.get(&relay).map(|it| it.track.clone()).unwrap_or_default(),
@@ -181,9 +178,6 @@ impl Scorer {
                     let cast = committee.iter().zip(ballots);
                     let votes: Vec<_> =
                         cast.filter_map(|(&it, ballot)| ballot.map(|b| b.by(it))).collect();
-                    for vote in &votes {
-                        *reports.entry(vote.seat).or_default() += 1;
-                    }
                     evidence(draw.roster().relays[place].id, votes)
                 });
                 (draw.roster().epoch, verdicts)
@@ -199,10 +193,6 @@ impl Scorer {
         }
         self.standings = Arc::new(standings);
         scored.slashed = std::mem::take(&mut self.faulty).into_iter().collect();
-        reports.retain(|seat, _| scored.slashed.binary_search(seat).is_err());
-        let each = fees.0.checked_div(reports.values().sum()).unwrap_or(0);
-        scored.seat_pay =
-            reports.into_iter().map(|(it, count)| (it, Amount(each * count))).collect();
         scored
     }
 

@@ -113,7 +113,7 @@ fn count_votes(row: &mut Measurement) {
     let seats = row.committee.len();
     let reached = reached(row);
     let figure = reached.min(row.claim_bps);
-    if figure == Rate::ZERO {
+    if figure == Rate::ZERO || row.reason == Reason::Unclosed {
         row.reason = match row.reports.len() {
             _ if seats == 0 || row.reason == Reason::Unclosed => row.reason,
             few if few <= seats / 2 => Reason::NoQuorum,
@@ -177,7 +177,8 @@ fn share_link(rows: &mut [Measurement]) {
     }
 }
 
-/// Steps 4 and 5. A withheld epoch leaves the confirmed level as it was.
+/// Steps 4 and 5. An epoch that is withheld through the relay's own fault counts as finding zero.
+/// Otherwise a relay could go dark between two colluding committees, however far apart.
 fn weigh_history(params: &Params, mut row: Measurement) -> (Measurement, Track) {
     let [last, before] = row.before.measured_bps;
     // A turn that failed has been counted once, and must not haunt a relay that was merely down.
@@ -185,7 +186,10 @@ fn weigh_history(params: &Params, mut row: Measurement) -> (Measurement, Track) 
     let [a, b, c] = row.before.shortfalls_ppm;
     let track = Track {
         shortfalls_ppm: row.capacity_bps.map_or([a, b, c], |_| [mean(&shortfalls(&row)), a, b]),
-        measured_bps: row.capacity_bps.map_or([last, before], |figure| [figure, last]),
+        measured_bps: match row.reason {
+            Reason::NoCommittee | Reason::NoQuorum => [last, before],
+            _ => [row.capacity_bps.unwrap_or_default(), last],
+        },
         audits_bps: audits.chain(row.before.audits_bps.iter().copied()).take(AUDITS).collect(),
     };
     match last.max(before) {

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use tollgate_protocol::testing::Authority;
-use tollgate_protocol::{AddressTag, Reason, RosterRelay, RosterSeat, SecretKey};
+use tollgate_protocol::{AddressTag, Amount, Reason, RosterRelay, RosterSeat, SecretKey};
 
 use super::*;
 
@@ -54,7 +54,7 @@ impl World {
                 self.scorer.report(&params, seat, self.roster.epoch, &report).unwrap();
             }
         }
-        let scored = self.scorer.settle(&params, Amount(1000));
+        let scored = self.scorer.settle(&params);
         replay_scores(&params, &draw, &scored.measurements).unwrap();
         scored
     }
@@ -191,9 +191,8 @@ fn only_a_drawn_seat_s_first_word_in_the_right_epoch_counts() {
     assert_eq!(say(inside[0], 2, 5), Err(Refusal::WrongEpoch));
     assert_eq!(say(inside[0], 1, 5), Ok(()));
     assert_eq!(say(inside[0], 1, 6), Ok(()));
-    let scored = world.scorer.settle(&params, Amount(9));
+    let scored = world.scorer.settle(&params);
     assert_eq!(scored.measurements[0].reports[0].bps, Rate::mbps(5));
-    assert_eq!(scored.seat_pay, [(inside[0].id, Amount(9))]);
 }
 
 #[test]
@@ -210,7 +209,7 @@ fn a_seat_that_swaps_its_secret_is_slashed_and_one_that_repeats_itself_is_not() 
             let answer = world.scorer.reveal(liar, epoch, secret(liars_key));
             assert_eq!(answer.is_ok(), slashed.is_empty());
         }
-        assert_eq!(world.scorer.settle(&params, Amount::ZERO).slashed, slashed);
+        assert_eq!(world.scorer.settle(&params).slashed, slashed);
     }
 }
 
@@ -218,7 +217,7 @@ fn a_seat_that_swaps_its_secret_is_slashed_and_one_that_repeats_itself_is_not() 
 fn a_replay_catches_a_raised_score_and_a_swapped_seat() {
     let mut world = World::new(&[0]);
     let (draw, params) = (world.begin(), world.params());
-    let rows = world.scorer.settle(&params, Amount::ZERO).measurements;
+    let rows = world.scorer.settle(&params).measurements;
     let (mut raised, mut swapped, relay) = (rows.clone(), rows.clone(), rows[0].relay);
     raised[0].capacity_bps = Some(Rate(1));
     swapped[0].committee[0] = SeatId([99; 32]);
@@ -241,7 +240,6 @@ proptest! {
         for votes in epochs {
             let say = |bps| Report { bps: Rate(bps), audit_bps: Some(Rate(bps)), ..report(1) };
             let scored = world.epoch(|relay, place| votes[9 * relay + place].map(say));
-            prop_assert!(scored.seat_pay.iter().map(|(_, pay)| pay.0).sum::<u64>() <= 1000);
             for row in scored.measurements {
                 let Some(score) = row.capacity_bps else { continue };
                 prop_assert!(row.reports.iter().filter(|vote| vote.bps >= score).count() >= 5);

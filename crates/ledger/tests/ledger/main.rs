@@ -8,6 +8,7 @@ mod channels;
 mod epochs;
 mod model;
 mod notes;
+mod prober_pay;
 mod probes;
 mod random;
 mod snapshots;

@@ -19,6 +19,8 @@ fn unnamed(world: &mut World, bytes: u64) -> SecretKey {
 fn a_probe_that_is_named_twice_and_by_two_seats_goes_back_once() {
     let mut world = World::new();
     let (key, _) = world.open();
+    // Its fee lets the fees cover the change under one note, which brings 5,000 up to 65,536.
+    world.open();
     world.draw();
     world.claim(&key, 3_000).unwrap();
     let report = world.report(0, 0, SPEED, &[(&key, 5_000), (&key, 5_000)]);
@@ -26,7 +28,7 @@ fn a_probe_that_is_named_twice_and_by_two_seats_goes_back_once() {
     let before = [0, 1].map(|index| world.balance(&seat(index)));
     world.block(vec![report.clone(), report, rival]);
     let after = [0, 1].map(|index| world.balance(&seat(index)));
-    assert_eq!(after, [before[0] + Amount(5_000), before[1]]);
+    assert_eq!(after, [before[0] + Amount(65_536) + params().open_fee, before[1]]);
     let row = world.row(false).unwrap();
     let figures = [row.signed_bytes, row.probe_bytes, row.held_bytes, row.returned_bytes];
     assert_eq!(figures, [5_000, 5_000, 0, 0].map(ByteCount));
@@ -121,4 +123,51 @@ fn a_relay_that_keeps_a_named_channel_open_is_told_and_then_barred_until_it_clos
     world.submit(world.claims(&relay(0), vec![], &[key.id()]));
     assert_eq!(epoch(&mut world), (vec![], true));
     assert_eq!(epoch(&mut world), (vec![], false));
+}
+
+#[test]
+fn allowances_of_other_epochs_take_back_nothing_from_ordinary_traffic() {
+    const EACH: u64 = 1_000_000;
+    let mut world = World::new();
+    for _ in 0..12 {
+        world.row(true);
+    }
+    let used: Vec<_> = (0..8).map(|_| world.open().0).collect();
+    for key in &used {
+        world.claim(key, EACH).unwrap();
+    }
+    world.draw();
+    let roster = world.ledger.draw().unwrap().roster();
+    let listed = roster.relays[roster.relay_place(relay(0).id()).unwrap()];
+    let one_probe = listed.allowance(world.params(), true);
+    assert!(one_probe.0 < 6 * EACH);
+    world.row(true);
+
+    let mut taken_back = ByteCount::ZERO;
+    for key in &used {
+        world.draw();
+        world.submit(world.report(0, 0, SPEED, &[(key, EACH)]));
+        world.submit(world.claims(&relay(0), vec![], &[key.id()]));
+        taken_back += world.row(true).unwrap().returned_bytes;
+    }
+    assert!(taken_back <= one_probe, "{taken_back} of {one_probe}");
+}
+
+#[test]
+fn a_relay_that_goes_dark_between_two_colluding_committees_starts_again() {
+    let mut world = World::new();
+    let forged = Rate::mbps(100);
+    let epoch = |world: &mut World, liars: u32| {
+        world.draw();
+        let found = |by| if by < liars { forged } else { Rate::ZERO };
+        world.block((0..SEATS).map(|by| world.report(by, 0, found(by), &[])).collect());
+        let mut rows = world.settle().measurements.into_iter();
+        rows.find(|row| row.relay == relay(0).id()).unwrap().capacity_bps
+    };
+    let first = epoch(&mut world, 5);
+    assert!(first < Some(forged));
+    for _ in 0..2 {
+        assert_eq!(epoch(&mut world, 1), None);
+    }
+    assert!(epoch(&mut world, 5) <= first);
 }

@@ -220,15 +220,34 @@ impl World {
         self.block(visits.map(|(by, on)| self.report(by, on, found(on), &[])).collect());
     }
 
-    /// A seat's report on a relay, naming these channels and their totals as its probes.
+    /// A seat's report on a relay, naming these channels and their totals as its probes. The relay has
+    /// stated that it sent as much.
     pub fn report(&self, by: u32, on: u32, bps: Rate, paid: &[(&SecretKey, u64)]) -> Transaction {
-        let (epoch, relay) = (Epoch(self.settled.len() as u64), relay(on).id());
-        let probe = Probe { seat: seat(by).id(), epoch };
-        let name = |&(key, total): &(&SecretKey, u64)| ProbeChannel {
-            receipt: self.receipt(key, total),
-            signature: key.sign(self.id(), &probe),
-        };
-        let (channels, finding) = (paid.iter().map(name).collect(), Finding::Measured);
+        let name = |&(key, total): &(&SecretKey, u64)| self.name(by, key, total, on);
+        self.report_naming(by, on, bps, paid.iter().map(name).collect())
+    }
+
+    /// A seat's claim that a channel was its probe, with the relay `witness`'s statement of delivery.
+    pub fn name(&self, by: u32, channel: &SecretKey, total: u64, witness: u32) -> ProbeChannel {
+        let probe = Probe { seat: seat(by).id(), epoch: Epoch(self.settled.len() as u64) };
+        let delivery = Delivery { channel: channel.id(), bytes: ByteCount(total) };
+        ProbeChannel {
+            receipt: self.receipt(channel, total),
+            signature: channel.sign(self.id(), &probe),
+            delivery: Some(Signed::new(self.id(), &relay(witness), delivery)),
+        }
+    }
+
+    pub fn report_naming(
+        &self,
+        by: u32,
+        on: u32,
+        bps: Rate,
+        channels: Vec<ProbeChannel>,
+    ) -> Transaction {
+        let epoch = Epoch(self.settled.len() as u64);
+        let relay = relay(on).id();
+        let finding = Finding::Measured;
         let report = Report { relay, bps, finding, audit_bps: None, at_ms: 0 };
         let revealed = epoch.previous().map(|epoch| TurnSecret::of(self.id(), &seat(by), epoch));
         let reports = Reports { epoch, revealed, reports: vec![report], channels };

@@ -172,7 +172,8 @@ impl Leg for LocalLeg {
             trace = patience::salvage(trace, limits, began.elapsed(), ending);
         }
         let receipt = tunnel.receipt(self.relay.funding.key.id());
-        Ok(Fetched { trace, finding: ending.err().unwrap_or(Finding::Measured), receipt })
+        let delivery = tunnel.delivery().filter(|signed| signed.verify(self.network.id()).is_ok());
+        Ok(Fetched { trace, finding: ending.err().unwrap_or(Finding::Measured), receipt, delivery })
     }
 
     async fn leave(&mut self) {

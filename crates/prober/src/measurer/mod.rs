@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{ByteCount, Contact, Finding, Proof, Receipt, SecretKey};
+use tollgate_protocol::{ByteCount, Contact, Delivery, Finding, Proof, Receipt, SecretKey, Signed};
 
 pub use self::local::Local;
 use crate::Trace;
@@ -71,11 +71,13 @@ pub struct Fetched {
     pub finding: Finding,
     /// The channel's newest.
     pub receipt: Option<Receipt>,
+    /// The relay's newest statement of what it sent, if its signature is good.
+    pub delivery: Option<Signed<Delivery>>,
 }
 
 impl Fetched {
     /// A fetch that could not begin.
     pub fn nothing(finding: Finding) -> Self {
-        Self { trace: Trace::default(), finding, receipt: None }
+        Self { trace: Trace::default(), finding, receipt: None, delivery: None }
     }
 }

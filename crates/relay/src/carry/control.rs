@@ -7,7 +7,7 @@ use bytes::Bytes;
 use h2::{RecvStream, SendStream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tollgate_protocol::codec::DecodeError;
-use tollgate_protocol::{ByteCount, ChannelId, Query, Terms, Transaction};
+use tollgate_protocol::{ByteCount, ChannelId, Query, Signed, Terms, Transaction};
 use tollgate_tunnel::wire::{self, Attach, Deframer, FromClient, FromRelay, Highest, Payment};
 use tollgate_tunnel::{Ending, Rejection, poll_drained};
 use tollgate_uplink::Backoff;
@@ -181,7 +181,13 @@ impl Control<'_> {
             }
             // A receipt that crosses the end of its session is no offence.
             FromClient::Payment(payment) => {
-                self.pay(payment).map_err(|it| meter.reading().ending.or(Some(it)))
+                let paying = payment.receipts.first().map(|receipt| receipt.channel);
+                self.pay(payment).map_err(|it| meter.reading().ending.or(Some(it)))?;
+                let Some(delivery) = paying.and_then(|channel| meter.delivery(channel)) else {
+                    return Ok(());
+                };
+                let signed = Signed::new(relay.network().id(), &relay.key, delivery);
+                self.say(&FromRelay::Delivered(signed)).await
             }
             FromClient::Release(channel) => {
                 let time = relay.ledger_time();

@@ -5,9 +5,9 @@ use std::task::{Context, Poll, Wake, Waker, ready};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tollgate_protocol::ByteCount;
+use tollgate_protocol::{ByteCount, ChannelId, Delivery};
 use tollgate_tunnel::wire::Recall;
-use tollgate_tunnel::{Account, CreditRule, Ending, Tab};
+use tollgate_tunnel::{Account, CreditRule, Deliveries, Ending, Tab};
 
 use crate::{Customer, Lane};
 
@@ -37,6 +37,7 @@ pub(super) struct Reading {
 
 struct State {
     tab: Tab,
+    deliveries: Deliveries,
     lane: Option<(Customer, Box<dyn Lane>)>,
     /// What is left of the lane's last turn.
     turn: usize,
@@ -48,7 +49,14 @@ struct State {
 impl Meter {
     pub fn new(rule: CreditRule) -> Self {
         let (tab, reading) = (Tab::new(rule), Reading::default());
-        let state = State { tab, lane: None, turn: 0, reading, recalls: Vec::new() };
+        let state = State {
+            tab,
+            deliveries: Deliveries::default(),
+            lane: None,
+            turn: 0,
+            reading,
+            recalls: Vec::new(),
+        };
         Self { state: Mutex::new(state), waiting: Arc::default(), news: Notify::new() }
     }
 
@@ -80,6 +88,11 @@ impl Meter {
     /// Has the control stream look at once whether a channel's turn has come.
     pub fn nudge(&self) {
         self.news.notify_one();
+    }
+
+    /// The statement of delivery that a receipt on this channel makes due, if any.
+    pub(super) fn delivery(&self, channel: ChannelId) -> Option<Delivery> {
+        self.state.lock().deliveries.handle_receipt(channel)
     }
 
     pub(super) fn take_recalls(&self) -> Vec<Recall> {
@@ -146,7 +159,10 @@ impl Meter {
         state.turn = state.turn.saturating_sub(bytes);
         let bytes = ByteCount(bytes as u64);
         match flow {
-            Flow::Down(stream) => state.tab.handle_sent(stream, bytes),
+            Flow::Down(stream) => {
+                state.tab.handle_sent(stream, bytes);
+                state.deliveries.handle_sent(bytes);
+            }
             Flow::Up => {
                 state.tab.handle_forwarded(bytes);
                 state.reading.forwarded += bytes;

@@ -1,0 +1,86 @@
+//! How the network's fees are divided among probers.
+//!
+//! A prober is paid for probes that it *proves*, with the relay's signed statement of what it sent.
+//! What the prober reported plays no part, so agreeing with others earns nothing.
+//!
+//! Relays that collude can sign for a friend who never came, and refuse to sign for anyone else. So a
+//! prober with `n` assignments at scored relays, of which it proves `p`, has the share
+//!
+//! ```text
+//! clamp(p - n/5, 0, 3n/5)
+//! ```
+//!
+//! While under a fifth of the relays collude, they can neither give an idle prober a share nor take any
+//! from a diligent one.
+
+use std::collections::BTreeMap;
+
+use tollgate_protocol::{Amount, SeatId};
+
+/// One epoch's assignments and proved probes, for each prober.
+#[derive(Default)]
+pub struct Shares(BTreeMap<SeatId, Work>);
+
+#[derive(Default)]
+struct Work {
+    assigned: u128,
+    proved: u128,
+}
+
+impl Shares {
+    /// Counts one assignment.
+    pub fn count(&mut self, prober: SeatId, proved: bool) {
+        let work = self.0.entry(prober).or_default();
+        work.assigned += 1;
+        work.proved += u128::from(proved);
+    }
+
+    /// Each prober's pay. The sum is at most `fees`.
+    pub fn divide(&self, fees: Amount) -> impl Iterator<Item = (SeatId, Amount)> {
+        let all: u128 = self.0.values().map(Work::share).sum();
+        self.0.iter().filter(|(_, work)| work.share() > 0).map(move |(&prober, work)| {
+            let pay = u128::from(fees.0) * work.share() / all;
+            (prober, Amount(u64::try_from(pay).expect("a share is at most the whole")))
+        })
+    }
+}
+
+impl Work {
+    /// The module's formula, times 5.
+    fn share(&self) -> u128 {
+        (5 * self.proved).saturating_sub(self.assigned).min(3 * self.assigned)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The pay of probers who each prove so many of 100 assignments.
+    fn pay(proved: &[u8], fees: u64) -> Vec<u64> {
+        let mut shares = Shares::default();
+        for (prober, &proved) in (0..).zip(proved) {
+            (0..100).for_each(|probe| shares.count(SeatId([prober; 32]), probe < proved));
+        }
+        let mut paid = vec![0; proved.len()];
+        for (prober, amount) in shares.divide(Amount(fees)) {
+            paid[usize::from(prober.0[0])] = amount.0;
+        }
+        paid
+    }
+
+    #[test]
+    fn a_fifth_of_the_relays_can_neither_pay_an_idle_prober_nor_rob_a_diligent_one() {
+        assert_eq!(pay(&[100, 80, 20, 0], 1_000), [500, 500, 0, 0]);
+    }
+
+    #[test]
+    fn between_those_bounds_each_probe_earns_the_same() {
+        assert_eq!(pay(&[80, 79, 50, 21], 1_500), [600, 590, 300, 10]);
+    }
+
+    #[test]
+    fn with_nothing_proved_nothing_is_paid() {
+        assert_eq!(pay(&[0, 0], 1_000), [0, 0]);
+    }
+}
