@@ -31,7 +31,11 @@ impl Statement for TlsKey<'_> {
 /// Answers handshakes as the validator with this identity key.
 pub fn acceptor(network: NetworkId, identity: &SecretKey) -> TlsAcceptor {
     const OURS: &str = "the key and the certificate are made here";
-    let key = rcgen::KeyPair::generate().expect(OURS);
+    // An ECDSA signature's length depends on a nonce that no simulation can seed.
+    let is_simulated = tollgate_runtime::host::is_simulated();
+    let algorithm =
+        if is_simulated { &rcgen::PKCS_ED25519 } else { &rcgen::PKCS_ECDSA_P256_SHA256 };
+    let key = rcgen::KeyPair::generate_for(algorithm).expect(OURS);
     let signature = identity.sign(network, &TlsKey(&key.subject_public_key_info()));
     let mut params = rcgen::CertificateParams::default();
     let uri = format!("{URI_SCHEME}{signature}").try_into().expect(OURS);

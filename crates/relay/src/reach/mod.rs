@@ -75,7 +75,7 @@ impl std::fmt::Display for Reach {
 /// How a relay would be reached, as far as can be told before it has a stake and may ask for help.
 pub async fn check_door(config: &Config, uplink: &Uplink) -> Result<Reach, CallError> {
     let (line, _) = enrol::line(uplink, config).await?;
-    if config.public_address.is_some() || own_address(config, config.listen, line).await.is_some() {
+    if config.public_address.is_some() || own_address(config, config.listen, line).is_some() {
         return Ok(Reach::Direct);
     }
     let mapping = Mapping::request(config, config.listen.port(), line).await;
@@ -114,7 +114,7 @@ impl Door {
         if config.public_address.is_some_and(|stated| Line::of(stated.ip()) != line) {
             return Err(Obstacle::WrongAddress(line.first_address()));
         }
-        let known = config.public_address.or(own_address(config, listening, line).await);
+        let known = config.public_address.or(own_address(config, listening, line));
         if let Some(address) = known.filter(|address| address.ip().is_loopback()) {
             return Ok(door(address, None, Reach::Direct));
         }
@@ -173,11 +173,12 @@ fn keep(
 }
 
 /// Where the relay listens, if that is on the line where validators see it.
-async fn own_address(config: &Config, listening: SocketAddr, line: Line) -> Option<SocketAddr> {
+fn own_address(config: &Config, listening: SocketAddr, line: Line) -> Option<SocketAddr> {
     let mut own = listening;
     if own.ip().is_unspecified() {
         let toward = SocketAddr::new(line.first_address(), listening.port());
-        own.set_ip(punch::bind_toward(toward, config.source).await.ok()?.local_addr().ok()?.ip());
+        let source = config.source.filter(|source| source.is_ipv4() == toward.is_ipv4());
+        own.set_ip(source.or_else(|| tollgate_runtime::net::local_ip_towards(toward).ok())?);
     }
     (Line::of(own.ip()) == line).then_some(own)
 }

@@ -1,0 +1,243 @@
+//! Promises 1 and 2, conservation, and whether relays get what users signed.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tollgate_client::{ChannelRecord, Hops};
+use tollgate_ledger::{Executed, Ledger, Settlement};
+use tollgate_protocol::{ByteCount, Epoch, Fact, Receipt, Terms, Transaction};
+
+use super::{Property, Record};
+use crate::libc_overrides::now;
+
+/// A relay that is killed may lose the receipts of its last moments, which were not yet on disk.
+const DISK_LAG: Duration = Duration::from_secs(5);
+
+pub struct Channel {
+    pub relay: usize,
+    /// `None` for a prober's, and until its owner has been seen with it.
+    pub user: Option<usize>,
+    terms: Terms,
+    pub signed: u64,
+    pub signed_at: Option<Duration>,
+    /// Its wallet has it open. A wallet that merely forgets it does not clear this.
+    is_held: bool,
+    is_closed: bool,
+    /// The highest total that its relay is answerable for, and those that it accepted since.
+    accepted: u64,
+    accepted_lately: VecDeque<(Duration, u64)>,
+    acknowledged: u64,
+    saved: u64,
+}
+
+/// Sums of a relay's payout rows.
+#[derive(Default)]
+pub struct Earnings {
+    counted: u64,
+    paid: u64,
+    pub score_bps: Option<u64>,
+}
+
+impl Channel {
+    /// What its owner can still spend from it.
+    pub fn remaining(&self, epoch: Epoch) -> u64 {
+        let is_usable = self.is_held && !self.is_closed && epoch < self.terms.expires;
+        if is_usable { self.terms.deposit.0.saturating_sub(self.signed) } else { 0 }
+    }
+
+    fn highest_accepted(&self) -> u64 {
+        self.accepted_lately.iter().map(|(_, total)| *total).fold(self.accepted, u64::max)
+    }
+
+    fn age_receipts(&mut self) {
+        while let Some((_, total)) = self.accepted_lately.pop_front_if(|it| it.0 + DISK_LAG < now())
+        {
+            self.accepted = self.accepted.max(total);
+        }
+    }
+}
+
+impl Record {
+    pub fn handle_signed(&mut self, user: Option<usize>, terms: &Terms, total: ByteCount) {
+        let Some(channel) = self.channels.get_mut(&terms.id) else {
+            return self
+                .violate(Property::Overpayment, format!("{:.8} was never opened", terms.id));
+        };
+        channel.user = user;
+        channel.signed = channel.signed.max(total.0);
+        channel.signed_at = Some(now());
+    }
+
+    pub fn handle_wallet(&mut self, user: usize, channels: &[ChannelRecord]) {
+        for held in channels {
+            let Some(channel) = self.channels.get_mut(&held.id) else { continue };
+            channel.user = Some(user);
+            if std::mem::replace(&mut channel.is_held, held.open) != held.open {
+                let verb = if held.open { "holds" } else { "lets go of" };
+                let relay = channel.relay;
+                let left = held.deposit_bytes.saturating_sub(held.signed_bytes).0;
+                self.trace(format_args!(
+                    "{verb} {:.8} at Relay({relay}), {left} bytes left",
+                    held.id
+                ));
+            }
+        }
+    }
+
+    pub fn handle_receipt(&mut self, relay: usize, receipt: &Receipt) {
+        match self.channels.get_mut(&receipt.channel).filter(|channel| channel.relay == relay) {
+            Some(channel) => {
+                channel.accepted_lately.push_back((now(), receipt.total.0));
+                channel.age_receipts();
+            }
+            None => {
+                self.violate(Property::Overpayment, format!("{:.8} is not its", receipt.channel))
+            }
+        }
+    }
+
+    pub fn handle_relay_killed(&mut self, relay: usize) {
+        for channel in self.channels.values_mut().filter(|channel| channel.relay == relay) {
+            channel.age_receipts();
+            channel.accepted_lately.clear();
+        }
+    }
+
+    pub fn handle_block(&mut self, ledger: &Ledger, sent: &[Transaction], executed: &Executed) {
+        self.epoch = executed.checkpoint.epoch;
+        for (transaction, outcome) in sent.iter().zip(&executed.outcomes) {
+            match (transaction, &outcome.fact) {
+                (Transaction::Spend(_), Fact::Channels(opened)) => {
+                    opened.iter().flatten().for_each(|state| self.handle_opened(state.terms));
+                }
+                (Transaction::Claims(claims), Fact::Saved { refused, .. }) => {
+                    for (place, receipt) in (0..).zip(&claims.unverified().receipts) {
+                        if refused.iter().all(|(at, _)| *at != place)
+                            && let Some(channel) = self.channels.get_mut(&receipt.channel)
+                        {
+                            channel.acknowledged = channel.acknowledged.max(receipt.total.0);
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+        let mut violations = Vec::new();
+        for (id, channel) in &mut self.channels {
+            let saved = match ledger.channel(*id) {
+                Some(state) => {
+                    channel.is_closed = state.closed;
+                    state.saved.0
+                }
+                None if channel.is_closed => continue,
+                None => 0,
+            };
+            let floor = channel.saved.max(channel.acknowledged);
+            let ceiling = channel.signed.min(channel.terms.deposit.0);
+            if saved < floor {
+                violations
+                    .push((Property::Receipts, format!("{id:.8} fell from {floor} to {saved}")));
+            } else if saved > ceiling {
+                let detail = format!("{id:.8} has {saved} saved, of {ceiling} signed or deposited");
+                violations.push((Property::Overpayment, detail));
+            }
+            channel.saved = saved;
+        }
+        let supply = ledger.supply();
+        if supply.total() != ledger.issued() {
+            violations.push((Property::Conservation, format!("{supply:?} is not what was issued")));
+        }
+        for (property, detail) in violations {
+            self.violate(property, detail);
+        }
+    }
+
+    fn handle_opened(&mut self, terms: Terms) {
+        let relay = self.place_of(terms.relay);
+        self.channels.entry(terms.id).or_insert(Channel {
+            relay,
+            user: None,
+            terms,
+            signed: 0,
+            signed_at: None,
+            is_held: false,
+            is_closed: false,
+            accepted: 0,
+            accepted_lately: VecDeque::new(),
+            acknowledged: 0,
+            saved: 0,
+        });
+    }
+
+    pub fn handle_settlement(&mut self, settlement: &Settlement) {
+        let summary = &settlement.summary;
+        self.settled = Some(summary.epoch);
+        self.trace(format_args!("settles epoch {}: {:.8}", summary.epoch, summary.root()));
+        for row in &settlement.payouts {
+            let relay = self.place_of(row.relay);
+            let earnings = &mut self.relays[relay].earnings;
+            earnings.counted += row.signed_bytes.0;
+            earnings.paid += row.paid_bytes.0;
+            earnings.score_bps = row.capacity_bps.map(|score| score.0).or(earnings.score_bps);
+            let Earnings { counted, paid, .. } = *earnings;
+            let saved = self.sum_at(relay, |channel| channel.saved);
+            let signed = self.sum_at(relay, |channel| channel.signed);
+            if counted > saved {
+                let detail = format!("Relay({relay})'s payouts count {counted} of {saved} saved");
+                self.violate(Property::Receipts, detail);
+            }
+            if paid > signed {
+                let detail = format!("Relay({relay}) was paid for {paid} of {signed} signed");
+                self.violate(Property::Overpayment, detail);
+            }
+        }
+    }
+
+    /// Whether every accepted receipt is saved, and counted in a payout.
+    pub fn is_settled(&self) -> bool {
+        self.unsettled().is_none()
+    }
+
+    /// To be called once users have left, and the ledger has had time to settle.
+    pub fn check_final_accounts(&mut self) {
+        if let Some((property, detail)) = self.unsettled() {
+            self.violate(property, detail);
+        }
+        for place in 0..self.users.len() {
+            let user = &self.users[place];
+            let channels = self.channels.values().filter(|channel| channel.user == Some(place));
+            let signed: u64 = channels.map(|channel| channel.signed).sum();
+            // A first hop also carries the second's TLS, HTTP/2 and receipts. A connection that
+            // breaks leaves its last bytes unpaid, or paid to a first hop and never read.
+            let slack = 1 << 20;
+            let hops = if user.hops == Hops::One { 1 } else { 2 };
+            let most = hops * (user.uploaded + user.delivered_down) * 11 / 10 + slack;
+            let least = (user.delivered_down * 9 / 10).saturating_sub(slack);
+            if !(least..=most).contains(&signed) {
+                let detail = format!("User({place}) signed {signed}, not {least} to {most}");
+                self.violate(Property::Metering, detail);
+            }
+        }
+    }
+
+    fn unsettled(&self) -> Option<(Property, String)> {
+        for (id, channel) in &self.channels {
+            let (accepted, saved) = (channel.highest_accepted(), channel.saved);
+            if saved < accepted {
+                let relay = channel.relay;
+                let detail =
+                    format!("Relay({relay}) accepted {accepted} on {id:.8}; {saved} is saved");
+                return Some((Property::Claims, detail));
+            }
+        }
+        self.relays.iter().enumerate().find_map(|(relay, state)| {
+            let (counted, saved) = (state.earnings.counted, self.sum_at(relay, |it| it.saved));
+            let detail = || format!("Relay({relay})'s payouts count {counted} of {saved} saved");
+            (counted != saved).then(|| (Property::Receipts, detail()))
+        })
+    }
+
+    fn sum_at(&self, relay: usize, figure: impl Fn(&Channel) -> u64) -> u64 {
+        self.channels.values().filter(|channel| channel.relay == relay).map(figure).sum()
+    }
+}

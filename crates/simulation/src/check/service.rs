@@ -1,0 +1,272 @@
+//! Promise 5, and what else users are owed.
+//!
+//! The record knows which relays are really up and reachable, and what is left in each channel. So
+//! it knows when a user could be served, whatever the client believes. Loss and congestion excuse
+//! nothing: a slow relay is still reachable.
+
+use std::time::Duration;
+
+use tollgate_client::Hops;
+use tollgate_protocol::RelayId;
+
+use super::{Property, Record};
+use crate::libc_overrides::now;
+use crate::plan::{Node, UserPlan};
+
+/// The longest that a user with a funded, reachable path may get nothing. Building two hops anew
+/// takes about 10 round trips, which is 7 s on the longest path that a plan makes.
+const STALL_BOUND: Duration = Duration::from_secs(30);
+/// The same for a user who must first buy a channel, and can.
+pub const LOCKOUT_BOUND: Duration = Duration::from_secs(60);
+/// The longest that a connection may stay open and carry nothing, unless it is waiting for funds.
+const HANG_BOUND: Duration = Duration::from_secs(90);
+/// With less than this left at a relay, its channels count as spent.
+const LEAST_FUNDS: u64 = 256 << 10;
+/// A fault may break a connection that was made just after it ended, since resets take time to arrive.
+const AFTERMATH: Duration = Duration::from_secs(2);
+
+pub struct User {
+    pub hops: Hops,
+    invited_to: Vec<usize>,
+    /// Its applications are making requests, or waiting for the client to start.
+    pub is_active: bool,
+    /// Written by its applications, and read by them.
+    pub uploaded: u64,
+    pub delivered_down: u64,
+    /// Since when it has got nothing, though it had a funded path, and though it could buy one.
+    stalled_since: Duration,
+    locked_out_since: Duration,
+    pub longest_stall: Duration,
+    /// For each relay, when its channels there were last spent.
+    last_unfunded: Vec<Duration>,
+}
+
+pub struct Transfer {
+    user: usize,
+    /// Up and down.
+    sizes: (usize, usize),
+    started: Duration,
+    relays: Vec<usize>,
+    delivered: usize,
+    silent_since: Duration,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Open,
+    Completed(Duration),
+    Failed,
+    /// Its user's process ended.
+    Dropped,
+}
+
+impl User {
+    pub fn new(plan: &UserPlan) -> Self {
+        Self {
+            hops: plan.hops,
+            invited_to: plan.invited_to.clone(),
+            is_active: false,
+            uploaded: 0,
+            delivered_down: 0,
+            stalled_since: Duration::ZERO,
+            locked_out_since: Duration::ZERO,
+            longest_stall: Duration::ZERO,
+            last_unfunded: Vec::new(),
+        }
+    }
+}
+
+impl Transfer {
+    /// Its bytes and seconds.
+    pub fn completion(&self) -> Option<(usize, f32)> {
+        let State::Completed(ended) = self.state else { return None };
+        Some((self.delivered, (ended - self.started).as_secs_f32()))
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.state == State::Failed
+    }
+}
+
+impl Record {
+    pub fn begin_transfer(&mut self, user: usize, sizes: (usize, usize)) -> usize {
+        self.transfers.push(Transfer {
+            user,
+            sizes,
+            started: now(),
+            relays: Vec::new(),
+            delivered: 0,
+            silent_since: now(),
+            state: State::Open,
+        });
+        self.transfers.len() - 1
+    }
+
+    pub fn sizes_of(&self, id: usize) -> Option<(usize, usize)> {
+        self.transfers.get(id).map(|transfer| transfer.sizes)
+    }
+
+    pub fn handle_connected(&mut self, id: usize, relays: &[RelayId]) {
+        self.transfers[id].relays = relays.iter().map(|relay| self.place_of(*relay)).collect();
+    }
+
+    /// Verified bytes have reached the site or the application.
+    pub fn handle_delivery(&mut self, id: usize, bytes: usize) {
+        let transfer = &mut self.transfers[id];
+        let user = &mut self.users[transfer.user];
+        if transfer.delivered >= transfer.sizes.0 {
+            user.delivered_down += bytes as u64;
+        }
+        transfer.delivered += bytes;
+        transfer.silent_since = now();
+        // A request that arrives is no use to a user who never hears the answer. An upload is.
+        if transfer.delivered > transfer.sizes.0 || transfer.sizes.0 > transfer.sizes.1.max(10_000)
+        {
+            user.stalled_since = now();
+            user.locked_out_since = now();
+        }
+    }
+
+    pub fn end_transfer(&mut self, id: usize, outcome: Result<(), String>) {
+        let transfer = &mut self.transfers[id];
+        if transfer.state != State::Open {
+            return;
+        }
+        transfer.state = if outcome.is_ok() { State::Completed(now()) } else { State::Failed };
+        let Transfer { user, sizes: (up, down), started, delivered, .. } = *transfer;
+        let silence = now() - transfer.silent_since;
+        let relays = transfer.relays.clone();
+        let summary = format!(
+            "transfer {id} via {relays:?}, {delivered} of {up}+{down} bytes in {:.1?}",
+            now() - started
+        );
+        let Err(error) = outcome else { return self.trace(format_args!("{summary}")) };
+        let summary = format!("{summary}, FAILED after {silence:.1?} of silence: {error}");
+        self.trace(format_args!("{summary}"));
+
+        // Giving up on a connection that has been silent for the whole bound cuts nothing off.
+        let since = started.saturating_sub(AFTERMATH);
+        if !relays.is_empty()
+            && silence < STALL_BOUND
+            && self.is_open_since(user, &relays, since)
+            && relays.iter().all(|relay| self.users[user].last_unfunded[*relay] < started)
+        {
+            self.violate(Property::CutOff, format!("User({user})'s {summary}"));
+        }
+    }
+
+    /// A user's process is ending.
+    pub fn handle_user_gone(&mut self, user: usize) {
+        self.users[user].is_active = false;
+        for transfer in &mut self.transfers {
+            if transfer.user == user && transfer.state == State::Open {
+                transfer.state = State::Dropped;
+            }
+        }
+    }
+
+    /// Two nodes cannot talk just now, or one is down if both are the same.
+    pub fn note_apart(&mut self, a: Node, b: Node) {
+        self.last_apart.insert((a.min(b), a.max(b)), now());
+    }
+
+    /// To be called several times a second, after [`Self::note_apart`] for all that applies.
+    pub fn check_service(&mut self, has_quorum: bool) {
+        for user in 0..self.users.len() {
+            self.check_user(user, has_quorum);
+        }
+        for id in 0..self.transfers.len() {
+            let Transfer { user, ref relays, silent_since, state, .. } = self.transfers[id];
+            if state != State::Open {
+                continue;
+            }
+            let unfunded = relays.iter().map(|relay| self.users[user].last_unfunded[*relay]);
+            if now() - unfunded.fold(silent_since, Duration::max) > HANG_BOUND {
+                let detail =
+                    format!("User({user})'s transfer {id} via {relays:?} is open and silent");
+                self.transfers[id].state = State::Failed;
+                self.violate(Property::Hang, detail);
+            }
+        }
+    }
+
+    fn check_user(&mut self, place: usize, has_quorum: bool) {
+        let mut funded = Vec::new();
+        let mut buyable = Vec::new();
+        self.users[place].last_unfunded.resize(self.relays.len(), Duration::ZERO);
+        for (relay, state) in self.relays.iter().enumerate() {
+            let channels =
+                || self.channels.values().filter(|it| it.relay == relay && it.user == Some(place));
+            let funds: u64 = channels().map(|channel| channel.remaining(self.epoch)).sum();
+            // A relay that has moved is out of reach until the user has found it again.
+            let last_paid = channels().filter_map(|channel| channel.signed_at).max();
+            let is_located = state.moved.is_none_or(|moved| last_paid > Some(moved + STALL_BOUND));
+            let is_known = funds > 0 || self.users[place].invited_to.contains(&relay);
+            if funds < LEAST_FUNDS {
+                self.users[place].last_unfunded[relay] = now();
+            } else if is_located {
+                funded.push(relay);
+            }
+            if is_known && is_located && self.can_talk(Node::Relay(relay), Node::Validators, now())
+            {
+                buyable.push(relay);
+            }
+        }
+        let funded = self.find_path(place, &funded);
+        let buyable = self.find_path(place, &buyable).filter(|_| has_quorum);
+
+        let user = &mut self.users[place];
+        if funded.is_none() || !user.is_active {
+            user.stalled_since = now();
+        }
+        if buyable.is_none() || !user.is_active {
+            user.locked_out_since = now();
+        }
+        user.longest_stall = user.longest_stall.max(now() - user.stalled_since);
+        // Only the first violation of a kind is reported, and the clocks run on.
+        let crosses = |since, bound| (bound..bound + Self::CHECK_EVERY).contains(&(now() - since));
+        let is_locked_out = crosses(user.locked_out_since, LOCKOUT_BOUND);
+        if let Some(path) = funded.filter(|_| crosses(user.stalled_since, STALL_BOUND)) {
+            let detail =
+                format!("User({place}) got nothing for {STALL_BOUND:?}, funded via {path:?}");
+            self.violate(Property::Stall, detail);
+        }
+        if let Some(path) = buyable.filter(|_| is_locked_out) {
+            let detail =
+                format!("User({place}) got nothing for {LOCKOUT_BOUND:?}, could buy {path:?}");
+            self.violate(Property::Lockout, detail);
+        }
+    }
+
+    pub const CHECK_EVERY: Duration = Duration::from_millis(100);
+
+    /// A path through these relays that is open now, and that the user's settings allow.
+    fn find_path(&self, user: usize, relays: &[usize]) -> Option<Vec<usize>> {
+        let hops = self.users[user].hops;
+        let mut paths = Vec::new();
+        for &exit in relays.iter().filter(|relay| self.relays[**relay].is_exit) {
+            if hops != Hops::Two {
+                paths.push(vec![exit]);
+            }
+            if hops != Hops::One {
+                let firsts = relays.iter().filter(|first| **first != exit);
+                paths.extend(firsts.map(|first| vec![*first, exit]));
+            }
+        }
+        paths.sort_by_key(Vec::len);
+        paths.into_iter().find(|path| self.is_open_since(user, path, now()))
+    }
+
+    fn is_open_since(&self, user: usize, relays: &[usize], since: Duration) -> bool {
+        let mut nodes = vec![Node::User(user)];
+        nodes.extend(relays.iter().copied().map(Node::Relay));
+        nodes.push(Node::Origin);
+        nodes.windows(2).all(|pair| self.can_talk(pair[0], pair[1], since))
+    }
+
+    fn can_talk(&self, a: Node, b: Node, since: Duration) -> bool {
+        let pairs = [(a, a), (b, b), (a.min(b), a.max(b))];
+        pairs.iter().all(|pair| self.last_apart.get(pair).is_none_or(|last| *last < since))
+    }
+}

@@ -1,0 +1,407 @@
+//! The simulated internet: machines on access links around a core that has delay and firewalls, but
+//! no queues.
+//!
+//! A packet waits in its sender's uplink, crosses the core, and waits in its receiver's downlink.
+//! These are discrete events, timed to the nanosecond.
+
+mod congestion;
+mod link;
+mod socket;
+mod tcp;
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::fmt::{self, Display, Formatter};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io::ErrorKind;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use self::link::Link;
+pub use self::link::Shape;
+pub use self::socket::{connect, listen};
+use self::tcp::{Connection, Packet};
+
+/// How long a closed socket goes on acknowledging, as in `FIN-WAIT-2` and `TIME-WAIT`.
+const LINGER: Duration = Duration::from_secs(60);
+
+pub type SharedNetwork = Arc<Mutex<Network>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MachineId(pub usize);
+
+/// How a machine is connected.
+#[derive(Clone, Copy, Debug)]
+pub struct Access {
+    pub up: Shape,
+    pub down: Shape,
+    /// One way, between it and the core.
+    pub delay: Duration,
+    /// Whether its kernel can cap the retransmission timeout, as Linux can since 6.15.
+    pub caps_backoff: bool,
+}
+
+impl Display for Access {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { up, down: Shape { mbps, queue, loss }, delay, caps_backoff } = self;
+        let backoff = if *caps_backoff { "capped" } else { "uncapped" };
+        write!(f, "{:.1} up and {mbps:.1} down, queue {queue:.0?}, ", up.mbps)?;
+        write!(f, "loss {loss}, delay {delay:.0?}, {backoff} backoff")
+    }
+}
+
+/// What a firewall does to the packets between two machines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Filter {
+    Drop,
+    /// Drops them, and sends a reset to both ends.
+    Reset,
+}
+
+pub struct Network {
+    now: Duration,
+    rng: SmallRng,
+    interfaces: Vec<Interface>,
+    routes: BTreeMap<IpAddr, MachineId>,
+    /// By pair of machines, the lower first. Faults overlap, so a pair may have several.
+    filters: BTreeMap<(MachineId, MachineId), Vec<Filter>>,
+    sockets: Vec<Option<Box<Socket>>>,
+    by_addresses: BTreeMap<(SocketAddr, SocketAddr), usize>,
+    listeners: BTreeMap<(MachineId, u16), Backlog>,
+    events: BinaryHeap<Scheduled>,
+    events_scheduled: u64,
+    /// Of the time, addresses and size of every packet delivered.
+    digest: DefaultHasher,
+}
+
+struct Interface {
+    address: IpAddr,
+    access: Access,
+    up: Link,
+    down: Link,
+    next_port: u16,
+    last_woken: Duration,
+}
+
+struct Socket {
+    machine: MachineId,
+    local: SocketAddr,
+    peer: SocketAddr,
+    connection: Connection,
+    owner: Owner,
+    resets_on_close: bool,
+    reader: Option<Waker>,
+    writer: Option<Waker>,
+    /// The earliest [`Event::Timer`] that is scheduled for it.
+    timer: Option<Duration>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Owner {
+    /// Its handshake is under way.
+    Listener,
+    Application,
+    ClosedAt(Duration),
+}
+
+#[derive(Default)]
+struct Backlog {
+    ready: VecDeque<usize>,
+    acceptor: Option<Waker>,
+}
+
+struct Datagram {
+    from: SocketAddr,
+    to: SocketAddr,
+    packet: Packet,
+}
+
+enum Event {
+    ReachDownlink(MachineId, Box<Datagram>),
+    Deliver(MachineId, Box<Datagram>),
+    Timer(usize),
+}
+
+struct Scheduled {
+    /// When it is due, and its place among those due at once.
+    key: (Duration, u64),
+    event: Event,
+}
+
+impl Network {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            now: Duration::ZERO,
+            rng: SmallRng::seed_from_u64(seed),
+            interfaces: Vec::new(),
+            routes: BTreeMap::new(),
+            filters: BTreeMap::new(),
+            sockets: Vec::new(),
+            by_addresses: BTreeMap::new(),
+            listeners: BTreeMap::new(),
+            events: BinaryHeap::new(),
+            events_scheduled: 0,
+            digest: DefaultHasher::new(),
+        }
+    }
+
+    /// Adds a machine, in a /16 of its own.
+    pub fn attach(&mut self, access: Access) -> MachineId {
+        let machine = MachineId(self.interfaces.len());
+        let address = [11 + (machine.0 / 256) as u8, machine.0 as u8, 0, 1].into();
+        self.routes.insert(address, machine);
+        self.interfaces.push(Interface {
+            address,
+            access,
+            up: Link::new(access.up),
+            down: Link::new(access.down),
+            next_port: 10_000,
+            last_woken: self.now,
+        });
+        machine
+    }
+
+    pub fn address(&self, machine: MachineId) -> IpAddr {
+        self.interfaces[machine.0].address
+    }
+
+    /// Moves a machine to another /24. Its connections go silent, and nobody is told.
+    pub fn change_address(&mut self, machine: MachineId) {
+        let address = &mut self.interfaces[machine.0].address;
+        self.routes.remove(address);
+        if let IpAddr::V4(address) = address {
+            *address = (address.to_bits() + 256).into();
+        }
+        self.routes.insert(*address, machine);
+    }
+
+    /// Leaves a machine this share of its uplink, and loses this many more of its packets each way.
+    pub fn degrade(&mut self, machine: MachineId, share: f64, extra_loss: f64) {
+        let Interface { access, up, down, .. } = &mut self.interfaces[machine.0];
+        up.shape.mbps = access.up.mbps * share;
+        up.shape.loss = access.up.loss + extra_loss;
+        down.shape.loss = access.down.loss + extra_loss;
+    }
+
+    pub fn add_filter(&mut self, a: MachineId, b: MachineId, filter: Filter) {
+        self.filters.entry((a.min(b), a.max(b))).or_default().push(filter);
+    }
+
+    pub fn remove_filter(&mut self, a: MachineId, b: MachineId, filter: Filter) {
+        if let Some(filters) = self.filters.get_mut(&(a.min(b), a.max(b)))
+            && let Some(place) = filters.iter().position(|other| *other == filter)
+        {
+            filters.remove(place);
+        }
+    }
+
+    pub fn filter(&self, a: MachineId, b: MachineId) -> Option<Filter> {
+        self.filters.get(&(a.min(b), a.max(b)))?.first().copied()
+    }
+
+    /// Makes a machine forget its connections without a word, as when it reboots.
+    pub fn forget_connections(&mut self, machine: MachineId) {
+        for socket in self.sockets.iter_mut().flatten().filter(|it| it.machine == machine) {
+            socket.connection.error.get_or_insert(ErrorKind::ConnectionAborted);
+        }
+    }
+
+    /// When one of a machine's sockets last woke a task.
+    pub fn last_woken(&self, machine: MachineId) -> Duration {
+        self.interfaces[machine.0].last_woken
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.digest.finish()
+    }
+
+    pub fn advance_to(&mut self, time: Duration) {
+        while self.events.peek().is_some_and(|next| next.key.0 <= time)
+            && let Some(Scheduled { key: (due, _), event }) = self.events.pop()
+        {
+            self.now = due;
+            match event {
+                Event::ReachDownlink(machine, datagram) => {
+                    let downlink = &mut self.interfaces[machine.0].down;
+                    let bytes = datagram.packet.wire_bytes();
+                    if let Some(arrival) = downlink.carry(due, bytes, &mut self.rng) {
+                        self.schedule(arrival, Event::Deliver(machine, datagram));
+                    }
+                }
+                Event::Deliver(machine, datagram) => self.deliver(machine, *datagram),
+                Event::Timer(id) => {
+                    if let Some(socket) = &mut self.sockets[id]
+                        && socket.timer.take_if(|timer| *timer == due).is_some()
+                    {
+                        self.drive(id);
+                    }
+                }
+            }
+        }
+        self.now = time;
+    }
+
+    fn schedule(&mut self, due: Duration, event: Event) {
+        self.events_scheduled += 1;
+        self.events.push(Scheduled { key: (due, self.events_scheduled), event });
+    }
+
+    fn send(&mut self, sender: MachineId, datagram: Datagram) {
+        let Datagram { from, to, .. } = datagram;
+        let interface = &mut self.interfaces[sender.0];
+        if interface.address != from.ip() {
+            return;
+        }
+        let departure = interface.up.carry(self.now, datagram.packet.wire_bytes(), &mut self.rng);
+        let (Some(departure), Some(&receiver)) = (departure, self.routes.get(&to.ip())) else {
+            return;
+        };
+        let at_core = departure + interface.access.delay;
+        let forward = |network: &mut Self, machine: MachineId, datagram| {
+            let due = at_core + network.interfaces[machine.0].access.delay;
+            network.schedule(due, Event::ReachDownlink(machine, Box::new(datagram)));
+        };
+        match self.filter(sender, receiver) {
+            None => forward(self, receiver, datagram),
+            Some(Filter::Drop) => {}
+            Some(Filter::Reset) => {
+                forward(self, receiver, Datagram { from, to, packet: Packet::reset() });
+                forward(self, sender, Datagram { from: to, to: from, packet: Packet::reset() });
+            }
+        }
+    }
+
+    fn deliver(&mut self, machine: MachineId, Datagram { from, to, packet }: Datagram) {
+        if self.address(machine) != to.ip() {
+            return;
+        }
+        (self.now, from, to, packet.wire_bytes()).hash(&mut self.digest);
+        let id = match self.by_addresses.get(&(to, from)) {
+            Some(&id) => Some(id),
+            None if packet.opens() && self.listeners.contains_key(&(machine, to.port())) => {
+                Some(self.open(machine, to, from, Owner::Listener))
+            }
+            None => None,
+        };
+        let socket = id.and_then(|id| self.sockets[id].as_mut());
+        match socket.filter(|socket| socket.connection.error.is_none()).zip(id) {
+            Some((socket, id)) => {
+                socket.connection.handle_packet(self.now, packet);
+                self.drive(id);
+            }
+            None if packet.is_reset => {}
+            None => self.send(machine, Datagram { from: to, to: from, packet: Packet::reset() }),
+        }
+    }
+
+    fn open(
+        &mut self,
+        machine: MachineId,
+        local: SocketAddr,
+        peer: SocketAddr,
+        owner: Owner,
+    ) -> usize {
+        self.by_addresses.insert((local, peer), self.sockets.len());
+        self.sockets.push(Some(Box::new(Socket {
+            machine,
+            local,
+            peer,
+            connection: Connection::default(),
+            owner,
+            resets_on_close: false,
+            reader: None,
+            writer: None,
+            timer: None,
+        })));
+        self.sockets.len() - 1
+    }
+
+    /// Does what follows from a change to a socket: sends, wakes tasks, sets its timer or frees it.
+    fn drive(&mut self, id: usize) {
+        let Some(mut socket) = self.sockets[id].take() else { return };
+        let Socket { machine, local: from, peer: to, .. } = *socket;
+        let mut must_reset = false;
+        if socket.owner == Owner::Listener && socket.connection.is_established() {
+            match self.listeners.get_mut(&(machine, from.port())) {
+                Some(backlog) => {
+                    socket.owner = Owner::Application;
+                    backlog.ready.push_back(id);
+                    let acceptor = backlog.acceptor.take();
+                    self.wake(machine, acceptor);
+                }
+                None => must_reset = true,
+            }
+        }
+        let connection = &mut socket.connection;
+        if matches!(socket.owner, Owner::ClosedAt(_)) {
+            must_reset =
+                connection.has_unread() || socket.resets_on_close || !connection.is_established();
+        }
+        if must_reset && connection.error.is_none() {
+            connection.error = Some(ErrorKind::ConnectionAborted);
+            self.send(machine, Datagram { from, to, packet: Packet::reset() });
+        }
+        while let Some(packet) = connection.poll_transmit(self.now) {
+            self.send(machine, Datagram { from, to, packet });
+        }
+        if connection.is_readable() {
+            self.wake(machine, socket.reader.take());
+        }
+        if connection.error.is_some() || (connection.is_established() && connection.is_writable()) {
+            self.wake(machine, socket.writer.take());
+        }
+        let expiry = match socket.owner {
+            Owner::Application => None,
+            _ if connection.error.is_some() => Some(self.now),
+            Owner::ClosedAt(closed) if connection.has_finished_sending() => Some(closed + LINGER),
+            _ => None,
+        };
+        if expiry.is_some_and(|expiry| expiry <= self.now) {
+            self.by_addresses.remove(&(from, to));
+            return;
+        }
+        if let Some(due) = expiry.or(connection.deadline(self.now))
+            && socket.timer.is_none_or(|timer| due < timer)
+        {
+            socket.timer = Some(due.max(self.now));
+            self.schedule(due.max(self.now), Event::Timer(id));
+        }
+        self.sockets[id] = Some(socket);
+    }
+
+    fn wake(&mut self, machine: MachineId, waker: Option<Waker>) {
+        if let Some(waker) = waker {
+            self.interfaces[machine.0].last_woken = self.now;
+            waker.wake();
+        }
+    }
+}
+
+/// The earliest is the greatest, since [`BinaryHeap`] pops the greatest.
+impl Ord for Scheduled {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.key.cmp(&self.key)
+    }
+}
+
+impl PartialOrd for Scheduled {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Scheduled {
+    fn eq(&self, other: &Self) -> bool {
+        self.key == other.key
+    }
+}
+
+impl Eq for Scheduled {}

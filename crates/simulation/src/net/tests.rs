@@ -1,0 +1,125 @@
+//! The model against what real TCP is known to do.
+
+use std::io;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tollgate_runtime::net::{TcpListener, TcpStream};
+
+use super::*;
+use crate::libc_overrides;
+use crate::machine::Machine;
+
+/// A server that sends without end, and a client that counts what arrives.
+struct Download {
+    network: SharedNetwork,
+    machines: [Machine; 2],
+    received: Arc<Mutex<(u64, Option<ErrorKind>)>>,
+}
+
+impl Download {
+    /// Over a 20 Mbps link with a round trip of 150 ms.
+    fn start(algorithm: &'static str, loss: f64, caps_backoff: bool) -> Self {
+        libc_overrides::take_over(0);
+        let network = Arc::new(Mutex::new(Network::new(0)));
+        let down = Shape { mbps: 1000.0, queue: Duration::from_millis(100), loss: 0.0 };
+        let up = Shape { mbps: 20.0, loss, ..down };
+        let access = Access { up, down, delay: Duration::from_micros(37_500), caps_backoff };
+        let [mut server, mut client] = [0, 1].map(|seed| Machine::new(&network, access, seed));
+        let address = SocketAddr::new(network.lock().address(server.id), 80);
+        server.start(async move {
+            let (mut stream, _) = TcpListener::bind(address).unwrap().accept().await.unwrap();
+            stream.set_congestion(&[algorithm]);
+            stream.limit_backoff(Duration::from_millis(1500), Duration::from_secs(75));
+            let pattern: Vec<u8> = (0..251).cycle().take(251 * 64).collect();
+            while stream.write_all(&pattern).await.is_ok() {}
+        });
+        let received = Arc::<Mutex<(u64, Option<ErrorKind>)>>::default();
+        let count = received.clone();
+        client.start(async move {
+            let read: io::Result<()> = async {
+                let mut stream = TcpStream::connect(address, None).await?;
+                let mut buffer = [0; 251];
+                loop {
+                    stream.read_exact(&mut buffer).await?;
+                    if !buffer.iter().copied().eq(0..251) {
+                        return Err(ErrorKind::InvalidData.into());
+                    }
+                    count.lock().0 += 251;
+                }
+            }
+            .await;
+            count.lock().1 = read.err().map(|error| error.kind());
+        });
+        Self { network, machines: [server, client], received }
+    }
+
+    /// Runs for so many seconds, and returns the goodput.
+    fn mbps_over(&mut self, seconds: u32) -> f64 {
+        let before = self.received.lock().0;
+        for _ in 0..500 * seconds {
+            libc_overrides::set_now(libc_overrides::now() + Duration::from_millis(2));
+            self.network.lock().advance_to(libc_overrides::now());
+            self.machines.iter_mut().for_each(Machine::step);
+        }
+        (self.received.lock().0 - before) as f64 * 8e-6 / f64::from(seconds)
+    }
+
+    fn filter(&mut self, filter: Filter, seconds: u32) {
+        self.network.lock().add_filter(MachineId(0), MachineId(1), filter);
+        self.mbps_over(seconds);
+        self.network.lock().remove_filter(MachineId(0), MachineId(1), filter);
+    }
+
+    fn error(&self) -> Option<ErrorKind> {
+        self.received.lock().1
+    }
+}
+
+#[test]
+fn both_controllers_fill_a_clean_link_and_only_bbr_fills_a_lossy_one() {
+    // Mathis's formula gives 0.94 Mbps for Reno at 1% loss on this path.
+    for (algorithm, loss, expected) in [
+        ("bbr", 0.0, 18.0..19.4),
+        ("cubic", 0.0, 18.0..19.4),
+        ("bbr", 0.01, 17.0..19.4),
+        ("cubic", 0.01, 0.6..1.8),
+    ] {
+        let mut download = Download::start(algorithm, loss, false);
+        download.mbps_over(10);
+        let mbps = download.mbps_over(30);
+        assert!(expected.contains(&mbps), "{algorithm} at {loss}: {mbps} Mbps");
+        assert_eq!(download.error(), None);
+    }
+}
+
+#[test]
+fn after_a_silent_outage_a_sender_waits_out_its_backoff_unless_that_is_capped() {
+    for caps_backoff in [false, true] {
+        let mut download = Download::start("bbr", 0.0, caps_backoff);
+        download.mbps_over(5);
+        download.filter(Filter::Drop, 35);
+        assert_eq!(download.mbps_over(3) > 0.0, caps_backoff);
+        assert!(download.mbps_over(40) > 0.0 && download.error().is_none());
+    }
+}
+
+#[test]
+fn a_firewall_or_a_killed_peer_ends_a_connection_and_a_rebooted_peer_does_not() {
+    let mut download = Download::start("bbr", 0.0, false);
+    download.mbps_over(2);
+    download.filter(Filter::Reset, 1);
+    assert_eq!(download.error(), Some(ErrorKind::ConnectionReset));
+
+    for (is_reboot, error) in [(false, Some(ErrorKind::UnexpectedEof)), (true, None)] {
+        let mut download = Download::start("bbr", 0.0, false);
+        download.mbps_over(2);
+        if is_reboot {
+            // Or an acknowledgement on its way would be answered with a reset.
+            download.filter(Filter::Drop, 1);
+            download.network.lock().forget_connections(MachineId(0));
+        }
+        download.machines[0].kill();
+        download.mbps_over(10);
+        assert_eq!(download.error(), error);
+    }
+}
