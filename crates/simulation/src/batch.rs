@@ -33,7 +33,7 @@ pub fn run(seeds: Range<u64>, arguments: &Arguments) -> anyhow::Result<bool> {
             if arguments.json {
                 println!("{}", serde_json::to_string(&report)?);
             } else {
-                print_violations(&report);
+                print!("{}", describe_violations(&report));
             }
             reports.push(report);
         }
@@ -62,10 +62,12 @@ fn run_seed(seed: u64, variant: Variant) -> anyhow::Result<Report> {
     }))
 }
 
-pub fn print_violations(report: &Report) {
-    for Violation { property, at_s, detail } in &report.violations {
-        println!("seed {}: {property:?} at {at_s:.1} s: {detail}", report.seed);
-    }
+/// A line for each.
+pub fn describe_violations(report: &Report) -> String {
+    let describe = |Violation { property, at_s, detail }: &Violation| {
+        format!("seed {}: {property:?} at {at_s:.1} s: {detail}\n", report.seed)
+    };
+    report.violations.iter().map(describe).collect()
 }
 
 fn print_summary(reports: &[Report], variant: Variant) {

@@ -16,6 +16,7 @@ mod traffic;
 mod validators;
 mod world;
 
+use std::io::Write;
 use std::ops::Range;
 use std::process::ExitCode;
 
@@ -83,8 +84,10 @@ fn main() -> anyhow::Result<ExitCode> {
             if arguments.json {
                 println!("{}", serde_json::to_string(&report)?);
             } else {
-                batch::print_violations(&report);
-                println!("digest {}, {:.2} s of CPU", report.digest, report.cpu_s);
+                let Report { digest, cpu_s, .. } = &report;
+                let violations = batch::describe_violations(&report);
+                writeln!(std::io::stdout(), "{violations}digest {digest}, {cpu_s:.2} s of CPU")
+                    .ok();
             }
             report.violations.is_empty()
         }

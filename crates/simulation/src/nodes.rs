@@ -12,9 +12,10 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tollgate_client::{Client, Gift, Introduction, Invitation};
 use tollgate_prober::MeasurerConfig;
-use tollgate_protocol::{Amount, ByteCount, Receipt, SecretKey, Terms};
+use tollgate_protocol::{Amount, ByteCount, Endpoint, Receipt, SecretKey, Terms};
 use tollgate_relay::{ExitConfig, Internet, Parts};
 use tollgate_tunnel::Observer;
+use tollgate_uplink::Uplink;
 
 use crate::bugs::{Bug, Tampering, Throttle};
 use crate::check::SharedRecord;
@@ -31,7 +32,7 @@ pub struct Launch {
     pub key: SecretKey,
     pub data: PathBuf,
     pub validators: Arc<Validators>,
-    pub validators_address: IpAddr,
+    pub endpoints: Vec<Endpoint>,
     pub record: SharedRecord,
     pub bug: Option<Bug>,
     /// Asks it to stop cleanly.
@@ -61,7 +62,7 @@ impl Launch {
                 throttle: plan.throttle.map(|share| Throttle::new(share * plan.access.up.mbps)),
             }));
         }
-        let uplink = self.validators.uplink(self.validators_address);
+        let uplink = Uplink::direct(self.validators.network().clone(), &self.endpoints, None);
         let relay = tollgate_relay::start_with(config, self.key, uplink, parts);
         let relay = relay.expect("the relay's configuration and files are sound");
         if let Some(contact) = self.stop.run_until_cancelled(relay.listed()).await {
@@ -113,7 +114,9 @@ impl Launch {
                     first_channel_bytes: ByteCount(plan.first_channel_mib << 20),
                     ..Default::default()
                 };
-                match Client::start_with(config, self.key.clone(), None, self.hooks(place)).await {
+                let file = (self.validators.network().clone(), self.endpoints.clone());
+                let file = plan.knows_validators.then_some(file);
+                match Client::start_with(config, self.key.clone(), file, self.hooks(place)).await {
                     Ok(client) => return Arc::new(client),
                     Err(error) => self.record.lock().trace(format_args!("did not start: {error}")),
                 }
@@ -147,7 +150,7 @@ impl Launch {
             measurer: MeasurerConfig { link_mbps: 1000.0, ..MeasurerConfig::default() },
             ..Default::default()
         };
-        let uplink = self.validators.uplink(self.validators_address);
+        let uplink = Uplink::direct(self.validators.network().clone(), &self.endpoints, None);
         let prober = tollgate_prober::start(&config, self.key, uplink, hooks);
         let _prober = prober.expect("the prober's configuration and files are sound");
         self.stop.cancelled().await;

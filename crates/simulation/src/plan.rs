@@ -43,6 +43,8 @@ pub struct UserPlan {
     pub first_channel_mib: u64,
     /// The relays in its invitation.
     pub invited_to: Vec<usize>,
+    /// Whether it also has the network file, and so tries the validators directly.
+    pub knows_validators: bool,
 }
 
 /// What a user does besides small requests.
@@ -81,7 +83,7 @@ pub enum Fault {
         share: f64,
         loss: f64,
     },
-    /// Every user downloads as much as it can.
+    /// Every user downloads as much as it can, and newcomers join in.
     Stampede,
     /// A process ends, and starts again from its files when the episode is over.
     Restart(Node, Exit),
@@ -219,7 +221,7 @@ impl Plan {
                 (Fault::Congest { node, share, loss: pick(rng, &[0.0, 0.03, 0.15]) }, 70.0)
             }
             9 => {
-                for _ in 0..rng.random_range(0..=3) {
+                for _ in 0..pick(rng, &[0, 1, 3, 12]) {
                     let arrives = start + seconds(rng, 0.0..10.0);
                     self.users.push(UserPlan { arrives, ..self::user(rng, self.relays.len()) });
                 }
@@ -284,6 +286,7 @@ fn user(rng: &mut SmallRng, relays: usize) -> UserPlan {
         ),
         first_channel_mib: pick(rng, &[4, 16, 64, 64]),
         invited_to,
+        knows_validators: rng.random_bool(0.25),
     }
 }
 

@@ -32,7 +32,7 @@ use tollgate_protocol::{
     Signed, Timestamp, Transaction,
 };
 use tollgate_runtime::net::{TcpListener, TcpStream};
-use tollgate_uplink::{Uplink, tls};
+use tollgate_uplink::tls;
 
 use crate::bugs::Bug;
 use crate::check::SharedRecord;
@@ -104,11 +104,9 @@ impl Validators {
         self.state.lock().has_quorum = has_quorum;
     }
 
-    /// A way to them over the simulated network.
-    pub fn uplink(&self, address: IpAddr) -> Uplink {
-        let api = format!("{address}:{PORT}");
-        let endpoint = Endpoint { id: self.key.id(), peers: String::new(), api };
-        Uplink::direct(self.network().clone(), &[endpoint], None)
+    /// Where they are, given their machine's address.
+    pub fn endpoint(&self, address: IpAddr) -> Endpoint {
+        Endpoint { id: self.key.id(), peers: String::new(), api: format!("{address}:{PORT}") }
     }
 
     pub async fn run(self: Arc<Self>) {

@@ -284,7 +284,7 @@ impl World {
             key: self.members[&node].key.clone(),
             data: self.folder.join(format!("{node:?}")),
             validators: self.validators.clone(),
-            validators_address: address_of(Node::Validators),
+            endpoints: vec![self.validators.endpoint(address_of(Node::Validators))],
             record: self.record.clone(),
             bug: self.bug,
             stop: CancellationToken::new(),

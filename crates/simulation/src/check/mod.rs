@@ -8,6 +8,7 @@ mod service;
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
+use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -136,8 +137,9 @@ impl Record {
     pub fn trace(&mut self, event: fmt::Arguments<'_>) {
         let line = format!("{} {event}", prefix(&self.nodes));
         self.digest.update(line.as_bytes());
-        if self.is_tracing {
-            println!("{line}");
+        if self.is_tracing && writeln!(std::io::stdout(), "{line}").is_err() {
+            // The reader has seen enough, as `head` does.
+            self.is_tracing = false;
         }
     }
 
