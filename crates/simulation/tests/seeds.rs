@@ -32,3 +32,35 @@ fn a_seed_replays_exactly_with_or_without_logs_and_another_seed_differs() {
     first.dedup();
     assert_eq!(first.len(), 8);
 }
+
+/// Some seed must break the property with the bug, and keep it without.
+fn assert_found(bug: &str, property: &str) {
+    let breaks = |arguments: &[&str]| {
+        let report = &reports(arguments)[0];
+        report["violations"].as_array().unwrap().iter().any(|it| it["property"] == property)
+    };
+    let mut seeds = (0..100).map(|seed| seed.to_string());
+    let is_found = seeds.any(|seed| breaks(&[&seed, "--plant", bug]) && !breaks(&[&seed]));
+    assert!(is_found, "no seed shows {bug} as a violation of {property}");
+}
+
+macro_rules! planted_bugs {
+    ($($test:ident: $bug:literal breaks $property:literal,)*) => {
+        $(#[test]
+        fn $test() {
+            assert_found($bug, $property);
+        })*
+    };
+}
+
+planted_bugs! {
+    a_flipped_bit_is_found: "exit-flips-a-bit" breaks "Integrity",
+    a_truncated_download_is_found: "exit-truncates" breaks "Integrity",
+    a_connection_that_hangs_is_found: "exit-hangs" breaks "Hang",
+    a_relay_that_needs_a_quorum_is_found: "relay-needs-quorum" breaks "Stall",
+    a_relay_that_forgets_its_receipts_is_found: "relay-forgets" breaks "Claims",
+    a_client_that_forgets_its_channels_is_found: "client-forgets" breaks "Stall",
+    a_client_that_never_returns_to_a_relay_is_found: "client-holds-grudges" breaks "Stall",
+    a_client_that_gives_up_too_soon_is_found: "client-is-impatient" breaks "CutOff",
+    a_receipt_that_is_counted_twice_is_found: "ledger-counts-twice" breaks "Receipts",
+}
