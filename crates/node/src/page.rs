@@ -105,6 +105,11 @@ pub fn id(id: impl Display) -> Markup {
     html! { code title=(id) { (format!("{id:.8}")) } }
 }
 
+/// An account, whole and with its checksum, to be copied.
+pub fn account(account: tollgate_protocol::AccountId) -> Markup {
+    html! { code { (account.to_bech32m()) } }
+}
+
 /// Plain text.
 pub fn text(text: impl Display) -> Markup {
     html! { (text) }

@@ -53,7 +53,7 @@ fn notices(seat: &Seat, view: &View) -> Markup {
     let now = view.epochs.back().cloned().unwrap_or_default();
     html! {
         @if let Some(problem) = &view.problem {
-            (page::notice(Tone::Bad, problem, format_args!("This seat's account is {}.", seat.id)))
+            (page::notice(Tone::Bad, problem, format_args!("This seat's account is {}.", seat.id.account().to_bech32m())))
         }
         @if now.left_out > 0 {
             (page::notice(

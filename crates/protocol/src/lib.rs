@@ -10,6 +10,7 @@
 #[macro_use]
 mod macros;
 
+mod account;
 mod address;
 mod certificate;
 mod channel;
@@ -36,6 +37,7 @@ pub mod testing;
 mod transaction;
 mod units;
 
+pub use account::BadAccount;
 pub use address::*;
 pub use certificate::*;
 pub use channel::*;

@@ -42,6 +42,7 @@ document! {
     #[derive(Copy)]
     pub struct Allocation {
         /// Whose it is.
+        #[serde(deserialize_with = "crate::account::deserialize")]
         pub account: AccountId,
         /// How much.
         pub amount: Amount,

@@ -54,7 +54,7 @@ impl Obstacle {
             }
             Self::NoLedger(_) => "Check the connection, and the endpoints in the network file.",
             Self::NoStake { .. } => {
-                "Send the difference to the relay's id; it then joins by itself."
+                "Send the difference to the relay's account; it then joins by itself."
             }
             Self::Refused(_) => {
                 "It keeps trying. If this lasts, check that the program is up to date."

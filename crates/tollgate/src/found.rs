@@ -52,7 +52,7 @@ A plan:
     { id = "3b6a…", peers = "v1.example.org:7000", api = "v1.example.org:7001" },
     …
   ]
-  accounts = [{ account = "9c1e…", amount = 1000000000000000 }]"#;
+  accounts = [{ account = "tollgate1ns0…", amount = 1000000000000000 }]"#;
 
 /// What the founders agree on beforehand.
 #[derive(Serialize, Deserialize)]
@@ -79,7 +79,13 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let Arguments { key, plan, listen, out, wait } = arguments;
     let identity = files::read_or_create_key(&key)?;
     let me: ValidatorId = identity.id();
-    let Some(plan) = plan else { return output.show(&serde_json::json!({ "id": me }), me) };
+    let Some(plan) = plan else {
+        if !output.json {
+            // Standard output has the id alone, for scripts.
+            crate::output::aside(format_args!("This key's account: {}", me.account().to_bech32m()));
+        }
+        return output.show(&serde_json::json!({ "id": me }), me);
+    };
     let plan: Plan = config::load(&plan)?;
     let draft = plan.draft()?;
     let (network_file, founding_file) = (out.join("network.toml"), out.join("founding.bin"));

@@ -117,8 +117,9 @@ fn init(
     output.show(
         &json!({ "seat": seat, "least_stake": stake }),
         format_args!(
-            "Made seat {seat}.\nSend it {stake} to bond, and as much again for its channels. \
-             Then: tollgate prober run --config {path}"
+            "Made seat {seat:.8}. Its account is {}.\nSend it {stake} to bond, and as much again for \
+             its channels. Then: tollgate prober run --config {path}",
+            seat.account().to_bech32m()
         ),
     )
 }

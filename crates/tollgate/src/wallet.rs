@@ -2,6 +2,7 @@
 
 mod amount;
 mod order;
+mod recipient;
 
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
@@ -19,6 +20,7 @@ use tollgate_protocol::{
 };
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
+use self::recipient::Recipient;
 use crate::client::Home;
 use crate::output::{Output, spinner};
 
@@ -30,7 +32,7 @@ Examples:
   tollgate wallet gift 2GB --invite        A link that lets a friend join, with credit
   tollgate wallet redeem tollgate-gift:AQ…
   tollgate wallet backup                   24 words that bring everything back
-  tollgate wallet send 7f3a… 500MB --key relay.key --network network.toml")]
+  tollgate wallet send tollgate10ua… 500MB --key relay.key --network network.toml")]
 pub struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -47,8 +49,9 @@ enum Command {
     Balance,
     /// Send credit to an account. Anyone can see the transfer.
     Send {
-        /// The account, as its owner's `wallet balance` shows it.
-        to: AccountId,
+        /// The account, as its owner's `wallet balance` shows it, or in hexadecimal.
+        #[arg(value_parser = Recipient::parse)]
+        to: Recipient,
         /// Such as 500MB or 2.5GB.
         #[arg(value_parser = amount::parse)]
         amount: Amount,
@@ -217,8 +220,10 @@ impl Owner {
             Some(data) => Wallet::saved_balance(data, account.balance)?,
             None => Balance { account: account.balance, ..Balance::default() },
         };
-        let mut lines =
-            vec![format!("Account {id}"), format!("{:>10}  of credit in all", balance.total())];
+        let mut lines = vec![
+            format!("Account {}", id.to_bech32m()),
+            format!("{:>10}  of credit in all", balance.total()),
+        ];
         let parts = [
             (balance.account, "in the account, which is what can be sent"),
             (balance.notes, "in anonymous notes"),
@@ -233,10 +238,11 @@ impl Owner {
         self.output.show(&value, lines.join("\n"))
     }
 
-    async fn send(&self, to: AccountId, amount: Amount) -> anyhow::Result<()> {
+    async fn send(&self, to: Recipient, amount: Amount) -> anyhow::Result<()> {
+        let to = to.check(self.uplink(), self.output).await?;
         let left =
             order::place(self.uplink(), &self.key, Action::Transfer { to, amount }).await?.balance;
-        let text = format!("Sent {amount} to {to:.12}. The account has {left} left.");
+        let text = format!("Sent {amount} to {}. The account has {left} left.", to.to_bech32m());
         self.output.show(&json!({ "to": to, "amount": amount, "balance": left }), text)
     }
 
@@ -352,8 +358,10 @@ async fn restore(config: &Config, is_clients: bool, output: Output) -> anyhow::R
     if !is_clients || (config.network.is_none() && config.invite.is_none()) {
         let advice = "A client finds its notes and channels when it next starts.";
         let id: AccountId = key.id();
-        return output
-            .show(&json!({ "account": id }), format_args!("Restored account {id}.\n{advice}"));
+        return output.show(
+            &json!({ "account": id }),
+            format_args!("Restored account {}.\n{advice}", id.to_bech32m()),
+        );
     }
     let owner = Owner::of(config, output).await?;
     let wallet = Wallet::open(key, &config.data, owner.uplink().clone())?;

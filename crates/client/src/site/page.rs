@@ -36,8 +36,7 @@ pub(super) fn render(status: &Status, wallet: &Wallet) -> Html<String> {
         }
         (section("Where your credit is", "It moves between these by itself.", html! {
             (whereabouts(&status.balance))
-            p.hint { "To be sent credit, give the sender this account: " (id(status.account))
-                ". The command " code { "tollgate wallet balance" } " prints it whole." }
+            p.hint { "To be sent credit, give the sender this account: " (tollgate_node::page::account(status.account)) }
         }))
         (section("Channels", "Each prepays one relay. What it does not use comes back.", channels(&wallet.channels())))
     };

@@ -44,7 +44,7 @@ pub(super) fn render(relay: &Shared) -> Html<String> {
         }
         (page::section("Statement", "Where every byte has got to. One unit of money buys one byte.", statement(&overview.statement)))
         (page::section("Recent epochs", "Each row was checked against the network's certificate.", recent(&epochs)))
-        p.hint { "This relay's id and account: " (page::id(overview.id)) "." @if let Some(reach) = overview.reach { " Users reach it " (reach) "." } }
+        p.hint { "This relay's id is " (page::id(overview.id)) ", and its account is " (page::account(overview.id.account())) "." @if let Some(reach) = overview.reach { " Users reach it " (reach) "." } }
     };
     page::page("relay", relay.network(), status, body)
 }

@@ -82,7 +82,8 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
         Amount::ZERO => format!("Its account has the stake of {stake}."),
         _ => format!(
             "It needs a stake of {missing}, which comes back when it leaves. From any wallet:\n  \
-             tollgate wallet send {id} {}MB",
+             tollgate wallet send {} {}MB",
+            id.account().to_bech32m(),
             missing.0.div_ceil(1_000_000)
         ),
     };

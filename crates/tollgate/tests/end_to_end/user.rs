@@ -40,7 +40,15 @@ fn a_newcomer_joins_browses_gives_loses_the_device_and_restores_from_the_phrase(
     assert_eq!(wallet(&friend, &["redeem", gift])["amount"], GB / 2);
     assert!(failure(&["wallet", "redeem", gift, &friend[0], &friend[1]]).contains("spent gift"));
     let account = &text(&wallet(&phone, &["balance"])["account"]);
-    wallet(&friend, &["send", account, "1GB"]);
+    let shown = tollgate(&["wallet", "balance", &phone[0], &phone[1]]).stdout;
+    let shown = String::from_utf8(shown).unwrap();
+    let checksummed = shown.split_whitespace().nth(1).unwrap();
+    assert_eq!(wallet(&friend, &["send", checksummed, "1GB"])["to"], *account);
+    let send = |to: &str| tollgate(&["wallet", "send", to, "1MB", &friend[0], &friend[1]]);
+    let complaint = |to: &str| String::from_utf8(send(to).stderr).unwrap();
+    assert!(complaint(&checksummed[..checksummed.len() - 1]).contains("mistyped account"));
+    assert!(complaint(&"0".repeat(64)).contains("no record of account"));
+    assert!(!complaint(account).contains("warning"));
     let too_much = failure(&["wallet", "send", account, "900GB", &friend[0], &friend[1]]);
     assert!(too_much.contains("nothing was changed"), "{too_much}");
 
