@@ -81,7 +81,7 @@ fn outcomes(sent: &Transaction, fact: &Fact, block: &Checkpoint, asked: Timestam
     let height = block.height;
     match (sent, fact) {
         (_, Fact::Refused(_)) => Vec::new(),
-        (Transaction::Claims(claims), Fact::Saved { epoch, refused }) => {
+        (Transaction::Claims(claims), Fact::Saved { epoch, refused, .. }) => {
             let kept = |place| !refused.iter().any(|(at, _)| usize::from(*at) == place);
             let receipts = &claims.unverified().receipts;
             let too_late = (refused.iter().filter(|(_, why)| *why == Refusal::ClosedChannel))

@@ -158,7 +158,7 @@ impl World {
         let claims = Transaction::Claims(Signed::new(self.network(), &self.relay, claims));
         let fooled = self.bug == Bug::SavesForgery && epoch == Epoch(2);
         let refused = if fooled { Vec::new() } else { vec![(1, Refusal::BadSignature)] };
-        self.submit(epoch, claims, Fact::Saved { epoch, refused });
+        self.submit(epoch, claims, Fact::Saved { epoch, refused, total: ByteCount::ZERO });
         self.saved += if fooled { 501 } else { 0 };
     }
 
@@ -177,7 +177,7 @@ impl World {
         let claims = Signed::new(self.network(), asker, Claims { receipts, close });
         let claims = Transaction::Claims(claims);
         self.recorder.request(&Request::Submit(claims.clone()));
-        self.submit(epoch, claims, Fact::Saved { epoch, refused });
+        self.submit(epoch, claims, Fact::Saved { epoch, refused, total: ByteCount::ZERO });
     }
 
     fn read(&mut self, epoch: Epoch) {

@@ -58,6 +58,11 @@ impl Books {
         lots.chain(fresh).map(|bytes| u128::from(bytes.price().0)).sum()
     }
 
+    /// What has been saved for a relay in the epoch that is taking claims.
+    pub fn signed(&self, relay: RelayId) -> ByteCount {
+        self.folios.get(&relay).map_or(ByteCount::ZERO, |folio| self.books[folio.0 as usize].signed)
+    }
+
     /// Whose book this is.
     pub fn relay(&self, folio: Folio) -> RelayId {
         self.books[folio.0 as usize].relay

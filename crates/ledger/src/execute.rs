@@ -6,8 +6,8 @@
 
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
-    Amount, Body, ChannelId, Checked, Checkpoint, Denomination, Fact, Note, Outcome, Params,
-    Purpose, Query, Receipt, Refusal, RelayId, Reports, Role, SeatId, Terms, Verified,
+    Amount, Body, ByteCount, ChannelId, Checked, Checkpoint, Denomination, Fact, Note, Outcome,
+    Params, Purpose, Query, Receipt, Refusal, RelayId, Reports, Role, SeatId, Terms, Verified,
 };
 
 use crate::accounts::Now;
@@ -108,7 +108,7 @@ impl Run<'_> {
                 self.refund(change);
             }
         }
-        Fact::Saved { epoch, refused }
+        Fact::Saved { epoch, refused, total: self.state.books.signed(sender) }
     }
 
     pub fn save(&mut self, receipt: &Receipt) -> Result<(), Refusal> {
@@ -134,7 +134,7 @@ impl Run<'_> {
         let scorer = &mut self.state.scorer;
         let refused = refusals(reports, |report| scorer.report(self.params, seat, epoch, report));
         channels.iter().for_each(|channel| self.name(seat, channel));
-        Fact::Saved { epoch, refused }
+        Fact::Saved { epoch, refused, total: ByteCount::ZERO }
     }
 
     fn spend(&mut self, notes: &[Note], purpose: Purpose) -> Result<Fact, Refusal> {

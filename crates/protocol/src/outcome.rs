@@ -47,6 +47,8 @@ message! {
             epoch: Epoch,
             /// Places in the transaction's list, in order, and what was wrong there.
             refused: Vec<(u16, Refusal)>,
+            /// All that has been newly saved for the sender in that epoch so far. Zero for reports.
+            total: ByteCount,
         },
         /// Answers an opening, or a query in its order. `None` never existed or is forgotten.
         Channels(Vec<Option<ChannelState>>),
@@ -144,7 +146,7 @@ document! {
 }
 
 impl Statement for Checkpoint {
-    const DOMAIN: &'static str = "tollgate/checkpoint/1";
+    const DOMAIN: &'static str = "tollgate/checkpoint/2";
 }
 
 impl Checkpoint {

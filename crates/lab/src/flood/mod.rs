@@ -162,7 +162,8 @@ async fn relay(
     let (mut id, mut last, mut refusals) = (None, Epoch(0), 0);
     for transaction in claims {
         let fact = persist(|| impatient.submit(transaction.clone())).await?.fact;
-        if let (Fact::Saved { epoch, refused }, Transaction::Claims(sent)) = (fact, transaction) {
+        if let (Fact::Saved { epoch, refused, .. }, Transaction::Claims(sent)) = (fact, transaction)
+        {
             (id, last, refusals) = (Some(sent.signer()), epoch, refusals + refused.len());
             progress.inc(sent.unverified().receipts.len() as u64);
         }

@@ -163,7 +163,7 @@ impl Identity {
             Transaction::Claims(Signed::new(world.network.id(), &self.key, claims.clone()));
         let uplink = self.uplink.with_patience(CLAIM_PATIENCE);
         let answer = timeout(CLAIM_TIMEOUT, uplink.submit(signed)).await;
-        let Ok(Ok(Answer { fact: Fact::Saved { epoch, refused }, .. })) = answer else {
+        let Ok(Ok(Answer { fact: Fact::Saved { epoch, refused, .. }, .. })) = answer else {
             sleep(Duration::from_millis(rand::random_range(200..600))).await;
             return self.desk.lock().book.handle_failure(claims);
         };

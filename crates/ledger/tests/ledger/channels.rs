@@ -20,7 +20,10 @@ fn only_the_highest_receipt_counts_and_each_bad_one_is_named_without_sinking_the
     use Refusal::*;
     let refused = vec![(1, BadSignature), (2, OverDeposit { deposit }), (3, UnknownChannel)];
     let fact = world.submit(world.claims(&user(9), receipts, &[]));
-    assert_eq!(fact, Fact::Saved { epoch: Epoch(0), refused });
+    assert_eq!(fact, Fact::Saved { epoch: Epoch(0), refused, total: ByteCount::ZERO });
+    // The relay's own claim of the same receipt adds nothing, and is told its total so far.
+    let again = world.submit(world.claims(&relay(0), vec![world.receipt(&key, 900)], &[]));
+    assert_eq!(again, Fact::Saved { epoch: Epoch(0), refused: Vec::new(), total: ByteCount(900) });
     assert_eq!(world.ledger.channel(id).unwrap().saved, ByteCount(900));
     assert_eq!(world.row(false).unwrap().signed_bytes, ByteCount(900));
 }

@@ -214,8 +214,9 @@ impl Trial {
                     let genuine = receipt.verify(self.world.id()).or(Err(Refusal::BadSignature));
                     Some((place, genuine.and_then(|it| model.claim(params, &it)).err()?))
                 };
-                let refused = (0..).zip(receipts).filter_map(refusal).collect();
-                assert_eq!(*fact, Fact::Saved { epoch: model.epoch(), refused });
+                let expected: Vec<_> = (0..).zip(receipts).filter_map(refusal).collect();
+                let Fact::Saved { epoch, refused, .. } = fact else { panic!("{fact:?}") };
+                assert_eq!((*epoch, refused), (model.epoch(), &expected));
                 close.iter().for_each(|&id| model.close(params, claims.signer(), id));
             }
             Transaction::Reports(reports) => {

@@ -318,7 +318,7 @@ impl World {
     /// The first relay submits one receipt, and learns the epoch in which it counts.
     pub fn claim(&mut self, channel: &SecretKey, total: u64) -> Result<Epoch, Refusal> {
         match self.submit(self.claims(&relay(0), vec![self.receipt(channel, total)], &[])) {
-            Fact::Saved { epoch, refused } => refused.first().map_or(Ok(epoch), |it| Err(it.1)),
+            Fact::Saved { epoch, refused, .. } => refused.first().map_or(Ok(epoch), |it| Err(it.1)),
             other => panic!("{other:?}"),
         }
     }

@@ -120,10 +120,26 @@ pub(crate) struct Accounts {
     /// The year and month, and what was carried in it.
     month: ((i16, i8), ByteCount),
     refused: ByteCount,
-    /// For each epoch not yet settled: what was saved for it, and the earliest epoch it is from.
-    settling: BTreeMap<Epoch, (ByteCount, Epoch)>,
+    settling: BTreeMap<Epoch, Settling>,
     settled: Settled,
     epochs: VecDeque<EpochRecord>,
+}
+
+/// What has been saved for an epoch that has not settled.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+struct Settling {
+    /// By the relay's count of what was acknowledged.
+    counted: ByteCount,
+    /// By the ledger's, which may include claims whose acknowledgements are still on their way.
+    certified: ByteCount,
+    /// The earliest epoch that any of it is from.
+    earliest: Epoch,
+}
+
+impl Settling {
+    fn saved(&self) -> ByteCount {
+        self.counted.min(self.certified)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -152,14 +168,23 @@ impl Accounts {
         self.carried
     }
 
-    pub fn handle_acknowledged(&mut self, counted_in: Epoch, outcome: &Acknowledged) {
+    /// `total` is the ledger's own count for the epoch. The relay's count is held to it, because a
+    /// receipt that is sent again after a crash is acknowledged again, and adds nothing.
+    pub fn handle_acknowledged(
+        &mut self,
+        counted_in: Epoch,
+        total: ByteCount,
+        outcome: &Acknowledged,
+    ) {
         self.refused += outcome.refused;
         // If the payout overtook the acknowledgement, its row has these bytes already.
         let is_open = self.last_epoch().is_none_or(|last| counted_in > last);
         if let Some(since) = outcome.since.filter(|_| is_open) {
-            let (saved, earliest) =
-                self.settling.entry(counted_in).or_insert((ByteCount(0), since));
-            (*saved, *earliest) = (*saved + outcome.saved, since.min(*earliest));
+            let new = Settling { counted: ByteCount::ZERO, certified: total, earliest: since };
+            let settling = self.settling.entry(counted_in).or_insert(new);
+            settling.counted += outcome.saved;
+            settling.certified = settling.certified.max(total);
+            settling.earliest = settling.earliest.min(since);
         }
     }
 
@@ -190,12 +215,12 @@ impl Accounts {
 
     /// What the ledger has acknowledged for an epoch that these accounts have not settled.
     pub fn saved_for(&self, epoch: Epoch) -> ByteCount {
-        self.settling.get(&epoch).map_or(ByteCount::ZERO, |(saved, _)| *saved)
+        self.settling.get(&epoch).map_or(ByteCount::ZERO, Settling::saved)
     }
 
     /// The earliest epoch that has receipts counted in a later epoch than this one.
     pub fn earliest_after(&self, epoch: Epoch) -> Option<Epoch> {
-        self.settling.range(epoch.next()..).map(|(_, (_, earliest))| *earliest).min()
+        self.settling.range(epoch.next()..).map(|(_, settling)| settling.earliest).min()
     }
 
     pub fn carried_this_month(&self) -> ByteCount {
@@ -218,7 +243,7 @@ impl Accounts {
 
     pub fn statement(&self, unsaved: ByteCount) -> Statement {
         let Settled { signed, probes, paid, held, burned, returned, earned, fee } = self.settled;
-        let settling = self.settling.values().map(|(saved, _)| *saved).sum();
+        let settling = self.settling.values().map(Settling::saved).sum();
         let saved = signed + settling;
         let all_signed = unsaved + self.refused + saved;
         Statement {
@@ -239,5 +264,34 @@ impl Accounts {
             fee,
             returned_bytes: returned,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn acknowledge(accounts: &mut Accounts, bytes: u64, total: u64) -> u64 {
+        let outcome = Acknowledged {
+            saved: ByteCount(bytes),
+            since: Some(Epoch(1)),
+            ..Acknowledged::default()
+        };
+        accounts.handle_acknowledged(Epoch(1), ByteCount(total), &outcome);
+        accounts.statement(ByteCount::ZERO).saved_bytes.0
+    }
+
+    #[test]
+    fn receipts_from_an_old_disk_are_not_shown_as_saved_again() {
+        let mut accounts = Accounts::default();
+        assert_eq!(acknowledge(&mut accounts, 31_000_000, 0), 0);
+        assert_eq!(acknowledge(&mut accounts, 500, 500), 500);
+    }
+
+    #[test]
+    fn acknowledgements_that_overtake_each_other_are_each_counted_once() {
+        let mut accounts = Accounts::default();
+        assert_eq!(acknowledge(&mut accounts, 200, 300), 200);
+        assert_eq!(acknowledge(&mut accounts, 100, 100), 300);
     }
 }

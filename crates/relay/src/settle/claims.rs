@@ -44,7 +44,7 @@ async fn submit(relay: &Shared, claims: Claims) {
     let signed = Signed::new(relay.network().id(), &relay.key, claims.clone());
     let uplink = relay.uplink.with_patience(CLAIM_PATIENCE);
     let answer = timeout(CLAIM_TIMEOUT, uplink.submit(Transaction::Claims(signed))).await;
-    let Ok(Ok(Answer { fact: Fact::Saved { epoch, refused }, .. })) = answer else {
+    let Ok(Ok(Answer { fact: Fact::Saved { epoch, refused, total }, .. })) = answer else {
         let error = answer.ok().and_then(Result::err).map(tracing::field::display);
         tracing::debug!(receipts = claims.receipts.len(), error, "claims were not acknowledged");
         sleep(Duration::from_millis(tollgate_runtime::random_range(200..600))).await;
@@ -53,7 +53,7 @@ async fn submit(relay: &Shared, claims: Claims) {
     let mut desk = relay.desk.lock();
     let outcome = desk.book.handle_saved(&claims, &refused);
     outcome.dead.iter().for_each(|channel| desk.handle_dead(*channel));
-    relay.accounts.lock().handle_acknowledged(epoch, &outcome);
+    relay.accounts.lock().handle_acknowledged(epoch, total, &outcome);
     relay.archive_soon();
     if outcome.refused.0 > 0 {
         tracing::warn!(lost = %outcome.refused, "the ledger refused receipts of ended channels");

@@ -16,7 +16,7 @@ use tollgate_protocol::{ByteCount, Checkpoint, Receipt};
 use super::desk::Kept;
 use super::{Accounts, Unsaved};
 
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 /// What changes slowly.
 #[derive(Default)]

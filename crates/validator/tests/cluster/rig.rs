@@ -187,7 +187,7 @@ impl Rig {
     pub async fn save(&self, channel: &SecretKey, total: u64) -> u64 {
         let claims = self.claims(&self.relay, vec![self.receipt(channel, total)]);
         match self.submit(claims).await.fact {
-            tollgate_protocol::Fact::Saved { epoch, refused } if refused.is_empty() => epoch.0,
+            tollgate_protocol::Fact::Saved { epoch, refused, .. } if refused.is_empty() => epoch.0,
             other => panic!("{other:?}"),
         }
     }

@@ -74,7 +74,11 @@ async fn bad_requests_are_refused_by_name_and_one_forgery_sinks_no_other_receipt
     let mixed = rig.submit(rig.claims(&rig.relay, vec![forged, good])).await;
     assert_eq!(
         mixed.fact,
-        Fact::Saved { epoch: Epoch(0), refused: vec![(0, Refusal::BadSignature)] }
+        Fact::Saved {
+            epoch: Epoch(0),
+            refused: vec![(0, Refusal::BadSignature)],
+            total: ByteCount(7)
+        }
     );
     assert_eq!(rig.saved(3, &channel).await, Some(7));
     rig.finish().await;

@@ -98,7 +98,8 @@ impl<'a> Customers<'a> {
         let receipts: Vec<_> = self.channels.borrow_mut().iter_mut().map(receipt).collect();
         let sent = self.channels.borrow().clone();
         let claims = Signed::new(id, &key(RELAY), Claims { receipts, close: Vec::new() });
-        let (Fact::Saved { epoch, refused }, _) = self.submit(Transaction::Claims(claims)).await
+        let (Fact::Saved { epoch, refused, .. }, _) =
+            self.submit(Transaction::Claims(claims)).await
         else {
             panic!("claims were answered with something else");
         };

@@ -86,8 +86,14 @@ impl Front {
         let genuine = self.acknowledgement.lock().clone().ok_or(RpcError::Busy)?;
         let (block, signature) =
             (*genuine.checkpoint().unverified(), genuine.checkpoint().signature());
-        let outcome =
-            Outcome { transaction, fact: Fact::Saved { epoch: block.epoch, refused: Vec::new() } };
+        let outcome = Outcome {
+            transaction,
+            fact: Fact::Saved {
+                epoch: block.epoch,
+                refused: Vec::new(),
+                total: Default::default(),
+            },
+        };
         let tree = Tree::new(&[&outcome]);
         let path = tree.path(0).ok_or(RpcError::Busy)?;
         let rerooted = Certified::new(Checkpoint { outcomes: tree.root(), ..block }, signature);
