@@ -197,6 +197,11 @@ impl World {
                 if network.filter(member.machine.id, other.machine.id).is_some() {
                     record.note_apart(a, b);
                 }
+                if let (Node::User(user), Node::Relay(relay)) = (a, b)
+                    && network.has_dialled(member.machine.id, other.machine.id)
+                {
+                    record.users[user].dialled.insert(relay);
+                }
             }
         }
     }

@@ -101,6 +101,8 @@ pub struct Report {
     /// The bytes and seconds of each completed transfer.
     pub transfers: Vec<(usize, f32)>,
     pub failed_transfers: usize,
+    /// Those whose user asked for two hops, and whose exit had seen the user's address.
+    pub exposed_transfers: usize,
     /// What users signed to each relay.
     pub relay_bytes: Vec<u64>,
     /// Each relay's last score.
@@ -170,6 +172,7 @@ impl Record {
             longest_stall_s: longest_stall.unwrap_or_default().as_secs_f64(),
             transfers: self.transfers.iter().filter_map(Transfer::completion).collect(),
             failed_transfers: self.transfers.iter().filter(|it| it.has_failed()).count(),
+            exposed_transfers: self.transfers.iter().filter(|it| it.is_exposed).count(),
             relay_bytes: (0..self.relays.len()).map(user_bytes).collect(),
             relay_scores_bps: self.relays.iter().map(|relay| relay.earnings.score_bps).collect(),
             cpu_s: tollgate_runtime::thread_cpu_time().as_secs_f64(),

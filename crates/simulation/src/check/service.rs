@@ -4,6 +4,7 @@
 //! it knows when a user could be served, whatever the client believes. Loss and congestion excuse
 //! nothing: a slow relay is still reachable.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tollgate_client::Hops;
@@ -28,6 +29,8 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 pub struct User {
     pub hops: Hops,
     invited_to: Vec<usize>,
+    /// The relays that have seen its address.
+    pub dialled: BTreeSet<usize>,
     /// Its applications are making requests, or waiting for the client to start.
     pub is_active: bool,
     /// Written by its applications, and read by them.
@@ -47,6 +50,8 @@ pub struct Transfer {
     sizes: (usize, usize),
     started: Duration,
     relays: Vec<usize>,
+    /// Its user asked for two hops, and its exit had seen the user's address.
+    pub is_exposed: bool,
     delivered: usize,
     silent_since: Duration,
     state: State,
@@ -66,6 +71,7 @@ impl User {
         Self {
             hops: plan.hops,
             invited_to: plan.invited_to.clone(),
+            dialled: BTreeSet::new(),
             is_active: false,
             uploaded: 0,
             delivered_down: 0,
@@ -96,6 +102,7 @@ impl Record {
             sizes,
             started: now(),
             relays: Vec::new(),
+            is_exposed: false,
             delivered: 0,
             silent_since: now(),
             state: State::Open,
@@ -108,7 +115,12 @@ impl Record {
     }
 
     pub fn handle_connected(&mut self, id: usize, relays: &[RelayId]) {
-        self.transfers[id].relays = relays.iter().map(|relay| self.place_of(*relay)).collect();
+        let relays: Vec<_> = relays.iter().map(|relay| self.place_of(*relay)).collect();
+        let transfer = &mut self.transfers[id];
+        let user = &self.users[transfer.user];
+        transfer.is_exposed =
+            user.hops == Hops::Two && relays.last().is_some_and(|exit| user.dialled.contains(exit));
+        transfer.relays = relays;
     }
 
     /// Verified bytes have reached the site or the application.
@@ -213,8 +225,15 @@ impl Record {
                 buyable.push(relay);
             }
         }
-        let funded = self.find_path(place, &funded);
-        let buyable = self.find_path(place, &buyable).filter(|_| has_quorum);
+        // A user who asks for two hops would rather wait than exit through a relay that has seen its
+        // address. But a client that has dialled every exit must not be let off for good.
+        let user = &self.users[place];
+        let is_hidden = |exit: usize| user.hops != Hops::Two || !user.dialled.contains(&exit);
+        let has_hidden_exit =
+            (0..self.relays.len()).any(|relay| self.relays[relay].is_exit && is_hidden(relay));
+        let funded = self.find_path(place, &funded, is_hidden);
+        let buyable = self.find_path(place, &buyable, |exit| is_hidden(exit) || !has_hidden_exit);
+        let buyable = buyable.filter(|_| has_quorum);
 
         let user = &mut self.users[place];
         if funded.is_none() || !user.is_active {
@@ -242,10 +261,16 @@ impl Record {
     pub const CHECK_EVERY: Duration = Duration::from_millis(100);
 
     /// A path through these relays that is open now, and that the user's settings allow.
-    fn find_path(&self, user: usize, relays: &[usize]) -> Option<Vec<usize>> {
+    fn find_path(
+        &self,
+        user: usize,
+        relays: &[usize],
+        may_exit: impl Fn(usize) -> bool,
+    ) -> Option<Vec<usize>> {
         let hops = self.users[user].hops;
         let mut paths = Vec::new();
-        for &exit in relays.iter().filter(|relay| self.relays[**relay].is_exit) {
+        for &exit in relays.iter().filter(|relay| self.relays[**relay].is_exit && may_exit(**relay))
+        {
             if hops != Hops::Two {
                 paths.push(vec![exit]);
             }

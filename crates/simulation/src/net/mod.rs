@@ -12,7 +12,7 @@ mod tcp;
 mod tests;
 
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::fmt::{self, Display, Formatter};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::ErrorKind;
@@ -76,6 +76,8 @@ pub struct Network {
     sockets: Vec<Option<Box<Socket>>>,
     by_addresses: BTreeMap<(SocketAddr, SocketAddr), usize>,
     listeners: BTreeMap<(MachineId, u16), Backlog>,
+    /// Each machine that has taken a SYN, with the machine that sent it.
+    callers: BTreeSet<(MachineId, MachineId)>,
     events: BinaryHeap<Scheduled>,
     events_scheduled: u64,
     /// Of the time, addresses and size of every packet delivered.
@@ -147,6 +149,7 @@ impl Network {
             sockets: Vec::new(),
             by_addresses: BTreeMap::new(),
             listeners: BTreeMap::new(),
+            callers: BTreeSet::new(),
             events: BinaryHeap::new(),
             events_scheduled: 0,
             digest: DefaultHasher::new(),
@@ -212,6 +215,10 @@ impl Network {
         for socket in self.sockets.iter_mut().flatten().filter(|it| it.machine == machine) {
             socket.connection.error.get_or_insert(ErrorKind::ConnectionAborted);
         }
+    }
+
+    pub fn has_dialled(&self, caller: MachineId, callee: MachineId) -> bool {
+        self.callers.contains(&(callee, caller))
     }
 
     /// When one of a machine's sockets last woke a task.
@@ -287,6 +294,7 @@ impl Network {
         let id = match self.by_addresses.get(&(to, from)) {
             Some(&id) => Some(id),
             None if packet.opens() && self.listeners.contains_key(&(machine, to.port())) => {
+                self.callers.extend(self.routes.get(&from.ip()).map(|caller| (machine, *caller)));
                 Some(self.open(machine, to, from, Owner::Listener))
             }
             None => None,
