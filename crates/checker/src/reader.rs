@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,10 +22,10 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tollgate_protocol::rpc::{self, Request};
 use tollgate_protocol::{
-    AccountId, Amount, ByteCount, ChannelId, Endpoint, Epoch, Network, Query, Stamp, Transaction,
+    AccountId, Amount, ByteCount, ChannelId, Endpoint, Epoch, Network, Query, Transaction,
     ValidatorId,
 };
-use tollgate_uplink::{Direct, Route};
+use tollgate_uplink::{Direct, Uplink};
 
 use crate::history::History;
 use crate::{Entry, Part, Recorder, Source};
@@ -41,16 +42,19 @@ pub struct Reader {
     validators: Vec<Endpoint>,
     recorder: Recorder,
     http: Client<HttpConnector, Empty<Bytes>>,
-    routes: BTreeMap<ValidatorId, Direct>,
+    uplinks: BTreeMap<ValidatorId, Uplink>,
 }
 
 impl Reader {
     /// A reader of these validators.
     pub fn new(network: Network, validators: Vec<Endpoint>, recorder: Recorder) -> Self {
         let http = Client::builder(TokioExecutor::new()).build_http();
-        let route = |endpoint: &Endpoint| (endpoint.id, Direct::new(network.id(), endpoint, None));
-        let routes = validators.iter().map(route).collect();
-        Self { network, validators, recorder, http, routes }
+        let mut uplinks = BTreeMap::new();
+        for endpoint in &validators {
+            let route = recorder.tap(&network, Arc::new(Direct::new(network.id(), endpoint, None)));
+            uplinks.insert(endpoint.id, Uplink::new(network.clone(), vec![route]));
+        }
+        Self { network, validators, recorder, http, uplinks }
     }
 
     /// Reads until it is dropped, or the record cannot be read.
@@ -199,22 +203,8 @@ impl Reader {
 
     /// Whether the validator answered. It is paid if it asks, so that no flood blinds the reader.
     async fn call(&self, validator: &Endpoint, request: &Request) -> bool {
-        let mut reply = self.exchange(validator, request).await;
-        if let (Some(Err(rpc::RpcError::Toll)), Request::Submit(query)) = (&reply, request) {
-            let stamp = Stamp::make(query, self.recorder.now());
-            reply = self.exchange(validator, &Request::Stamped(query.clone(), stamp)).await;
-        }
-        matches!(reply, Some(Ok(_)))
-    }
-
-    async fn exchange(&self, validator: &Endpoint, request: &Request) -> Option<rpc::Reply> {
-        let (asked, body) = (self.recorder.now(), rpc::encode(request));
-        self.recorder.request(request);
-        let exchange = self.routes[&validator.id].exchange(body.into());
-        let body = tokio::time::timeout(PATIENCE, exchange).await.ok()?.ok()?;
-        let reply = rpc::decode_reply(&body).ok()?;
-        self.recorder.reply(&self.network, asked, request, &reply);
-        Some(reply)
+        let call = self.uplinks[&validator.id].ask(request, Some);
+        matches!(tokio::time::timeout(PATIENCE, call).await, Ok(Ok(_)))
     }
 
     async fn json<T: DeserializeOwned>(&self, from: &Endpoint, path: &str) -> Option<Option<T>> {

@@ -12,8 +12,10 @@ use crate::ledger;
 use crate::world::*;
 
 pub fn request(bytes: &[u8]) {
-    let Ok(request) = rpc::decode_request(bytes) else { return };
-    assert_eq!(rpc::encode(&request), bytes);
+    let Ok((request, proof)) = rpc::decode_with_proof(bytes) else { return };
+    let encoded = rpc::encode(&request);
+    assert_eq!(proof.map(|proof| rpc::with_proof(&encoded, proof)).unwrap_or(encoded), bytes);
+    _ = (proof.map(|proof| proof.is_valid()), request.max_hashes());
     assert_eq!(rpc::is_claims(bytes), matches!(request, Request::Submit(Transaction::Claims(_))));
     let directory = || {
         let mut directory = Directory::new(network().clone());
@@ -22,7 +24,6 @@ pub fn request(bytes: &[u8]) {
     };
     match request {
         Request::Submit(transaction) => drop(Transaction::check_all(network(), vec![transaction])),
-        Request::Stamped(transaction, stamp) => _ = stamp.pays_for(&transaction),
         Request::Sealed(Sealed { key: Epoch(0), .. }) => {
             let answer = AUTHORITY.gateway(Epoch(0), request, |_| ready(Err(RpcError::NotFound)));
             drop(futures::executor::block_on(answer));
@@ -64,10 +65,6 @@ pub fn requests() -> Vec<Vec<u8>> {
     let others = [
         Request::Tip,
         Request::Sealed(gateway.key().seal(&rpc::encode(&Request::Tip), 0).expect("it is a key").0),
-        Request::Stamped(
-            Transaction::Query { nonce: 1, query: Query::Notes(Vec::new()) },
-            Stamp { time: Timestamp(2), nonce: 3 },
-        ),
         Request::Mint(vec![(
             Generation(0),
             Blank::new(key(0), Generation(0)).blind(network().id()),
@@ -78,7 +75,9 @@ pub fn requests() -> Vec<Vec<u8>> {
         Request::Locate(signed(1, Locate { epoch, relays: vec![relay] })),
     ];
     let submissions = ledger::sample().sent.into_iter().map(Request::Submit);
-    submissions.chain(others).map(|request| rpc::encode(&request)).collect()
+    let proof = ProofOfWork { challenge: Challenge { seed: 1, hashes: 2 }, nonce: 3 };
+    let paid = rpc::with_proof(&rpc::encode(&Request::Tip), proof);
+    submissions.chain(others).map(|request| rpc::encode(&request)).chain([paid]).collect()
 }
 
 pub fn replies() -> Vec<Vec<u8>> {

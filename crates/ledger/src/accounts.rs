@@ -5,6 +5,9 @@
 //! and all: every order that it ever ran has expired. One that holds less than the smallest note
 //! is forgotten too, after lying untouched for that share of a note's life: otherwise single units
 //! would buy weeks of every validator's memory.
+//!
+//! Those records are paid for by the fee on a transfer. Each account may be emptied by one transfer
+//! for free, which whatever funded it has paid for; a free transfer does not pass that right on.
 
 use tollgate_protocol::{
     AccountId, Amount, Denomination, Digest, Epoch, Generation, Order, Params, Refusal,
@@ -26,6 +29,7 @@ state! {
         id: AccountId,
         balance: Amount,
         next_nonce: u64,
+        may_empty_for_free: bool,
     }
 }
 
@@ -75,8 +79,38 @@ impl Accounts {
     pub fn credit(&mut self, now: Now, id: AccountId, amount: Amount) {
         if amount > Amount::ZERO {
             self.total += amount;
-            self.update(now, id, |account| account.balance += amount);
+            self.update(now, id, |account| {
+                account.balance += amount;
+                account.may_empty_for_free = true;
+            });
         }
+    }
+
+    /// Moves credit to another account, and returns the fee that the sender paid on top.
+    pub fn transfer(
+        &mut self,
+        now: Now,
+        from: AccountId,
+        to: AccountId,
+        amount: Amount,
+    ) -> Result<Amount, Refusal> {
+        let is_free = |sender: &Account| sender.may_empty_for_free && sender.balance == amount;
+        if self.accounts.get(&from).is_some_and(is_free) {
+            self.update(now, from, |sender| {
+                sender.balance = Amount::ZERO;
+                sender.may_empty_for_free = false;
+            });
+            self.update(now, to, |payee| payee.balance += amount);
+            return Ok(Amount::ZERO);
+        }
+        let fee = now.params.transfer_fee();
+        let needed = amount.checked_add(fee).ok_or(Refusal::InsufficientFunds {
+            needed: Amount(u64::MAX),
+            available: self.balance(from),
+        })?;
+        self.debit(now, from, needed)?;
+        self.credit(now, to, amount);
+        Ok(fee)
     }
 
     /// Takes from a balance, or changes nothing.
@@ -133,7 +167,8 @@ impl Accounts {
             let deadline = account.deadline(now);
             self.accounts.refile(place, deadline);
         } else {
-            let mut account = Account { id, balance: Amount::ZERO, next_nonce: 0 };
+            let mut account =
+                Account { id, balance: Amount::ZERO, next_nonce: 0, may_empty_for_free: false };
             change(&mut account);
             self.accounts.insert(account.deadline(now), account);
         }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
-    Checked, Checkpoint, DrawProof, EpochSummary, Measurement, Outcome, Payout, Roster, Timestamp,
-    ValidatorId, Verified,
+    Amount, Checked, Checkpoint, DrawProof, EpochSummary, Measurement, Outcome, Payout, Roster,
+    Timestamp, ValidatorId, Verified,
 };
 
 /// One finalized block of the log.
@@ -30,6 +30,8 @@ pub struct Block<'a> {
 pub struct Executed {
     /// One for each transaction, in order.
     pub outcomes: Vec<Outcome>,
+    /// For each transaction, the fees that it paid or earned the network, and the stake that it locked.
+    pub paid: Vec<Amount>,
     /// The tree over `outcomes`, for their proofs.
     pub tree: Tree,
     /// What to certify once the block is durable.

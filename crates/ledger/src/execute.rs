@@ -35,8 +35,13 @@ impl Ledger {
         state.notes.marks.expire(params, now.generation());
         state.notes.marks.recall(recalled);
 
-        let mut run = Run { params, now, state, events: Vec::new(), saved: 0 };
-        let outcomes: Vec<_> = block.transactions.iter().map(|it| run.transaction(it)).collect();
+        let mut run = Run { params, now, state, events: Vec::new(), saved: 0, paid: Amount::ZERO };
+        let mut outcomes = Vec::with_capacity(block.transactions.len());
+        let mut paid = Vec::with_capacity(block.transactions.len());
+        for transaction in block.transactions {
+            outcomes.push(run.transaction(transaction));
+            paid.push(std::mem::take(&mut run.paid));
+        }
         if let Some(span) = run.state.clock.conclude(params, block, run.saved) {
             run.settle(span);
         } else if last.is_none() {
@@ -57,7 +62,7 @@ impl Ledger {
             settled: state.clock.claiming().previous(),
             outcomes: tree.root(),
         });
-        Executed { outcomes, tree, checkpoint, events }
+        Executed { outcomes, paid, tree, checkpoint, events }
     }
 }
 
@@ -69,6 +74,8 @@ pub(crate) struct Run<'a> {
     pub events: Vec<Event>,
     /// How many receipts have raised a total.
     saved: usize,
+    /// What the running transaction has [paid](Executed::paid).
+    pub paid: Amount,
 }
 
 impl Run<'_> {
@@ -98,10 +105,14 @@ impl Run<'_> {
     ) -> Fact {
         let epoch = self.state.clock.claiming();
         self.state.channels.prefetch(receipts.iter().flatten().map(|receipt| &receipt.channel));
+        let escrow = self.state.channels.escrow();
         let refused = refusals(receipts, |receipt| match receipt {
             Some(receipt) => self.save(receipt),
             None => Err(Refusal::BadSignature),
         });
+        // The fee is taken when the epoch settles. What is over the relay's cap may be burned whole.
+        let rise = u128::from((escrow - self.state.channels.escrow()).0);
+        self.paid += Amount((rise * u128::from(self.params.fee_ppm) / 1_000_000) as u64);
         for &id in close {
             let State { channels, books, .. } = self.state;
             if let Some(change) = channels.close(self.params, books, epoch, (sender, id)) {
@@ -116,6 +127,12 @@ impl Run<'_> {
         let claimed = channels.claim(self.params, books, clock.claiming(), receipt)?;
         self.saved += usize::from(claimed == Claimed::Anew);
         Ok(())
+    }
+
+    /// Takes a fee that the running transaction pays.
+    pub fn collect(&mut self, fee: Amount) {
+        self.state.fees += fee;
+        self.paid += fee;
     }
 
     /// Only whole notes go back. The odd rest could leave its one-time account only by a transfer
@@ -146,7 +163,7 @@ impl Run<'_> {
                 let name = notes[0].purchase_key();
                 if !repeat(self.state) {
                     let worth = self.redeem(notes, purpose, self.params.pass_fee)?;
-                    self.state.fees += self.params.pass_fee;
+                    self.collect(self.params.pass_fee);
                     self.refund(Change {
                         channel: name.into(),
                         amount: worth - self.params.pass_fee,
@@ -189,7 +206,7 @@ impl Run<'_> {
         let worth = self.redeem(notes, Purpose::Channel(relay), fee.saturating_add(Amount(1)))?;
         let expires = self.params.expiry(self.now.epoch);
         let terms = Terms { id, relay, deposit: (worth - fee).buys(), expires };
-        self.state.fees += fee;
+        self.collect(fee);
         self.state.channels.open(self.params, &mut self.state.books, terms);
         Ok(Fact::Channels(vec![self.state.channel(id)]))
     }

@@ -26,8 +26,8 @@ impl Run<'_> {
             Action::Transfer { amount: Amount::ZERO, .. } => Err(Refusal::Malformed),
             Action::Withdraw(ref requests) if requests.is_empty() => Err(Refusal::Malformed),
             Action::Transfer { to, amount } => {
-                state.accounts.debit(now, id, amount)?;
-                state.accounts.credit(now, to, amount);
+                let fee = state.accounts.transfer(now, id, to, amount)?;
+                self.collect(fee);
                 Ok(())
             }
             Action::Withdraw(ref requests) => {
@@ -80,6 +80,7 @@ impl Run<'_> {
         let missing = self.state.stakes.shortfall(self.params, entry.role(), id, stake)?;
         self.state.accounts.debit(self.now, id, missing)?;
         self.state.stakes.enter(id, entry, missing);
+        self.paid += missing;
         Ok(())
     }
 }

@@ -13,7 +13,7 @@ use ohttp::hpke::{Aead, Kdf, Kem};
 use ohttp::{ClientRequest, ClientResponse, KeyConfig, Server, SymmetricSuite};
 
 use crate::rpc::{self, Reply, Request, Response, RpcError};
-use crate::{Certified, Epoch, Statement, Transaction, codec};
+use crate::{Certified, Epoch, ProofOfWork, Statement, Transaction, codec};
 
 message! {
     /// What validators sign to get a key pair that they all share. The signature is the secret.
@@ -118,13 +118,15 @@ impl Gateway {
     pub async fn answer<Answer: Future<Output = Reply>>(
         &self,
         sealed: &Sealed,
-        answer: impl FnOnce(Request) -> Answer,
+        answer: impl FnOnce(Request, Option<ProofOfWork>) -> Answer,
     ) -> Reply {
         let unreadable = || RpcError::Malformed("the sealed request does not open".into());
         let (padded, response) =
             self.server.decapsulate(&sealed.ciphertext).map_err(|_| unreadable())?;
-        let reply = match unpad(&padded).map(|request| rpc::decode_request(&request)) {
-            Some(Ok(request)) if may_be_forwarded(&request) => answer(request).await,
+        let reply = match unpad(&padded).map(|request| rpc::decode_with_proof(&request)) {
+            Some(Ok((request, proof))) if may_be_forwarded(&request) => {
+                answer(request, proof).await
+            }
             Some(Ok(_)) => Err(RpcError::Forbidden),
             Some(Err(error)) => Err(RpcError::Malformed(error.to_string())),
             None => Err(unreadable()),
@@ -184,7 +186,7 @@ mod tests {
 
     /// What the relay gets back from a validator that finds nothing.
     fn forward(gateway: &Gateway, sealed: &Sealed) -> Result<Vec<u8>, RpcError> {
-        let answer = std::pin::pin!(gateway.answer(sealed, |_| ready(Err(RpcError::NotFound))));
+        let answer = std::pin::pin!(gateway.answer(sealed, |_, _| ready(Err(RpcError::NotFound))));
         match answer.poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(Ok(Response::Sealed(ciphertext))) => Ok(ciphertext),
             Poll::Ready(Err(error)) => Err(error),

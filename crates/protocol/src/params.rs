@@ -83,6 +83,12 @@ impl Params {
         }
     }
 
+    /// What a transfer costs. It may open an account, which takes about as much of every validator's
+    /// memory as a channel does, and so it costs the same.
+    pub fn transfer_fee(&self) -> Amount {
+        self.open_fee
+    }
+
     /// The generation of the notes that are made in this epoch.
     pub fn generation(&self, epoch: Epoch) -> Generation {
         Generation(epoch.0 / self.generation_epochs)

@@ -8,17 +8,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::{self, DecodeError};
 use crate::{
-    BlindSignature, Blinded, Certified, Checkpoint, Descriptor, Discover, DrawProof, Epoch,
-    EpochSummary, GatewayKey, Generation, Line, Listing, Locate, Measurement, Meet, NetworkFile,
-    Payout, Prefix, Proof, Refusal, RelayId, RowProof, Sealed, Signed, Stamp, Transaction,
+    BlindSignature, Blinded, Certified, Challenge, Checkpoint, Descriptor, Discover, DrawProof,
+    Epoch, EpochSummary, GatewayKey, Generation, Line, Listing, Locate, Measurement, Meet,
+    NetworkFile, Payout, Prefix, Proof, ProofOfWork, Refusal, RelayId, RowProof, Sealed, Signed,
+    Transaction,
 };
 
 /// Where requests are posted.
 pub const PATH: &str = "/v1/rpc";
 /// The first byte of every request and response.
-pub const VERSION: u8 = 5;
+pub const VERSION: u8 = 6;
 /// The longest request.
-pub const MAX_REQUEST_BYTES: usize = Transaction::MAX_BYTES + 64;
+pub const MAX_REQUEST_BYTES: usize = Transaction::MAX_BYTES + 128;
 /// The longest response: a whole epoch's measurements.
 pub const MAX_RESPONSE_BYTES: usize = 128 << 20;
 /// The longest that a validator holds a request for something that is about to happen, before it
@@ -59,8 +60,6 @@ message! {
         Locate(Signed<Locate>),
         /// Meeting points for a relay.
         Meet(Signed<Meet>),
-        /// `Submit`, from a sender who was asked for a toll.
-        Stamped(Transaction, Stamp),
         /// The key to seal requests to.
         GatewayKey,
         /// A user's request, which a relay forwards.
@@ -110,18 +109,18 @@ message! {
         Malformed(String),
         #[error("kept out of the log: {0}")]
         NotAdmitted(Refusal),
-        #[error("nothing more is free just now; send it again with a stamp")]
-        Toll,
+        #[error("nothing more is free just now; send it again with a proof of work")]
+        WorkRequired(Challenge),
         #[error("the request was sealed to a key that is no longer in use")]
         StaleKey,
     }
 }
 
 impl Request {
-    /// What it asks to have logged, with a stamp or without.
+    /// What it asks to have logged.
     pub fn transaction(&self) -> Option<&Transaction> {
         match self {
-            Self::Submit(transaction) | Self::Stamped(transaction, _) => Some(transaction),
+            Self::Submit(transaction) => Some(transaction),
             _ => None,
         }
     }
@@ -135,9 +134,38 @@ pub fn encode<T: BorshSerialize>(message: &T) -> Vec<u8> {
     codec::encode(&(VERSION, message))
 }
 
-/// Decodes a request.
+/// Appends a proof of work to an encoded request.
+pub fn with_proof(request: &[u8], proof: ProofOfWork) -> Vec<u8> {
+    [request, &codec::encode(&proof)].concat()
+}
+
+/// Decodes a request, and drops any proof of work.
 pub fn decode_request(bytes: &[u8]) -> Result<Request, DecodeError> {
-    decode(bytes, MAX_REQUEST_BYTES)
+    decode_with_proof(bytes).map(|(request, _)| request)
+}
+
+/// Decodes a request, and the proof of work after it if there is one.
+pub fn decode_with_proof(bytes: &[u8]) -> Result<(Request, Option<ProofOfWork>), DecodeError> {
+    decode(bytes, MAX_REQUEST_BYTES).map(|(request, Trailer(proof))| (request, proof))
+}
+
+/// Whatever follows a request: nothing, or a proof.
+struct Trailer(Option<ProofOfWork>);
+
+impl BorshDeserialize for Trailer {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let mut rest = Vec::new();
+        reader.read_to_end(&mut rest)?;
+        Ok(Self(if rest.is_empty() { None } else { Some(borsh::from_slice(&rest)?) }))
+    }
+}
+
+/// The challenge, if an encoded reply is a demand for work. A long reply is not decoded.
+pub fn challenge_in(reply: &[u8]) -> Option<Challenge> {
+    match decode::<Reply>(reply, 2 * Challenge::BYTES) {
+        Ok(Err(RpcError::WorkRequired(challenge))) => Some(challenge),
+        _ => None,
+    }
 }
 
 /// Whether an encoded request submits claims, without decoding it.

@@ -82,7 +82,9 @@ impl Authority {
             Request::GatewayKey => {
                 Ok(Response::GatewayKey(self.certify(gateway(GatewayKey::period(epoch)).key())))
             }
-            Request::Sealed(sealed) => gateway(sealed.key).answer(&sealed, answer).await,
+            Request::Sealed(sealed) => {
+                gateway(sealed.key).answer(&sealed, |request, _| answer(request)).await
+            }
             request => answer(request).await,
         }
     }

@@ -76,7 +76,9 @@ message! {
 
     /// What an account can do.
     pub enum Action {
-        /// Pays another account.
+        /// Pays another account. It costs the sender [`transfer_fee`](crate::Params::transfer_fee) on
+        /// top, unless it empties an account whose credit did not itself come by such a free transfer.
+        /// So a gift, or a channel's change, is taken whole.
         Transfer {
             /// Who gets it.
             to: AccountId,

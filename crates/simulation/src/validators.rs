@@ -27,7 +27,7 @@ use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    Certified, Checkpoint, Descriptor, DrawProof, Endpoint, Epoch, EpochSummary, Fare, Line,
+    Certified, Challenge, Checkpoint, Descriptor, DrawProof, Endpoint, Epoch, EpochSummary, Line,
     Listing, Network, NetworkFile, NoteRequest, Proof, RelayId, Role, Row, RowProof, SecretKey,
     Signed, Timestamp, Transaction,
 };
@@ -188,8 +188,10 @@ impl Validators {
         from: Line,
     ) -> anyhow::Result<()> {
         let mut first = [stream.read_u8().await?];
-        if first == [Fare::ASK] {
-            stream.write_all(&Fare::FREE.0).await?;
+        if first == [Challenge::ASK] {
+            let free = Challenge { seed: 0, hashes: 1 };
+            stream.write_all(&tollgate_protocol::codec::encode(&free)).await?;
+            stream.read_u64().await?;
             first = [stream.read_u8().await?];
         }
         let (reader, writer) = tokio::io::split(stream);

@@ -242,7 +242,10 @@ impl Owner {
         let to = to.check(self.uplink(), self.output).await?;
         let left =
             order::place(self.uplink(), &self.key, Action::Transfer { to, amount }).await?.balance;
-        let text = format!("Sent {amount} to {}. The account has {left} left.", to.to_bech32m());
+        let text = format!(
+            "Sent {amount} to {}. After any fee, the account has {left} left.",
+            to.to_bech32m()
+        );
         self.output.show(&json!({ "to": to, "amount": amount, "balance": left }), text)
     }
 

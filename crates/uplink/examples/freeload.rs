@@ -16,9 +16,9 @@ use std::time::{Duration, Instant};
 use tokio::io::{self, AsyncWriteExt};
 use tokio::net::TcpSocket;
 use tokio::task::JoinSet;
-use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
-use tollgate_protocol::{AccountId, Endpoint, NetworkId, Query, Stamp, Transaction};
-use tollgate_uplink::{Direct, Route, tls};
+use tollgate_protocol::rpc::{self, Request};
+use tollgate_protocol::{AccountId, Endpoint, Network, NetworkId, Query, Transaction};
+use tollgate_uplink::{Direct, Route, Uplink, tls};
 
 const AT_ONCE: usize = 2_000;
 const BLURTERS: usize = 64;
@@ -48,7 +48,7 @@ async fn main() {
         };
         let routes: Vec<_> = pairs.iter().map(route).collect();
         for route in routes.iter().cycle().take(AT_ONCE.max(routes.len())) {
-            flooders.spawn(flood(route.clone(), items, manner == "pay", ends));
+            flooders.spawn(flood(network.clone(), route.clone(), items, manner == "pay", ends));
         }
     }
     let (sent, logged): (Vec<_>, Vec<_>) = flooders.join_all().await.into_iter().unzip();
@@ -59,26 +59,28 @@ fn read(items: usize) -> Transaction {
     Transaction::query(Query::Accounts(vec![AccountId(tollgate_runtime::random()); items]))
 }
 
-async fn flood(route: Arc<dyn Route>, items: usize, pays: bool, ends: Instant) -> (u64, u64) {
-    let (mut sent, mut logged, mut tolled) = (0, 0, false);
+async fn flood(
+    network: Network,
+    route: Arc<dyn Route>,
+    items: usize,
+    pays: bool,
+    ends: Instant,
+) -> (u64, u64) {
+    let uplink = Uplink::new(network, vec![route.clone()]);
+    let mut sent = 0;
+    let mut logged = 0;
     while Instant::now() < ends {
-        let read = read(items);
-        let stamp = (pays && tolled).then(|| Stamp::make(&read, tollgate_node::clock::now()));
-        let request = match stamp {
-            Some(stamp) => Request::Stamped(read, stamp),
-            None => Request::Submit(read),
+        let request = Request::Submit(read(items));
+        let is_logged = if pays {
+            uplink.ask(&request, Some).await.is_ok()
+        } else {
+            let reply = route.exchange(rpc::encode(&request).into()).await;
+            reply.is_ok_and(|reply| matches!(rpc::decode_reply(&reply), Ok(Ok(_))))
         };
-        let reply = ask(&*route, &request).await;
-        tolled |= matches!(reply, Err(RpcError::Toll));
         sent += 1;
-        logged += u64::from(matches!(reply, Ok(Response::Proof(_))));
+        logged += u64::from(is_logged);
     }
     (sent, logged)
-}
-
-async fn ask(route: &dyn Route, request: &Request) -> Reply {
-    let reply = route.exchange(rpc::encode(request).into()).await?;
-    rpc::decode_reply(&reply).unwrap_or(Err(RpcError::Unreachable))
 }
 
 /// It reads no answer, so it cannot say what was logged.

@@ -21,7 +21,8 @@ use tollgate_protocol::*;
 use tollgate_runtime::Instant;
 use tollgate_uplink::{Direct, Route, Uplink};
 
-const USAGE: &str = "usage: spam NETWORK_FILE KEY_FILE SECONDS ADDRESSES copies|ghosts|accounts|rebond";
+const USAGE: &str =
+    "usage: spam NETWORK_FILE KEY_FILE SECONDS ADDRESSES copies|ghosts|accounts|rebond";
 const CLAIMS_AT_ONCE: usize = 64;
 const CHAINS_OF_ACCOUNTS: u64 = 1024;
 
@@ -39,7 +40,8 @@ struct Attacker {
 async fn main() {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let [network, key, seconds, addresses, attack] = &arguments[..] else { panic!("{USAGE}") };
-    let (network, endpoints) = tollgate_node::config::load_network(Path::new(network)).expect(USAGE);
+    let (network, endpoints) =
+        tollgate_node::config::load_network(Path::new(network)).expect(USAGE);
     let mut routes = Vec::new();
     for address in 0..addresses.parse().expect(USAGE) {
         let source = Ipv4Addr::from_bits(Ipv4Addr::new(127, 9, 0, 1).to_bits() + address).into();
@@ -75,8 +77,10 @@ impl Attacker {
         let total = AtomicU64::new(1);
         let flood = async |_| {
             while Instant::now() < ends {
-                let receipt = Receipt::sign(network, channel, ByteCount(total.fetch_add(1, Relaxed)));
-                let claims = Claims { receipts: vec![*receipt; Transaction::MAX_ITEMS], close: Vec::new() };
+                let receipt =
+                    Receipt::sign(network, channel, ByteCount(total.fetch_add(1, Relaxed)));
+                let claims =
+                    Claims { receipts: vec![*receipt; Transaction::MAX_ITEMS], close: Vec::new() };
                 self.send(Transaction::Claims(Signed::new(network, &sender(), claims))).await;
             }
         };
@@ -91,7 +95,10 @@ impl Attacker {
         }
         let first = self.uplink.account(self.key.id()).await.expect("an answer").next_nonce;
         for (nonce, holder) in (first..).zip(&holders) {
-            self.uplink.submit(self.sign(&self.key, nonce, pay(holder))).await.expect("it has credit");
+            self.uplink
+                .submit(self.sign(&self.key, nonce, pay(holder)))
+                .await
+                .expect("it has credit");
         }
         let ends = Instant::now() + self.duration;
         let chain = |mut holder: SecretKey| {
@@ -113,7 +120,8 @@ impl Attacker {
         while Instant::now() < ends {
             let next = self.uplink.account(self.key.id()).await.expect("an answer").next_nonce;
             let route = &self.routes[next as usize % self.routes.len()];
-            let orders = (next..next + 256).map(|nonce| self.sign(&self.key, nonce, self.bond(nonce)));
+            let orders =
+                (next..next + 256).map(|nonce| self.sign(&self.key, nonce, self.bond(nonce)));
             join_all(orders.map(|order| self.send_by(route, order))).await;
         }
     }
@@ -149,7 +157,11 @@ impl Attacker {
     }
 
     async fn send(&self, transaction: Transaction) -> bool {
-        self.send_by(&self.routes[self.sent.load(Relaxed) as usize % self.routes.len()], transaction).await
+        self.send_by(
+            &self.routes[self.sent.load(Relaxed) as usize % self.routes.len()],
+            transaction,
+        )
+        .await
     }
 
     /// Whether it ran. If not, this pauses, so that refusals do not use up the address's connections.
@@ -157,7 +169,9 @@ impl Attacker {
         self.sent.fetch_add(1, Relaxed);
         let reply = route.exchange(rpc::encode(&Request::Submit(transaction)).into()).await;
         let ran = match reply.map(|reply| rpc::decode_reply(&reply)) {
-            Ok(Ok(Ok(Response::Proof(proof)))) => !matches!(proof.unverified().fact, Fact::Refused(_)),
+            Ok(Ok(Ok(Response::Proof(proof)))) => {
+                !matches!(proof.unverified().fact, Fact::Refused(_))
+            }
             _ => false,
         };
         self.logged.fetch_add(ran.into(), Relaxed);

@@ -6,7 +6,7 @@ use tollgate_protocol::{
     AccountId, AccountState, Action, Blank, BlindSignature, Certified, ChannelId, ChannelState,
     Checkpoint, Descriptor, DrawProof, Epoch, EpochSummary, Fact, Listing, Locate, Measurement,
     Note, Order, Payout, Prefix, Proof, Query, Refusal, RelayId, Row, RowProof, SecretKey, Signed,
-    Stamp, Transaction,
+    Transaction,
 };
 
 use crate::Uplink;
@@ -26,8 +26,6 @@ pub enum CallError {
 }
 
 impl CallError {
-    pub(crate) const TOLL: Self = Self::Unanswered(RpcError::Toll);
-
     pub(crate) fn is_unreachable(&self) -> bool {
         *self == Self::Unanswered(RpcError::Unreachable)
     }
@@ -60,7 +58,7 @@ impl Uplink {
         self.latest().ok_or(CallError::Forged)
     }
 
-    /// Logs a transaction, and returns its certified outcome. It works for a stamp if it is asked to.
+    /// Logs a transaction, and returns its certified outcome.
     pub async fn submit(&self, transaction: Transaction) -> Result<Answer, CallError> {
         let (digest, request) = (transaction.digest(), Request::Submit(transaction));
         let proven = |response| {
@@ -69,17 +67,7 @@ impl Uplink {
             let fact = (outcome.transaction == digest).then(|| outcome.fact.clone())?;
             Some(Answer { fact, checkpoint, proof })
         };
-        let answer = match (self.ask(&request, proven).await, request) {
-            (Err(CallError::TOLL), Request::Submit(transaction)) => {
-                let answer = self.ask(&self.stamp(transaction).await?, proven).await;
-                if matches!(answer, Err(CallError::TOLL)) {
-                    // The next stamp should bear a better time.
-                    self.tip().await?;
-                }
-                answer?
-            }
-            (answer, _) => answer?,
-        };
+        let answer = self.ask(&request, proven).await?;
         self.observe(answer.checkpoint);
         match answer.fact {
             Fact::Refused(refusal) => Err(refusal.into()),
@@ -244,18 +232,6 @@ impl Uplink {
         found.sort_by_key(|it| (it.contact.relay, std::cmp::Reverse(it.serial)));
         found.dedup_by_key(|it| it.contact.relay);
         Ok(found)
-    }
-
-    async fn stamp(&self, transaction: Transaction) -> Result<Request, CallError> {
-        let time = match self.now() {
-            Some(now) => now,
-            None => self.tip().await?.time,
-        };
-        let work = tollgate_runtime::spawn_blocking(move || {
-            let stamp = Stamp::make(&transaction, time);
-            Request::Stamped(transaction, stamp)
-        });
-        work.await.map_err(|_| CallError::TOLL)
     }
 
     fn row<R: Row + Clone>(

@@ -2,7 +2,7 @@
 //!
 //! A validator hangs up on a line that takes too much of its time, and this node may share one with
 //! a flooder. So when a connection breaks, the request is sent once more, on a connection that
-//! offers to pay a [`Fare`]. Every request may be repeated. Claims then get a connection of their
+//! offers to solve a [`Challenge`]. Every request may be repeated. Claims then get a connection of their
 //! own, in case the flooder is one of this relay's users.
 
 use std::io;
@@ -26,11 +26,11 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tollgate_protocol::rpc::{self, RpcError};
-use tollgate_protocol::{Endpoint, Fare, NetworkId};
+use tollgate_protocol::{Challenge, Endpoint, NetworkId};
 use tollgate_runtime::net::{self, TcpStream};
 use tower_service::Service;
 
-use crate::{Route, tls};
+use crate::{Route, tls, work};
 
 /// One HTTP/2 connection to a validator, opened when needed.
 #[derive(Debug)]
@@ -146,7 +146,7 @@ impl Service<Uri> for Connector {
         Box::pin(async move {
             let mut stream = timeout(Direct::SILENCE, net::connect_to_host(&api, source)).await??;
             if broken.lately() {
-                offer_fare(&mut stream).await?;
+                offer_work(&mut stream).await?;
             }
             let handshake = timeout(Direct::SILENCE, tls.connect(tls::server_name(), stream));
             let stream = handshake.await?.inspect_err(|_| broken.record())?;
@@ -189,12 +189,14 @@ impl AsyncWrite for Encrypted {
     }
 }
 
-async fn offer_fare(stream: &mut TcpStream) -> Result<(), Failure> {
-    let mut fare = Fare::FREE;
-    stream.write_u8(Fare::ASK).await?;
-    timeout(Direct::SILENCE, stream.read_exact(&mut fare.0)).await??;
-    if fare != Fare::FREE {
-        stream.write_u64(tollgate_runtime::spawn_blocking(move || fare.pay()).await?).await?;
+/// The validator asks for one hash if this node's IP prefix still has CPU time.
+async fn offer_work(stream: &mut TcpStream) -> Result<(), Failure> {
+    let mut challenge = [0; Challenge::BYTES];
+    stream.write_u8(Challenge::ASK).await?;
+    timeout(Direct::SILENCE, stream.read_exact(&mut challenge)).await??;
+    let challenge: Challenge = borsh::from_slice(&challenge)?;
+    if challenge.hashes > Challenge::CONNECTION_HASHES {
+        return Err(RpcError::WorkRequired(challenge).into());
     }
-    Ok(())
+    Ok(stream.write_u64(work::solve(challenge).await.nonce).await?)
 }

@@ -17,6 +17,7 @@ mod follow;
 mod oblivious;
 pub mod tls;
 mod uplink;
+mod work;
 
 pub use backoff::Backoff;
 pub use calls::{Answer, CallError};

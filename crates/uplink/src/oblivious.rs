@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{Certified, Digest, Epoch, GatewayKey, Genesis, Network, Transaction};
 
-use crate::Route;
+use crate::{Route, work};
 
 /// Seals every request before it goes over the route to a relay.
 pub struct Oblivious<Relay> {
@@ -89,13 +89,13 @@ impl<Relay: Route> Oblivious<Relay> {
         self.keys.current().ok_or(RpcError::Unreachable)
     }
 
-    /// One validator's encoded reply, or `None` if what came back does not open.
-    async fn ask_validator(&self, request: &[u8], skip: u8) -> Result<Option<Bytes>, RpcError> {
+    /// One validator's encoded reply, which is empty if what came back does not open.
+    async fn ask_validator(&self, request: Bytes, skip: u8) -> Result<Bytes, RpcError> {
         let send = async |key: GatewayKey| {
-            let (sealed, opener) = key.seal(request, skip).ok_or(RpcError::Unreachable)?;
+            let (sealed, opener) = key.seal(&request, skip).ok_or(RpcError::Unreachable)?;
             Ok(match self.ask_relay(&Request::Sealed(sealed)).await? {
-                Response::Sealed(ciphertext) => opener.open(&ciphertext).map(Bytes::from),
-                _ => None,
+                Response::Sealed(ciphertext) => opener.open(&ciphertext).unwrap_or_default().into(),
+                _ => Bytes::new(),
             })
         };
         if let Some(key) = self.keys.current() {
@@ -119,14 +119,14 @@ impl<Relay: Route> Route for Oblivious<Relay> {
         };
         let mut denial = None;
         for skip in 0..Genesis::MAX_VALIDATORS as u8 {
-            let reply = match self.ask_validator(&request, skip).await {
-                Ok(Some(reply)) => reply,
-                Ok(None) => continue,
+            let send = |request| self.ask_validator(request, skip);
+            let reply = match work::send_and_pay(request.clone(), send).await {
+                Ok(reply) => reply,
+                Err(RpcError::WorkRequired(_)) => continue,
                 Err(error) => return Err(denial.unwrap_or(error)),
             };
             match rpc::decode_reply(&reply) {
                 Ok(Ok(response)) if self.keys.check(&response, transaction) => return Ok(reply),
-                Ok(Err(RpcError::Toll)) => return Ok(reply),
                 Ok(Err(error)) => denial = Some(error),
                 Ok(Ok(_)) | Err(_) => {}
             }

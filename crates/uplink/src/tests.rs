@@ -9,9 +9,9 @@ use tokio::time::Instant;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    Allocation, Blank, BlindSignature, Certified, Checkpoint, Denomination, Digest, Epoch, Fact,
-    Gateway, GatewayKey, GatewaySecret, Generation, NoteRequest, Outcome, Params, Query, Refusal,
-    SecretKey, Timestamp, Transaction,
+    Allocation, Blank, BlindSignature, Certified, Challenge, Checkpoint, Denomination, Digest,
+    Epoch, Fact, Gateway, GatewayKey, GatewaySecret, Generation, NoteRequest, Outcome, Params,
+    Query, Refusal, SecretKey, Timestamp, Transaction,
 };
 
 use crate::{CallError, GatewayKeys, Route, Uplink};
@@ -30,6 +30,8 @@ enum Validator {
     Foreign,
     /// Answers with a genuine proof of something else, and withholds or misprices notes.
     Evasive,
+    /// Asks for so many hashes, and is honest to whoever brings them. At zero it never has enough.
+    Demanding(u64),
 }
 
 #[async_trait]
@@ -43,7 +45,13 @@ impl Route for Validator {
             Self::Foreign => Authority::new(Params::for_epoch_ms(1_000), Vec::<Allocation>::new()),
             _ => Authority::default(),
         };
-        let request = rpc::decode_request(&request).unwrap();
+        let (request, proof) = rpc::decode_with_proof(&request).unwrap();
+        if let Self::Demanding(hashes) = *self
+            && !proof.is_some_and(|proof| proof.is_valid() && hashes > 0)
+        {
+            let demand = RpcError::WorkRequired(Challenge { seed: 1, hashes });
+            return Ok(rpc::encode(&rpc::Reply::Err(demand)).into());
+        }
         let answer = |request| std::future::ready(Ok(self.answer(&authority, request)));
         Ok(rpc::encode(&authority.gateway(Epoch(0), request, answer).await).into())
     }
@@ -234,5 +242,16 @@ async fn an_oscillator_that_gains_does_not_put_the_clock_ahead_of_the_ledgers() 
         let now = uplink.now().unwrap();
         assert!(now <= Timestamp(1_000 * second + 1), "{now:?} after {second} s");
         tokio::time::advance(Duration::from_micros(1_000_100)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn work_is_done_when_it_is_asked_for_but_not_without_end() {
+    use Validator::*;
+    assert!(read(&uplink(&[Demanding(50_000)])).await.is_ok());
+    for greedy in [Demanding(u64::MAX), Demanding(0)] {
+        let refused = read(&uplink(&[greedy])).await;
+        assert!(matches!(refused, Err(CallError::Unanswered(RpcError::WorkRequired(_)))));
+        assert!(read(&uplink(&[greedy, greedy, Honest])).await.is_ok());
     }
 }

@@ -15,7 +15,7 @@ use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{Checkpoint, Endpoint, Network, Sealed, Timestamp, Transaction};
 
 use crate::clock::LedgerClock;
-use crate::{CallError, Direct};
+use crate::{CallError, Direct, work};
 
 /// A way to get a request to some validator.
 #[async_trait]
@@ -95,7 +95,8 @@ impl Uplink {
     }
 
     /// Asks one route after another until `accept` takes a response. A slow route is not dropped
-    /// when the next is asked, so impatience never makes a call slower.
+    /// when the next is asked, so impatience never makes a call slower. It does any proof of
+    /// work that a validator asks for.
     pub async fn ask<T>(
         &self,
         request: &Request,
@@ -125,8 +126,6 @@ impl Uplink {
         // Claims are large, and when two validators are slow with them it is because all are busy.
         let is_claims = matches!(request.transaction(), Some(Transaction::Claims(_)));
         let growth = if is_claims { 2 } else { 1 };
-        // Paying is quicker than asking around. But no bonded relay is charged, except by a liar.
-        let pays_at_once = !is_claims && matches!(request, Request::Submit(_));
         let mut patience = self.patience;
         let (request, routes) = (Bytes::from(rpc::encode(request)), self.routes());
         let first = self.shared.favourite.load(Relaxed) + skip;
@@ -178,9 +177,7 @@ impl Uplink {
                     }
                     return Ok(answer);
                 }
-                Err(CallError::TOLL) if pays_at_once => return Err(CallError::TOLL),
                 Err(CallError::Unanswered(RpcError::Unreachable)) => {}
-                Err(_) if failure == CallError::TOLL => {}
                 // What somebody did say is more telling than who could not be reached, or lied.
                 Err(CallError::Forged) if !failure.is_unreachable() => {}
                 Err(error) => failure = error,
@@ -243,7 +240,10 @@ fn is_denial(error: &CallError) -> bool {
 }
 
 async fn exchange(route: &dyn Route, request: Bytes) -> Result<Response, CallError> {
-    let reply = tokio::time::timeout(Uplink::GIVE_UP, route.exchange(request)).await;
-    let reply = reply.unwrap_or(Err(RpcError::Unreachable))?;
+    let send = |request| async {
+        let reply = tokio::time::timeout(Uplink::GIVE_UP, route.exchange(request)).await;
+        reply.unwrap_or(Err(RpcError::Unreachable))
+    };
+    let reply = work::send_and_pay(request, send).await?;
     Ok(rpc::decode_reply(&reply).map_err(|_| CallError::Forged)??)
 }

@@ -13,11 +13,12 @@ pub struct Allowance {
     pub rows_per_s: NonZeroU32,
     /// Requests to the directory, each of which costs a signature check or a pairing.
     pub lookups_per_s: NonZeroU32,
-    /// Microseconds of work on transactions, beyond which each needs a stamp.
+    /// Microseconds of requests that no fee pays for, beyond which each needs a proof of work. Reads
+    /// and withdrawals, failed payments, and passes shown to the directory each have this much.
     pub work_us_per_s: NonZeroU32,
     /// The same, for all lines together.
     pub all_work_us_per_s: NonZeroU32,
-    /// Microseconds of serving its connections, whatever they say, beyond which each needs a fare.
+    /// Microseconds of serving its connections, whatever they say, beyond which each needs a proof of work.
     pub port_us_per_s: NonZeroU32,
     /// The same, for all lines together.
     pub all_port_us_per_s: NonZeroU32,

@@ -7,9 +7,11 @@ use tokio::sync::{RwLock, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tollgate_engine::{Committee, Engine, Host, Watch};
 use tollgate_ledger::Ledger;
+use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Checkpoint, Network, ValidatorId};
 
 use crate::Disk;
+use crate::charges::{Charges, Origin, Payment, Pool};
 use crate::letter::Letter;
 use crate::metrics::Metrics;
 
@@ -24,6 +26,7 @@ pub struct Context {
     pub progress: Watch<Progress>,
     /// A permit for each thread that may check signatures.
     pub workers: Semaphore,
+    pub charges: Charges,
     pub metrics: Metrics,
     pub stop: CancellationToken,
 }
@@ -47,6 +50,13 @@ impl Context {
         self.host.spawn(Box::pin(async move {
             stop.run_until_cancelled(task).await;
         }));
+    }
+
+    /// Takes payment for a request, or says what work would do.
+    pub fn charge(&self, pool: Pool, from: Origin, cost_us: u64) -> Result<Payment, RpcError> {
+        let payment = self.charges.collect(pool, from, cost_us, self.now())?;
+        self.metrics.paid_requests.inc_by((payment == Payment::Work).into());
+        Ok(payment)
     }
 
     pub fn now(&self) -> Duration {

@@ -108,21 +108,25 @@ impl Executor {
         let claimants = bonded_claimants(&ledger, &batches);
         let relays = ledger.draw().map_or(0, |draw| draw.roster().relays.len());
         let filed = self.validator.register.filed();
+        let shared = context.clone();
         let execute = move || {
             let transactions: Vec<_> = batches.iter().flat_map(|it| it.iter()).cloned().collect();
             let transactions = &*transactions;
             let block =
                 tollgate_ledger::Block { height, time, proposer, committee, backlog, transactions };
             let executed = ledger.execute_with(&block, recalled);
+            shared.charges.settle(shared.network.params(), &ledger, transactions, &executed);
             ledger.forget_marks(filed);
             (executed, ledger.downgrade())
         };
         let (executed, ledger) = context.host.compute(execute).await;
-        let Executed { outcomes, tree, checkpoint, events } = executed;
+        let Executed { outcomes, paid, tree, checkpoint, events } = executed;
         context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
 
         intake.backlog(|backlog| backlog.saw_claims(&claimants, relays, context.now()));
-        let replies = intake.claim(outcomes.iter().map(|outcome| outcome.transaction));
+        let digests = outcomes.iter().map(|outcome| outcome.transaction);
+        intake.refund(digests.clone().zip(paid));
+        let replies = intake.claim(digests);
         certifier.certify(&before, checkpoint, outcomes, tree, replies);
         let expired = spread.executed(height, &payload.batches);
         let lost = expired.iter().flat_map(|batch| batch.iter().map(|checked| checked.digest));

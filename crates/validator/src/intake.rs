@@ -1,6 +1,6 @@
 //! From a submitted transaction to a sealed batch, and back to its sender with a proof.
 //!
-//! The cheapest tests come first: its shape, what the ledger already knows, its toll, and room in its lane.
+//! The cheapest tests come first: its shape, what the ledger already knows, who pays, and room in its lane.
 //! Only then are its signatures checked, and only what passes is spread. So a forgery costs one
 //! validator a bounded share of one lane, and the log nothing.
 
@@ -14,17 +14,16 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tollgate_node::limit::Limit;
 use tollgate_protocol::rpc::{self, RpcError};
-use tollgate_protocol::{Digest, Line, Proof, PublicKey, Refusal, Role, Stamp, Transaction, codec};
+use tollgate_protocol::{Amount, Digest, Proof, PublicKey, Refusal, Role, Transaction, codec};
 
-use crate::Allowance;
 use crate::backlog::{Backlog, Ticket};
 use crate::certifier::{Answer, Certifier};
+use crate::charges::{Origin, Payment, Pool};
 use crate::context::Context;
 use crate::lane::{Class, Kind, Lane, Sender, Waiting};
-use crate::screen::{pays_its_way, screen};
+use crate::screen::screen;
 use crate::seal::{self, Offence, Sealed};
 use crate::spread::Spread;
-use crate::toll::Toll;
 
 /// How long a forger stays in the slow lane after its last forgery.
 const SUSPICION: Duration = Duration::from_secs(60);
@@ -40,7 +39,6 @@ pub struct Intake {
     spread: Arc<Spread>,
     certifier: Arc<Certifier>,
     state: Mutex<State>,
-    toll: Mutex<Toll>,
     /// One for each of [`Class::ALL`].
     arrivals: [Notify; 4],
 }
@@ -68,6 +66,8 @@ struct Open {
     reply: Reply,
     answer: Awaited,
     ticket: Option<Ticket>,
+    /// None if it was let in on credit, or is this validator's own.
+    payment: Option<Payment>,
 }
 
 impl Intake {
@@ -76,14 +76,13 @@ impl Intake {
         spread: Arc<Spread>,
         certifier: Arc<Certifier>,
         workers: usize,
-        allowance: Allowance,
     ) -> Arc<Self> {
         let (open, parked, suspects, wary_until, backlog) = Default::default();
         let (lanes, forgiven) = (Class::ALL.map(Lane::new), Limit::new(1, 10));
         let state =
             Mutex::new(State { lanes, open, parked, suspects, forgiven, wary_until, backlog });
-        let (toll, arrivals) = (Mutex::new(Toll::new(allowance)), Default::default());
-        let intake = Arc::new(Self { context, spread, certifier, state, toll, arrivals });
+        let arrivals = Default::default();
+        let intake = Arc::new(Self { context, spread, certifier, state, arrivals });
         for class in Class::ALL {
             for _ in 0..class.threads(workers) {
                 intake.context.spawn(intake.clone().work(class));
@@ -93,12 +92,7 @@ impl Intake {
     }
 
     /// Logs a transaction that came from outside.
-    pub async fn submit(
-        &self,
-        transaction: Transaction,
-        stamp: Option<Stamp>,
-        from: Line,
-    ) -> Result<Proof, RpcError> {
+    pub async fn submit(&self, transaction: Transaction, from: Origin) -> Result<Proof, RpcError> {
         transaction.check_shape().map_err(RpcError::NotAdmitted)?;
         let encoded = codec::encode(&transaction);
         if encoded.len() > Transaction::MAX_BYTES {
@@ -113,19 +107,19 @@ impl Intake {
             Transaction::Reports(reports) => Some((reports.signer(), Role::Seat)),
             _ => None,
         };
-        let (staked, is_free) = {
+        let staked = {
             let ledger = self.context.ledger.read().await;
             let staked = signer.filter(|(key, role)| ledger.stake(*key, *role).is_some());
             // A relay needs even its refusals certified, to know that it can drop those receipts.
             if staked.is_none() {
                 screen(&ledger, &transaction).map_err(RpcError::NotAdmitted)?;
             }
-            (staked, staked.is_some() || pays_its_way(&ledger, &transaction))
+            staked
         };
-        if !is_free {
-            self.collect_toll(&transaction, digest, stamp, from)?;
-        }
-        let stranger = Sender::Stranger(from, Kind::of(&transaction));
+        let has_credit = |(key, _)| self.context.charges.has_credit(key, self.context.tip().time);
+        let on_credit = staked.is_some_and(has_credit);
+        let payment = if on_credit { None } else { Some(self.collect(&transaction, from)?) };
+        let stranger = Sender::Stranger(from.prefix, Kind::of(&transaction));
         let sender = staked.map_or(stranger, |(key, _)| Sender::Staked(key));
         let mut waiting = Waiting::new(&transaction, encoded, digest, sender);
         if staked.is_some() {
@@ -134,7 +128,7 @@ impl Intake {
                 return Err(RpcError::NotAdmitted(Refusal::BadSignature));
             }
         }
-        let answer = self.enqueue(waiting)?;
+        let answer = self.enqueue(waiting, payment)?;
         drop(transaction);
         self.wait(answer).await
     }
@@ -142,8 +136,10 @@ impl Intake {
     /// Logs a transaction of this validator's own.
     pub async fn submit_own(&self, transaction: Transaction) -> Result<Proof, RpcError> {
         let (encoded, digest) = (codec::encode(&transaction), transaction.digest());
-        self.wait(self.enqueue(Waiting::new(&transaction, encoded, digest, Sender::Validator))?)
-            .await
+        self.wait(
+            self.enqueue(Waiting::new(&transaction, encoded, digest, Sender::Validator), None)?,
+        )
+        .await
     }
 
     /// Queues again whatever a peer's batch turned out not to bring into the log.
@@ -174,26 +170,27 @@ impl Intake {
             .collect()
     }
 
+    /// Gives back the allowances that these transactions' fees have paid for. Call it before `claim`.
+    pub fn refund(&self, paid: impl Iterator<Item = (Digest, Amount)>) {
+        let state = self.state.lock();
+        for (digest, paid) in paid {
+            if let Some(payment) = state.open.get(&digest).and_then(|open| open.payment) {
+                self.context.charges.refund(payment, paid);
+            }
+        }
+    }
+
     pub fn backlog<R>(&self, with: impl FnOnce(&mut Backlog) -> R) -> R {
         with(&mut self.state.lock().backlog)
     }
 
-    fn collect_toll(
-        &self,
-        transaction: &Transaction,
-        digest: Digest,
-        stamp: Option<Stamp>,
-        from: Line,
-    ) -> Result<(), RpcError> {
-        let context = &self.context;
-        if let Some(stamp) = stamp.filter(|stamp| stamp.pays_for(transaction))
-            && self.toll.lock().takes(stamp, digest, context.tip().time)
-        {
-            context.metrics.stamps.inc();
-            return Ok(());
-        }
-        let waived = self.toll.lock().waives(from, transaction.work_us(), context.now());
-        waived.then_some(()).ok_or(RpcError::Toll)
+    /// A relay cannot check what it forwards, so its users may share a prefix with a forger. The
+    /// surcharge keeps the forger from filling the slow lane, where they all have to wait.
+    fn collect(&self, transaction: &Transaction, from: Origin) -> Result<Payment, RpcError> {
+        let sender = Sender::Stranger(from.prefix, Kind::of(transaction));
+        let is_suspect = self.state.lock().is_suspect(sender, self.context.now());
+        let surcharge = if is_suspect { transaction.forgery_surcharge() } else { 1 };
+        self.context.charge(Pool::of(transaction), from, transaction.cost_us() * surcharge)
     }
 
     fn is_wary(&self) -> bool {
@@ -207,16 +204,14 @@ impl Intake {
         }
     }
 
-    fn enqueue(&self, mut waiting: Waiting) -> Result<Awaited, RpcError> {
+    fn enqueue(&self, mut waiting: Waiting, payment: Option<Payment>) -> Result<Awaited, RpcError> {
         let (now, digest) = (self.context.now(), waiting.digest);
         let state = &mut *self.state.lock();
         if let Some(open) = state.open.get(&digest) {
             return Ok(open.answer.clone());
         }
         let class = match waiting.sender {
-            sender if state.suspects.get(&sender).is_some_and(|until| now < *until) => {
-                Class::Suspect
-            }
+            sender if state.is_suspect(sender, now) => Class::Suspect,
             Sender::Validator | Sender::Staked(_) => Class::Staked,
             Sender::Stranger(_, Kind::Query) => Class::Reads,
             Sender::Stranger(..) => Class::Open,
@@ -233,7 +228,7 @@ impl Intake {
         }
         let (reply, answer) = oneshot::channel();
         let answer = answer.shared();
-        state.open.insert(digest, Open { reply, answer: answer.clone(), ticket });
+        state.open.insert(digest, Open { reply, answer: answer.clone(), ticket, payment });
         self.context.metrics.queued.set(state.queued());
         self.arrivals[class as usize].notify_one();
         Ok(answer)
@@ -249,7 +244,9 @@ impl Intake {
                     self.spread.room().await;
                     let worker = context.workers.acquire().await;
                     let started = context.now();
-                    let taken = self.state.lock().take(class, started, &self.spread);
+                    let ledger_time = context.tip().time;
+                    let has_credit = |key| context.charges.has_credit(key, ledger_time);
+                    let taken = self.state.lock().take(class, started, &self.spread, has_credit);
                     if !taken.is_empty() {
                         // Another thread may find a full batch behind this one.
                         arrivals.notify_one();
@@ -294,7 +291,13 @@ impl Intake {
 }
 
 impl State {
-    fn take(&mut self, class: Class, now: Duration, spread: &Spread) -> Vec<Waiting> {
+    fn take(
+        &mut self,
+        class: Class,
+        now: Duration,
+        spread: &Spread,
+        has_credit: impl Fn(PublicKey) -> bool,
+    ) -> Vec<Waiting> {
         let Self { lanes, open, suspects, backlog, parked, .. } = self;
         if lanes[class as usize].due_in(now) != Some(Duration::ZERO) {
             return Vec::new();
@@ -304,10 +307,13 @@ impl State {
                 backlog.served_first(ticket, now);
             }
             // It is gone if it went through another validator meanwhile.
-            open.get(&waiting.digest)?;
+            let on_credit = open.get(&waiting.digest)?.payment.is_none();
+            // Otherwise a bond would buy a whole lane's worth before its first charge.
+            let in_debt =
+                on_credit && matches!(waiting.sender, Sender::Staked(key) if !has_credit(key));
             // What a forger queued before it was found out would poison one batch after another.
             let suspected = suspects.get(&waiting.sender).is_some_and(|until| now < *until);
-            if suspected && class != Class::Suspect {
+            if in_debt || (suspected && class != Class::Suspect) {
                 backlog.leave(open.remove(&waiting.digest)?.ticket?);
                 return None;
             }
@@ -323,6 +329,10 @@ impl State {
         let Open { reply, ticket, .. } = self.open.remove(&digest)?;
         ticket.into_iter().for_each(|ticket| self.backlog.leave(ticket));
         Some(reply)
+    }
+
+    fn is_suspect(&self, sender: Sender, now: Duration) -> bool {
+        self.suspects.get(&sender).is_some_and(|until| now < *until)
     }
 
     fn suspect(&mut self, sender: Sender, now: Duration) {

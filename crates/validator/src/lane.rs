@@ -174,7 +174,7 @@ impl Lane {
 }
 
 /// Roughly the microseconds that a transaction costs each validator. It bounds a batch, so all
-/// validators must reckon it alike. That is why it is not [`Transaction::work_us`], which prices
+/// validators must reckon it alike. That is why it is not [`Transaction::cost_us`], which prices
 /// what the one validator that takes a transaction in has to do: its request, its proof, and the
 /// signing of its notes. Counting those here would shrink batches of small reads and withdrawals
 /// four to seven times, and each batch costs every validator a sync.

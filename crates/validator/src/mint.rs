@@ -53,6 +53,23 @@ impl Mint {
         notes.iter().zip(recent).map(paid).collect()
     }
 
+    /// How many of the notes that [`Self::paid`] found were issued before the last snapshot, and would
+    /// have to be signed afresh.
+    pub async fn old_and_uncached(
+        &self,
+        asked: &[(Generation, Blinded)],
+        notes: &[Option<NoteRequest>],
+    ) -> usize {
+        let ledger = self.context.ledger.read().await;
+        let is_old = |((generation, _), note): &(&(Generation, _), &Option<NoteRequest>)| {
+            note.is_some_and(|note| {
+                ledger.issued_note(*generation, &note.blinded).is_none()
+                    && self.recall(&note).is_none()
+            })
+        };
+        asked.iter().zip(notes).filter(is_old).count()
+    }
+
     /// Signs those of the notes asked for that [`Self::paid`] found.
     pub async fn sign(
         &self,

@@ -11,17 +11,25 @@ use tollgate_protocol::{
 };
 
 use crate::budget::Budget;
+use crate::charges::{Origin, Pool};
 use crate::settled::Listed;
 use crate::{Allowance, Settled, Validator};
 
 /// A few seconds' work.
 const WAITING_NOTES: usize = 16 * Transaction::MAX_ITEMS;
 
+/// A twentieth of a core for each IP prefix, and 15,000 at once: years of one wallet's notes.
+const OLD_NOTES_PER_S: u32 = 250;
+const OLD_NOTES_BURST: Duration = Duration::from_secs(60);
+
 pub struct Limits {
     rows: Limit<Line>,
     lookups: Limit<Line>,
     /// Notes that wait for the mint, which will sign a paid one as often as it is asked.
     notes: Budget,
+    /// A withdrawal's price covers signing its notes once. Only a wallet that is being restored asks
+    /// for them later. It must hear from every validator in time, so it is not asked for work.
+    old_notes: Limit<Line>,
 }
 
 impl Limits {
@@ -31,6 +39,7 @@ impl Limits {
             rows: limit(allowance.rows_per_s),
             lookups: limit(allowance.lookups_per_s),
             notes: Budget::new(WAITING_NOTES),
+            old_notes: Limit::with_burst(OLD_NOTES_PER_S, 10 * OLD_NOTES_PER_S, OLD_NOTES_BURST),
         }
     }
 }
@@ -38,6 +47,11 @@ impl Limits {
 impl Validator {
     /// Answers a request that came from this line, within [`rpc::WAIT_MS`].
     pub async fn answer(&self, request: Request, from: Line) -> Reply {
+        self.answer_from(request, Origin { prefix: from, proof: None }).await
+    }
+
+    /// The same, for a request that may have come with a proof of work.
+    pub(crate) async fn answer_from(&self, request: Request, from: Origin) -> Reply {
         let (context, limit) = (&self.context, Duration::from_millis(rpc::WAIT_MS));
         let can_serve = context.engine.status().caught_up && context.is_admitted(context.me);
         let reply = if request == Request::Network || can_serve {
@@ -59,20 +73,23 @@ impl Validator {
         self.limits.lookups.allows(from, 1, self.context.now()).then_some(()).ok_or(RpcError::Busy)
     }
 
-    async fn open(&self, request: Request, from: Line) -> Reply {
+    async fn open(&self, request: Request, from: Origin) -> Reply {
         let Request::Sealed(sealed) = request else { return self.dispatch(request, from).await };
         let gateway = self.gateway.get(self.near(sealed.key)?).await?;
-        gateway.answer(&sealed, |request| self.dispatch(request, from)).await
+        gateway
+            .answer(&sealed, |request, proof| self.dispatch(request, Origin { proof, ..from }))
+            .await
     }
 
-    async fn dispatch(&self, request: Request, from: Line) -> Reply {
+    async fn dispatch(&self, request: Request, origin: Origin) -> Reply {
+        let from = origin.prefix;
+        if let Request::Discover(_) = request {
+            self.context.charge(Pool::Directory, origin, request.cost_us())?;
+        }
         Ok(match request {
             Request::Network => Response::Network(Box::new(self.network_file(from).await?)),
             Request::Tip => Response::Tip(self.certifier.newest().await),
-            Request::Submit(sent) => Response::Proof(self.intake.submit(sent, None, from).await?),
-            Request::Stamped(sent, stamp) => {
-                Response::Proof(self.intake.submit(sent, Some(stamp), from).await?)
-            }
+            Request::Submit(sent) => Response::Proof(self.intake.submit(sent, origin).await?),
             Request::GatewayKey => Response::GatewayKey(self.gateway.current().await),
             Request::Sealed(_) => return Err(RpcError::Forbidden),
             Request::Mint(notes) => self.mint(&notes, from).await?,
@@ -155,6 +172,10 @@ impl Validator {
         if paid.contains(&None) {
             self.barrier.pass().await?;
             paid = self.mint.paid(notes).await;
+        }
+        let old = self.mint.old_and_uncached(notes, &paid).await;
+        if old > 0 && !self.limits.old_notes.allows(from, old, self.context.now()) {
+            return Err(RpcError::Busy);
         }
         self.mint.sign(notes, &paid).await.map(Response::Minted)
     }

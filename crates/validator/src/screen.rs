@@ -4,22 +4,7 @@
 //! asks another validator. Whatever might be a repeat is let through, to get its proof again.
 
 use tollgate_ledger::Ledger;
-use tollgate_protocol::{
-    AccountId, AccountState, Action, Amount, Claims, Receipt, Refusal, Transaction,
-};
-
-/// Whether claims mostly raise totals. Those are paid for in money, unless they are forged, and
-/// forgers have a lane of their own. Anything else could be sent again and again at no cost.
-pub fn pays_its_way(ledger: &Ledger, transaction: &Transaction) -> bool {
-    let Transaction::Claims(claims) = transaction else { return false };
-    let Claims { receipts, close } = claims.unverified();
-    let raises = |it: &&Receipt| {
-        ledger.channel(it.channel).is_some_and(|channel| {
-            !channel.closed && channel.saved < it.total && it.total <= channel.terms.deposit
-        })
-    };
-    2 * receipts.iter().filter(raises).count() > receipts.len() + close.len()
-}
+use tollgate_protocol::{AccountId, AccountState, Action, Amount, Refusal, Transaction};
 
 /// Why a transaction from a sender with no stake in its role should stay out of the log.
 pub fn screen(ledger: &Ledger, transaction: &Transaction) -> Result<(), Refusal> {

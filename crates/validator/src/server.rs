@@ -8,7 +8,7 @@
 //! no sign of having left. So it stays on its connection's *slate*, and a full slate closes the connection.
 //!
 //! The time that a connection takes comes out of its line's allowance at a [`Turnstile`]. Beyond
-//! that it is dropped, and the line's next ones are not read unless they [pay](crate::fares).
+//! that it is dropped, and the line's next ones are not read unless they bring a proof of work.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,22 +28,23 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tollgate_node::turnstile::{Timed, Turnstile, Visit};
 use tollgate_node::web::{self, Audience};
-use tollgate_protocol::Line;
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
+use tollgate_protocol::{Challenge, Line, ProofOfWork, codec};
 use tollgate_uplink::tls;
 
 use crate::budget::{Budget, Grant};
+use crate::charges::Origin;
 use crate::context::Context;
 use crate::desk::{Desk, REQUEST_BYTES};
 use crate::history::History;
-use crate::{Allowance, Validator, explorer, fares, json};
+use crate::{Allowance, Validator, explorer, json};
 
 /// Twice Driftway's relays, or as many as the system allows.
 const MAX_CONNECTIONS: u64 = 80_000;
@@ -59,9 +60,8 @@ const SLOW: Duration = Duration::from_secs(10);
 const QUIET: Duration = Duration::from_millis(rpc::WAIT_MS + 5_000);
 /// So many quiet spells are allowed while connections are plentiful.
 const QUIET_SPELLS: usize = 8;
-/// What the directory's threads take for a signature, and for a pass.
+/// What the directory's threads take for a signature.
 const SIGNATURE: Duration = Duration::from_micros(60);
-const PAIRING: Duration = Duration::from_micros(1200);
 
 /// Marks an answer whose body is charged.
 #[derive(Clone)]
@@ -106,7 +106,7 @@ pub async fn serve(
                 let tls = tls.clone();
                 context.spawn(async move {
                     shared.metrics.connections.inc();
-                    let entered = fares::collect(&mut stream, line, &turnstile, &shared);
+                    let entered = admit(&mut stream, line, &turnstile, &shared);
                     if let Ok(Some(visit)) = timeout(SLOW, entered).await {
                         let talk = secure(stream, tls, (line, &visit, slate), routes, &connections);
                         visit.run(Box::pin(talk)).await;
@@ -137,6 +137,33 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
     let pages = json::routes().merge(explorer::routes()).with_state(desk.clone()).merge(common);
     let pages = pages.route_layer(middleware::from_fn_with_state(desk.clone(), show));
     web::guard(pages.route(rpc::PATH, post(exchange).with_state(desk)), Audience::Public)
+}
+
+/// Lets a caller in on its prefix's allowance, or for a proof of work. [`Challenge`] has the protocol.
+async fn admit(
+    stream: &mut TcpStream,
+    line: Line,
+    turnstile: &Arc<Turnstile>,
+    context: &Context,
+) -> Option<Visit> {
+    let mut first = [0];
+    stream.peek(&mut first).await.ok().filter(|&read| read == 1)?;
+    if first != [Challenge::ASK] {
+        return turnstile.enter(line);
+    }
+    stream.read_u8().await.ok()?;
+    let must_pay = turnstile.is_strained(line);
+    let challenges = &context.charges.challenges;
+    let hashes = if must_pay { Challenge::CONNECTION_HASHES } else { 1 };
+    let challenge = challenges.issue(hashes, context.now());
+    stream.write_all(&codec::encode(&challenge)).await.ok()?;
+    let proof = ProofOfWork { challenge, nonce: stream.read_u64().await.ok()? };
+    if !must_pay {
+        return turnstile.enter(line);
+    }
+    challenges.redeem(proof, hashes, context.now()).then_some(())?;
+    context.metrics.paid_connections.inc();
+    Some(turnstile.enter_prepaid(line, Challenge::CONNECTION_TIME))
 }
 
 /// Serves a connection, inside TLS if that is how it begins.
@@ -230,10 +257,10 @@ async fn exchange(
         encrypted.ok_or_else(|| RpcError::Malformed("requests are taken only over TLS".into()))?;
         let _waiting = desk.memory.take(from, REQUEST_BYTES).ok_or(RpcError::Busy)?;
         let request = timeout(SLOW, read(&desk, from, body)).await;
-        let request =
+        let (request, proof) =
             request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))??;
         visit.charge(work_elsewhere(&request)).then_some(()).ok_or(RpcError::Busy)?;
-        desk.validator.answer(request, from).await
+        desk.validator.answer_from(request, Origin { prefix: from, proof }).await
     };
     let reply: Reply = reply.await;
     let malformed = matches!(reply, Err(RpcError::Malformed(_)));
@@ -244,17 +271,22 @@ async fn exchange(
     }
 }
 
-/// What a request takes on other threads than its connection's. A transaction pays a toll for that.
+/// What a request takes on other threads than its connection's. A transaction is
+/// [charged](crate::charges) for that by itself.
 fn work_elsewhere(request: &Request) -> Duration {
     match request {
-        Request::Discover(_) => PAIRING,
+        Request::Discover(_) => Duration::from_micros(request.cost_us()),
         Request::Announce(_) | Request::Locate(_) | Request::Meet(_) => SIGNATURE,
         _ => Duration::ZERO,
     }
 }
 
 /// Memory is charged as bytes arrive, so that merely announcing a large body costs nothing.
-async fn read(desk: &Desk, from: Line, mut body: Body) -> Result<Request, RpcError> {
+async fn read(
+    desk: &Desk,
+    from: Line,
+    mut body: Body,
+) -> Result<(Request, Option<ProofOfWork>), RpcError> {
     let malformed = |error: &dyn std::error::Error| RpcError::Malformed(error.to_string());
     let (mut bytes, mut grant) = (Vec::new(), desk.memory.take(from, 0).ok_or(RpcError::Busy)?);
     while bytes.len() <= rpc::MAX_REQUEST_BYTES
@@ -266,5 +298,5 @@ async fn read(desk: &Desk, from: Line, mut body: Body) -> Result<Request, RpcErr
         }
         bytes.extend_from_slice(&data);
     }
-    rpc::decode_request(&bytes).map_err(|error| malformed(&error))
+    rpc::decode_with_proof(&bytes).map_err(|error| malformed(&error))
 }

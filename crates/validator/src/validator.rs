@@ -15,6 +15,7 @@ use crate::application::Deputy;
 use crate::archive::Archive;
 use crate::barrier::Barrier;
 use crate::certifier::Certifier;
+use crate::charges::Charges;
 use crate::context::{Context, Progress};
 use crate::draws::Draws;
 use crate::executor::{self, Executor};
@@ -126,6 +127,7 @@ impl Validator {
             progress: Watch::new(Progress { tip, committee, admitted, executed_at: host.uptime() }),
             ledger: Arc::new(RwLock::new(ledger)),
             workers: Semaphore::new(workers.max(1)),
+            charges: Charges::new(allowance, network.params(), host.random()),
             metrics: Metrics::default(),
             stop: CancellationToken::new(),
             me: id,
@@ -138,8 +140,7 @@ impl Validator {
         let register = Register::start(context.clone(), peers.clone(), catalogue);
         let spread = Spread::start(context.clone(), peers.clone(), store, register.clone());
         let certifier = Certifier::new(context.clone());
-        let intake =
-            Intake::start(context.clone(), spread.clone(), certifier.clone(), workers, allowance);
+        let intake = Intake::start(context.clone(), spread.clone(), certifier.clone(), workers);
         let archive = Archive::start(context.clone(), peers.clone());
         let snapshots = Snapshots::start(
             context.clone(),

@@ -70,8 +70,7 @@ struct Watched {
 #[async_trait]
 impl Route for Watched {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
-        if let Ok(Request::Submit(transaction) | Request::Stamped(transaction, _)) =
-            rpc::decode_request(&request)
+        if let Ok(Request::Submit(transaction)) = rpc::decode_request(&request)
             && !matches!(transaction, Transaction::Query { .. })
         {
             let is_claims = matches!(transaction, Transaction::Claims(_));

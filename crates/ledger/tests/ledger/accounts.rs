@@ -29,6 +29,25 @@ fn an_overdraft_is_refused_and_uses_no_nonce() {
 }
 
 #[test]
+fn a_transfer_costs_its_sender_a_fee_which_also_pays_for_emptying_the_account_once() {
+    let mut world = World::new();
+    let [gift, friend, next] = [7, 8, 9].map(user);
+    let fee = params().transfer_fee();
+    world.act(&user(0), pay(&gift, 100));
+    assert_eq!(world.balance(&user(0)), RICH - Amount(100) - fee);
+    let refusal = |amount| Refusal::InsufficientFunds {
+        needed: Amount(amount) + fee,
+        available: Amount(100),
+    };
+    assert_eq!(world.act(&gift, pay(&friend, 99)), Fact::Refused(refusal(99)));
+    world.act(&gift, pay(&friend, 100));
+    assert_eq!(world.balance(&friend), Amount(100));
+    // Otherwise one unit could open accounts for ever.
+    assert_eq!(world.act(&friend, pay(&next, 100)), Fact::Refused(refusal(100)));
+    assert_eq!(world.ledger.supply().fees, fee);
+}
+
+#[test]
 fn an_empty_account_is_forgotten_and_its_old_order_never_runs_again() {
     let (mut world, friend) = (World::new(), user(9));
     world.act(&user(0), pay(&friend, 100));

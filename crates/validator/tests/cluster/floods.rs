@@ -16,7 +16,8 @@ use tokio::time::timeout;
 use tollgate_protocol::rpc::{Request, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    Blinded, Digest, Discover, Epoch, Fact, Fare, Generation, Line, Outcome, Signed, Transaction,
+    Blinded, Challenge, Digest, Discover, Epoch, Fact, Generation, Line, Outcome, ProofOfWork,
+    Signed, Transaction,
 };
 use tollgate_validator::Allowance;
 
@@ -27,7 +28,14 @@ const NEIGHBOUR: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 67));
 
 async fn started(port_us_per_s: NonZeroU32) -> Rig {
     let mut rig = Rig::new(600_000, 0);
-    rig.allow(Allowance { port_us_per_s, ..Allowance::default() });
+    // These floods are of the port and of the queues, so none of them is asked for work.
+    let free = NonZeroU32::MAX;
+    rig.allow(Allowance {
+        port_us_per_s,
+        work_us_per_s: free,
+        all_work_us_per_s: free,
+        ..Allowance::default()
+    });
     rig.set_workers(2);
     (0..4).for_each(|validator| rig.start(validator));
     rig.bond_relay().await;
@@ -36,6 +44,7 @@ async fn started(port_us_per_s: NonZeroU32) -> Rig {
 
 async fn call(rig: &Rig, from: IpAddr) -> TcpStream {
     let socket = TcpSocket::new_v4().unwrap();
+    socket.set_nodelay(true).unwrap();
     socket.bind((from, 0).into()).unwrap();
     socket.connect(rig.endpoints[0].api.parse().unwrap()).await.unwrap()
 }
@@ -67,21 +76,26 @@ async fn forged_pass(rig: &Rig) -> Request {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_line_that_has_had_its_time_is_not_heard_and_a_fare_buys_only_so_much() {
+async fn a_line_that_has_had_its_time_is_not_heard_and_a_proof_of_work_buys_only_so_much() {
     const FLOOD: usize = 50_000;
     let rig = started(NonZeroU32::new(10).unwrap()).await;
     assert!(pages(call(&rig, FLOODER).await, FLOOD).await < FLOOD);
     assert_eq!(pages(call(&rig, FLOODER).await, 1).await, 0);
 
-    let pay = async |payment: fn(Fare) -> u64| {
-        let (mut stream, mut fare) = (call(&rig, FLOODER).await, Fare::FREE);
-        stream.write_u8(Fare::ASK).await.unwrap();
-        stream.read_exact(&mut fare.0).await.unwrap();
-        stream.write_u64(payment(fare)).await.unwrap();
+    let pay = async |nonce: fn(Challenge) -> u64| {
+        let mut stream = call(&rig, FLOODER).await;
+        let mut challenge = [0; Challenge::BYTES];
+        stream.write_u8(Challenge::ASK).await.unwrap();
+        stream.read_exact(&mut challenge).await.unwrap();
+        stream.write_u64(nonce(borsh::from_slice(&challenge).unwrap())).await.unwrap();
         pages(stream, FLOOD).await
     };
-    assert_eq!(pay(|fare| (0..).find(|guess| !fare.is_paid_by(*guess)).unwrap()).await, 0);
-    assert!((1..FLOOD).contains(&pay(Fare::pay).await));
+    assert_eq!(
+        pay(|challenge| (0..).find(|&nonce| !ProofOfWork { challenge, nonce }.is_valid()).unwrap())
+            .await,
+        0
+    );
+    assert!((1..FLOOD).contains(&pay(|challenge| challenge.search(0..).unwrap().nonce).await));
     rig.finish().await;
 }
 

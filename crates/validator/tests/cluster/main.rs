@@ -2,9 +2,9 @@
 
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
+mod charges;
 mod encryption;
 mod faults;
 mod floods;
 mod rig;
 mod service;
-mod toll;

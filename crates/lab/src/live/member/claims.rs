@@ -75,7 +75,7 @@ impl Claims {
                     })
                 })
             }
-            (Request::Submit(sent) | Request::Stamped(sent, _), Response::Proof(proof)) => {
+            (Request::Submit(sent), Response::Proof(proof)) => {
                 let outcome = proof.verify(network).ok()?.0;
                 let (Fact::Saved { epoch, refused, .. }, Transaction::Claims(claims)) =
                     (&outcome.fact, &sent)

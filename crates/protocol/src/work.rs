@@ -1,0 +1,183 @@
+//! What requests cost a validator, and the one proof of work: hashcash, over keyed BLAKE3.
+//!
+//! Work is the last way to pay, after fees and free allowances. It is for those who have no credit
+//! to show, such as a newcomer, or anyone who reads. A validator that wants it sends a [`Challenge`],
+//! and takes each solution once. That happens in two places:
+//!
+//! - **For a request**, in [`RpcError::WorkRequired`](crate::rpc::RpcError::WorkRequired). The sender
+//!   repeats the request with the proof appended. Relays forward both unread, so the user pays.
+//! - **For a connection** from an IP prefix that has used up its CPU time, since a validator closes
+//!   those unread. The caller's first byte is [`Challenge::ASK`], the validator sends a challenge, and
+//!   the caller sends the nonce. The connection then has [`Challenge::CONNECTION_TIME`] to itself.
+
+use std::time::Duration;
+
+use crate::rpc::Request;
+use crate::{Action, Body, Digest, Purpose, Query, Reports, Transaction};
+
+message! {
+    /// A validator's demand for work.
+    #[derive(Copy, PartialOrd, Ord)]
+    pub struct Challenge {
+        /// Random, and changed every minute. So a proof is good at one validator, and not for long.
+        pub seed: u128,
+        /// How many hashes a solution takes, on average.
+        pub hashes: u64,
+    }
+
+    /// A solved challenge.
+    #[derive(Copy, PartialOrd, Ord)]
+    pub struct ProofOfWork {
+        /// What was asked.
+        pub challenge: Challenge,
+        /// What the search found.
+        pub nonce: u64,
+    }
+}
+
+impl Challenge {
+    /// The length of its encoding.
+    pub const BYTES: usize = 24;
+    /// Opens a connection that offers to pay. Neither HTTP nor TLS begins with it.
+    pub const ASK: u8 = 0xF2;
+    /// The price of a connection: about 60 ms.
+    pub const CONNECTION_HASHES: u64 = 1 << 21;
+    /// What that buys: several hundred requests, or several megabytes of claims.
+    pub const CONNECTION_TIME: Duration = Duration::from_millis(25);
+    /// The price of a microsecond of [`Request::cost_us`]. A hash takes about 30 ns, so the sender
+    /// works about as long as the largest committee does in all.
+    pub const HASHES_PER_US: u64 = 1024;
+    /// The price's multiple at an IP prefix that has lately sent forgeries. Its signatures are
+    /// checked in small batches, and a note checked alone takes six times as long.
+    pub const FORGERY_SURCHARGE: u64 = 8;
+
+    /// Tries these nonces. It blocks.
+    pub fn search(self, mut nonces: impl Iterator<Item = u64>) -> Option<ProofOfWork> {
+        let key = Digest::of("tollgate/work/1", &self);
+        let target = u64::MAX / self.hashes.max(1);
+        let nonce = nonces.find(|nonce| {
+            let hash = blake3::keyed_hash(&key.0, &nonce.to_le_bytes());
+            u64::from_be_bytes(Digest(hash.into()).prefix()) <= target
+        })?;
+        Some(ProofOfWork { challenge: self, nonce })
+    }
+}
+
+impl ProofOfWork {
+    /// Whether its nonce solves its challenge.
+    pub fn is_valid(&self) -> bool {
+        self.challenge.search(std::iter::once(self.nonce)).is_some()
+    }
+}
+
+// Microseconds of one core.
+const REQUEST: usize = 60;
+const LOOKUP: usize = 4;
+const LOOKUP_ON_DISK: usize = 30;
+const SIGNATURE: usize = 7;
+const NOTE: usize = 220;
+const PAIRING: usize = 1200;
+/// Charged for memory, to what leaves records in the ledger and pays no fee. It holds such records to
+/// 100 a second for each validator's whole allowance, where their CPU time would allow 15,000.
+const RECORD: usize = 10_000;
+
+impl Request {
+    /// Its price, in microseconds of a validator's time. Requests with none are only rate-limited.
+    pub fn cost_us(&self) -> u64 {
+        match self {
+            Self::Submit(transaction) => transaction.cost_us(),
+            Self::Discover(_) => PAIRING as u64,
+            _ => 0,
+        }
+    }
+
+    /// The most work that an honest validator asks for it.
+    pub fn max_hashes(&self) -> u64 {
+        let surcharge = self.transaction().map_or(1, Transaction::forgery_surcharge);
+        self.cost_us() * surcharge * Challenge::HASHES_PER_US
+    }
+}
+
+impl Transaction {
+    /// Roughly the microseconds that it costs the validator that takes it in, from its request to its
+    /// proof, and then its notes' signatures if it buys any.
+    ///
+    /// This is a price. It is not the weight by which validators bound a batch, which leaves out the
+    /// request, the mint and memory. They are kept apart so that a new price never changes which
+    /// batches are valid.
+    pub fn cost_us(&self) -> u64 {
+        let own = match self {
+            Self::Claims(claims) => {
+                claims_us(claims.unverified().receipts.len(), claims.unverified().close.len())
+            }
+            Self::Spend(spend) => match spend.purpose {
+                Purpose::Channel(_) | Purpose::Pass => NOTE * spend.notes.len(),
+                // The only way for notes to become a balance again without a fee. Each note leaves
+                // two nullifiers on disk, and can then be withdrawn afresh.
+                Purpose::Deposit(_) => RECORD + (NOTE + RECORD / 8) * spend.notes.len(),
+            },
+            Self::Order(order) => match &order.unverified().action {
+                Action::Withdraw(notes) => SIGNATURE + NOTE * notes.len(),
+                Action::Transfer { .. } => SIGNATURE,
+                _ => RECORD,
+            },
+            Self::Reports(reports) => reports_us(reports.unverified()),
+            Self::Beacon(_) => PAIRING,
+            Self::Query { query: Query::Accounts(ids), .. } => LOOKUP * ids.len(),
+            Self::Query { query: Query::Channels(ids), .. } => LOOKUP * ids.len(),
+            Self::Query { query: Query::Notes(ids), .. } => LOOKUP_ON_DISK * ids.len(),
+        };
+        (REQUEST + own) as u64
+    }
+
+    /// The multiple of its price that is asked of an IP prefix that has lately sent forgeries.
+    pub fn forgery_surcharge(&self) -> u64 {
+        match self {
+            Self::Spend(spend) if !matches!(spend.purpose, Purpose::Deposit(_)) => {
+                Challenge::FORGERY_SURCHARGE
+            }
+            Self::Order(order) if matches!(order.unverified().action, Action::Transfer { .. }) => {
+                Challenge::FORGERY_SURCHARGE
+            }
+            _ => 1,
+        }
+    }
+}
+
+impl Body {
+    /// [`Transaction::cost_us`], for the kinds that are sent under a bond.
+    pub fn bonded_cost_us(&self) -> Option<u64> {
+        let own = match self {
+            Self::Claims { receipts, close, .. } => claims_us(receipts.len(), close.len()),
+            Self::Reports { reports, .. } => reports_us(reports),
+            _ => return None,
+        };
+        Some((REQUEST + own) as u64)
+    }
+}
+
+fn claims_us(receipts: usize, closes: usize) -> usize {
+    SIGNATURE * receipts + LOOKUP * closes
+}
+
+fn reports_us(reports: &Reports) -> usize {
+    LOOKUP * reports.reports.len() + 2 * SIGNATURE * reports.channels.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proof_solves_only_its_own_challenge() {
+        let challenge = Challenge { seed: 1, hashes: 1 << 16 };
+        let proof = challenge.search(0..).unwrap();
+        assert!(proof.is_valid());
+        for challenge in
+            [Challenge { seed: 2, ..challenge }, Challenge { hashes: 1 << 17, ..challenge }]
+        {
+            assert!(!ProofOfWork { challenge, ..proof }.is_valid());
+        }
+        assert_eq!(crate::codec::encode(&challenge).len(), Challenge::BYTES);
+    }
+}

@@ -1,0 +1,117 @@
+//! Floods of what costs no money, from the address that honest users have too.
+
+use std::num::NonZeroU32;
+
+use futures::future::join_all;
+use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
+use tollgate_protocol::{
+    Action, Amount, Order, ProofOfWork, Query, Receipt, SecretKey, Signed, Transaction,
+};
+use tollgate_uplink::{Direct, Route};
+use tollgate_validator::Allowance;
+
+use crate::rig::Rig;
+
+/// A network in which the first request of each kind uses up all that is free.
+async fn exhausted() -> (Rig, SecretKey) {
+    let mut rig = Rig::new(600_000, 0);
+    let least = NonZeroU32::MIN;
+    rig.allow(Allowance { work_us_per_s: least, all_work_us_per_s: least, ..Allowance::default() });
+    (0..4).for_each(|validator| rig.start(validator));
+    // An uplink pays when it is asked to, so an honest user notices nothing.
+    rig.bond_relay().await;
+    let channel = rig.open_channel().await;
+    rig.save(&channel, 5).await;
+    for validator in 0..4 {
+        rig.get(validator, "/v1/supply").await;
+        for _ in 0..3 {
+            rig.through(validator).account(rig.user.id()).await.unwrap();
+        }
+    }
+    (rig, channel)
+}
+
+/// Sends a transaction once, and does no work for it.
+async fn send(route: &Direct, transaction: Transaction, proof: Option<ProofOfWork>) -> Reply {
+    let request = rpc::encode(&Request::Submit(transaction));
+    let request = proof.map(|proof| rpc::with_proof(&request, proof)).unwrap_or(request);
+    rpc::decode_reply(&route.exchange(request.into()).await?).unwrap()
+}
+
+fn route(rig: &Rig, validator: usize) -> Direct {
+    Direct::new(rig.network.id(), &rig.endpoints[validator], None)
+}
+
+fn needs_work(reply: &Reply) -> bool {
+    matches!(reply, Err(RpcError::WorkRequired(_)))
+}
+
+fn transfer(rig: &Rig, nonce: u64) -> Transaction {
+    let action = Action::Transfer { to: rig.relay.id(), amount: Amount(1) };
+    let order = Order { nonce, valid_through: Default::default(), action };
+    Transaction::Order(Signed::new(rig.network.id(), &rig.user, order))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn past_the_allowance_whatever_pays_no_fee_needs_work_and_a_bonded_relays_claims_need_none() {
+    let (rig, channel) = exhausted().await;
+    let route = route(&rig, 0);
+    send(&route, transfer(&rig, 100), None).await.ok();
+    let counts = async || {
+        (rig.metric(0, "transactions_total").await, rig.metric(0, "paid_requests_total").await)
+    };
+    let (logged, paid) = counts().await;
+    assert!(paid > 0);
+
+    let read = || Transaction::query(Query::Accounts(vec![rig.user.id(); 1024]));
+    let copies = |total, count| rig.claims(&rig.user, vec![rig.receipt(&channel, total); count]);
+    let flood = (1..100).flat_map(|round| {
+        let hopeless = transfer(&rig, 100 + round);
+        [read(), hopeless, copies(5, round as usize), copies(5 + round, 100)]
+    });
+    let answers = join_all(flood.map(|transaction| send(&route, transaction, None))).await;
+    assert!(answers.iter().all(needs_work), "{answers:?}");
+
+    let Err(RpcError::WorkRequired(challenge)) = &answers[0] else { unreachable!() };
+    let proof = challenge.search(0..);
+    assert!(send(&route, read(), proof).await.is_ok());
+    assert!(needs_work(&send(&route, read(), proof).await));
+
+    let claims = rig.claims(&rig.relay, vec![rig.receipt(&channel, 4)]);
+    assert!(send(&route, claims, None).await.is_ok());
+    assert_eq!(counts().await, (logged + 2, paid + 1));
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fee_stands_in_for_work_however_much_else_has_come_from_the_address() {
+    let (rig, _) = exhausted().await;
+    let route = route(&rig, 0);
+    let first = rig.uplink.account(rig.user.id()).await.unwrap().next_nonce;
+    for nonce in first..first + 10 {
+        assert!(send(&route, transfer(&rig, nonce), None).await.is_ok());
+    }
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bond_buys_only_so_many_receipts_that_pay_nothing_and_its_relay_is_never_shut_out() {
+    let (rig, channel) = exhausted().await;
+    let nowhere = SecretKey::generate();
+    let worthless = |total| {
+        let receipt: Receipt = rig.receipt(&nowhere, total);
+        rig.claims(&rig.relay, vec![receipt; Transaction::MAX_ITEMS])
+    };
+    let mut logged = 0;
+    while send(&route(&rig, 0), worthless(logged), None).await.is_ok() {
+        logged += 1;
+        assert!(logged < 20, "worthless claims are free");
+    }
+    assert!(logged > 10, "a relay has no room for dust: {logged}");
+    rig.get(1, "/v1/supply").await;
+    assert!(needs_work(&send(&route(&rig, 1), worthless(logged), None).await));
+
+    rig.save(&channel, 6).await;
+    assert_eq!(rig.saved(0, &channel).await, Some(6));
+    rig.finish().await;
+}
