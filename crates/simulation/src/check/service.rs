@@ -225,14 +225,20 @@ impl Record {
                 buyable.push(relay);
             }
         }
-        // A user who asks for two hops would rather wait than exit through a relay that has seen its
-        // address. But a client that has dialled every exit must not be let off for good.
+        // With two hops, no relay may learn both the user's address and its destinations. So a channel
+        // at an exit that it has not dialled serves only as an exit, and any other only as a first hop.
+        // New channels cannot be linked to the old, so a user who can buy them is owed any path that
+        // keeps the exit undialled, and any path at all if no such exit is left.
         let user = &self.users[place];
-        let is_hidden = |exit: usize| user.hops != Hops::Two || !user.dialled.contains(&exit);
-        let has_hidden_exit =
-            (0..self.relays.len()).any(|relay| self.relays[relay].is_exit && is_hidden(relay));
-        let funded = self.find_path(place, &funded, is_hidden);
-        let buyable = self.find_path(place, &buyable, |exit| is_hidden(exit) || !has_hidden_exit);
+        let is_private = user.hops == Hops::Two;
+        let is_hidden = |relay: usize| self.relays[relay].is_exit && !user.dialled.contains(&relay);
+        let has_hidden_exit = (0..self.relays.len()).any(is_hidden);
+        let funded = self.find_path(place, &funded, |path| {
+            !is_private || (!is_hidden(path[0]) && is_hidden(path[1]))
+        });
+        let buyable = self.find_path(place, &buyable, |path| {
+            !is_private || is_hidden(path[1]) || !has_hidden_exit
+        });
         let buyable = buyable.filter(|_| has_quorum);
 
         let user = &mut self.users[place];
@@ -265,12 +271,11 @@ impl Record {
         &self,
         user: usize,
         relays: &[usize],
-        may_exit: impl Fn(usize) -> bool,
+        is_allowed: impl Fn(&[usize]) -> bool,
     ) -> Option<Vec<usize>> {
         let hops = self.users[user].hops;
         let mut paths = Vec::new();
-        for &exit in relays.iter().filter(|relay| self.relays[**relay].is_exit && may_exit(**relay))
-        {
+        for &exit in relays.iter().filter(|relay| self.relays[**relay].is_exit) {
             if hops != Hops::Two {
                 paths.push(vec![exit]);
             }
@@ -280,7 +285,7 @@ impl Record {
             }
         }
         paths.sort_by_key(Vec::len);
-        paths.into_iter().find(|path| self.is_open_since(user, path, now()))
+        paths.into_iter().find(|path| is_allowed(path) && self.is_open_since(user, path, now()))
     }
 
     fn is_open_since(&self, user: usize, relays: &[usize], since: Duration) -> bool {
