@@ -60,6 +60,10 @@ pub fn of_relays(scenario: &Scenario, all: &Population, seen: &Histories, report
     run.honest_pay(&mut report.measures);
     run.costs(&mut report.measures);
     run.cheaters(report);
+    let has_demand = all.users.iter().any(|user| user.traits.honest() && user.demand_bps > 0.0);
+    if has_demand && seen.iter().all(|relay| relay.delivered_bytes == 0) {
+        report.violations.push("no honest user got a byte through any relay".to_owned());
+    }
 }
 
 /// The honest relays that smearing seats go after: the best, by their true links.
@@ -315,6 +319,16 @@ mod tests {
         assert_eq!(report.measures.get("honest_pay_share"), Some(0.95));
         assert_eq!(report.measures.get("honest_pay_share_p1"), Some(0.9));
         assert_eq!(report.measures.get("scored_share"), Some(7.0 / 8.0));
+    }
+
+    #[test]
+    fn a_run_in_which_no_user_connects_fails() {
+        let scenario = live("users = 3\noffered_mbps = 1");
+        assert!(measure(&scenario, |_| ()).violations.is_empty());
+        let report = measure(&scenario, |seen| {
+            seen.iter_mut().for_each(|relay| relay.delivered_bytes = 0);
+        });
+        assert_eq!(report.violations.len(), 1);
     }
 
     #[test]

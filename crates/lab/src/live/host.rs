@@ -3,6 +3,7 @@
 //! A host that has only a validator may really crash or lose power. Started again with the same
 //! command, it finds the same run in its folder, and takes it up with whatever its disk has kept.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -117,9 +118,14 @@ fn set_up(stage: &Arc<Stage>) -> anyhow::Result<Timetable> {
     if stage.layout.here == 0 {
         let cheats =
             all.members().filter(|&it| !matches!(it, Member::User(_)) && !all.traits(it).honest());
-        stage
-            .recorder
-            .note_all(cheats.map(|it| Entry::Dishonest(stage.cast.key(it).public())).collect());
+        let mut keys: BTreeSet<_> = cheats.map(|member| stage.cast.key(member).public()).collect();
+        // A relay that changes keys is the same cheat under each of them.
+        for (id, &relay) in &stage.relays {
+            if !all.relays[relay].traits.honest() {
+                keys.insert(id.key());
+            }
+        }
+        stage.recorder.note_all(keys.into_iter().map(Entry::Dishonest).collect());
         stage.observer.follow(all.lead_ms());
     }
     let (relays, probers, users) = (all.relays.len(), all.probers.len(), all.users.len());
