@@ -94,12 +94,13 @@ fn what_was_saved_survives_all_validators_dying_at_once_and_one_losing_its_disk(
 
 #[test]
 fn a_full_disk_stops_a_validator_cleanly_even_with_its_log_there_and_it_comes_back_right() {
-    // Runs it on a copy of its data with so many bytes to spare, and keeps what it leaves.
+    // Runs it on a copy of its data with so many bytes to spare, and keeps what it leaves. Its exit
+    // code comes back plus 100, since `unshare` also exits with 1 when it is refused.
     const CRAMPED: &str = r#"data=$1 disk=$1.full spare=$2; shift 2
         mkdir -p $disk && mount -t tmpfs -o size=64m tmpfs $disk && cp -a $data $disk/data || exit 99
         fallocate -l $(($(df -B1 --output=avail $disk | tail -1) - spare)) $disk/ballast || exit 99
         timeout 80 "$@" --data $disk/data 2>$disk/log; status=$?
-        rm -r $data && cp -a $disk/data $data && exit $status"#;
+        rm -r $data && cp -a $disk/data $data && exit $((100 + status))"#;
     let (mut net, origin) = (Devnet::start(ONE_RELAY), Origin::start());
     let validator = net.all("validator").remove(0);
     origin.download(&net.client(), Proxy::Socks, 1_000_000);
@@ -110,7 +111,7 @@ fn a_full_disk_stops_a_validator_cleanly_even_with_its_log_there_and_it_comes_ba
         cramped.args(["--mount", "sh", "-c", CRAMPED, "sh"]).arg(&validator.data).arg(spare);
         let status =
             cramped.args(&validator.command).status().expect("this test needs unshare, and root");
-        assert_eq!(status.code(), Some(1), "with {spare} bytes to spare");
+        assert_eq!(status.code(), Some(101), "with {spare} bytes to spare; it needs root");
         net.restart(&validator);
         assert_remembers(&validator, &saved);
         assert!(!validator.data.join("engine/damaged").exists(), "a good log was set aside");
