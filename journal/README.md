@@ -47,6 +47,7 @@ With an hour to spare, read [scoring](scoring.md), [epochs and caps](epochs-and-
 | [stale-reads](stale-reads.md) | What does a validator answer when it cannot know that it is behind? |
 | [peak](peak.md) | What went wrong at the end of an epoch, at full size? |
 | [allocator](allocator.md) | Which allocator? |
+| [old-network-files](old-network-files.md) | Finding validators when all those in a network file have left |
 
 ## Relays and clients
 
@@ -62,6 +63,8 @@ With an hour to spare, read [scoring](scoring.md), [epochs and caps](epochs-and-
 | [relay-choice](relay-choice.md) | How does a client choose relays, and when does it leave one? |
 | [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |
 | [clones](clones.md) | What if one wallet runs on two devices? |
+| [exit-policies](exit-policies.md) | Routing by exits' policies, scoring narrow exits, and guarding the operator's own network |
+| [prepaid-paths](prepaid-paths.md) | Why two-hop clients were stuck without a quorum |
 
 ## How we test it
 

@@ -4,9 +4,11 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tollgate_protocol::{Endpoint, Network, NetworkFile};
+use tollgate_protocol::{Endpoint, Network};
+use toml::{Table, Value};
 
 use crate::files::{self, FileError, Problem};
+use crate::network_file::LocalNetwork;
 
 /// Reads a configuration. An error names the file, the line and the key.
 pub fn load<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
@@ -26,10 +28,31 @@ pub fn save<T: Serialize>(path: &Path, config: &T) -> Result<(), FileError> {
     files::write(path, toml::to_string(config).map_err(invalid(path))?.as_bytes())
 }
 
-/// Reads and checks a network file.
+/// Writes the settings that differ from the defaults, with dotted keys and no tables, so that any
+/// other setting can be added at the end of the file.
+pub fn save_changes<T: Serialize + Default>(path: &Path, config: &T) -> Result<(), FileError> {
+    let settings = Table::try_from(config).map_err(invalid(path))?;
+    let defaults = Table::try_from(T::default()).map_err(invalid(path))?;
+    files::write(path, changed_lines("", &settings, &defaults).as_bytes())
+}
+
+fn changed_lines(prefix: &str, settings: &Table, defaults: &Table) -> String {
+    let mut lines = String::new();
+    for (key, value) in settings {
+        match (value, defaults.get(key)) {
+            (value, Some(default)) if value == default => {}
+            (Value::Table(inner), Some(Value::Table(default))) => {
+                lines += &changed_lines(&format!("{prefix}{key}."), inner, default);
+            }
+            _ => lines += &format!("{prefix}{key} = {value}\n"),
+        }
+    }
+    lines
+}
+
+/// Reads and checks a network file, with the newest validators known on this machine.
 pub fn load_network(path: &Path) -> Result<(Network, Vec<Endpoint>), FileError> {
-    let NetworkFile { genesis, endpoints } = load(path)?;
-    Ok((Network::new(genesis).map_err(invalid(path))?, endpoints))
+    LocalNetwork::load(path, None).map(|file| (file.network, file.endpoints))
 }
 
 fn invalid<E: ToString>(path: &Path) -> impl FnOnce(E) -> FileError {

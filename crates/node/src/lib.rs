@@ -9,6 +9,7 @@ pub mod config;
 pub mod crowd;
 pub mod files;
 pub mod limit;
+pub mod network_file;
 pub mod page;
 pub mod process;
 #[allow(clippy::disallowed_types, reason = "only tests on real sockets use it")]

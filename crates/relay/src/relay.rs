@@ -57,11 +57,8 @@ pub enum StartError {
 
 /// Starts a relay on the current runtime, from the files that its configuration names.
 pub fn start(config: Config) -> Result<Relay, StartError> {
-    let (network, endpoints) = tollgate_node::config::load_network(&config.network)?;
-    let (key, uplink) = (
-        files::read_key(&config.key)?,
-        Uplink::following(network, &endpoints, config.source, &config.data),
-    );
+    let uplink = Uplink::following(&config.network, config.source, &config.data)?;
+    let key = files::read_key(&config.key)?;
     start_with(config, key, uplink, Parts::default())
 }
 

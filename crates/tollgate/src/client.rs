@@ -124,7 +124,7 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     };
     if joining {
         files::create_folder(&folder)?;
-        config::save(&folder.join(FILE), &kept)?;
+        config::save_changes(&folder.join(FILE), &kept)?;
     }
     tokio::select! {
         Err(error) = announce(&client, output) => return Err(error),

@@ -8,10 +8,11 @@ use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use tollgate_engine::{Ceremony, Founding};
+use tollgate_node::network_file::Contents;
 use tollgate_node::{config, files};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    Allocation, Digest, Endpoint, Genesis, Network, NetworkFile, NetworkId, Params, ValidatorId,
+    Allocation, Digest, Endpoint, Genesis, Network, NetworkId, Params, ValidatorId,
 };
 
 use crate::output::Output;
@@ -66,6 +67,9 @@ pub struct Plan {
     pub founders: Vec<Endpoint>,
     #[serde(default)]
     pub accounts: Vec<Allocation>,
+    /// Where nodes look when every validator that they know has left.
+    #[serde(default)]
+    pub seeds: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -109,7 +113,10 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let genesis = Genesis { key: founding.key(), mint: founding.mint(), ..draft };
     let network = Network::new(genesis.clone())?.id();
     files::write(&founding_file, &founding.to_bytes())?;
-    config::save(&network_file, &NetworkFile { genesis, endpoints: plan.founders })?;
+    config::save(
+        &network_file,
+        &Contents { seeds: plan.seeds, genesis, endpoints: plan.founders },
+    )?;
     let text = format!(
         "Founded network {network}.\nGive {} to every node, and {} to every validator.",
         network_file.display(),

@@ -70,8 +70,7 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
             let mut config = Config::load(&config)?;
             config.api = api.or(config.api);
             config.measurer.link_mbps = link_mbps.unwrap_or(config.measurer.link_mbps);
-            let (network, endpoints) = config::load_network(&config.network)?;
-            let uplink = Uplink::following(network, &endpoints, config.source, &config.data);
+            let uplink = Uplink::following(&config.network, config.source, &config.data)?;
             let (key, stop) = (files::read_key(&config.key)?, process::stop_signal()?);
             let prober = tollgate_prober::start(&config, key, uplink, Hooks::default())?;
             let page = prober.api().map(|api| format!("http://{api}/"));
@@ -112,7 +111,7 @@ fn init(
     };
     let key = files::read_or_create_key(&path.with_file_name(&config.key))?;
     files::write_key(&path.with_file_name("host.key"), &host_key(&key))?;
-    config::save(&path, &config)?;
+    config::save_changes(&path, &config)?;
     let (seat, path): (SeatId, _) = (key.id(), path.display());
     output.show(
         &json!({ "seat": seat, "least_stake": stake }),

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use tollgate_node::process;
+use tollgate_uplink::{Uplink, find_validators};
 use tollgate_validator::{Config, Hooks};
 
 /// Keep the settlement log, together with the network's other validators.
@@ -42,7 +43,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         api: api.unwrap_or(file.api),
         ..file
     };
+    // These keep the list of validators beside the network file current, which is how a validator
+    // that has lost its data finds its peers.
+    find_validators(&config.network, None).await?;
     let handle = tollgate_validator::start(&config, Hooks::default())?;
+    let _following = Uplink::following(&config.network, None, &config.data)?;
     tracing::info!(id = %handle.validator().status().id, api = %handle.api(), "validator started");
     tokio::select! {
         why = handle.stopped() => return Err(why.into()),

@@ -8,7 +8,6 @@ use std::path::PathBuf;
 use anyhow::Context;
 use indicatif::ProgressBar;
 use serde::Serialize;
-use tollgate_node::config;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{Amount, ByteCount, Digest, Epoch};
 use tollgate_uplink::Uplink;
@@ -43,7 +42,7 @@ struct Verdict {
 }
 
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let (network, endpoints) = config::load_network(&arguments.network)?;
+    let (network, endpoints) = tollgate_uplink::find_validators(&arguments.network, None).await?;
     let uplink = Uplink::direct(network.clone(), &endpoints, None);
     let epochs = settled_epochs(&uplink).await?;
     let (mut books, mut verdict) =

@@ -4,83 +4,82 @@
 //! long asks them, once an epoch, who sits now. Addresses are only hints, since every answer is still
 //! checked; the danger is a liar who talks a node out of the honest ones.
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_node::files;
+use tollgate_node::files::FileError;
+use tollgate_node::network_file::LocalNetwork;
+use tollgate_protocol::Endpoint;
 use tollgate_protocol::rpc::{Request, Response};
-use tollgate_protocol::{Endpoint, Network};
 
-use crate::{Direct, Uplink};
+use crate::seeds::ask_seeds;
+use crate::{Direct, Route, Uplink};
 
-const FORMAT: u32 = 2;
 /// Twice the largest committee.
 const MAX_KNOWN: usize = 64;
 
 impl Uplink {
     /// Like [`Uplink::direct`], for a node that outlives its network file. From now on it follows
-    /// the committee, and remembers it in its data folder.
+    /// the committee. It saves the list beside that file, or in `data` if it may not write there.
     pub fn following(
-        network: Network,
-        endpoints: &[Endpoint],
+        network_file: &Path,
         source: Option<IpAddr>,
         data: &Path,
-    ) -> Self {
-        let file = data.join("validators");
-        let remembered = files::load(&file, FORMAT).ok().flatten().unwrap_or_default();
-        let mut known = joined(endpoints.to_vec(), remembered);
-        let id = network.id();
-        let routes = move |known: &[Endpoint]| {
-            known
-                .iter()
-                .map(|endpoint| std::sync::Arc::new(Direct::new(id, endpoint, source)) as _)
-                .collect()
+    ) -> Result<Self, FileError> {
+        let file = LocalNetwork::load(network_file, Some(data))?;
+        let mut known = file.endpoints.clone();
+        let id = file.network.id();
+        let routes = move |known: &[Endpoint]| -> Vec<Arc<dyn Route>> {
+            known.iter().map(|endpoint| Arc::new(Direct::new(id, endpoint, source)) as _).collect()
         };
-        let epoch = Duration::from_millis(network.params().epoch_ms);
-        let uplink = Self::new(network, routes(&known));
+        let epoch = Duration::from_millis(file.network.params().epoch_ms);
+        let uplink = Self::new(file.network.clone(), routes(&known));
         let follower = uplink.clone();
         tokio::spawn(async move {
             while !follower.is_last() {
                 let responses = follower.ask_all(&Request::Network).await.unwrap_or_default();
-                let revised = revise(&known, responses.into_iter().filter_map(addresses).collect());
+                let answers: Vec<_> = responses.into_iter().filter_map(endpoints).collect();
+                let revised = if answers.is_empty() {
+                    joined(known.clone(), ask_seeds(&file.seeds, source).await)
+                } else {
+                    revise(&known, answers)
+                };
                 if revised != known {
                     known = revised;
                     follower.set_routes(routes(&known));
-                    if let Err(error) = files::save(&file, FORMAT, &known) {
+                    if let Err(error) = file.save_endpoints(&known) {
                         tracing::warn!(%error, "the new validators' addresses were not saved");
                     }
                 }
                 tokio::time::sleep(epoch.mul_f32(tollgate_runtime::random_range(0.5..1.0))).await;
             }
         });
-        uplink
+        Ok(uplink)
     }
 }
 
-fn addresses(response: Response) -> Option<Vec<Endpoint>> {
+fn endpoints(response: Response) -> Option<Vec<Endpoint>> {
     let Response::Network(file) = response else { return None };
-    Some(file.endpoints)
+    Some(joined(Vec::new(), file.endpoints))
 }
 
 /// Takes up each address that over a third of the answers name. Others are dropped only when over
 /// two thirds of those asked have answered, since a few who answer may all be liars.
-fn revise<T: Ord + Clone>(known: &[T], answers: Vec<Vec<T>>) -> Vec<T> {
-    let (answered, mut votes) = (answers.len(), BTreeMap::<T, usize>::new());
-    for address in answers.into_iter().flat_map(|answer| joined(Vec::new(), answer)) {
-        *votes.entry(address).or_default() += 1;
-    }
-    votes.retain(|_, votes| 3 * *votes > answered);
-    let is_decisive = 3 * answered > 2 * known.len() && !votes.is_empty();
-    let kept = known.iter().filter(|address| !is_decisive || votes.contains_key(*address));
-    joined(kept.cloned().collect(), votes.into_keys().collect())
+fn revise<T: Clone + PartialEq>(known: &[T], answers: Vec<Vec<T>>) -> Vec<T> {
+    let votes = |entry: &T| answers.iter().filter(|answer| answer.contains(entry)).count();
+    let named = answers.iter().flatten().filter(|entry| 3 * votes(entry) > answers.len());
+    let named = joined(Vec::new(), named.cloned().collect());
+    let is_decisive = 3 * answers.len() > 2 * known.len() && !named.is_empty();
+    let kept = known.iter().filter(|entry| !is_decisive || named.contains(entry));
+    joined(kept.cloned().collect(), named)
 }
 
-fn joined<T: PartialEq>(mut first: Vec<T>, more: Vec<T>) -> Vec<T> {
-    for address in more {
-        if first.len() < MAX_KNOWN && !first.contains(&address) {
-            first.push(address);
+pub(crate) fn joined<T: PartialEq>(mut first: Vec<T>, more: Vec<T>) -> Vec<T> {
+    for entry in more {
+        if first.len() < MAX_KNOWN && !first.contains(&entry) {
+            first.push(entry);
         }
     }
     first

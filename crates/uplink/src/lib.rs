@@ -15,6 +15,7 @@ mod clock;
 mod direct;
 mod follow;
 mod oblivious;
+mod seeds;
 pub mod tls;
 mod uplink;
 mod work;
@@ -23,6 +24,7 @@ pub use backoff::Backoff;
 pub use calls::{Answer, CallError};
 pub use direct::Direct;
 pub use oblivious::{GatewayKeys, Oblivious};
+pub use seeds::find_validators;
 pub use uplink::{Route, Uplink};
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tollgate_ledger::Candidate;
-use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{ChannelId, Epoch, Line, Measurement, Payout};
 
 use crate::Settled;
@@ -40,6 +40,18 @@ pub fn routes() -> Router<Desk> {
         .route("/v1/channels/{id}", get(channel))
         .route("/v1/supply", get(supply))
         .route("/v1/validators", get(validators))
+        .route("/v1/endpoints", get(endpoints))
+}
+
+/// Makes any validator a seed, from which a node with an old network file learns of the others.
+async fn endpoints(
+    desk: State<Desk>,
+    Extension(from): Extension<Line>,
+) -> Result<Json<Value>, Failure> {
+    match desk.validator.answer(rpc::Request::Network, from).await? {
+        rpc::Response::Network(file) => Ok(Json(json!(file.endpoints))),
+        _ => Err(RpcError::NotFound.into()),
+    }
 }
 
 async fn epoch(desk: State<Desk>, Path(epoch): Path<Epoch>) -> Result<Json<Value>, Failure> {

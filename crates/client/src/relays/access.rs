@@ -54,9 +54,17 @@ impl Access {
         given: Option<(Network, Vec<Endpoint>)>,
         hook: Option<RouteHook>,
     ) -> Result<Self, StartError> {
-        let from_file = || config.network.as_deref().map(tollgate_node::config::load_network);
-        let given = given.map(Ok).or_else(from_file).transpose()?;
         let saved = Self::load(&config.data)?;
+        let given = match (given, &config.network) {
+            // A client that knows relays reaches the ledger through them, and need not wait for seeds.
+            (None, Some(path)) if saved.is_some() => {
+                Some(tollgate_node::config::load_network(path)?)
+            }
+            (None, Some(path)) => {
+                Some(tollgate_uplink::find_validators(path, config.source).await?)
+            }
+            (given, _) => given,
+        };
         let (links, mut greeting, mut endpoints) = (Links::new(config.source), None, Vec::new());
         let network = match (given, &saved, &config.invite) {
             (Some((network, given)), ..) => {

@@ -48,6 +48,7 @@ impl Layout {
                 params: None,
                 founders: Vec::new(),
                 accounts: Vec::new(),
+                seeds: Vec::new(),
             },
         };
         (0..wanted.validators).try_for_each(|_| layout.validator(ports))?;

@@ -9,7 +9,7 @@ use serde_json::json;
 use tollgate_node::{config, files};
 use tollgate_protocol::{Amount, RelayId};
 use tollgate_relay::{Config, ExitConfig, Hours};
-use tollgate_uplink::Uplink;
+use tollgate_uplink::{Uplink, find_validators};
 
 use crate::output::{Output, spinner};
 
@@ -47,7 +47,7 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
         "{} exists already; edit it, or choose another --config",
         path.display()
     );
-    let (network, endpoints) = config::load_network(&arguments.network)?;
+    let (network, endpoints) = find_validators(&arguments.network, None).await?;
     let settings = Config {
         network: std::path::absolute(&arguments.network)?,
         listen: arguments.listen,
@@ -74,7 +74,7 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     let account =
         account.context("check your connection, and the endpoints in the network file")?;
     let door = door?;
-    config::save(path, &settings)?;
+    config::save_changes(path, &settings)?;
 
     let has = account.balance + account.bonds.iter().map(|bond| bond.stake).sum();
     let missing = stake.saturating_sub(has);

@@ -33,18 +33,7 @@ pub struct Node {
 impl Node {
     /// Its answer, or `None` if it is down, catching up, or has no such thing yet.
     pub fn get(&self, path: &str) -> Option<Value> {
-        let host = self.api.strip_prefix("http://").unwrap();
-        let mut stream = TcpStream::connect(host).ok()?;
-        stream.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
-        write!(stream, "GET {path} HTTP/1.0\r\nHost: {host}\r\n\r\n").ok()?;
-        let mut response = String::new();
-        stream.read_to_string(&mut response).ok()?;
-        let (head, body) = response.split_once("\r\n\r\n")?;
-        match &head[9..12] {
-            "200" => Some(serde_json::from_str(body).unwrap()),
-            "404" | "503" => None,
-            other => panic!("{} answered {other} to {path}", self.name),
-        }
+        get(self.api.strip_prefix("http://").unwrap(), path)
     }
 
     /// Its answer, once it has one.
@@ -208,4 +197,19 @@ pub fn list(value: Value) -> Vec<Value> {
 /// The sum of one field over rows.
 pub fn total<'a>(rows: impl IntoIterator<Item = &'a Value>, field: &str) -> u64 {
     rows.into_iter().map(|row| row[field].as_u64().unwrap()).sum()
+}
+
+/// The JSON at `host:port`, or `None` if it is down, catching up, or has no such thing yet.
+pub fn get(host: &str, path: &str) -> Option<Value> {
+    let mut stream = TcpStream::connect(host).ok()?;
+    stream.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+    write!(stream, "GET {path} HTTP/1.0\r\nHost: {host}\r\n\r\n").ok()?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response).ok()?;
+    let (head, body) = response.split_once("\r\n\r\n")?;
+    match &head[9..12] {
+        "200" => Some(serde_json::from_str(body).unwrap()),
+        "404" | "503" => None,
+        other => panic!("{host} answered {other} to {path}"),
+    }
 }

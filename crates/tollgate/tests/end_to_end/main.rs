@@ -10,6 +10,7 @@ mod bad_input;
 mod behind_nat;
 mod crowds;
 mod faults;
+mod guides;
 mod main_job;
 mod pages;
 mod succession;

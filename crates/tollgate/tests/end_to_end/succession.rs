@@ -69,7 +69,15 @@ fn a_relay_goes_on_claiming_when_the_only_validator_in_its_file_has_left() {
     wait("the founder to leave", || (!sits(&leaver)).then_some(()));
     net.stop(&leaver, Signal::KILL);
     net.stop(&relay, Signal::KILL);
+    fs::remove_dir_all(&relay.data).unwrap();
     net.restart(&relay);
+
+    // Commands on the relay's machine use what it has learnt. Elsewhere they need a seed.
+    succeed(&["verify", "--network", &net.path("stale.toml").display().to_string()]);
+    let elsewhere = net.path("elsewhere.toml").display().to_string();
+    let stale = fs::read_to_string(net.path("stale.toml")).unwrap();
+    fs::write(&elsewhere, format!("seeds = ['{api}']\n{stale}")).unwrap();
+    succeed(&["wallet", "--network", &elsewhere, "--key", &key, "balance"]);
 
     let client = net.client();
     let moved = wait("a download", || origin.try_download(&client, Proxy::Socks, 1_000_000).ok());

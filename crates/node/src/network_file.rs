@@ -1,0 +1,123 @@
+//! The network file, `network.toml`, and the newer list of validators that nodes keep beside it.
+//!
+//! The file names the validators of the day that it was copied. Nodes never change it. They write
+//! the validators that they learn of to `network.validators.toml`, and whatever reads the network
+//! file on that machine gets that list instead: other nodes, commands, and a node that has lost its
+//! data folder.
+
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tollgate_protocol::{Digest, Endpoint, Genesis, Network};
+
+use crate::config;
+use crate::files::{FileError, Problem};
+
+/// What a network file holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Contents {
+    /// `host:port` of web servers that list the sitting validators at `/v1/endpoints`, as every
+    /// validator does. Like Bitcoin's DNS seeds, they are asked only when no known validator answers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub seeds: Vec<String>,
+    /// What is trusted.
+    pub genesis: Genesis,
+    /// Whom to ask.
+    #[serde(default)]
+    pub endpoints: Vec<Endpoint>,
+}
+
+/// A network file that has been read and checked.
+#[derive(Clone, Debug)]
+pub struct LocalNetwork {
+    /// The network that it names.
+    pub network: Network,
+    /// The newest validators known on this machine.
+    pub endpoints: Vec<Endpoint>,
+    /// As in [`Contents`].
+    pub seeds: Vec<String>,
+    update_path: PathBuf,
+    fallback_path: Option<PathBuf>,
+    digest: Digest,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Update {
+    /// The network file's genesis and endpoints. An operator who edits them overrules this list.
+    replaces: Digest,
+    endpoints: Vec<Endpoint>,
+}
+
+impl LocalNetwork {
+    /// Reads a network file. A list beside it that cannot be read is ignored.
+    ///
+    /// `fallback` is a folder of the node's own, for when it may not write beside the file.
+    pub fn load(path: &Path, fallback: Option<&Path>) -> Result<Self, FileError> {
+        let Contents { seeds, genesis, endpoints } = config::load(path)?;
+        let digest = Digest::of("tollgate/network-file/1", &(&genesis, &endpoints));
+        let network = Network::new(genesis)
+            .map_err(|error| FileError::at(path)(Problem::Invalid(error.to_string())))?;
+        let update_path = path.with_extension("validators.toml");
+        let fallback_path = fallback.map(|folder| folder.join("validators.toml"));
+        let paths = fallback_path.iter().chain([&update_path]);
+        let newest = paths
+            .filter_map(|path| config::load::<Update>(path).ok())
+            .find(|update| update.replaces == digest);
+        let endpoints = newest.map_or(endpoints, |update| update.endpoints);
+        Ok(Self { network, endpoints, seeds, update_path, fallback_path, digest })
+    }
+
+    /// Writes a newer list beside the network file. Several processes may do so at once.
+    pub fn save_endpoints(&self, endpoints: &[Endpoint]) -> Result<(), FileError> {
+        let update = Update { replaces: self.digest, endpoints: endpoints.to_vec() };
+        let write = |path: &Path| {
+            let folder = std::path::absolute(path)?.with_file_name("");
+            let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+            draft.write_all(toml::to_string(&update).map_err(std::io::Error::other)?.as_bytes())?;
+            draft.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
+            tollgate_runtime::sync(draft.as_file())?;
+            draft.persist(path)?;
+            Ok::<_, std::io::Error>(())
+        };
+        let beside = write(&self.update_path).map_err(FileError::at(&self.update_path));
+        match (beside, &self.fallback_path) {
+            (Err(_), Some(fallback)) => write(fallback).map_err(FileError::at(fallback)),
+            (Ok(()), Some(fallback)) => {
+                // An older list there would hide the one that was just written.
+                std::fs::remove_file(fallback).ok();
+                Ok(())
+            }
+            (beside, None) => beside,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::SecretKey;
+    use tollgate_protocol::testing::Authority;
+
+    use super::*;
+
+    fn validator(api: &str) -> Vec<Endpoint> {
+        vec![Endpoint { id: SecretKey::generate().id(), peers: String::new(), api: api.into() }]
+    }
+
+    #[test]
+    fn a_newer_list_replaces_the_files_until_the_operator_edits_the_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("network.toml");
+        let genesis = Authority::default().network().genesis().clone();
+        let mut contents = Contents { seeds: Vec::new(), genesis, endpoints: validator("old:1") };
+        config::save(&path, &contents).unwrap();
+        LocalNetwork::load(&path, None).unwrap().save_endpoints(&validator("new:1")).unwrap();
+        assert_eq!(LocalNetwork::load(&path, None).unwrap().endpoints[0].api, "new:1");
+
+        contents.endpoints = validator("edited:1");
+        config::save(&path, &contents).unwrap();
+        assert_eq!(LocalNetwork::load(&path, None).unwrap().endpoints[0].api, "edited:1");
+    }
+}
