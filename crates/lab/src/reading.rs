@@ -52,17 +52,20 @@ pub async fn audit(
 pub fn recorded_routes(
     network: &Network,
     endpoints: &[Endpoint],
+    source: Option<std::net::IpAddr>,
     recorder: &Recorder,
 ) -> Vec<Arc<dyn Route>> {
     endpoints
         .iter()
-        .map(|endpoint| recorder.tap(network, Arc::new(Direct::new(network.id(), endpoint, None))))
+        .map(|endpoint| {
+            recorder.tap(network, Arc::new(Direct::new(network.id(), endpoint, source)))
+        })
         .collect()
 }
 
 /// An uplink over those.
 pub fn recorded_uplink(network: &Network, endpoints: &[Endpoint], recorder: &Recorder) -> Uplink {
-    Uplink::new(network.clone(), recorded_routes(network, endpoints, recorder))
+    Uplink::new(network.clone(), recorded_routes(network, endpoints, None, recorder))
 }
 
 /// A settled epoch, once there is one.

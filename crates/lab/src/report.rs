@@ -81,6 +81,11 @@ impl Measures {
         }
     }
 
+    /// Notes a measure, unless it is already higher.
+    pub fn raise(&mut self, name: &str, value: Option<f64>) {
+        self.set(name, value.into_iter().chain(self.get(name)).reduce(f64::max));
+    }
+
     /// A measure, if the run gave it.
     pub fn get(&self, name: &str) -> Option<f64> {
         self.0.get(name).copied()

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tollgate_protocol::RelayId;
 
 use super::classifier::{self, Glimpse};
 use crate::measures::{Histories, ratio};
@@ -21,6 +22,8 @@ pub enum Deed {
     Flooded { kind: String, receipts: usize },
     /// A validator lied.
     Lied { kind: String, lie: Lie },
+    /// A validator has chosen a relay to ignore.
+    Ignored(RelayId),
     /// A cheating user got so many bytes on one channel, and paid for so many, fees included.
     Took { taken: u64, paid: u64 },
     /// The ring signed for so many bytes that were never sent, and paid these fees to do it.
@@ -46,6 +49,21 @@ pub fn apply_offers<'a>(deeds: impl IntoIterator<Item = &'a Deed>, seen: &mut Hi
     for ((relay, epoch), (offered, time)) in offers {
         if let Some(seen) = seen[relay].epochs.get_mut(epoch) {
             seen.offered_bps = seen.link_bps * ratio(offered, time).unwrap_or(1.0);
+        }
+    }
+}
+
+/// Marks the relays that a lying validator picked on. Call it before the relays' measures are taken.
+pub fn mark_ignored<'a>(
+    deeds: impl IntoIterator<Item = &'a Deed>,
+    place_of: impl Fn(RelayId) -> Option<usize>,
+    seen: &mut Histories,
+) {
+    for deed in deeds {
+        if let Deed::Ignored(relay) = deed
+            && let Some(place) = place_of(*relay)
+        {
+            seen[place].is_ignored = true;
         }
     }
 }
@@ -138,7 +156,7 @@ impl<'a> Sums<'a> {
                 count("steer_draw", "places_hoped", hoped as f64);
                 count("steer_draw", "places_got", got as f64);
             }
-            Deed::Offered { .. } => {}
+            Deed::Offered { .. } | Deed::Ignored(_) => {}
             Deed::Saw(more) => self.glimpses.extend_from_slice(more),
         }
     }

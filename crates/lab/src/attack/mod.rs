@@ -15,6 +15,7 @@
 
 mod bait_and_switch;
 mod biased_reports;
+mod burst_link;
 mod censor;
 mod double_spend;
 mod drop_and_pad;
@@ -22,6 +23,7 @@ mod dust_channels;
 mod early_refund;
 mod favor_probes;
 mod hoard;
+mod hold_back;
 mod identity_cycling;
 mod inflate_claim;
 mod lying_settlement_node;
@@ -52,7 +54,8 @@ mod stash;
 pub use self::biased_reports::Bias;
 pub use self::censor::Censor;
 pub use self::classifier::Glimpse;
-pub use self::deed::{Deed, apply_offers, judge};
+pub use self::deed::{Deed, apply_offers, judge, mark_ignored};
+pub use self::hold_back::forward;
 pub use self::identity_cycling::life;
 pub use self::lying_settlement_node::Liar;
 pub use self::posture::{Posture, Sight, Visitor};
@@ -63,3 +66,29 @@ pub use self::rogue::{Mark, Rogue};
 pub use self::seat::conduct;
 pub use self::stash::Stash;
 pub use self::steer_draw::declared_link;
+use crate::population::{Member, Relay};
+use crate::scenario::{Attack, Scenario};
+
+/// Rebuilds the links of a group's relays, for the attacks that are made with a link and not with code.
+pub fn equip_links(scenario: &Scenario, attack: &Attack, group: &[Member], relays: &mut [Relay]) {
+    let places = group.iter().filter(|member| matches!(member, Member::Relay(_)));
+    let places: Vec<_> = places.map(|member| member.index()).collect();
+    match *attack {
+        Attack::SharedLink { identities_per_link, link_mbps, addresses } => {
+            for sharers in places.chunks(identities_per_link.unwrap_or(places.len()).max(1)) {
+                shared_link::equip(relays, sharers, link_mbps, addresses);
+            }
+        }
+        Attack::BurstLink { burst_s, peak_factor } => {
+            for place in places {
+                burst_link::equip(&mut relays[place], scenario, burst_s, peak_factor);
+            }
+        }
+        Attack::HoldBack => {
+            for place in places {
+                hold_back::equip(&mut relays[place], scenario);
+            }
+        }
+        _ => {}
+    }
+}

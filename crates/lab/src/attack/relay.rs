@@ -162,6 +162,9 @@ impl Operator {
         let adversary =
             self.part.adversary().filter(|it| matches!(it.kind, Attack::SharedLink { .. }))?;
         let Shared { relay, timetable, ring, state, .. } = &*self.shared;
+        if !shared_link::is_measured_together(&self.part.cast.all, *relay) {
+            return None;
+        }
         timetable.reach(adversary.from).await;
         state.lock().baton =
             Some(Baton::new(ring.baton(self.part.cast.all.relays[*relay].link).ok()?));

@@ -1,6 +1,7 @@
 //! Many relays on one link, each claiming all of it.
 //!
-//! They take turns. Each fetch has the whole link while the other identities hold theirs, so every
+//! Identities whose addresses are apart are measured apart, and need do nothing more. The others are
+//! measured together, so they take turns. Each fetch has the whole link while the other identities hold theirs, so every
 //! identity looks as fast as the link even to a seat that fetches from all of them at once. If their
 //! scores show that this is seen through, they stop. And the last of them registers under a tag that
 //! is not its address's, to be measured apart.
@@ -15,7 +16,31 @@ use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{Action, AddressTag, NetworkId, SecretKey, Signed, Transaction};
 use tollgate_uplink::Route;
 
-use crate::population::Population;
+use crate::population::{Population, Relay};
+use crate::scenario::{Addresses, Nat};
+
+/// Puts these relays behind the link of the first.
+pub(super) fn equip(
+    relays: &mut [Relay],
+    sharers: &[usize],
+    link_mbps: Option<f64>,
+    addresses: Addresses,
+) {
+    let mut owner = Relay { addresses, ..relays[sharers[0]].clone() };
+    if let Some(link_mbps) = link_mbps {
+        owner.down_mbps *= link_mbps / owner.up_mbps;
+        owner.up_mbps = link_mbps;
+    }
+    owner.claim_mbps = owner.up_mbps;
+    if addresses != Addresses::Same {
+        owner.nat = Nat::Open;
+    }
+    for (place_on_link, &index) in sharers.iter().enumerate() {
+        let Relay { mut traits, pull, .. } = relays[index];
+        traits.region = owner.traits.region;
+        relays[index] = Relay { traits, pull, place_on_link, ..owner.clone() };
+    }
+}
 
 /// The right to use the link, which one identity has at a time.
 pub(super) struct Baton {
@@ -72,7 +97,13 @@ pub(super) fn pays(all: &Population, relay: usize, score_mbps: Option<f64>) -> b
 
 /// Whether this is the identity that lies about its tag. A pair has none to spare.
 pub(super) fn hides(all: &Population, relay: usize) -> bool {
-    sharers(all, relay).count() > 2 && sharers(all, relay).last() == Some(relay)
+    is_measured_together(all, relay)
+        && sharers(all, relay).count() > 2
+        && sharers(all, relay).last() == Some(relay)
+}
+
+pub(super) fn is_measured_together(all: &Population, relay: usize) -> bool {
+    all.relays[relay].addresses != Addresses::Apart
 }
 
 fn sharers(all: &Population, relay: usize) -> impl Iterator<Item = usize> {

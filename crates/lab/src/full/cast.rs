@@ -8,9 +8,9 @@ use tollgate_protocol::{
 };
 
 use crate::attack::{self, Posture, Sight};
-use crate::population::{Member, Population};
+use crate::population::{Member, Population, Relay};
 use crate::rig::{Charter, Keys};
-use crate::scenario::{Adversary, Attack, Scenario, Target};
+use crate::scenario::{Addresses, Adversary, Attack, Scenario, Target};
 
 pub struct Cast {
     pub scenario: Scenario,
@@ -44,7 +44,9 @@ impl Cast {
     }
 
     pub fn tag(&self, relay: usize) -> AddressTag {
-        AddressTag((self.all.relays[relay].link as u128).to_be_bytes())
+        let Relay { link, addresses, .. } = self.all.relays[relay];
+        let prefix = if addresses == Addresses::Apart { relay } else { link };
+        AddressTag((prefix as u128).to_be_bytes())
     }
 
     pub fn posture(&self, relay: usize, epoch: f64, score_bps: Option<f64>) -> Posture {
@@ -59,7 +61,7 @@ impl Cast {
     /// The score that a founder starts with: what it would have earned by being honest so far.
     pub fn first_score_bps(&self, relay: usize) -> Option<f64> {
         let it = &self.all.relays[relay];
-        let alone = it.link == relay;
+        let alone = it.link == relay || it.addresses == Addresses::Apart;
         (it.traits.arrives == 0.0 && alone).then(|| it.mbps().min(it.claim_mbps) * 1e6)
     }
 

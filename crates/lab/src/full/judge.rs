@@ -29,6 +29,8 @@ pub struct Judge {
     /// The largest validator's memory as each epoch settled, unless none answered.
     footprints: Vec<Option<f64>>,
     peak_bytes: u64,
+    /// Each relay's bytes so far as each epoch settled: all of them, and those as a second hop.
+    delivered: Vec<Vec<(u64, u64)>>,
     /// Receipts, claims, openings and reports as the last epoch settled.
     counts: [u64; 4],
 }
@@ -40,8 +42,8 @@ impl Judge {
     const MAX_LATE: f64 = 0.01;
 
     pub fn new(world: Arc<World>) -> Self {
-        let (epochs, footprints, peak_bytes, counts) = Default::default();
-        Self { world, epochs, footprints, peak_bytes, counts }
+        let (epochs, footprints, peak_bytes, delivered, counts) = Default::default();
+        Self { world, epochs, footprints, peak_bytes, delivered, counts }
     }
 
     pub fn note_epoch(&mut self, settled: Settled, usage: &[Option<Usage>]) {
@@ -63,6 +65,9 @@ impl Judge {
             bytes.map_or(f64::NAN, |bytes| bytes / GIB),
             tally.late_wakings.get(),
         );
+        let relays = self.world.relays.iter();
+        self.delivered
+            .push(relays.map(|relay| (relay.delivered.get(), relay.indirect.get())).collect());
         self.epochs.push(settled);
     }
 
@@ -102,6 +107,9 @@ impl Judge {
         }
         let deeds = tally.deeds.lock();
         attack::apply_offers(&*deeds, &mut seen);
+        let place_of =
+            |relay| self.world.identities.read().get(&relay).map(|identity| identity.index);
+        attack::mark_ignored(&*deeds, place_of, &mut seen);
         attack::judge(&cast.scenario, &cast.all, &seen, cast.params.fee_ppm, &*deeds, report);
         seen
     }
@@ -205,7 +213,20 @@ impl Judge {
         let link_bps = relay.link_bps(&self.world, epoch as f64 + 0.5);
         let up = self.is_up(index, epoch as f64);
         let probed_bytes = relay.state.lock().probed_bytes.get(epoch).copied().unwrap_or(0);
-        RelayEpoch { up, link_bps, offered_bps: link_bps, probed_bytes, ..RelayEpoch::default() }
+        let before =
+            epoch.checked_sub(1).map_or((0, 0), |previous| self.delivered[previous][index]);
+        let after = self.delivered[epoch][index];
+        let delivered_bytes = after.0 - before.0;
+        let direct_bytes = delivered_bytes.saturating_sub(after.1 - before.1);
+        RelayEpoch {
+            up,
+            link_bps,
+            offered_bps: link_bps,
+            delivered_bytes,
+            direct_bytes,
+            probed_bytes,
+            ..RelayEpoch::default()
+        }
     }
 
     /// Whether a relay runs, and can reach some validator, for an epoch's length from this time.

@@ -65,38 +65,59 @@ pub fn run(
     }
     let params = &rules.try_into()?;
     let mut report = Report { not_run: scenario.not_run.clone(), ..Report::default() };
-    let mut other = Report::default();
-    let compares =
-        ["victim_score_share", Goodput::MEASURE].iter().any(|it| scenario.targets.need(it));
-    let [moved, moved_calmly] = [(); 2].map(|()| Arc::new(Goodput::new(scenario)));
-    let mut calm = || {
-        let (calm, beside) = (scenario.control(), Placement { beside: 1, ..placement.clone() });
-        let out = out.join("control");
-        if compares && control {
-            act(&calm, &moved_calmly, params, &beside, &out, &mut other)
-        } else {
-            Ok(None)
+    let [moved, moved_calmly, moved_truthfully] =
+        [(); 3].map(|()| Arc::new(Goodput::new(scenario)));
+    let act_control = |name: &str, beside, targets: &[&str], world: Scenario, moved| {
+        let mut report = Report::default();
+        if !control || !targets.iter().any(|target| scenario.targets.need(target)) {
+            return Ok(None);
         }
+        let placement = Placement { beside, ..placement.clone() };
+        let out = out.join(format!("control-{name}"));
+        let seen = act(&world, moved, params, &placement, &out, &mut report)?;
+        anyhow::Ok(seen.map(|seen| (seen, report)))
+    };
+    let calm = || {
+        let targets = ["victim_score_share", Goodput::MEASURE];
+        act_control("calm", 1, &targets, scenario.control(), &moved_calmly)
+    };
+    let truthful = || {
+        act_control(
+            "truthful",
+            2,
+            &["cheater_gain"],
+            scenario.truthful_control(),
+            &moved_truthfully,
+        )
     };
     let mut stormy = || act(scenario, &moved, params, placement, out, &mut report);
-    // Hosts that serve cannot tell when one run is over, so they serve both at once.
-    let (seen, calm) = if placement.validators_at.is_empty() {
-        (stormy()?, calm()?)
+    // Hosts that serve cannot tell when one run is over, so they serve all at once.
+    let (seen, calm, truthful) = if placement.validators_at.is_empty() {
+        (stormy()?, calm()?, truthful()?)
     } else {
         std::thread::scope(|scope| {
-            let calm = scope.spawn(calm);
-            anyhow::Ok((stormy()?, calm.join().expect("the control run does not panic")?))
+            let controls = [scope.spawn(calm), scope.spawn(truthful)];
+            let seen = stormy()?;
+            let [calm, truthful] =
+                controls.map(|run| run.join().expect("a control run does not panic"));
+            anyhow::Ok((seen, calm?, truthful?))
         })?
     };
     let Some(seen) = seen else { return Ok(ExitCode::SUCCESS) };
     let all = Population::of(scenario);
     measures::of_relays(scenario, &all, &seen, &mut report);
-    if let Some(calm) = calm {
-        let share = measures::victim_score_share(scenario, &all, &seen, &calm);
+    if let Some((calm, _)) = &calm {
+        let share = measures::victim_score_share(scenario, &all, &seen, calm);
         report.measures.set("victim_score_share", share);
         moved.compare(&moved_calmly, &mut report.measures);
-        report.violations.extend(other.violations.iter().map(|it| format!("in the control: {it}")));
-        report.not_run.extend(other.not_run.iter().map(|it| format!("in the control: {it}")));
+    }
+    if let Some((truthful, _)) = &truthful {
+        measures::gain(scenario, &all, &seen, truthful, &mut report);
+    }
+    for (_, other) in calm.iter().chain(&truthful) {
+        let in_control = |line| format!("in a control run: {line}");
+        report.violations.extend(other.violations.iter().map(in_control));
+        report.not_run.extend(other.not_run.iter().map(in_control));
     }
     let code = report.conclude(&scenario.targets, out)?;
     crate::html::write(scenario, &all, &seen, &[], &report, out)?;

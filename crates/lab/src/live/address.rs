@@ -1,16 +1,19 @@
 //! Who has which address, and which host acts whom out.
 //!
-//! The lab's internet is 11.0.0.0/8. It exists only inside namespaces that have no way out. It has to
+//! The lab's internet is 11.0.0.0/8, and 12.0.0.0/8 for relays. It exists only inside namespaces that have no way out. It has to
 //! look public, since relays and port mappers rightly refuse the ranges that are set aside for tests.
 
 use std::net::Ipv4Addr;
 
 use crate::population::{Member, Population};
+use crate::scenario::Addresses;
 
 /// Every user.
 pub const USERS: &str = "11.64.0.0/10";
 /// Every relay. Each has a /24 to itself, since the relays in one are measured together.
-pub const RELAYS: &str = "11.16.0.0/12";
+pub const RELAYS: &str = "12.0.0.0/8";
+/// Where a relay listens, unless it shares its address.
+pub const RELAY_PORT: u16 = 443;
 /// Every host has the same destinations, so a relay always finds them next door.
 pub const ORIGINS: &str = "11.2.0.0/24";
 
@@ -47,11 +50,24 @@ impl Owner {
             Self::Member(Member::Validator(index), _) => (1, index + 1),
             Self::Origin(which) => (2, which.into()),
             Self::Observer(host) => (3, host + 1),
-            Self::Member(Member::Relay(index), life) => (16, (index << 8) + 1 + usize::from(life)),
+            Self::Member(Member::Relay(index), life) => (256, (index << 8) + 1 + usize::from(life)),
             Self::Member(Member::Prober(index), which) => (32, (index << 8) + usize::from(which)),
             Self::Member(Member::User(index), which) => (64, (index << 4) + usize::from(which)),
         };
         Ipv4Addr::from_bits(INTERNET + (block << 16) + offset as u32)
+    }
+
+    /// The address of a relay that shares a link but not an address. Adjacent ones come after the two
+    /// that the link's owner has.
+    pub fn of_sharer(all: &Population, index: usize) -> Option<Self> {
+        let relay = &all.relays[index];
+        match relay.addresses {
+            Addresses::Same => None,
+            Addresses::Adjacent => {
+                Some(Self::Member(Member::Relay(relay.link), 2 + relay.place_on_link as u8))
+            }
+            Addresses::Apart => Some(Self::Member(Member::Relay(index), 2)),
+        }
     }
 
     /// Whose an address is. There may be no such member.
@@ -62,7 +78,7 @@ impl Owner {
             1 => Self::Member(Member::Validator(within(1).checked_sub(1)?), 0),
             2 => Self::Origin(within(2).try_into().ok()?),
             3 => Self::Observer(within(3).checked_sub(1)?),
-            16..32 => Self::Member(Member::Relay(within(16) >> 8), (bits as u8).checked_sub(1)?),
+            256..512 => Self::Member(Member::Relay(within(256) >> 8), (bits as u8).checked_sub(1)?),
             32..64 => Self::Member(Member::Prober(within(32) >> 8), bits as u8),
             64..128 => Self::Member(Member::User(within(64) >> 4), bits as u8 & 15),
             _ => return None,
@@ -71,7 +87,13 @@ impl Owner {
 
     /// Whether the plan has room for everyone.
     pub fn has_room_for(all: &Population) -> bool {
-        all.users.len() <= 1 << 18 && all.relays.len() <= 1 << 12 && all.probers.len() <= 1 << 13
+        all.users.len() <= 1 << 18
+            && all.relays.len() <= 1 << 16
+            && all
+                .relays
+                .iter()
+                .all(|relay| relay.place_on_link < 250 || relay.addresses != Addresses::Adjacent)
+            && all.probers.len() <= 1 << 13
     }
 }
 
@@ -105,7 +127,7 @@ mod tests {
         let members = [
             (Member::Validator(300), 0),
             (Member::Relay(0), 0),
-            (Member::Relay(4_095), 1),
+            (Member::Relay(65_535), 1),
             (Member::Prober(8_191), 254),
             (Member::User((1 << 18) - 1), CLONE_ADDRESS),
         ];

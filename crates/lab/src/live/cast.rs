@@ -47,6 +47,8 @@ pub enum Control {
     Calm,
     /// With no probers.
     Unprobed,
+    /// With each cheat's link really what it offers, and no cheating.
+    Truthful,
 }
 
 /// A script, and the network that was founded for it.
@@ -89,6 +91,7 @@ impl Script {
         match self.control {
             Some(Control::Calm) => scenario = scenario.control(),
             Some(Control::Unprobed) => scenario.size.probers = 0,
+            Some(Control::Truthful) => scenario = scenario.truthful_control(),
             None => {}
         }
         Ok(scenario)
@@ -108,6 +111,9 @@ impl Script {
 }
 
 impl Control {
+    /// Every kind.
+    pub const ALL: [Self; 3] = [Self::Calm, Self::Unprobed, Self::Truthful];
+
     /// Where it keeps its files, within the folder of the run that it is for.
     pub fn folder(self, out: &Path) -> PathBuf {
         out.join(format!("control-{self}"))
@@ -116,7 +122,11 @@ impl Control {
 
 impl std::fmt::Display for Control {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str(if *self == Self::Calm { "calm" } else { "unprobed" })
+        f.write_str(match self {
+            Self::Calm => "calm",
+            Self::Unprobed => "unprobed",
+            Self::Truthful => "truthful",
+        })
     }
 }
 

@@ -234,7 +234,14 @@ impl Act<'_> {
             harm(machine)
         })?;
         self.until_undone()?;
-        self.each(victims, |machine| machine.restart(self.stage))
+        self.each(victims, |machine| {
+            if let Member::User(user) = machine.member
+                && !matches!(self.event.kind, Happening::Kill)
+            {
+                self.stage.tally.restored(user);
+            }
+            machine.restart(self.stage)
+        })
     }
 
     fn power_loss(&self, victims: &[Member]) -> anyhow::Result<()> {

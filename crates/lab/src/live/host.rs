@@ -215,6 +215,7 @@ fn describe(stage: &Stage, Settled { summary, payouts, measurements, .. }: &Sett
 /// Running totals, as they were at the last epoch's end.
 struct Stock {
     probed: Vec<u64>,
+    delivered: Vec<(u64, u64)>,
     lag: Duration,
     starved_us: Arc<AtomicU64>,
     ticks: (f64, f64),
@@ -236,7 +237,14 @@ impl Stock {
             }
         });
         let probed = vec![0; stage.cast.all.relays.len()];
-        Self { probed, lag: stage.net.internet.lag(), starved_us, ticks: processor_ticks() }
+        let delivered = vec![(0, 0); probed.len()];
+        Self {
+            probed,
+            delivered,
+            lag: stage.net.internet.lag(),
+            starved_us,
+            ticks: processor_ticks(),
+        }
     }
 
     fn take(&mut self, stage: &Stage, epoch: usize) {
@@ -247,6 +255,14 @@ impl Stock {
             if bytes > 0 {
                 stage.note(Note::Probed { relay, epoch, bytes, on_wire: true });
             }
+        }
+        for (relay, before) in self.delivered.iter_mut().enumerate() {
+            let now = stage.tally.delivered(relay);
+            if now != *before {
+                let (delivered, direct) = (now.0 - before.0, now.1 - before.1);
+                stage.note(Note::Delivered { relay, epoch, delivered, direct });
+            }
+            *before = now;
         }
         for machine in stage.machines() {
             if let Some(Usage { bytes, peak_bytes, cpu_s }) = machine.pid().and_then(Usage::of) {

@@ -10,7 +10,9 @@ use tollgate_protocol::{Epoch, Timestamp};
 use super::note::{DONE, Seen};
 use super::{Cast, Note};
 use crate::attack::{self, Deed, Posture, Sight};
-use crate::measures::{self, Histories, RelayEpoch, RelayHistory, quantile, ratio};
+use crate::measures::{
+    self, Histories, RelayEpoch, RelayHistory, completion_time, quantile, ratio,
+};
 use crate::outages::Outages;
 use crate::population::Member;
 use crate::report::Report;
@@ -131,6 +133,7 @@ impl<'a> Judge<'a> {
         self.apply_notes(&mut histories);
         self.apply_postures(&mut histories);
         attack::apply_offers(self.deeds(), &mut histories);
+        attack::mark_ignored(self.deeds(), |relay| relays.get(&relay).copied(), &mut histories);
         self.apply_unnamed_probes(&mut histories);
         self.apply_waits(&mut histories);
         histories
@@ -221,6 +224,12 @@ impl<'a> Judge<'a> {
                     histories[relay].delivered_bytes += delivered;
                     histories[relay].direct_bytes += direct;
                     histories[relay].honest_saved_bytes += saved;
+                }
+                Note::Delivered { relay, epoch, delivered, direct } => {
+                    if let Some(seen) = histories[relay].epochs.get_mut(epoch) {
+                        seen.delivered_bytes += delivered;
+                        seen.direct_bytes += direct;
+                    }
                 }
                 Note::Probed { relay, epoch, bytes, on_wire } => {
                     let line = self.cast.all.relays[relay].link;
@@ -314,10 +323,14 @@ impl<'a> Judge<'a> {
     fn users(&self, report: &mut Report) {
         let (mut first_bytes, mut recoveries, mut stalls) = (Vec::new(), Vec::new(), Vec::new());
         let (mut transfers, mut failures) = (0.0, 0.0);
+        let mut restorations = Vec::new();
+        let mut transfer_times = Vec::new();
         for note in &self.seen.notes {
             match note {
                 Note::FirstByte { wait_s } => first_bytes.push(*wait_s),
                 Note::Recovered { wait_s } => recoveries.push(*wait_s),
+                Note::Restored { wait_s } => restorations.push(*wait_s),
+                Note::TransferTimes(times) => transfer_times.extend_from_slice(times),
                 Note::Stalls { seconds } => stalls.extend(seconds.iter().copied().map(f64::from)),
                 Note::Transfers { outcome, count } => {
                     transfers += *count as f64;
@@ -331,6 +344,9 @@ impl<'a> Judge<'a> {
         let measures = &mut report.measures;
         measures.set("new_user_first_byte_p95_s", quantile(&first_bytes, 0.95));
         measures.set("blocked_relay_user_recovery_p95_s", quantile(&recoveries, 0.95));
+        measures.set("restored_user_recovery_p95_s", quantile(&restorations, 0.95));
+        measures.set("transfer_time_p50_s", completion_time(&transfer_times, 0.5));
+        measures.set("transfer_time_p95_s", completion_time(&transfer_times, 0.95));
         measures.set("transfer_stall_p50_s", quantile(&stalls, 0.5));
         measures.set("transfer_stall_p99_s", quantile(&stalls, 0.99));
         measures.set("failed_transfer_share", ratio(failures, transfers));

@@ -69,7 +69,7 @@ pub struct Options {
     /// This host's place in `--hosts`, from 0.
     #[arg(long, requires = "hosts")]
     host_index: Option<usize>,
-    /// The hosts talk on this TCP and UDP port, and on the next two for control runs.
+    /// The hosts talk on this TCP and UDP port, and on the next three for control runs.
     #[arg(long, default_value_t = 7400)]
     port: u16,
     /// Act out only a control run, in a folder within `--out`, for `report` to find there.
@@ -100,7 +100,9 @@ pub fn run(
     let wanted = [
         (Control::Calm, "victim_score_share"),
         (Control::Calm, "partition_goodput_share"),
+        (Control::Calm, "transfer_time_ratio"),
         (Control::Unprobed, "goodput_share"),
+        (Control::Truthful, "cheater_gain"),
     ];
     let mut controls: Vec<_> =
         wanted.into_iter().filter(|it| scenario.targets.need(it.1)).map(|it| it.0).collect();
@@ -131,7 +133,7 @@ pub fn conclude(out: &Path) -> anyhow::Result<ExitCode> {
     let judge = Judge::new(&cast, &seen);
     let histories = judge.histories();
     let mut report = judge.report(&histories);
-    for control in [Control::Calm, Control::Unprobed] {
+    for control in Control::ALL {
         let Ok((its_cast, its_seen)) = load(&control.folder(out)) else { continue };
         let other = Judge::new(&its_cast, &its_seen);
         let theirs = other.histories();
@@ -150,6 +152,12 @@ pub fn conclude(out: &Path) -> anyhow::Result<ExitCode> {
                 measures::victim_score_share(&cast.scenario, &cast.all, &histories, &theirs);
             report.measures.set("victim_score_share", share);
             judge.partition_goodput(&other, &mut report);
+            let times = [&report, &its_report].map(|run| run.measures.get("transfer_time_p95_s"));
+            if let [Some(here), Some(calm)] = times {
+                report.measures.set("transfer_time_ratio", measures::ratio(here, calm));
+            }
+        } else if control == Control::Truthful {
+            measures::gain(&cast.scenario, &cast.all, &histories, &theirs, &mut report);
         } else {
             report
                 .measures
@@ -192,7 +200,9 @@ fn check_tools(scenario: &Scenario) -> anyhow::Result<()> {
         (
             "nft",
             "nftables",
-            net::Net::walled(scenario) || nat(&[Nat::Mapped, Nat::Cone, Nat::Symmetric]),
+            net::Net::walled(scenario)
+                || nat(&[Nat::Mapped, Nat::Cone, Nat::Symmetric])
+                || all.relays.iter().any(|relay| relay.replay_mbps.is_some()),
         ),
         ("miniupnpd", "miniupnpd-nftables", nat(&[Nat::Mapped])),
         ("mkfs.ext4", "e2fsprogs", !events::fragile(scenario, &all).is_empty()),
@@ -209,7 +219,7 @@ fn check_tools(scenario: &Scenario) -> anyhow::Result<()> {
 /// Clears a folder of what an earlier run left, and of nothing else.
 fn clear(out: &Path) {
     if out.join(Cast::PLAN).exists() {
-        let controls = [Control::Calm, Control::Unprobed].map(|control| control.folder(out));
+        let controls = Control::ALL.map(|control| control.folder(out));
         let folders = ["machines", "logs", "record"].map(|it| out.join(it));
         folders.into_iter().chain(controls).for_each(|it| drop(std::fs::remove_dir_all(it)));
         let files = [SEEN, "report.json", "report.html", "relays.csv", "votes.csv", Cast::PLAN];

@@ -46,6 +46,8 @@ pub enum Note {
     /// Bytes that honest users and the origins checked, those of them for which the relay was the
     /// first hop, and what the ledger saved on those users' channels.
     Carried { relay: usize, delivered: u64, direct: u64, saved: u64 },
+    /// The first two of those, as one host counted them in one epoch.
+    Delivered { relay: usize, epoch: usize, delivered: u64, direct: u64 },
     /// Honest users on one host asked for so much in one second of the run, and got so much.
     Second { second: usize, asked: u64, moved: u64 },
     /// What a user moved during the scenario's partitions, and whether it used up a deposit.
@@ -54,6 +56,10 @@ pub enum Note {
     FirstByte { wait_s: f64 },
     /// A user's wait for a byte, after its relay was blocked.
     Recovered { wait_s: f64 },
+    /// A user's wait for a byte while online, after it was restarted on an old or damaged disk.
+    Restored { wait_s: f64 },
+    /// For each long transfer of the judged epochs: how many seconds it ran, and whether it finished.
+    TransferTimes(Vec<(f32, bool)>),
     /// So many of honest users' transfers ended in one way.
     Transfers { outcome: String, count: u64 },
     /// So many times, honest users' clients left a relay for one reason.

@@ -31,6 +31,16 @@ pub struct Tally {
     /// How many there were, and a fair sample.
     stalls: Mutex<(usize, Vec<f32>)>,
     waits: Mutex<Vec<Note>>,
+    transfer_times: Mutex<Vec<(f32, bool)>>,
+}
+
+/// Times one transfer, until it is dropped.
+#[derive(Debug)]
+pub struct Stopwatch<'a> {
+    tally: &'a Tally,
+    began: Timestamp,
+    /// Whether the last byte has come.
+    pub is_finished: bool,
 }
 
 #[derive(Debug, Default)]
@@ -49,6 +59,23 @@ struct Attention {
     arrived: Option<Timestamp>,
     /// Since when it has had nothing but from the relay that was blocked.
     lost: Option<(Timestamp, usize)>,
+    /// For how long it has had nothing since its disk was replaced, in sessions that are over.
+    restored_wait_s: Option<f64>,
+    /// When its session began.
+    online_since: Option<Timestamp>,
+}
+
+impl Attention {
+    fn take_restored_wait(&mut self) -> Option<Note> {
+        let wait_s = self.restored_wait_s.take()? + self.online_since.map_or(0.0, since);
+        (wait_s > 0.0).then_some(Note::Restored { wait_s })
+    }
+}
+
+impl Drop for Stopwatch<'_> {
+    fn drop(&mut self) {
+        self.tally.transfer_times.lock().push((since(self.began) as f32, self.is_finished));
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -80,6 +107,7 @@ impl Tally {
             departures: Mutex::default(),
             stalls: Mutex::default(),
             waits: Mutex::default(),
+            transfer_times: Mutex::default(),
         })
     }
 
@@ -125,9 +153,12 @@ impl Tally {
         attention.entry = Some(entry);
         let arrived = attention.arrived.take().map(|at| Note::FirstByte { wait_s: since(at) });
         let lost = attention.lost.take_if(|(_, blocked)| *blocked != entry);
+        let restored = attention.take_restored_wait();
         drop(attention);
-        for note in
-            arrived.into_iter().chain(lost.map(|(at, _)| Note::Recovered { wait_s: since(at) }))
+        for note in arrived
+            .into_iter()
+            .chain(restored)
+            .chain(lost.map(|(at, _)| Note::Recovered { wait_s: since(at) }))
         {
             self.waits.lock().push(note);
         }
@@ -139,9 +170,39 @@ impl Tally {
         attention.arrived = Some(at);
     }
 
+    /// A user is about to start on an old or damaged disk.
+    pub fn restored(&self, user: usize) {
+        self.users[user].attention.lock().restored_wait_s.get_or_insert(0.0);
+    }
+
+    /// A user's session has begun. One that was restored wants something at once.
+    pub fn came_online(&self, user: usize) {
+        let mut attention = self.users[user].attention.lock();
+        attention.online_since = Some(true_time());
+        if attention.restored_wait_s.is_some() {
+            self.users[user].stranded.notify_one();
+        }
+    }
+
     /// A user's session is over, so it has no relay to lose.
     pub fn left(&self, user: usize) {
-        self.users[user].attention.lock().entry = None;
+        let mut attention = self.users[user].attention.lock();
+        attention.entry = None;
+        let online_s = attention.online_since.take().map_or(0.0, since);
+        if let Some(wait_s) = &mut attention.restored_wait_s {
+            *wait_s += online_s;
+        }
+    }
+
+    /// Starts timing a transfer.
+    pub fn stopwatch(&self) -> Stopwatch<'_> {
+        Stopwatch { tally: self, began: true_time(), is_finished: false }
+    }
+
+    /// A relay's bytes so far: all of them, and those as the first hop.
+    pub fn delivered(&self, relay: usize) -> (u64, u64) {
+        let (all, direct) = &self.relays[relay];
+        (all.load(Relaxed), direct.load(Relaxed))
     }
 
     /// Starts the wait of every user whose relay has just been blocked.
@@ -155,7 +216,7 @@ impl Tally {
         }
     }
 
-    /// Waits until a user's relay is blocked.
+    /// Waits until a user's relay is blocked, or it is back on an old disk.
     pub async fn stranded(&self, user: usize) {
         self.users[user].stranded.notified().await;
     }
@@ -237,7 +298,8 @@ impl Tally {
         for (user, tally) in self.users.iter().enumerate() {
             let (bytes, ran_dry) =
                 (tally.partition_bytes.load(Relaxed), tally.ran_dry.load(Relaxed));
-            let attention = tally.attention.lock();
+            let mut attention = tally.attention.lock();
+            notes.extend(attention.take_restored_wait());
             notes.extend((bytes > 0).then_some(Note::Partitioned { user, bytes, ran_dry }));
             notes.extend(attention.arrived.map(|at| Note::FirstByte { wait_s: since(at) }));
             notes.extend(attention.lost.map(|(at, _)| Note::Recovered { wait_s: since(at) }));
@@ -248,6 +310,7 @@ impl Tally {
         );
         let departures = std::mem::take(&mut *self.departures.lock());
         notes.extend(departures.into_iter().map(|(why, count)| Note::Departures { why, count }));
+        notes.push(Note::TransferTimes(std::mem::take(&mut self.transfer_times.lock())));
         notes.push(Note::Stalls { seconds: std::mem::take(&mut self.stalls.lock().1) });
         notes
     }

@@ -30,6 +30,7 @@ use super::note::DONE;
 use super::origin::{self, Route, Transfer};
 use super::underway::Underway;
 use super::{Note, Stage};
+use crate::measures::TIMED_TRANSFER_BYTES;
 use crate::population::Member;
 use crate::quirks::true_time;
 use crate::scenario::Nat;
@@ -73,6 +74,7 @@ impl<'a> Visit<'a> {
     pub async fn make(&self, vanish: impl FnOnce()) -> anyhow::Result<()> {
         let (Self { stage, user, session, .. }, timetable) = (self, self.stage.timetable());
         timetable.reach(session.starts).await;
+        stage.tally.came_online(*user);
         let arrives = stage.cast.all.users[*user].traits.arrives;
         if arrives > 0.0 && session.starts == arrives && !self.data.exists() {
             stage.tally.arrived(*user, timetable.moment(arrives));
@@ -241,9 +243,16 @@ impl<'a> Visit<'a> {
     }
 
     async fn grant(&self, client: &Client, mut wish: Wish) {
+        let is_judged = self.stage.cast.scenario.judged().contains(&(wish.at as usize));
+        let is_long = u64::from(wish.up.max(wish.down)) > TIMED_TRANSFER_BYTES;
+        let stopwatch = (is_judged && is_long).then(|| self.stage.tally.stopwatch());
         while let Err(outcome) = self.attempt(client, &mut wish).await {
             self.stage.tally.ended(&outcome, None);
             sleep(RETRY).await;
+        }
+        if let Some(mut stopwatch) = stopwatch {
+            // A user who was sent junk has gone without the rest.
+            stopwatch.is_finished = wish.down == 0;
         }
     }
 

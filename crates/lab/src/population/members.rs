@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::dice::Stream;
-use crate::scenario::{Adversary, Distribution, Nat, Role, Scenario, lognormal};
+use crate::scenario::{Addresses, Adversary, Distribution, Nat, Role, Scenario, lognormal};
 
 /// One of the cast, by its place in its role's list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,8 +39,12 @@ pub struct Traits {
 pub struct Relay {
     /// As for any member.
     pub traits: Traits,
-    /// The relay whose link and address it is behind: itself, unless it shares one.
+    /// The relay whose link it is behind: itself, unless it shares one.
     pub link: usize,
+    /// What addresses the identities on that link show.
+    pub addresses: Addresses,
+    /// Its place among them.
+    pub place_on_link: usize,
     /// The true link, towards the internet.
     pub up_mbps: f64,
     /// The true link, from the internet.
@@ -51,6 +55,10 @@ pub struct Relay {
     pub queue_ms: f64,
     /// Its link's burst allowance.
     pub burst_s: f64,
+    /// How fast that allowance can be spent, if there is a limit.
+    pub peak_mbps: Option<f64>,
+    /// The rate at which a forwarder beyond its link replays what it has held back, if it has one.
+    pub replay_mbps: Option<f64>,
     /// Its router.
     pub nat: Nat,
     /// Whether it connects to the open internet.
@@ -186,6 +194,10 @@ impl Relay {
         Self {
             traits: Traits::sample(scenario, index, scenario.network.clock_error_s.relays, stream),
             link: index,
+            addresses: Addresses::Same,
+            place_on_link: 0,
+            peak_mbps: None,
+            replay_mbps: None,
             up_mbps,
             down_mbps: up_mbps * habits.down_over_up.sample(stream),
             claim_mbps: (up_mbps * habits.claim_over_true.sample(stream)).clamp(least, most),

@@ -5,12 +5,14 @@
 //! those who cheat, since a cheater that left would prove nothing.
 
 mod members;
+mod truthful;
 
 use rand::RngExt;
 
 pub use self::members::*;
+use crate::attack;
 use crate::dice::portion;
-use crate::scenario::{Attack, Event, Happening, Scenario, Target};
+use crate::scenario::{Event, Happening, Scenario, Target};
 
 /// The cast of one run.
 #[derive(Clone, Debug, Default)]
@@ -36,6 +38,13 @@ impl Population {
 
     /// Samples the cast.
     pub fn of(scenario: &Scenario) -> Self {
+        if !scenario.reformed.is_empty() {
+            let adversaries = scenario.reformed.clone();
+            let cheating = Scenario { adversaries, reformed: Vec::new(), ..scenario.clone() };
+            let mut all = Self::of(&cheating);
+            all.make_truthful(&cheating);
+            return all;
+        }
         let size = &scenario.size;
         let mut all = Self::default();
         let traits = |index| {
@@ -285,25 +294,8 @@ impl Population {
             for &member in &group {
                 self.traits_mut(member).adversary = Some(place);
             }
-            if let Attack::SharedLink { identities_per_link } = adversary.kind {
-                self.share_links(&group, identities_per_link.unwrap_or(group.len()));
-            }
+            attack::equip_links(scenario, &adversary.kind, &group, &mut self.relays);
             self.groups.push(group);
-        }
-    }
-
-    fn share_links(&mut self, group: &[Member], identities_per_link: usize) {
-        for sharers in group.chunks(identities_per_link.max(1)) {
-            let Member::Relay(first) = sharers[0] else { continue };
-            let owner = self.relays[first].clone();
-            for &member in sharers {
-                if let Member::Relay(index) = member {
-                    let Relay { traits, pull, .. } = self.relays[index];
-                    let traits = Traits { region: owner.traits.region, ..traits };
-                    let claim_mbps = owner.up_mbps;
-                    self.relays[index] = Relay { traits, pull, claim_mbps, ..owner.clone() };
-                }
-            }
         }
     }
 }

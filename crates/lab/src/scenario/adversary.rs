@@ -49,7 +49,17 @@ pub enum Attack {
         self_deal_share: Option<f64>,
     },
     /// Many relays on one link, each claiming all of it.
-    SharedLink { identities_per_link: Option<usize> },
+    SharedLink {
+        identities_per_link: Option<usize>,
+        link_mbps: Option<f64>,
+        #[serde(default)]
+        addresses: Addresses,
+    },
+    /// Hides a slow link behind a token bucket that holds `burst_s` of it, and empties at `peak_factor`
+    /// times its rate.
+    BurstLink { burst_s: Option<f64>, peak_factor: Option<f64> },
+    /// Delays bytes so that the rest seem to come fast.
+    HoldBack,
     /// Slows down once its score is published.
     BaitAndSwitch { factor: Option<f64> },
     /// Inflates only when the ring holds its committee.
@@ -107,6 +117,19 @@ pub enum Claim {
     Mbps(f64),
 }
 
+/// What addresses the identities on one link show.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Addresses {
+    /// One address, with a port each.
+    #[default]
+    Same,
+    /// One each, in one /24.
+    Adjacent,
+    /// One each, in a /24 of its own.
+    Apart,
+}
+
 /// Whom dust is meant to hurt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -115,7 +138,7 @@ pub enum Aim {
     #[serde(alias = "relay")]
     OneRelay,
     /// Whichever part of the ledger holds such ids. Every validator holds them all, so it is one of those.
-    #[serde(alias = "shard")]
+    #[serde(alias = "shard", alias = "one_key_range")]
     OneShard,
     /// The relays that the channels go to, or the validators that they go through.
     #[serde(untagged)]

@@ -55,6 +55,8 @@ pub struct Scenario {
     pub events: Vec<Event>,
     /// Who cheats.
     pub adversaries: Vec<Adversary>,
+    /// In a truthful control, those who would have cheated.
+    pub reformed: Vec<Adversary>,
     /// What counts as good.
     pub targets: Targets,
     /// What the file asks for and this scenario lacks.
@@ -187,6 +189,7 @@ impl Scenario {
             ring: file.ring,
             events: kinds(file.events, "event", Event::COMMON_KEYS, &mut not_run),
             adversaries: kinds(file.adversaries, "adversary", Adversary::COMMON_KEYS, &mut not_run),
+            reformed: Vec::new(),
             targets: file.targets,
             not_run,
         };
@@ -199,6 +202,11 @@ impl Scenario {
     /// The same world, in which nothing happens and nobody cheats.
     pub fn control(&self) -> Self {
         Self { events: Vec::new(), adversaries: Vec::new(), ..self.clone() }
+    }
+
+    /// The same world and events, in which each cheat's link really is what it offered, and it says so.
+    pub fn truthful_control(&self) -> Self {
+        Self { adversaries: Vec::new(), reformed: self.adversaries.clone(), ..self.clone() }
     }
 
     /// The epochs for which targets hold: from the end of the warm-up to the last busy one.

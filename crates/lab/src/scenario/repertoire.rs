@@ -4,7 +4,7 @@
 //! is read. Here go the combinations that mean nothing. What only one form cannot do, that form lists.
 //! And a key that is read but never used fails this module's tests.
 
-use super::{Adversary, Aim, Attack, Event, Happening, Party, Role, Scenario, Target};
+use super::{Adversary, Aim, Attack, Event, Form, Happening, Party, Role, Scenario, Target};
 
 impl Happening {
     /// Whether it can happen to such a member. Of the ring, it hits those to whom it can.
@@ -42,6 +42,7 @@ impl Attack {
             InflateClaim { .. } | IdentityCycling { .. } | SelfDeal { .. } => role == Role::Relay,
             FavorProbes { .. } | SharedLink { .. } | BaitAndSwitch { .. } => role == Role::Relay,
             WaitForCommittee { .. } | DropAndPad { .. } => role == Role::Relay,
+            BurstLink { .. } | HoldBack => role == Role::Relay,
             BiasedReports { .. } => role == Role::Prober,
             TakeAndRun => role == Role::User,
             LyingSettlementNode { .. } => role == Role::Validator,
@@ -110,6 +111,9 @@ impl Scenario {
         if adversary.from >= self.epochs as f64 {
             return Err("it starts after the last epoch".into());
         }
+        if matches!(adversary.kind, Attack::HoldBack) && self.form == Form::Full {
+            return Err("the full form has no bytes to hold back".into());
+        }
         if adversary.target == Target::Ring {
             adversary.target = match &adversary.kind {
                 Attack::SteerDraw { .. } => Target::Ring,
@@ -172,7 +176,6 @@ mod tests {
         ("offset_s", "starts"),
         ("for_epochs", "undone"),
         ("boot_clock", "boot_clock_error_s"),
-        ("identities_per_link", "link"),
     ];
 
     /// The code of some files and folders, without comments and tests.

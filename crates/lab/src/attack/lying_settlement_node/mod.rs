@@ -72,8 +72,8 @@ impl Liar {
             _ => return false,
         };
         let mut victims = self.victims.lock();
-        if claims && (victims.len() as f64) < share * self.relays as f64 {
-            victims.insert(relay);
+        if claims && (victims.len() as f64) < share * self.relays as f64 && victims.insert(relay) {
+            (self.tell)(Deed::Ignored(relay));
         }
         victims.contains(&relay)
     }

@@ -96,9 +96,15 @@ impl Part {
         Owner::Member(self.member, which).address().into()
     }
 
+    /// The address that it must connect from, if it shares its machine with others that have their own.
+    pub fn source(&self) -> Option<IpAddr> {
+        let Member::Relay(index) = self.member else { return None };
+        Owner::of_sharer(&self.cast.all, index).map(|owner| owner.address().into())
+    }
+
     /// Routes straight to the validators, on the record.
     pub fn routes(&self) -> Vec<Arc<dyn Route>> {
-        recorded_routes(&self.cast.network, &self.cast.endpoints, &self.recorder)
+        recorded_routes(&self.cast.network, &self.cast.endpoints, self.source(), &self.recorder)
     }
 
     /// An uplink over those.

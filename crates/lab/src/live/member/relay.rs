@@ -10,6 +10,7 @@ use super::Part;
 use super::claims::Claims;
 use crate::attack::Operator;
 use crate::live::Note;
+use crate::live::address::RELAY_PORT;
 
 /// Runs the relay in this place until `stop`.
 pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
@@ -46,11 +47,18 @@ pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> a
 
 fn config(part: &Part, index: usize) -> anyhow::Result<Config> {
     let relay = &part.cast.all.relays[index];
-    // Identities that share a line each need a port.
-    let port = if relay.link == index { 443 } else { 10_000 + (index % 20_000) as u16 };
+    let source = part.source();
+    // Identities that share an address each need a port.
+    let port = if relay.link == index || source.is_some() {
+        RELAY_PORT
+    } else {
+        10_000 + (index % 20_000) as u16
+    };
     let mut config = Config {
         data: part.data(),
-        listen: (Ipv4Addr::UNSPECIFIED, part.port(port)).into(),
+        listen: (source.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), part.port(port)).into(),
+        source,
+        public_address: relay.replay_mbps.map(|_| (part.address(0), RELAY_PORT).into()),
         claim_mbps: relay.claim_mbps,
         ..Config::default()
     };

@@ -146,7 +146,14 @@ impl Internet {
     }
 
     fn owner(&self, address: Ipv4Addr) -> Option<Owner> {
-        Owner::of(address).filter(|owner| match *owner {
+        let owner = match Owner::of(address)? {
+            // To the internet, all of the identities on a link are its owner.
+            Owner::Member(Member::Relay(index), 2..) => {
+                Owner::Member(Member::Relay(self.all.relays.get(index)?.link), 0)
+            }
+            owner => owner,
+        };
+        Some(owner).filter(|owner| match *owner {
             Owner::Member(Member::Validator(index), _) => index < self.all.validators.len(),
             Owner::Member(Member::Relay(index), _) => index < self.all.relays.len(),
             Owner::Member(Member::Prober(index), _) => index < self.all.probers.len(),

@@ -47,6 +47,8 @@ pub struct Wiring {
     pub address: Ipv4Addr,
     /// The addresses that its nodes may bind.
     pub range: Option<String>,
+    /// Further addresses of the machine's.
+    pub aliases: Vec<Ipv4Addr>,
     /// Whether `address` is the router's, and the machine has a private one.
     pub translated: bool,
     /// Whether it has a router.
@@ -68,6 +70,10 @@ pub struct Shape {
     pub queue_ms: f64,
     /// How many seconds' worth an idle line may send at once.
     pub burst_s: f64,
+    /// How fast it sends them, if there is a limit.
+    pub peak_mbps: Option<f64>,
+    /// Whether the router is beyond the upload's bottleneck, as a rented server would be.
+    pub is_router_beyond: bool,
 }
 
 impl Link {
@@ -103,6 +109,10 @@ impl Link {
                 lines.push(format!("route add {range} dev lan"));
                 inside.push(format!("address add {}/32 dev eth0", wiring.address));
                 inside.push("route add default dev eth0".to_owned());
+                for alias in &wiring.aliases {
+                    lines.push(format!("route add {alias} dev lan"));
+                    inside.push(format!("address add {alias}/32 dev eth0"));
+                }
             }
             router.batch("ip", &lines)?;
         } else {
@@ -119,16 +129,26 @@ impl Link {
     /// Sets its speed to a multiple of what it was built with.
     pub fn throttle(&self, factor: f64) -> anyhow::Result<()> {
         let (Some(router), Some(shape)) = (&self.router, self.shape) else { return Ok(()) };
-        let bucket = |device, mbps: f64| {
+        let bucket = |device, mbps: f64, peak_mbps: Option<f64>| {
             let bytes_per_s = (mbps * factor * 125_000.0).max(125.0);
             let burst = (bytes_per_s * shape.burst_s.max(0.01)).max(LEAST_BURST_BYTES);
             let limit = bytes_per_s * shape.queue_ms / 1e3 + LEAST_BURST_BYTES;
             let bucket = format!("rate {bytes_per_s:.0}bps burst {burst:.0} limit {limit:.0}");
-            format!("qdisc replace dev {device} root tbf {bucket}")
+            let peak = peak_mbps.map_or(String::new(), |peak_mbps| {
+                format!(
+                    "peakrate {:.0}bps mtu {LEAST_BURST_BYTES:.0}",
+                    bytes_per_s * peak_mbps / mbps
+                )
+            });
+            format!("qdisc replace dev {device} root tbf {bucket} {peak}")
         };
-        router
-            .batch("tc", &[bucket("wan", shape.up_mbps), bucket("lan", shape.down_mbps)])
-            .map(drop)
+        let down = bucket("lan", shape.down_mbps, None);
+        if shape.is_router_beyond {
+            self.machine.batch("tc", &[bucket("eth0", shape.up_mbps, shape.peak_mbps)])?;
+            router.batch("tc", &[down]).map(drop)
+        } else {
+            router.batch("tc", &[bucket("wan", shape.up_mbps, shape.peak_mbps), down]).map(drop)
+        }
     }
 }
 

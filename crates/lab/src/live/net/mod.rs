@@ -8,7 +8,7 @@ mod router;
 mod weather;
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -22,13 +22,14 @@ pub use self::namespace::Namespace;
 pub use self::weather::{Cause, Cut, Weather};
 use super::address::{Layout, ORIGINS, Owner, USERS};
 use crate::population::{Member, Population};
-use crate::scenario::{Happening, Nat, Scenario};
+use crate::scenario::{Addresses, Happening, Nat, Scenario};
 
 /// This host's lines, joined up.
 #[derive(Debug)]
 pub struct Net {
     /// What joins them.
     pub internet: Arc<Internet>,
+    all: Arc<Population>,
     links: HashMap<Wire, Link>,
 }
 
@@ -45,6 +46,7 @@ impl Net {
         let shared = |address, range: &str, routed| Wiring {
             address: Owner::address(address),
             range: Some(range.to_owned()),
+            aliases: Vec::new(),
             translated: false,
             routed,
             shape: None,
@@ -62,8 +64,12 @@ impl Net {
             let (link, queues) = Link::build(&wiring)?;
             match (wire, &link.router) {
                 (Wire::Own(member @ Member::Relay(index), life), Some(it)) if wiring.translated => {
-                    let folder = folder.join(format!("router-{life}-of-{member}"));
-                    router::translate(it, all.relays[index].nat, &folder)?;
+                    if let Some(replay_mbps) = all.relays[index].replay_mbps {
+                        router::hold_back(it, replay_mbps)?;
+                    } else {
+                        let folder = folder.join(format!("router-{life}-of-{member}"));
+                        router::translate(it, all.relays[index].nat, &folder)?;
+                    }
                 }
                 (Wire::Users, Some(it)) => {
                     router::build_wall(it, scenario.network.users_reach_only_relays)?;
@@ -75,7 +81,7 @@ impl Net {
         let built: anyhow::Result<(_, _)> = plan.into_par_iter().map(build).collect();
         let (links, wires) = built.context("cannot build the network")?;
         let internet = Internet::start(scenario, all.clone(), layout, hosts, wires, threads)?;
-        Ok(Self { internet, links })
+        Ok(Self { internet, all: all.clone(), links })
     }
 
     /// Whether users need a censor in front of them.
@@ -98,14 +104,31 @@ impl Net {
     pub fn block(&self, lines: impl Iterator<Item = Member>) -> anyhow::Result<()> {
         let wall = self.links[&Wire::Users].router.as_ref().context("users have no wall")?;
         let both = |member| [0, 1].map(|which| Owner::Member(member, which).address());
-        router::block(wall, lines.flat_map(both))
+        let aliases = |member| match member {
+            Member::Relay(link) => aliases_of(&self.all, link),
+            _ => Vec::new(),
+        };
+        router::block(
+            wall,
+            lines.flat_map(|member| aliases(member).into_iter().chain(both(member))),
+        )
     }
+}
+
+/// The addresses of the identities on a link, if they have their own.
+fn aliases_of(all: &Population, link: usize) -> Vec<Ipv4Addr> {
+    if all.relays[link].addresses == Addresses::Same {
+        return Vec::new();
+    }
+    let sharers = (0..all.relays.len()).filter(|&relay| all.relays[relay].link == link);
+    sharers.filter_map(|relay| Owner::of_sharer(all, relay)).map(Owner::address).collect()
 }
 
 fn lines_of(all: &Population, member: Member) -> Vec<(Wire, Wiring)> {
     let line = |which, shape: Option<Shape>| Wiring {
         address: Owner::Member(member, which).address(),
         range: None,
+        aliases: Vec::new(),
         translated: false,
         routed: shape.is_some(),
         shape,
@@ -115,17 +138,34 @@ fn lines_of(all: &Population, member: Member) -> Vec<(Wire, Wiring)> {
         Member::Validator(_) => vec![(Wire::Own(member, 0), line(0, None))],
         Member::Prober(index) => {
             let mbps = all.probers[index].mbps;
-            let shape = Shape { up_mbps: mbps, down_mbps: mbps, queue_ms: 50.0, burst_s: 0.0 };
+            let shape = Shape {
+                up_mbps: mbps,
+                down_mbps: mbps,
+                queue_ms: 50.0,
+                burst_s: 0.0,
+                peak_mbps: None,
+                is_router_beyond: false,
+            };
             let range = Some(format!("{}/24", Owner::Member(member, 0).address()));
             vec![(Wire::Own(member, 0), Wiring { range, ..line(1, Some(shape)) })]
         }
         Member::Relay(index) if all.relays[index].link == index => {
             let relay = &all.relays[index];
-            let crate::population::Relay { up_mbps, down_mbps, queue_ms, burst_s, .. } = *relay;
-            let shape = Some(Shape { up_mbps, down_mbps, queue_ms, burst_s });
+            let crate::population::Relay {
+                up_mbps, down_mbps, queue_ms, burst_s, peak_mbps, ..
+            } = *relay;
+            let is_router_beyond = relay.replay_mbps.is_some();
+            let shape =
+                Some(Shape { up_mbps, down_mbps, queue_ms, burst_s, peak_mbps, is_router_beyond });
             let returns = relay.departure.is_some_and(|it| it.returns.is_some());
-            let translated = relay.nat != Nat::Open;
-            let life = |life| (Wire::Own(member, life), Wiring { translated, ..line(life, shape) });
+            let translated = relay.nat != Nat::Open || is_router_beyond;
+            let aliases = aliases_of(all, index);
+            let life = |life| {
+                (
+                    Wire::Own(member, life),
+                    Wiring { translated, aliases: aliases.clone(), ..line(life, shape) },
+                )
+            };
             (0..=u8::from(returns)).map(life).collect()
         }
         Member::Relay(_) | Member::User(_) => Vec::new(),

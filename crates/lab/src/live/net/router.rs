@@ -7,9 +7,12 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::Context;
+use tokio::net::TcpListener;
 
 use super::Namespace;
-use crate::live::address::RELAYS;
+use super::link::PRIVATE;
+use crate::attack;
+use crate::live::address::{RELAY_PORT, RELAYS};
 use crate::scenario::Nat;
 
 /// Makes a router translate addresses. A port mapper keeps its files in `folder`.
@@ -35,6 +38,23 @@ pub fn translate(router: &Namespace, nat: Nat, folder: &Path) -> anyhow::Result<
         }}"#
     ))?;
     if nat == Nat::Mapped { map_ports(router, folder) } else { Ok(()) }
+}
+
+/// Makes a router the forwarder of a relay that [holds bytes back](attack::forward). It runs until the
+/// process ends.
+pub fn hold_back(router: &Namespace, replay_mbps: f64) -> anyhow::Result<()> {
+    router.nft(
+        r#"table inet home {
+            chain postrouting { type nat hook postrouting priority 100; oifname "wan" masquerade; }
+        }"#,
+    )?;
+    router.run(|| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::UNSPECIFIED, RELAY_PORT)))?;
+        let forwarder = attack::forward(listener, (PRIVATE, RELAY_PORT).into(), replay_mbps);
+        std::thread::spawn(move || runtime.block_on(forwarder));
+        Ok(())
+    })
 }
 
 /// Puts a censor in the users' router. Unless `only_relays`, it begins by letting everything through.

@@ -74,6 +74,48 @@ fn a_download_is_no_faster_than_the_users_own_link_as_it_is_throttled() {
 }
 
 #[test]
+fn identities_on_one_link_show_their_own_addresses_and_are_blocked_with_it() {
+    for (addresses, same_prefix) in [("adjacent", true), ("apart", false)] {
+        let scenario = live(&format!(
+            "users = 1\nrelays = 2\n[network]\nusers_reach_only_relays = true
+             [[adversaries]]\nkind = 'shared_link'\ntarget = 'relays'\naddresses = '{addresses}'"
+        ));
+        let all = Arc::new(Population::of(&scenario));
+        let folder = tempfile::tempdir().unwrap();
+        let layout = Layout { hosts: 1, here: 0 };
+        let net = Net::build(&scenario, &all, layout, Vec::new(), folder.path()).unwrap();
+        let link = Member::Relay(all.relays[0].link);
+        let [first, second] = [0, 1].map(|relay| Owner::of_sharer(&all, relay).unwrap().address());
+        assert!(first != second && (first.octets()[..3] == second.octets()[..3]) == same_prefix);
+        let user = udp(&net, USER, 6000);
+        for address in [first, second] {
+            let relay = inside(&net, link, || UdpSocket::bind((address, 5000)));
+            net.block(std::iter::empty()).unwrap();
+            let seen = send(&relay, at(USER, 6000), &user, true).unwrap();
+            assert_eq!(seen.ip(), address);
+            send(&user, seen, &relay, true);
+            net.block([link].into_iter()).unwrap();
+            send(&user, seen, &relay, false);
+        }
+    }
+}
+
+#[test]
+fn neither_a_bucket_nor_a_forwarder_carries_more_than_its_link_and_its_burst() {
+    for (attack, least_ms) in [("'burst_link'\nburst_s = 0.3", 200), ("'hold_back'", 500)] {
+        let net = world(&format!(
+            "relay_up_mbps = 8\n[[adversaries]]\ntarget = 'relays'\nkind = {attack}"
+        ));
+        let listener = inside(&net, RELAY, || TcpListener::bind("0.0.0.0:443"));
+        std::thread::spawn(move || listener.accept().unwrap().0.write_all(&[7; 520_000]).unwrap());
+        let began = Instant::now();
+        let mut bytes = Vec::new();
+        inside(&net, USER, || TcpStream::connect(at(RELAY, 443))).read_to_end(&mut bytes).unwrap();
+        assert!(bytes == [7; 520_000] && began.elapsed() >= Duration::from_millis(least_ms));
+    }
+}
+
+#[test]
 fn a_cone_nat_lets_in_replies_and_a_symmetric_one_changes_ports() {
     for (nat, same_port) in [("cone", true), ("symmetric", false)] {
         let net = world(&format!("[relays]\nnat = '{nat}'"));

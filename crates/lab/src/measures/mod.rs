@@ -4,11 +4,15 @@
 //! counts over the whole run, quiet epochs included, since a byte may be paid long after it moved.
 //! A measure with nothing to go on is left out, never guessed.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod cheaters;
+mod delays;
+mod market;
 
 use serde::{Deserialize, Serialize};
 
-use crate::population::{Member, Population, Relay};
+pub use self::cheaters::gain;
+pub use self::market::{TIMED_TRANSFER_BYTES, completion_time};
+use crate::population::{Population, Relay};
 use crate::report::{Measures, Report};
 use crate::scenario::{Attack, Nat, Scenario};
 
@@ -30,6 +34,8 @@ pub struct RelayHistory {
     pub credited: u64,
     /// What seats signed for, and no report named as a probe's.
     pub unnamed_probe_bytes: u64,
+    /// Whether a lying validator picked on it.
+    pub is_ignored: bool,
 }
 
 /// One relay in one epoch.
@@ -41,6 +47,10 @@ pub struct RelayEpoch {
     pub link_bps: f64,
     /// What it offered honest users: its link, unless it cheats.
     pub offered_bps: f64,
+    /// Payload that honest users and the destinations checked.
+    pub delivered_bytes: u64,
+    /// The part of that for which it was the first hop.
+    pub direct_bytes: u64,
     /// What probes and audits really moved through it.
     pub probed_bytes: u64,
     /// Its published score.
@@ -59,6 +69,8 @@ pub fn of_relays(scenario: &Scenario, all: &Population, seen: &Histories, report
     run.honest_scores(&mut report.measures);
     run.honest_pay(&mut report.measures);
     run.costs(&mut report.measures);
+    run.delays(&mut report.measures);
+    run.market(&mut report.measures);
     run.cheaters(report);
     let has_demand = all.users.iter().any(|user| user.traits.honest() && user.demand_bps > 0.0);
     if has_demand && seen.iter().all(|relay| relay.delivered_bytes == 0) {
@@ -198,71 +210,6 @@ impl Run<'_> {
             }
         }
         measures.set("probe_link_seconds", ratio(probed_bits, links_bps));
-
-        let counted =
-            self.scenario.judged().filter(|&epoch| self.scenario.targets.waits_for(epoch as u64));
-        let waits: Vec<_> = counted
-            .flat_map(|epoch| self.honest().filter_map(move |(_, it)| it.epochs.get(epoch)))
-            .filter_map(|epoch| epoch.payout_wait_s)
-            .collect();
-        measures.set("payout_wait_p99_s", quantile(&waits, 0.99));
-        measures.set("payout_wait_max_s", quantile(&waits, 1.0));
-    }
-
-    fn cheaters(&self, report: &mut Report) {
-        let mut kinds: BTreeMap<&str, (BTreeSet<usize>, Option<f64>)> = BTreeMap::new();
-        for (adversary, group) in self.scenario.adversaries.iter().zip(&self.all.groups) {
-            // Lying seats and ground draws are there to lift the ring's relays, so they are judged
-            // by those of them that do nothing else.
-            let lifts =
-                matches!(adversary.kind, Attack::BiasedReports { .. } | Attack::SteerDraw { .. });
-            let belongs = |&index: &usize| {
-                let traits = &self.all.relays[index].traits;
-                if lifts {
-                    traits.ring && traits.adversary.is_none()
-                } else {
-                    group.contains(&Member::Relay(index))
-                }
-            };
-            let suspects = (0..self.seen.len()).filter(|&it| !self.all.relays[it].traits.honest());
-            let relays: Vec<_> = suspects.filter(belongs).collect();
-            let first = (adversary.from.floor() as usize + 3).max(self.scenario.judged().start);
-            let ratios =
-                (first..self.scenario.judged().end).filter_map(|it| self.score_ratio(&relays, it));
-            let (members, worst) = kinds.entry(&adversary.name).or_default();
-            *worst = ratios.chain(*worst).reduce(f64::max);
-            members.extend(relays);
-        }
-        for (kind, (relays, score_ratio)) in &kinds {
-            let measures = report.by_adversary.entry((*kind).to_owned()).or_default();
-            measures.set("cheater_score_ratio", *score_ratio);
-            measures.set("cheater_pay_ratio", self.pay_ratio(relays));
-        }
-        let worst = kinds.values().filter_map(|(_, ratio)| *ratio).reduce(f64::max);
-        let cheaters = kinds.into_values().flat_map(|(relays, _)| relays).collect();
-        report.measures.set("cheater_score_ratio", worst);
-        report.measures.set("cheater_pay_ratio", self.pay_ratio(&cheaters));
-    }
-
-    fn score_ratio(&self, relays: &[usize], epoch: usize) -> Option<f64> {
-        let (mut score, mut links) = (0.0, BTreeMap::new());
-        for &index in relays {
-            let relay = &self.all.relays[index];
-            let seen = self.seen[index].epochs.get(epoch)?;
-            score += seen.score_bps.unwrap_or(0.0);
-            if relay.present_at(epoch as f64 + 1.0) {
-                links.insert(relay.link, seen.offered_bps);
-            }
-        }
-        // A group that offers nothing is taken to offer a kilobit, to keep the ratio a number.
-        (!links.is_empty()).then(|| score / links.values().sum::<f64>().max(1e3))
-    }
-
-    fn pay_ratio(&self, relays: &BTreeSet<usize>) -> Option<f64> {
-        let histories = || relays.iter().map(|&index| &self.seen[index]);
-        let delivered: u64 = histories().map(|history| history.delivered_bytes).sum();
-        let paid: f64 = histories().map(RelayHistory::honest_pay_bytes).sum();
-        (!relays.is_empty()).then(|| paid / delivered.max(1) as f64)
     }
 }
 
@@ -277,6 +224,8 @@ mod tests {
             up: true,
             link_bps: 20e6,
             offered_bps: 20e6,
+            delivered_bytes: 100,
+            direct_bytes: 100,
             probed_bytes: 10_000_000,
             score_bps: Some(19e6),
             earned_bytes: 100,
@@ -338,5 +287,72 @@ mod tests {
             seen[0].epochs[3].payout_wait_s = Some(7.0);
         });
         assert_eq!(report.measures.get("payout_wait_max_s"), Some(7.0));
+        let epoch_s = live("").size.epoch_s;
+        assert_eq!(report.measures.get("exempt_wait_max_epochs"), Some(90.0 / epoch_s));
+        assert_eq!(report.measures.get("victim_wait_max_s"), None);
+    }
+
+    #[test]
+    fn a_cheat_with_three_times_its_share_of_traffic_and_twice_its_truthful_pay_is_shown_so() {
+        let scenario = live(
+            "relays = 4\n[[adversaries]]\nkind = 'burst_link'\ntarget = 'relays'\nshare = 0.25",
+        );
+        let all = Population::of(&scenario);
+        let cheat = all.groups[0][0].index();
+        let mut truthful = steady(&all);
+        truthful[cheat].honest_saved_bytes = 300;
+        let mut report = measure(&scenario, |seen| {
+            seen[cheat].epochs.iter_mut().for_each(|epoch| epoch.delivered_bytes = 900);
+        });
+        gain(&scenario, &all, &steady(&all), &truthful, &mut report);
+        for measures in [&report.measures, &report.by_adversary["burst_link"]] {
+            assert_eq!(measures.get("ring_traffic_ratio"), Some(3.0));
+            assert_eq!(measures.get("cheater_gain"), Some(2.0));
+        }
+    }
+
+    #[test]
+    fn link_use_counts_only_overloaded_epochs_and_links_that_users_can_reach() {
+        let scenario = live(
+            "epoch_s = 8\nrelays = 2\nusers = 1\noffered_mbps = 30
+             [[events]]\nkind = 'block_from_users'\nat = 4\ntarget = 'relays'\nshare = 0.5",
+        );
+        let report = measure(&scenario, |seen| {
+            for history in seen {
+                history.epochs.iter_mut().for_each(|epoch| epoch.direct_bytes = 5_000_000);
+            }
+        });
+        assert_eq!(report.measures.get("link_use_share"), Some(0.5));
+    }
+
+    #[test]
+    fn a_score_has_followed_a_drop_when_the_first_epoch_within_a_tenth_of_it_ends() {
+        let scenario = live(
+            "relays = 1\nrelay_up_mbps = 20
+             [[events]]\nkind = 'throttle_links'\nat = 1.5\nfactor = 0.25",
+        );
+        let follows = |report: Report| report.measures.get("score_follows_drop_epochs");
+        assert_eq!(follows(measure(&scenario, |_| ())), Some(4.5));
+        assert_eq!(
+            follows(measure(&scenario, |seen| seen[0].epochs[3].score_bps = Some(5.4e6))),
+            Some(2.5)
+        );
+    }
+
+    #[test]
+    fn pay_that_is_equal_for_every_relay_favours_small_links() {
+        let scenario =
+            live("relays = 4\nrelay_up_mbps = { dist = 'lognormal', median = 20, sigma = 1 }");
+        let all = Population::of(&scenario);
+        let report = measure(&scenario, |seen| {
+            for (relay, history) in all.relays.iter().zip(seen) {
+                history.epochs.iter_mut().for_each(|epoch| epoch.link_bps = relay.mbps() * 1e6);
+            }
+        });
+        let links = || all.relays.iter().map(Relay::mbps);
+        let expected = links().sum::<f64>() / 4.0 / links().fold(0.0, f64::max);
+        assert!((report.measures.get("top_quarter_yield").unwrap() - expected).abs() < 1e-9);
+        assert!(report.measures.get("bottom_quarter_yield") > Some(1.0));
+        assert_eq!(report.measures.get("small_relay_pay_share"), Some(1.0));
     }
 }
