@@ -35,6 +35,8 @@ With an hour to spare, read [scoring](scoring.md), [epochs and caps](epochs-and-
 | Entry | The question |
 | --- | --- |
 | [engine](engine.md) | What did we take from Commonware, and what did we leave? |
+| [model-check](model-check.md) | Do the pledge and the amnesia guard hold in every interleaving? |
+| [scrub](scrub.md) | When may a validator set its log aside? |
 | [amnesia-guard](amnesia-guard.md) | How does a validator with an old disk avoid voting twice? |
 | [keys](keys.md) | How are the threshold keys made and handed on, with no dealer? |
 | [committee](committee.md) | Who becomes a validator, and what does a third of the votes cost? |

@@ -1,5 +1,6 @@
 //! Runs an engine on real sockets and files, on threads of its own.
 
+use std::any::Any;
 use std::net::{SocketAddr, TcpListener};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
@@ -61,13 +62,17 @@ fn supervise(shared: &Arc<Shared>, listen: SocketAddr, folder: &Path) -> Stop {
     let log = folder.join("log");
     let mut set_aside: Option<Instant> = None;
     loop {
-        let outcome = catch_unwind(AssertUnwindSafe(|| run(shared, listen, log.clone())));
-        shared.switchboard.attach(None);
-        shared.progress.set(Progress::default());
-        match outcome.unwrap_or_else(|panic| Err(Failure::from_text(panic_text(&*panic)))) {
+        // Old damage is better found now than in the middle of a vote.
+        let outcome = scrub(shared, &log).and_then(|()| {
+            let outcome = catch_unwind(AssertUnwindSafe(|| run(shared, listen, log.clone())));
+            shared.switchboard.attach(None);
+            shared.progress.set(Progress::default());
+            outcome.unwrap_or_else(|panic| Err(diagnose(shared, folder, &log, &*panic)))
+        });
+        match outcome {
             Ok(()) => return Stop::Requested,
             Err(Failure::Disk(why)) => return Stop::Disk(why),
-            Err(Failure::Other(why)) => return Stop::Failed(why),
+            Err(Failure::InUse(why) | Failure::Other(why)) => return Stop::Failed(why),
             Err(Failure::Damaged(why))
                 if set_aside.is_some_and(|at| at.elapsed() < TRUST_AFTER) =>
             {
@@ -82,6 +87,33 @@ fn supervise(shared: &Arc<Shared>, listen: SocketAddr, folder: &Path) -> Stop {
             }
         }
     }
+}
+
+/// Finds out whether the disk, or the files on it, explain a panic.
+fn diagnose(shared: &Shared, folder: &Path, log: &Path, panic: &(dyn Any + Send)) -> Failure {
+    let why = panic_text(panic);
+    if let Err(error) = check_writable(folder) {
+        return Failure::Disk(format!("{error} ({why})"));
+    }
+    match scrub(shared, log) {
+        Ok(()) => Failure::Other(format!("{why} (the log in {} reads back well)", log.display())),
+        Err(failure) => failure,
+    }
+}
+
+fn scrub(shared: &Shared, log: &Path) -> Result<(), Failure> {
+    let partitions = partitions(log).map_err(|error| Failure::Disk(error.to_string()))?;
+    let config = runtime::Config::new().with_storage_directory(log);
+    let scrub = |context| consensus::scrub(context, shared, &partitions);
+    let outcome = catch_unwind(AssertUnwindSafe(|| runtime::Runner::new(config).start(scrub)));
+    outcome.unwrap_or_else(|panic| Err(Failure::Other(panic_text(&*panic))))
+}
+
+/// Commonware keeps each partition in a folder of that name.
+fn partitions(log: &Path) -> io::Result<Vec<String>> {
+    let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into());
+    fs::create_dir_all(log)?;
+    fs::read_dir(log)?.map(name).collect()
 }
 
 fn run(shared: &Arc<Shared>, listen: SocketAddr, log: PathBuf) -> Result<(), Failure> {

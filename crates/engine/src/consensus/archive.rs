@@ -5,6 +5,7 @@
 //! taken only as news that a block is durable, and the application reads from the archive by height.
 
 use std::convert::Infallible;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use commonware_cryptography::certificate::{Provider, Scoped};
 use commonware_cryptography::{Digested, Digestible, Signer};
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
+use commonware_runtime::buffer::paged::CacheRef;
 use commonware_storage::archive::{Archive, prunable};
 use commonware_storage::translator::EightCap;
 use commonware_utils::acknowledgement::Exact;
@@ -34,6 +36,7 @@ use crate::shared::Shared;
 
 /// The marshal syncs after each batch of acknowledgements, and loses nothing if they come late.
 const ACKNOWLEDGE_EVERY: usize = 8;
+pub(super) const CACHE_SECTION_ITEMS: NonZeroU64 = NZU64!(64);
 
 /// The committees that the application's position vouches for.
 #[derive(Clone)]
@@ -52,11 +55,13 @@ pub(super) async fn open<E: Runtime>(
     run: &Run,
 ) -> Result<(Marshal, impl Future<Output = ()> + use<E>), Failure> {
     let shared = &run.shared;
-    let finalizations = archive_config(run, "finalizations", MAX_VALIDATORS);
+    let finalizations = archive_config(shared, &run.pages, "finalizations", MAX_VALIDATORS);
     let finalizations = prunable::Archive::init(context.child("finalizations"), finalizations);
     let finalizations = finalizations.await.map_err(Failure::of_storage)?;
-    let blocks =
-        prunable::Archive::init(context.child("blocks"), archive_config(run, "blocks", ()));
+    let blocks = prunable::Archive::init(
+        context.child("blocks"),
+        archive_config(shared, &run.pages, "blocks", ()),
+    );
     let blocks = blocks.await.map_err(Failure::of_storage)?;
     let runs: Vec<(u64, u64)> = blocks.ranges().collect();
 
@@ -69,7 +74,7 @@ pub(super) async fn open<E: Runtime>(
         partition_prefix: format!("{FORMAT}-marshal"),
         mailbox_size: MAILBOX,
         view_retention: ViewDelta::new(16),
-        prunable_items_per_section: NZU64!(64),
+        prunable_items_per_section: CACHE_SECTION_ITEMS,
         page_cache: run.pages.clone(),
         replay_buffer: BUFFER_BYTES,
         key_write_buffer: BUFFER_BYTES,
@@ -177,18 +182,23 @@ pub(super) async fn prune(run: &Run, marshal: &Marshal) -> Infallible {
     }
 }
 
-fn archive_config<C>(run: &Run, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
+pub(super) fn archive_config<C>(
+    shared: &Shared,
+    pages: &CacheRef,
+    name: &str,
+    codec_config: C,
+) -> prunable::Config<EightCap, C> {
     let partition = |part| format!("{FORMAT}-{name}-{part}");
     prunable::Config {
         translator: EightCap,
         metadata_partition: partition("metadata"),
         key_partition: partition("keys"),
-        key_page_cache: run.pages.clone(),
+        key_page_cache: pages.clone(),
         value_partition: partition("values"),
         compression: None,
         codec_config,
         // Each section keeps two files open, and a ten-minute epoch may have 24,000 blocks.
-        items_per_section: NZU64!(run.shared.position.read(|at| 4 * at.era_blocks().get())),
+        items_per_section: NZU64!(shared.position.read(|at| 4 * at.era_blocks().get())),
         key_write_buffer: BUFFER_BYTES,
         value_write_buffer: BUFFER_BYTES,
         replay_buffer: BUFFER_BYTES,

@@ -65,6 +65,14 @@ pub(super) struct Leash {
     pub since: Duration,
 }
 
+/// The furthest view that peers claim to have reached.
+#[derive(Clone, Copy)]
+pub(super) struct Claims {
+    /// In the quorum that claims least.
+    by_quorum: u64,
+    by_anyone: u64,
+}
+
 impl From<Round> for Place {
     fn from(round: Round) -> Self {
         Self { era: round.epoch().get(), view: round.view().get() }
@@ -98,21 +106,17 @@ impl Standings {
 impl Leash {
     /// Whether it may vote to notarize or finalize a block in this view.
     pub fn may_back(&self, view: u64) -> bool {
-        self.claims(|standing| standing.voted).is_some_and(|(by_quorum, by_anyone)| {
-            view > by_anyone.min(by_quorum.saturating_add(MAX_LEAD)).saturating_add(1)
-        })
+        self.claims(|standing| standing.voted).is_some_and(|voted| voted.allow_backing(view))
     }
 
     /// Whether it may vote to skip this view.
     pub fn may_skip(&self, view: u64) -> bool {
         let heeds_anyone = self.host.uptime() < self.since + LONE_WORD_LASTS;
-        self.claims(|standing| standing.finalized).is_some_and(|(by_quorum, by_anyone)| {
-            view > if heeds_anyone { by_anyone } else { by_quorum }
-        })
+        let finalized = self.claims(|standing| standing.finalized);
+        finalized.is_some_and(|finalized| finalized.allow_skipping(view, heeds_anyone))
     }
 
-    /// The furthest view claimed in the quorum that claims least, and by any member at all.
-    fn claims(&self, which: impl Fn(&Standing) -> Place) -> Option<(u64, u64)> {
+    fn claims(&self, which: impl Fn(&Standing) -> Place) -> Option<Claims> {
         let view = |place: Place| match place.era.cmp(&self.era) {
             std::cmp::Ordering::Less => 0,
             std::cmp::Ordering::Equal => place.view,
@@ -120,10 +124,27 @@ impl Leash {
         };
         let all = self.standings.0.lock();
         let peers = self.committee.members().iter().filter_map(|member| all.get(member));
+        Claims::new(peers.map(which).map(view), self.committee.quorum())
+    }
+}
+
+impl Claims {
+    /// From the view that each peer claims, if enough have answered to make a quorum.
+    pub fn new(peers: impl Iterator<Item = u64>, quorum: usize) -> Option<Self> {
         // This validator is the quorum's first member, and its own word counts for nothing.
-        let mut views: Vec<_> = [0].into_iter().chain(peers.map(which).map(view)).collect();
+        let mut views: Vec<_> = [0].into_iter().chain(peers).collect();
         views.sort_unstable();
-        Some((*views.get(self.committee.quorum() - 1)?, *views.last()?))
+        Some(Self { by_quorum: *views.get(quorum - 1)?, by_anyone: *views.last()? })
+    }
+
+    /// Whether peers that have voted so far allow a vote for a block in this view.
+    pub fn allow_backing(self, view: u64) -> bool {
+        view > self.by_anyone.min(self.by_quorum.saturating_add(MAX_LEAD)).saturating_add(1)
+    }
+
+    /// Whether peers that have voted to finalize so far allow a vote to skip this view.
+    pub fn allow_skipping(self, view: u64, heeds_anyone: bool) -> bool {
+        view > if heeds_anyone { self.by_anyone } else { self.by_quorum }
     }
 }
 

@@ -10,6 +10,7 @@ use commonware_consensus::simplex::types::Artifact;
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::blake3::Digest;
 use commonware_runtime::ReadOptions;
+use commonware_runtime::buffer::paged::CacheRef;
 use commonware_storage::journal::segmented::variable::{self, Journal};
 use commonware_storage::metadata::{self, Metadata};
 use commonware_utils::sequence::U64;
@@ -20,6 +21,7 @@ use super::leash::{Place, Standing};
 use super::{BUFFER_BYTES, FORMAT, Run, Runtime, Scheme, Vote};
 use crate::MAX_VALIDATORS;
 use crate::failure::Failure;
+use crate::shared::Shared;
 
 /// The last two eras in which simplex was started.
 const ERAS: U64 = U64::new(0);
@@ -51,14 +53,14 @@ pub(super) fn journal_partition(era: u64) -> String {
 }
 
 impl<E: Runtime> Memory<E> {
-    pub async fn open(context: E, run: &Run) -> Result<Self, Failure> {
+    pub async fn open(context: E, shared: &Shared) -> Result<Self, Failure> {
         let partition = format!("{FORMAT}-notes");
         let config = metadata::Config { partition, codec_config: (RangeCfg::new(..=1 << 20), ()) };
         let notes =
             Notes::init(context.child("notes"), config).await.map_err(Failure::of_storage)?;
         if let Some(Ok(saved)) = notes.get(&WITNESS).map(|saved| codec::decode(saved, saved.len()))
         {
-            run.shared.switchboard.witness.lock().recall(saved);
+            shared.switchboard.witness.lock().recall(saved);
         }
         Ok(Self { context, notes: Mutex::new(Some(notes)) })
     }
@@ -81,7 +83,7 @@ impl<E: Runtime> Memory<E> {
         let Some((era, _)) = self.eras().await else { return Ok(Past::default()) };
         let mut past =
             Past { settled: Round::new(Epoch::new(era), View::zero()), ..Past::default() };
-        self.replay(run, era, |entry| {
+        replay(&self.context, &run.pages, journal_partition(era), |entry| {
             let is_vote = matches!(
                 entry,
                 Artifact::Notarize(_) | Artifact::Nullify(_) | Artifact::Finalize(_)
@@ -122,8 +124,7 @@ impl<E: Runtime> Memory<E> {
         loop {
             run.shared.host.sleep(Duration::from_millis(100)).await;
             // Any other failure will come again, to the next simplex.
-            if !matches!(self.past(run).await, Err(Failure::Damaged(why)) if why.contains("AlreadyOpen"))
-            {
+            if !matches!(self.past(run).await, Err(Failure::InUse(_))) {
                 return;
             }
         }
@@ -153,28 +154,29 @@ impl<E: Runtime> Memory<E> {
         *slot = Some(notes.put_sync(key, value).await.map_err(Failure::of_storage)?);
         Ok(())
     }
+}
 
-    async fn replay(
-        &self,
-        run: &Run,
-        era: u64,
-        mut each: impl FnMut(Entry),
-    ) -> Result<(), Failure> {
-        let config = variable::Config {
-            partition: journal_partition(era),
-            compression: None,
-            codec_config: MAX_VALIDATORS,
-            page_cache: run.pages.clone(),
-            write_buffer: BUFFER_BYTES,
-        };
-        let replay = async {
-            let journal = Journal::init(self.context.child("journal"), config).await?;
-            let mut entries = journal.replay(0, 0, BUFFER_BYTES, ReadOptions::DONT_CACHE).await?;
-            while let Some(entry) = entries.next().await {
-                each(entry?.3);
-            }
-            entries.finish().map(drop)
-        };
-        replay.await.map_err(Failure::of_storage)
-    }
+/// Reads one era's journal of votes.
+pub(super) async fn replay<E: Runtime>(
+    context: &E,
+    pages: &CacheRef,
+    partition: String,
+    mut each: impl FnMut(Entry),
+) -> Result<(), Failure> {
+    let config = variable::Config {
+        partition,
+        compression: None,
+        codec_config: MAX_VALIDATORS,
+        page_cache: pages.clone(),
+        write_buffer: BUFFER_BYTES,
+    };
+    let replay = async {
+        let journal = Journal::init(context.child("journal"), config).await?;
+        let mut entries = journal.replay(0, 0, BUFFER_BYTES, ReadOptions::DONT_CACHE).await?;
+        while let Some(entry) = entries.next().await {
+            each(entry?.3);
+        }
+        entries.finish().map(drop)
+    };
+    replay.await.map_err(Failure::of_storage)
 }

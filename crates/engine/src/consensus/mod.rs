@@ -15,8 +15,11 @@ mod gossip;
 mod guard;
 mod leash;
 mod memory;
+#[cfg(test)]
+mod model;
 mod outbox;
 mod scheme;
+mod scrub;
 mod voter;
 mod witness;
 
@@ -40,6 +43,7 @@ use self::leash::Standings;
 use self::memory::Memory;
 use self::outbox::Outbox;
 pub use self::scheme::{Scheme, Vote, vote_namespace};
+pub(crate) use self::scrub::scrub;
 pub(crate) use self::witness::Witness;
 use crate::Watch;
 use crate::block::{Framed, Greeting};
@@ -72,11 +76,11 @@ struct Run {
 /// Orders blocks until something fails.
 pub(crate) async fn run<E: Runtime>(context: E, shared: Arc<Shared>) -> Failure {
     let greeting = *shared.host.random().first_chunk().expect("32 bytes hold 16");
-    let pages = CacheRef::new(paged::page_size(4096), NZUsize!(512));
+    let pages = page_cache();
     let (heard, standings, outbox) = Default::default();
     let run = Arc::new(Run { shared, pages, greeting, heard, standings, outbox });
     let opened = async {
-        let memory = Memory::open(context.child("memory"), &run).await?;
+        let memory = Memory::open(context.child("memory"), &run.shared).await?;
         let past = memory.past(&run).await?;
         // Peers rely on this, so no report may leave before it is known.
         run.outbox.resume(past.standing);
@@ -97,4 +101,8 @@ pub(crate) async fn run<E: Runtime>(context: E, shared: Arc<Shared>) -> Failure 
         never = archive::prune(&run, &marshal) => match never {},
         () = actors => Failure::Other("the marshal stopped".into()),
     }
+}
+
+fn page_cache() -> CacheRef {
+    CacheRef::new(paged::page_size(4096), NZUsize!(512))
 }

@@ -105,12 +105,21 @@ impl Outbox {
 impl State {
     fn release(&mut self, switchboard: &Switchboard) {
         self.held.retain(|Held { place, committee, to, body }| {
-            let backs = |peer: &&ValidatorId| self.pledges.get(peer).is_some_and(|it| it >= place);
-            let backed = committee.members().iter().filter(backs).count() + 1 >= committee.quorum();
+            let pledges = committee.members().iter().filter_map(|peer| self.pledges.get(peer));
+            let backed = may_release(place, pledges, committee.quorum());
             if backed {
                 switchboard.send(Lane::Votes, to, body.clone());
             }
             !backed
         });
     }
+}
+
+/// Whether a vote to finalize `view` may leave, given the furthest view that each peer has pledged.
+pub(super) fn may_release<View: Ord>(
+    view: View,
+    pledges: impl Iterator<Item = View>,
+    quorum: usize,
+) -> bool {
+    pledges.filter(|pledged| *pledged >= view).count() + 1 >= quorum
 }

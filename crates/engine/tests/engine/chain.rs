@@ -69,6 +69,8 @@ pub struct Record {
     /// Stands in for fetching a certified snapshot from a peer.
     newest: Option<Snapshot>,
     pub jumps: usize,
+    /// Every leader panics with this, as if it had met a bug.
+    pub bug: Option<&'static str>,
 }
 
 /// One validator's application, for one life.
@@ -211,6 +213,9 @@ impl Application for Chain {
     fn propose(&self, ancestors: &[Block]) -> Bytes {
         let proposed: BTreeSet<Order> = ancestors.iter().flat_map(orders).collect();
         let record = self.world.record.lock();
+        if let Some(bug) = record.bug {
+            panic!("{bug}");
+        }
         let fresh: Vec<_> = record.waiting.difference(&proposed).take(1).collect();
         if fresh.is_empty() { Bytes::new() } else { codec::encode(&fresh).into() }
     }

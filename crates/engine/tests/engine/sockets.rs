@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use crate::chain::{Chain, Link, Order, PAID, Snapshot, World, identities};
 use crate::wall_clock::WallClock;
+use futures::future::select_all;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tollgate_engine::{BadNotes, Config, Engine, Founding, Inbox, StartError, Stop, TokioHost};
 use tollgate_protocol::{
     Blank, Blinded, Denomination, Endpoint, Generation, Note, NoteRequest, SecretKey,
@@ -280,6 +282,25 @@ async fn a_validator_whose_files_are_garbled_fetches_the_log_again() {
         cluster.healthy().await;
     }
     assert!((0..4).any(|index| cluster.disk(index).join("damaged").exists()));
+    cluster.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bug_whose_panic_sounds_like_damage_stops_the_validator_and_leaves_its_log_alone() {
+    let mut cluster = Cluster::start().await;
+    cluster.advance(20).await;
+    cluster.world.record.lock().bug = Some("journal replay: finalization missing");
+    let stops = cluster.nodes.iter().map(|node| Box::pin(node.engine.stopped()));
+    let (stop, ..) = timeout(PATIENCE, select_all(stops)).await.expect("a leader stops");
+    assert!(matches!(stop, Stop::Failed(_)), "{stop:?}");
+
+    cluster.world.record.lock().bug = None;
+    for index in 0..4 {
+        cluster.nodes[index].engine.stop().await;
+        assert!(!cluster.disk(index).join("damaged").exists());
+        cluster.restart(index);
+    }
+    cluster.healthy().await;
     cluster.finish().await;
 }
 
