@@ -1,5 +1,7 @@
 # An overloaded relay
 
+The ceiling and the switch to CUBIC that this page begins with have been replaced by [a link estimator](scheduler.md).
+
 ## The problem
 
 Funded channels went silent on relays that were asked for more than their links carry. That breaks promise 5 whenever the

@@ -17,11 +17,6 @@ impl Bucket {
         Self { per_second, depth, level: depth, filled: now }
     }
 
-    pub fn resize(&mut self, per_second: f64, depth: f64, now: Instant) {
-        self.fill(now);
-        (self.per_second, self.depth, self.level) = (per_second, depth, self.level.min(depth));
-    }
-
     /// How long until it is out of debt.
     pub fn wait(&mut self, now: Instant) -> Duration {
         self.fill(now);

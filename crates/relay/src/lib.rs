@@ -24,14 +24,13 @@ mod shared;
 mod upkeep;
 mod web;
 
-pub use carry::{Dial, Internet};
+pub use carry::{Customer, Dial, Internet};
 pub use config::Config;
 pub use hours::{BadHours, Hours};
 pub use overview::{Notice, Overview};
 pub use policy::ExitConfig;
 pub use reach::{Reach, check_door};
 pub use relay::{PaidObserver, Parts, ReceiptObserver, Relay, StartError, start, start_with};
-pub use schedule::{Customer, Fair, Lane, Pace, Scheduler};
 pub use settle::claims::{CLAIM_PATIENCE, CLAIM_TIMEOUT};
 pub use settle::{
     Acknowledged, ClaimBook, EpochRecord, LedgerTime, Paid, PayoutPace, Statement, StatementLine,

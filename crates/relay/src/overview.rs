@@ -77,7 +77,7 @@ impl Overview {
             exit: relay.config.exit.enabled,
             notices: Vec::new(),
             claim_bps: *relay.claim.borrow(),
-            limit_bps: *relay.limit.lock(),
+            limit_bps: relay.scheduler.limit(),
             score_bps: latest.as_ref().and_then(|record| record.payout?.capacity_bps),
             traffic_bps: relay.traffic.lock().iter().copied().collect(),
             clients: relay.lobby.clients(),

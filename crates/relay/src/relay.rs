@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,12 +18,11 @@ use tollgate_tunnel::{CreditRule, tls};
 use tollgate_uplink::Uplink;
 
 use crate::carry::{self, Decoy, Lobby, Rations, Switchboard, session};
+use crate::schedule::Scheduler;
 use crate::settle::store::Store;
 use crate::settle::{Desk, claims, payouts};
 use crate::shared::Shared;
-use crate::{
-    ClaimBook, Config, Dial, Fair, Internet, Overview, Paid, Rest, Scheduler, enrol, upkeep,
-};
+use crate::{ClaimBook, Config, Dial, Internet, Overview, Paid, Rest, enrol, upkeep};
 
 /// Told of each settled epoch.
 pub type PaidObserver = Arc<dyn Fn(&Paid) + Send + Sync>;
@@ -33,8 +33,8 @@ pub type ReceiptObserver = Arc<dyn Fn(&Receipt) + Send + Sync>;
 /// Replacements for a relay's usual parts, for programs that embed it.
 #[derive(Clone, Default)]
 pub struct Parts {
-    /// Instead of [`Fair`].
-    pub scheduler: Option<Arc<dyn Scheduler>>,
+    /// While this is set, it tells clients that its link is congested, whatever the link does.
+    pub is_congested: Arc<AtomicBool>,
     /// Instead of [`Internet`].
     pub dial: Option<Arc<dyn Dial>>,
     /// Told of each epoch once it is verified.
@@ -78,6 +78,7 @@ pub fn start_with(
     let (shared, store) = assemble(config, key, uplink, parts)?;
     shared.update_pace();
 
+    shared.spawn(|relay| relay.scheduler.clone().run());
     shared.spawn(|relay| async move { session::listen(&relay, listener).await });
     shared.spawn(|relay| async move { claims::run(&relay).await });
     shared.spawn(|relay| async move { payouts::run(&relay).await });
@@ -150,8 +151,7 @@ impl Relay {
 
     /// Changes the speed that it holds itself to.
     pub fn set_limit(&self, limit: Rate) {
-        *self.shared.limit.lock() = limit;
-        self.shared.update_pace();
+        self.shared.scheduler.change_limits(|limits| limits.limit = limit);
     }
 
     /// Resolves if the disk has failed. The relay should then be stopped, which gives the error.
@@ -213,7 +213,7 @@ fn assemble(
         id,
         token: session::token_digest(format!("Bearer {}", identity.knock).as_bytes()),
         identity,
-        scheduler: parts.scheduler.clone().unwrap_or_else(|| Arc::new(Fair::new(config.limit()))),
+        scheduler: Scheduler::new(config.limit()),
         dial: parts.dial.clone().unwrap_or_else(|| Arc::new(Internet::new(&config))),
         decoy: Decoy::new(&key, home),
         credit,
@@ -229,7 +229,6 @@ fn assemble(
         carried: 0.into(),
         traffic: Mutex::default(),
         is_archive_stale: false.into(),
-        limit: Mutex::new(config.limit()),
         claim: watch::Sender::new(config.claim()),
         enrolment: watch::Sender::default(),
         status: watch::Sender::default(),

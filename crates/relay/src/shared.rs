@@ -15,8 +15,9 @@ use tollgate_uplink::Uplink;
 
 use crate::carry::{Decoy, Lobby, Rations, Switchboard};
 use crate::enrol::Enrolment;
+use crate::schedule::{Limits, Scheduler};
 use crate::settle::{Accounts, Desk};
-use crate::{Config, Dial, LedgerTime, Pace, Parts, Rest, Scheduler};
+use crate::{Config, Dial, LedgerTime, Parts, Rest};
 
 pub(crate) struct Shared {
     pub config: Config,
@@ -27,7 +28,7 @@ pub(crate) struct Shared {
     pub token: Digest,
     pub uplink: Uplink,
     pub parts: Parts,
-    pub scheduler: Arc<dyn Scheduler>,
+    pub scheduler: Scheduler,
     pub dial: Arc<dyn Dial>,
     pub decoy: Decoy,
     pub credit: CreditRule,
@@ -48,7 +49,6 @@ pub(crate) struct Shared {
     /// The speed in each of the last few seconds.
     pub traffic: Mutex<VecDeque<Rate>>,
     pub is_archive_stale: AtomicBool,
-    pub limit: Mutex<Rate>,
     pub claim: watch::Sender<Rate>,
     pub enrolment: watch::Sender<Enrolment>,
     pub status: watch::Sender<Status>,
@@ -127,20 +127,12 @@ impl Shared {
         time.epoch.plus(unheard.saturating_sub(params.claim_epochs / 2))
     }
 
-    pub fn queue_bytes(&self) -> u32 {
-        queue_bytes(*self.limit.lock())
-    }
-
     pub fn update_pace(&self) {
         let row = self.accounts.lock().epochs().back().and_then(|record| record.payout);
         let score = row.and_then(|row| row.capacity_bps);
-        let half_a_cap = score.map(|score| score.over_ms(self.network().params().epoch_ms / 2));
-        let is_over_cap = row.zip(half_a_cap).is_some_and(|(row, half)| row.held_bytes > half);
-        self.scheduler.set_pace(Pace { limit: *self.limit.lock(), score, is_over_cap });
+        // Held pay is lost only after a week, so a score that is wrong for a while slows nobody.
+        let too_much = self.scheduler.limit().over_ms(2 * self.network().params().epoch_ms);
+        let is_over_cap = row.is_some_and(|row| row.held_bytes > too_much);
+        self.scheduler.change_limits(|limits| *limits = Limits { score, is_over_cap, ..*limits });
     }
-}
-
-/// What each of a connection's queues may hold: a fiftieth of a second of the link.
-pub(crate) fn queue_bytes(limit: Rate) -> u32 {
-    limit.over_ms(20).0.clamp(16 << 10, 512 << 10) as u32
 }

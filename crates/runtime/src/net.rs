@@ -32,7 +32,7 @@ pub struct TcpInfo {
     pub segments_sent: u32,
     /// Retransmissions. It wraps.
     pub segments_resent: u32,
-    /// Bytes that the peer has acknowledged in order.
+    /// Bytes that the peer has acknowledged. Segments beyond a hole count as full, so it can fall a little.
     pub bytes_acked: u64,
     /// Bytes written and not yet sent.
     pub unsent_bytes: u32,

@@ -54,7 +54,8 @@ mod linux {
         (status == 0).then(|| TcpInfo {
             segments_sent: info.tcpi_data_segs_out,
             segments_resent: info.tcpi_total_retrans,
-            bytes_acked: info.tcpi_bytes_acked,
+            bytes_acked: info.tcpi_bytes_acked
+                + u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss),
             unsent_bytes: info.tcpi_notsent_bytes,
             rtt: Duration::from_micros(info.tcpi_rtt.into()),
             min_rtt: Duration::from_micros(info.tcpi_min_rtt.into()),

@@ -217,7 +217,7 @@ impl ClientSession {
         self.is_starved
     }
 
-    /// Whether the relay is stopping or crowded, and has asked for new streams to go elsewhere.
+    /// Whether the relay is stopping, and has asked for new streams to go elsewhere.
     pub fn is_draining(&self) -> bool {
         self.is_draining
     }

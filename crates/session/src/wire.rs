@@ -141,7 +141,7 @@ pub enum FromRelay {
     Forwarded(ByteCount),
     /// Whether streams are stuck for want of credit, which another channel would bring.
     Starved(bool),
-    /// The relay is stopping or crowded: open streams may finish, and new ones should go elsewhere.
+    /// The relay is stopping: open streams may finish, and new ones should go elsewhere.
     Draining,
     /// Answers each [`FromClient::Ping`].
     Pong,

@@ -11,7 +11,7 @@
 
 mod error;
 mod link;
-mod loss;
+pub mod monitor;
 mod patience;
 pub mod punch;
 mod stream;
@@ -21,7 +21,6 @@ mod tunnel;
 
 pub use error::TunnelError;
 pub use link::Link;
-pub use loss::{Advice, Loss};
 pub use patience::waking_timeout;
 pub use stream::{Stream, next_message, poll_drained, poll_read_buffered};
 pub use tollgate_session::{

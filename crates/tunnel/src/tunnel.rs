@@ -58,7 +58,7 @@ pub struct Status {
     pub backlog: ByteCount,
     /// Streams are stuck, or crawl, until another channel is attached.
     pub starved: bool,
-    /// The relay is stopping or crowded, and new streams should go elsewhere.
+    /// The relay is stopping, and new streams should go elsewhere.
     pub draining: bool,
     /// The relay says that its link is overloaded, so everything may be late.
     pub strained: bool,

@@ -81,7 +81,7 @@ async fn a_funded_relay_that_is_very_slow_to_greet_and_to_take_the_channel_is_ke
 async fn with_a_strained_relay(world: &World, act: Act) -> (Client, &Member) {
     let client = world.client(world.config(), 2).await;
     let relay = world.exit_of(&client);
-    relay.scheduler.is_strained.store(true, Relaxed);
+    relay.is_congested.store(true, Relaxed);
     *relay.conduct.act.lock() = act;
     (client, relay)
 }

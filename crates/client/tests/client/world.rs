@@ -19,10 +19,8 @@ use tollgate_client::{
 };
 use tollgate_node::files::FolderLock;
 use tollgate_protocol::*;
-use tollgate_relay::{
-    Customer, Dial, ExitConfig, Fair, Internet, Lane, Pace, Parts, Relay, Scheduler,
-};
-use tollgate_tunnel::{Advice, Denial, Loss, Target, Transport};
+use tollgate_relay::{Customer, Dial, ExitConfig, Internet, Parts, Relay};
+use tollgate_tunnel::{Denial, Target, Transport};
 
 use crate::chain::{Chain, Fate};
 
@@ -53,35 +51,7 @@ pub struct Member {
     pub reachable: watch::Sender<bool>,
     pub wire: Arc<Wire>,
     pub conduct: Arc<Conduct>,
-    pub scheduler: Arc<Strainable>,
-}
-
-/// An honest scheduler, which can be made to say that its link is overloaded.
-pub struct Strainable {
-    fair: Fair,
-    pub is_strained: AtomicBool,
-}
-
-impl Scheduler for Strainable {
-    fn join(&self, customer: Customer) -> Box<dyn Lane> {
-        self.fair.join(customer)
-    }
-
-    fn set_pace(&self, pace: Pace) {
-        self.fair.set_pace(pace);
-    }
-
-    fn handle_loss(&self, loss: Loss) -> Advice {
-        self.fair.handle_loss(loss)
-    }
-
-    fn is_crowded(&self) -> bool {
-        self.fair.is_crowded()
-    }
-
-    fn is_strained(&self) -> bool {
-        self.is_strained.load(Relaxed)
-    }
+    pub is_congested: Arc<AtomicBool>,
 }
 
 /// What holds up a relay's words on their way to users.
@@ -182,11 +152,10 @@ impl World {
         let (honest, act, targets) = (Internet::new(&config), Mutex::default(), Mutex::default());
         let conduct = Arc::new(Conduct { honest, act, targets });
         let fate = move |_: &_| if *up.borrow() { Fate::Answer } else { Fate::LoseRequest };
-        let fair = Fair::new(Rate::mbps(config.claim_mbps as u64));
-        let scheduler = Arc::new(Strainable { fair, is_strained: AtomicBool::new(false) });
+        let is_congested = Arc::<AtomicBool>::default();
         let parts = Parts {
             dial: Some(conduct.clone()),
-            scheduler: Some(scheduler.clone()),
+            is_congested: is_congested.clone(),
             ..Parts::default()
         };
         let relay =
@@ -200,7 +169,7 @@ impl World {
                 reachable: watch::Sender::new(true),
                 wire: Arc::default(),
                 conduct,
-                scheduler,
+                is_congested,
             },
         )
     }

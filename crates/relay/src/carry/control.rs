@@ -1,6 +1,7 @@
 //! The relay's side of the control stream: channels and receipts in, acknowledgements out.
 
 use std::future::poll_fn;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,8 +28,6 @@ const ACKNOWLEDGE_WITHIN: Duration = Duration::from_millis(2);
 const STARVING: Duration = Duration::from_millis(1500);
 /// How long a client waits while its channel is looked up. The answer is still used if it is later.
 const LOOKUP_PATIENCE: Duration = Duration::from_millis(1500);
-/// A crowded relay serves a newcomer for this long before it asks it to leave. It might be a probe.
-const WELCOME: Duration = Duration::from_secs(10);
 /// How often a connection that is waiting for a shared channel looks whether the holder's time is up.
 const TURN_TICK: Duration = Duration::from_millis(50);
 /// What a client's messages may cost the relay, in signature checks.
@@ -52,7 +51,6 @@ pub(super) async fn serve(session: &Session, receive: RecvStream, send: SendStre
         acknowledge_at: None,
         starved_at: None,
         is_starved: false,
-        unwelcome_at: None,
         is_draining: false,
         is_strained: false,
         has_waited_in_vain: false,
@@ -75,7 +73,6 @@ struct Control<'a> {
     acknowledge_at: Option<Instant>,
     starved_at: Option<Instant>,
     is_starved: bool,
-    unwelcome_at: Option<Instant>,
     is_draining: bool,
     is_strained: bool,
     /// A lookup has timed out. Receipts and pings wait behind each, so no other is waited for.
@@ -134,15 +131,13 @@ impl Control<'_> {
             self.is_starved = !self.is_starved;
             self.say(&FromRelay::Starved(self.is_starved)).await?;
         }
-        let is_unwelcome = self.unwelcome_at.take_if(|at| now >= *at).is_some();
-        let should_leave = status.rest.is_some() || (is_unwelcome && relay.scheduler.is_crowded());
-        if should_leave && !std::mem::replace(&mut self.is_draining, true) {
+        if status.rest.is_some() && !std::mem::replace(&mut self.is_draining, true) {
             self.say(&FromRelay::Draining).await?;
         }
         self.own_up().await?;
         let starving = self.starved_at.filter(|_| !self.is_starved);
         let turn = (!self.yielded.is_empty()).then(|| now + TURN_TICK);
-        let alarms = [self.acknowledge_at, starving, self.unwelcome_at, turn];
+        let alarms = [self.acknowledge_at, starving, turn];
         Ok(alarms.into_iter().flatten().fold(self.heard + SILENCE, Instant::min))
     }
 
@@ -248,10 +243,7 @@ impl Control<'_> {
         place.mark_paying(now);
         let (deposit, proved) = (terms.deposit, credentials.checkpoint.time);
         let customer = Customer { channel: terms.id, deposit, proved, address: *address, is_new };
-        meter.join(customer, || {
-            self.unwelcome_at = relay.scheduler.is_crowded().then(|| now + WELCOME);
-            relay.scheduler.join(customer)
-        });
+        meter.join(customer, || relay.scheduler.join(is_new));
         self.replenished();
         Ok(highest)
     }
@@ -284,7 +276,9 @@ impl Control<'_> {
 
     /// Says that the link has become overloaded, or no longer is.
     async fn own_up(&mut self) -> Result<(), Over> {
-        if self.session.relay.scheduler.is_strained() == self.is_strained {
+        let relay = &self.session.relay;
+        let is_congested = relay.scheduler.is_congested() || relay.parts.is_congested.load(Relaxed);
+        if is_congested == self.is_strained {
             return Ok(());
         }
         self.is_strained = !self.is_strained;

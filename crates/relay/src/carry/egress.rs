@@ -14,7 +14,7 @@ use tollgate_runtime::net::{self, TcpStream};
 use tollgate_tunnel::{Denial, Link, Target, Transport, tls};
 
 use super::own_network::{OwnNetwork, OwnNetworkCache};
-use crate::shared::queue_bytes;
+use crate::schedule::queue_bytes;
 use crate::{Config, Customer, ExitConfig};
 
 /// Makes a relay's outgoing connections.

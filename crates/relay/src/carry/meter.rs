@@ -1,15 +1,31 @@
 //! What a connection's streams must ask before they carry a byte: its tab, and its lane.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker, ready};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tollgate_protocol::{ByteCount, ChannelId, Delivery};
+use tollgate_protocol::{ByteCount, ChannelId, Delivery, Timestamp};
 use tollgate_tunnel::wire::Recall;
 use tollgate_tunnel::{Account, CreditRule, Deliveries, Ending, Tab};
 
-use crate::{Customer, Lane};
+use crate::schedule;
+
+/// Whom a relay is working for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Customer {
+    /// The first channel that it attached.
+    pub channel: ChannelId,
+    /// What that channel holds.
+    pub deposit: ByteCount,
+    /// When the ledger proved it.
+    pub proved: Timestamp,
+    /// Where it connects from.
+    pub address: IpAddr,
+    /// Whether that channel had never been paid on.
+    pub is_new: bool,
+}
 
 /// Which way bytes go.
 #[derive(Clone, Copy, Debug)]
@@ -38,7 +54,7 @@ pub(super) struct Reading {
 struct State {
     tab: Tab,
     deliveries: Deliveries,
-    lane: Option<(Customer, Box<dyn Lane>)>,
+    lane: Option<(Customer, schedule::Flow)>,
     /// What is left of the lane's last turn.
     turn: usize,
     reading: Reading,
@@ -100,8 +116,15 @@ impl Meter {
     }
 
     /// Gives the connection a lane, unless it has one.
-    pub(super) fn join(&self, customer: Customer, lane: impl FnOnce() -> Box<dyn Lane>) {
+    pub(super) fn join(&self, customer: Customer, lane: impl FnOnce() -> schedule::Flow) {
         self.state.lock().lane.get_or_insert_with(|| (customer, lane()));
+    }
+
+    /// A stream has been opened or closed.
+    pub(super) fn streams_changed(&self) {
+        if let Some((_, flow)) = &self.state.lock().lane {
+            flow.handle_streams_changed();
+        }
     }
 
     /// The credit has grown, so streams should ask again.
@@ -164,6 +187,9 @@ impl Meter {
                 state.deliveries.handle_sent(bytes);
             }
             Flow::Up => {
+                if let Some((_, flow)) = &mut state.lane {
+                    flow.handle_uploaded(bytes.0 as usize);
+                }
                 state.tab.handle_forwarded(bytes);
                 state.reading.forwarded += bytes;
                 self.news.notify_one();

@@ -19,5 +19,6 @@ pub use egress::{Dial, Internet};
 pub(crate) use ledger::Rations;
 pub(crate) use lobby::Lobby;
 pub(crate) use meeting::{Switchboard, reflect};
+pub use meter::Customer;
 pub(crate) use meter::Meter;
 pub(crate) use own_network::record_public_address;

@@ -51,10 +51,12 @@ pub(super) async fn serve(
     let (upload, reading, writing) = (Bytes::new(), true, true);
     let order = [Flow::Up, Flow::Down(id)];
     let mut pipe = Pipe { session, id, far, send, receive, upload, reading, writing, order };
+    session.meter.streams_changed();
     if poll_fn(|cx| pipe.poll(cx)).await.is_err() {
         pipe.send.send_reset(Reason::CONNECT_ERROR);
     }
     session.meter.with_tab(|tab| tab.handle_end(id));
+    session.meter.streams_changed();
 }
 
 /// One of the relay's streams is taken only once there is a channel, or guests could hold them all.

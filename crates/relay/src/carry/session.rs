@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tollgate_node::turnstile::Visit;
 use tollgate_protocol::{Digest, Line};
 use tollgate_runtime::net::TcpListener;
+use tollgate_tunnel::monitor::Socket;
 use tollgate_tunnel::wire::{self, Binding};
 use tollgate_tunnel::{Denial, Ending, Transport, tcp, tls};
 
@@ -29,6 +30,7 @@ use super::lobby::Place;
 use super::prompt::Prompt;
 use super::{Meter, control, ledger, meeting, pipe};
 use crate::bucket::Bucket;
+use crate::schedule::queue_bytes;
 use crate::shared::Shared;
 
 /// On an overloaded link, the relay's own half of a handshake can be lost a dozen times.
@@ -60,10 +62,7 @@ pub(crate) async fn listen(relay: &Arc<Shared>, listener: TcpListener) {
     loop {
         match listener.accept().await {
             Ok((stream, from)) => {
-                let scheduler = relay.scheduler.clone();
-                let stream = tcp::Watched::new(stream, relay.queue_bytes(), move |loss| {
-                    scheduler.handle_loss(loss)
-                });
+                tcp::tune(&stream, queue_bytes(relay.scheduler.limit()));
                 admit(relay, stream, from.ip());
             }
             Err(error) => {
@@ -75,9 +74,10 @@ pub(crate) async fn listen(relay: &Arc<Shared>, listener: TcpListener) {
 }
 
 /// Serves a connection in a task of its own.
-pub(crate) fn admit(relay: &Arc<Shared>, transport: impl Transport, address: IpAddr) {
+pub(crate) fn admit(relay: &Arc<Shared>, socket: impl Socket, address: IpAddr) {
     let Some(visit) = relay.turnstile.enter(Line::of(address)) else { return };
     let place = Arc::new(relay.lobby.enter(address));
+    let transport = relay.scheduler.monitor(socket);
     relay.spawn(|relay| async move {
         let served = Box::pin(serve(relay, transport, address, place.clone(), visit.clone()));
         place.evicted.run_until_cancelled(visit.run_while(|| place.is_guest(), served)).await
@@ -132,7 +132,7 @@ async fn serve(
 ) -> Option<()> {
     let handshake = Box::pin(relay.identity.acceptor().accept(transport));
     let mut stream = Box::new(timeout(HANDSHAKE_PATIENCE, handshake).await.ok()?.ok()?);
-    let queue_bytes = relay.queue_bytes() as usize;
+    let queue_bytes = queue_bytes(relay.scheduler.limit()) as usize;
     let tls = stream.get_mut().1;
     if tls.alpn_protocol() != Some(b"h2") {
         return timeout(STRANGERS_STAY, Box::pin(relay.decoy.serve_http1(stream))).await.ok();

@@ -101,11 +101,7 @@ async fn answer(
 ) -> Option<()> {
     let hole = Hole::open(meeting, relay.config.source).await.ok()?;
     pick_up(hole.port)?;
-    // QUIC has one bound for what is queued and what is in flight: half a second of the link.
-    let send_window = relay.limit.lock().over_ms(500).0.clamp(256 << 10, 32 << 20);
-    let scheduler = relay.scheduler.clone();
-    let report = move |loss| scheduler.handle_loss(loss);
-    let answered = hole.answer(&call, caller, &relay.identity, send_window, report).await;
+    let answered = hole.answer(&call, caller, &relay.identity).await;
     let transport = answered.inspect_err(|error| tracing::debug!(%error, "a call failed")).ok()?;
     session::admit(relay, transport, caller);
     Some(())

@@ -1,185 +1,186 @@
-//! Who may use the link next.
+//! Shares the relay's link among its connections.
 //!
-//! Every byte of payload crosses a relay's link once in each direction, so one budget covers
-//! uploads and downloads alike. Each paying connection has a [`Lane`], and asks it for turns.
+//! Every byte of payload crosses the link once in each direction, so one budget covers uploads and
+//! downloads alike. Each paying connection is a [`Flow`], and asks for *turns*: numbers of bytes that
+//! it may carry. The rules are in two state machines, [`round_robin`] and [`estimator`]. This module
+//! gives them a clock and wakes the connections.
 
-mod ceiling;
-mod fair_share;
-mod gauge;
+mod estimator;
+mod round_robin;
 
 use std::collections::HashMap;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
-use fair_share::{FairShare, LaneId};
 use parking_lot::Mutex;
+use round_robin::{FlowId, NEW_BYTES, RoundRobin};
 use tokio::sync::Notify;
-use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
-use tollgate_protocol::{ByteCount, ChannelId, Rate, Timestamp};
-use tollgate_tunnel::{Advice, Loss};
+use tokio::time::{Instant, timeout};
+use tollgate_protocol::Rate;
+use tollgate_tunnel::Transport;
+use tollgate_tunnel::monitor::{Monitored, Sample, Socket};
 
-/// Whom a relay is working for.
+/// The rates that a relay keeps to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Customer {
-    /// The first channel that it attached.
-    pub channel: ChannelId,
-    /// What that channel holds.
-    pub deposit: ByteCount,
-    /// When the ledger proved it.
-    pub proved: Timestamp,
-    /// Where it connects from.
-    pub address: IpAddr,
-    /// Whether that channel had never been paid on.
-    pub is_new: bool,
-}
-
-/// The speeds that a scheduler keeps to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Pace {
+pub(crate) struct Limits {
     /// The operator's limit, which nothing exceeds.
     pub limit: Rate,
-    /// The speed that the relay is paid for, once it has a score.
+    /// The rate that the relay is paid for, once it has a score.
     pub score: Option<Rate>,
-    /// So much pay is already waiting for cap that traffic should stay under the score.
+    /// So much pay is already held over the cap that traffic should stay under the score.
     pub is_over_cap: bool,
 }
 
-/// Shares a relay's link among its customers.
-pub trait Scheduler: Send + Sync + 'static {
-    /// Gives a connection its lane.
-    fn join(&self, customer: Customer) -> Box<dyn Lane>;
+/// The link's scheduler. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Scheduler(Arc<Inner>);
 
-    /// Changes the speeds.
-    fn set_pace(&self, pace: Pace);
-
-    /// Hears what one connection has lately lost, and says how the link is doing.
-    fn handle_loss(&self, loss: Loss) -> Advice;
-
-    /// Whether the users that it has already take all that it can be paid for.
-    fn is_crowded(&self) -> bool;
-
-    /// Whether the link has been found too slow for what is asked of it.
-    fn is_strained(&self) -> bool;
-}
-
-/// One connection's place in a [`Scheduler`].
-pub trait Lane: Send + 'static {
-    /// Asks for a turn: a number of bytes, to be carried whenever the connection has them.
-    fn poll_turn(&mut self, waker: &Waker) -> Poll<usize>;
-}
-
-/// The scheduler of an honest relay. `docs/relay.md` explains its rules.
-pub struct Fair {
-    shared: Arc<Shared>,
-    _timer: AbortOnDropHandle<()>,
-}
-
-impl Fair {
-    /// Starts it on the current runtime.
-    pub fn new(limit: Rate) -> Self {
-        let share = FairShare::new(limit, Instant::now());
-        let state = Mutex::new(State { share, waiting: HashMap::new() });
-        let shared = Arc::new(Shared { state, queued: Notify::new() });
-        Self { _timer: AbortOnDropHandle::new(tokio::spawn(shared.clone().run())), shared }
-    }
-}
-
-impl Scheduler for Fair {
-    fn join(&self, customer: Customer) -> Box<dyn Lane> {
-        let id = self.shared.state.lock().share.join(customer.is_new);
-        Box::new(FairLane { id, shared: self.shared.clone() })
-    }
-
-    fn set_pace(&self, pace: Pace) {
-        self.shared.state.lock().share.set_pace(pace);
-    }
-
-    fn handle_loss(&self, loss: Loss) -> Advice {
-        self.shared.state.lock().share.handle_loss(loss)
-    }
-
-    fn is_crowded(&self) -> bool {
-        self.shared.state.lock().share.is_crowded(Instant::now())
-    }
-
-    fn is_strained(&self) -> bool {
-        self.shared.state.lock().share.is_strained()
-    }
-}
-
-struct Shared {
+struct Inner {
+    origin: Instant,
     state: Mutex<State>,
+    /// Tells [`Scheduler::run`] that a flow has begun to wait.
     queued: Notify,
 }
 
 struct State {
-    share: FairShare,
-    waiting: HashMap<LaneId, Waiting>,
+    round_robin: RoundRobin,
+    requests: HashMap<FlowId, Request>,
 }
 
-enum Waiting {
-    Queued(Waker),
+enum Request {
+    Waiting(Waker),
     Granted(usize),
 }
 
+impl Scheduler {
+    pub fn new(limit: Rate) -> Self {
+        let round_robin = RoundRobin::new(limit, Duration::ZERO);
+        let state = Mutex::new(State { round_robin, requests: HashMap::new() });
+        Self(Arc::new(Inner { origin: Instant::now(), state, queued: Notify::new() }))
+    }
+
+    /// Grants turns as they come due, for ever.
+    pub async fn run(self) {
+        loop {
+            let pause = {
+                let mut state = self.0.state.lock();
+                let now = self.now();
+                state.dispatch(now);
+                state.round_robin.poll_timeout(now)
+            };
+            match pause {
+                Some(pause) => drop(timeout(pause, self.0.queued.notified()).await),
+                None => self.0.queued.notified().await,
+            }
+        }
+    }
+
+    /// Has a connection report what it sees of the link.
+    pub fn monitor<S: Socket>(&self, socket: S) -> impl Transport + use<S> {
+        let scheduler = self.clone();
+        Monitored::new(socket, queue_bytes(self.limit()), move |sample| {
+            scheduler.0.state.lock().round_robin.handle_sample(sample, scheduler.now());
+        })
+    }
+
+    pub fn join(&self, is_new_channel: bool) -> Flow {
+        let id = self.0.state.lock().round_robin.join(is_new_channel);
+        Flow { id, scheduler: self.clone(), uploaded: 0, reported: 0 }
+    }
+
+    pub fn limit(&self) -> Rate {
+        self.0.state.lock().round_robin.limits().limit
+    }
+
+    pub fn change_limits(&self, change: impl FnOnce(&mut Limits)) {
+        let round_robin = &mut self.0.state.lock().round_robin;
+        let mut limits = round_robin.limits();
+        change(&mut limits);
+        round_robin.set_limits(limits);
+    }
+
+    /// Whether the link is too slow for what is asked of it.
+    pub fn is_congested(&self) -> bool {
+        self.0.state.lock().round_robin.is_congested(self.now())
+    }
+
+    fn now(&self) -> Duration {
+        self.0.origin.elapsed()
+    }
+}
+
 impl State {
-    fn dispatch(&mut self, now: Instant, asker: Option<LaneId>) {
-        while let Some((lane, bytes)) = self.share.poll_grant(now) {
-            let before = self.waiting.insert(lane, Waiting::Granted(bytes));
-            if let Some(Waiting::Queued(waker)) = before.filter(|_| asker != Some(lane)) {
+    fn dispatch(&mut self, now: Duration) {
+        while let Some((id, bytes)) = self.round_robin.poll_grant(now) {
+            if let Some(Request::Waiting(waker)) = self.requests.insert(id, Request::Granted(bytes))
+            {
                 waker.wake();
             }
         }
     }
 }
 
-impl Shared {
-    async fn run(self: Arc<Self>) {
-        loop {
-            let pause = {
-                let (mut state, now) = (self.state.lock(), Instant::now());
-                state.dispatch(now, None);
-                state.share.poll_timeout(now)
-            };
-            match pause {
-                Some(pause) => drop(tokio::time::timeout(pause, self.queued.notified()).await),
-                None => self.queued.notified().await,
-            }
-        }
-    }
+/// One connection's place in the [`Scheduler`].
+pub(crate) struct Flow {
+    id: FlowId,
+    scheduler: Scheduler,
+    /// Bytes uploaded in all, and those of them that the estimator has been told of.
+    uploaded: u64,
+    reported: u64,
 }
 
-struct FairLane {
-    id: LaneId,
-    shared: Arc<Shared>,
-}
-
-impl Lane for FairLane {
-    fn poll_turn(&mut self, waker: &Waker) -> Poll<usize> {
-        let mut state = self.shared.state.lock();
-        let is_asking = !state.waiting.contains_key(&self.id);
+impl Flow {
+    /// Asks for a turn, to be used whenever the connection has the bytes.
+    pub fn poll_turn(&mut self, waker: &Waker) -> Poll<usize> {
+        let mut state = self.scheduler.0.state.lock();
+        let is_asking = !state.requests.contains_key(&self.id);
         if is_asking {
-            let now = Instant::now();
-            state.share.handle_request(self.id, now);
-            state.dispatch(now, Some(self.id));
+            let now = self.scheduler.now();
+            let delivered = self.uploaded - std::mem::replace(&mut self.reported, self.uploaded);
+            state.round_robin.handle_sample(Sample { delivered, vote: None }, now);
+            if self.uploaded >= NEW_BYTES as u64 {
+                state.round_robin.make_regular(self.id);
+            }
+            state.round_robin.handle_request(self.id, now);
+            state.dispatch(now);
         }
-        if let Some(Waiting::Granted(bytes)) = state.waiting.remove(&self.id) {
+        if let Some(Request::Granted(bytes)) = state.requests.remove(&self.id) {
             return Poll::Ready(bytes);
         }
-        state.waiting.insert(self.id, Waiting::Queued(waker.clone()));
+        state.requests.insert(self.id, Request::Waiting(waker.clone()));
         if is_asking {
-            self.shared.queued.notify_one();
+            self.scheduler.0.queued.notify_one();
         }
         Poll::Pending
     }
-}
 
-impl Drop for FairLane {
-    fn drop(&mut self) {
-        let mut state = self.shared.state.lock();
-        state.share.leave(self.id);
-        state.waiting.remove(&self.id);
+    /// The connection has opened or closed a stream.
+    pub fn handle_streams_changed(&self) {
+        let mut state = self.scheduler.0.state.lock();
+        state.round_robin.handle_streams_changed(self.id, self.scheduler.now());
+    }
+
+    /// Uploads leave by sockets that are not monitored, so they count as delivered once written.
+    pub fn handle_uploaded(&mut self, bytes: usize) {
+        self.uploaded += bytes as u64;
     }
 }
+
+impl Drop for Flow {
+    fn drop(&mut self) {
+        let mut state = self.scheduler.0.state.lock();
+        state.round_robin.leave(self.id);
+        state.requests.remove(&self.id);
+    }
+}
+
+/// The most that each of a connection's queues may hold: 20 ms at the limit.
+pub(crate) fn queue_bytes(limit: Rate) -> u32 {
+    limit.over_ms(20).0.clamp(16 << 10, 512 << 10) as u32
+}
+
+#[cfg(test)]
+mod model;
+#[cfg(test)]
+mod tests;

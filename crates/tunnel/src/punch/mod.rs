@@ -28,9 +28,10 @@ use tokio::net::UdpSocket;
 use tollgate_protocol::{Contact, Digest, Knock, Meeting, RelayId, Signature, Statement, codec};
 use tollgate_runtime::net;
 
+use crate::monitor::Socket;
 use crate::tls::{Identity, Pinned};
 use crate::wire::{self, Binding};
-use crate::{Advice, Link, Loss, Transport, TunnelError};
+use crate::{Link, Transport, TunnelError};
 
 /// The body of a `POST` to [`wire::CALL_PATH`]. The answer is the relay's port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -100,19 +101,16 @@ impl Hole {
         Ok(Self { port: seen.unwrap_or(socket.local_addr()?).port(), socket })
     }
 
-    /// Answers a call. `send_window` bounds the bytes that are queued or in flight, and `report`
-    /// hears of the connection's losses.
-    pub async fn answer<Report: Fn(Loss) -> Advice + Send + Unpin + 'static>(
+    /// Answers a call.
+    pub async fn answer(
         self,
         call: &Call,
         caller: IpAddr,
         identity: &Identity,
-        send_window: u64,
-        report: Report,
-    ) -> io::Result<impl Transport + use<Report>> {
+    ) -> io::Result<impl Socket + use<>> {
         let caller = SocketAddr::new(caller, call.port);
         ice::punch(&self.socket, ice::Side::Relay, caller, identity.knock, call.nonce).await?;
-        quic::accept(self.socket, identity, send_window, report).await
+        quic::accept(self.socket, identity).await
     }
 }
 

@@ -2,26 +2,27 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quinn::congestion::BbrConfig;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{Endpoint, EndpointConfig, TokioRuntime, TransportConfig, VarInt};
+use tokio::io::Join;
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
-use tokio_util::io::InspectWriter;
 
 use super::socket::Unbatched;
 use crate::Transport;
-use crate::loss::{Advice, Loss, Reporter};
+use crate::monitor::{Socket, Totals};
 use crate::tls::{Identity, Pinned};
 
 const ALPN: &[u8] = b"h3";
 const PATIENCE: Duration = Duration::from_secs(6);
 /// The tunnel inside has its own, tighter limits on what a peer may send.
 const RECEIVE_WINDOW: u32 = 16 << 20;
-const CALLERS_SEND_WINDOW: u64 = 2 << 20;
+const SEND_WINDOW: u64 = 2 << 20;
 
 pub(super) async fn connect(
     socket: UdpSocket,
@@ -32,23 +33,18 @@ pub(super) async fn connect(
     tls.alpn_protocols = vec![ALPN.to_vec()];
     let tls = QuicClientConfig::try_from(tls).map_err(io::Error::other)?;
     let mut config = quinn::ClientConfig::new(Arc::new(tls));
-    config.transport_config(transport(0, CALLERS_SEND_WINDOW));
+    config.transport_config(transport(0));
     let connecting = endpoint(socket, None)?.connect_with(config, relay, &relay.ip().to_string());
     let (send, receive) = connecting.map_err(io::Error::other)?.await?.open_bi().await?;
     Ok(tokio::io::join(receive, send))
 }
 
-pub(super) async fn accept<Report: Fn(Loss) -> Advice + Send + Unpin + 'static>(
-    socket: UdpSocket,
-    identity: &Identity,
-    send_window: u64,
-    report: Report,
-) -> io::Result<impl Transport + use<Report>> {
+pub(super) async fn accept(socket: UdpSocket, identity: &Identity) -> io::Result<Accepted> {
     let mut tls = identity.server_config();
     tls.alpn_protocols = vec![ALPN.to_vec()];
     let tls = QuicServerConfig::try_from(tls).map_err(io::Error::other)?;
     let mut config = quinn::ServerConfig::with_crypto(Arc::new(tls));
-    config.transport_config(transport(1, send_window)).max_incoming(4);
+    config.transport_config(transport(1)).max_incoming(4);
     let endpoint = endpoint(socket, Some(config))?;
     let first_stream = async {
         let connecting =
@@ -58,26 +54,36 @@ pub(super) async fn accept<Report: Fn(Loss) -> Advice + Send + Unpin + 'static>(
         Ok::<_, io::Error>((connection.accept_bi().await?, connection))
     };
     let ((send, receive), connection) = timeout(PATIENCE, first_stream).await??;
-    let mut reporter = Reporter::new(report);
-    let watch = move |_: &[u8]| {
-        let totals = || {
-            let path = connection.stats().path;
-            Some((path.sent_packets as u32, path.lost_packets as u32))
-        };
-        if let Some((loss, advice)) = reporter.poll(totals) {
-            connection.set_send_window(fitting_window(send_window, loss, advice));
-        }
-    };
-    Ok(tokio::io::join(receive, InspectWriter::new(send, watch)))
+    Ok(Accepted { stream: tokio::io::join(receive, send), connection })
 }
 
-/// BBR takes no notice of loss, and cannot be changed on a live connection. So one that is losing much
-/// on an overfull link may have no more under way than it has just got through.
-fn fitting_window(usual: u64, loss: Loss, advice: Advice) -> u64 {
-    const PACKET_BYTES: u64 = 1200;
-    const FEWEST_PACKETS: u32 = 8;
-    let packets = loss.sent.saturating_sub(loss.resent).max(FEWEST_PACKETS);
-    if advice.bids_yield(loss) { usual.min(u64::from(packets) * PACKET_BYTES) } else { usual }
+/// The relay's end of a connection.
+pub(super) struct Accepted {
+    stream: Join<quinn::RecvStream, quinn::SendStream>,
+    connection: quinn::Connection,
+}
+
+impl Socket for Accepted {
+    fn stream(&mut self) -> Pin<&mut impl Transport> {
+        Pin::new(&mut self.stream)
+    }
+
+    fn totals(&self) -> Option<Totals> {
+        let stats = self.connection.stats();
+        Some(Totals {
+            // Quinn does not count acknowledged bytes, so those in flight are taken to arrive.
+            delivered: stats.udp_tx.bytes.saturating_sub(stats.path.lost_bytes),
+            sent: stats.path.sent_packets as u32,
+            lost: stats.path.lost_packets as u32,
+            queueing_delay: stats.path.rtt.saturating_sub(stats.path.min_rtt),
+            is_backlogged: false,
+        })
+    }
+
+    /// QUIC has one bound for what is waiting and what is in flight.
+    fn limit_unsent(&self, bytes: u32) {
+        self.connection.set_send_window(self.connection.stats().path.cwnd + u64::from(bytes));
+    }
 }
 
 fn endpoint(socket: UdpSocket, server: Option<quinn::ServerConfig>) -> io::Result<Endpoint> {
@@ -92,7 +98,7 @@ fn endpoint(socket: UdpSocket, server: Option<quinn::ServerConfig>) -> io::Resul
     )
 }
 
-fn transport(incoming_streams: u32, send_window: u64) -> Arc<TransportConfig> {
+fn transport(incoming_streams: u32) -> Arc<TransportConfig> {
     let mut config = TransportConfig::default();
     config
         .congestion_controller_factory(Arc::new(BbrConfig::default()))
@@ -101,14 +107,14 @@ fn transport(incoming_streams: u32, send_window: u64) -> Arc<TransportConfig> {
         .max_concurrent_uni_streams(VarInt::from_u32(0))
         .datagram_receive_buffer_size(None)
         .stream_receive_window(RECEIVE_WINDOW.into())
-        .send_window(send_window)
+        .send_window(SEND_WINDOW)
         .keep_alive_interval(Some(Duration::from_secs(12)));
     Arc::new(config)
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncWriteExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tollgate_protocol::SecretKey;
 
     use super::*;
@@ -120,33 +126,19 @@ mod tests {
             (bind().await, bind().await, Identity::of(&SecretKey::generate()));
         let (relay, pinned) =
             (far.local_addr().unwrap(), Pinned { pin: identity.pin, knock: None });
-        let (reports, heard) = std::sync::mpsc::channel();
-        let report = move |loss| {
-            reports.send(loss).unwrap();
-            Advice::default()
-        };
         let call = async {
             let mut caller = connect(near, relay, pinned).await.unwrap();
             caller.write_u8(0).await.unwrap();
             caller
         };
-        let (_caller, answered) = tokio::join!(call, accept(far, &identity, 1 << 20, report));
+        let (mut caller, answered) = tokio::join!(call, accept(far, &identity));
         let mut answered = answered.unwrap();
-        answered.write_all(&[0; 24_000]).await.unwrap();
-        tokio::time::sleep(Duration::from_millis(600)).await;
-        answered.write_u8(0).await.unwrap();
-        assert!(heard.try_iter().map(|loss| loss.sent).sum::<u32>() > 0);
-    }
-
-    #[test]
-    fn only_a_connection_that_loses_much_on_an_overfull_link_has_its_window_cut() {
-        let window = |resent, is_overfull| {
-            let loss = Loss { sent: 30, resent, spared: 0 };
-            fitting_window(1 << 20, loss, Advice { is_overfull, ceiling: None })
-        };
-        assert_eq!(
-            [window(10, true), window(1, true), window(10, false)],
-            [24_000, 1 << 20, 1 << 20]
-        );
+        let before = answered.totals().unwrap();
+        answered.stream().write_all(&[0; 24_000]).await.unwrap();
+        caller.read_exact(&mut [0; 24_000]).await.unwrap();
+        caller.write_u8(0).await.unwrap();
+        answered.stream().read_exact(&mut [0; 2]).await.unwrap();
+        let delivered = answered.totals().unwrap().delivered - before.delivered;
+        assert!((12_000..48_000).contains(&delivered), "{delivered}");
     }
 }

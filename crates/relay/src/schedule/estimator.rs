@@ -1,0 +1,141 @@
+//! Estimates the link's true rate, so that the queue forms in the scheduler and not in the modem.
+//!
+//! It works like BBR (draft-ietf-ccwg-bbr), for all of a relay's connections together. `capacity` is
+//! the most that they have delivered, and the relay is paced at `gain * capacity`. Once a period the
+//! connections vote: the link is *congested* if nearly all of them see queueing delay or heavy loss,
+//! since the link is the only part of their paths that they share.
+//!
+//! - While it is congested the gain is [`DRAIN_GAIN`], which empties the modem's queue. If connections
+//!   are backlogged too, `capacity` falls towards what is being delivered.
+//! - Otherwise the gain grows: slowly while the vote is split, and else by squaring, so that a relay
+//!   with room to spare is not paced at all.
+//! - Users' own delay and loss can look like congestion. So the pace is raised now and then whatever
+//!   the vote, and a vote is ignored while deliveries are growing.
+
+use std::time::Duration;
+
+use tollgate_tunnel::monitor::{Sample, Sampler};
+
+/// The share of votes that it takes to call the link congested.
+const QUORUM: f64 = 0.7;
+/// How far under a rate the relay keeps to work off a backlog.
+pub(super) const DRAIN_GAIN: f64 = 1.0 - 0.125;
+/// The first gain after congestion, and the least growth in deliveries that is not noise.
+const PROBE_GAIN: f64 = 1.0 + 0.03;
+/// In lasting congestion, the last quarter of each cycle of this many periods tries a higher pace.
+const CYCLE_PERIODS: u32 = 12;
+
+/// Rates are in bytes a second, and `now` is the time since any fixed origin.
+#[derive(Debug)]
+pub(super) struct LinkEstimator {
+    capacity: f64,
+    gain: f64,
+    /// The delivery rate, averaged over about two periods.
+    delivery_rate: f64,
+    /// The part of it that took no turns (framing, handshakes, ledger requests), averaged over a cycle.
+    overhead_rate: f64,
+    /// Congested periods in a row.
+    congested_periods: u32,
+    period: Period,
+}
+
+#[derive(Debug, Default)]
+struct Period {
+    began: Duration,
+    delivered: u64,
+    granted: f64,
+    votes: u32,
+    congested: u32,
+    /// The congested votes of connections that were backlogged.
+    backlogged: u32,
+}
+
+impl LinkEstimator {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            capacity: 0.0,
+            gain: f64::INFINITY,
+            delivery_rate: 0.0,
+            overhead_rate: 0.0,
+            congested_periods: 0,
+            period: Period { began: now, ..Period::default() },
+        }
+    }
+
+    /// The best guess at the link's rate. It is low until the link has once been full.
+    pub fn capacity(&self) -> f64 {
+        self.capacity.max(super::round_robin::SLOWEST_RATE)
+    }
+
+    /// The rate to send payload at. It is infinite while the link has room.
+    pub fn pace(&self) -> f64 {
+        self.gain * self.payload_capacity()
+    }
+
+    /// The same, for a link that is about to be filled.
+    pub fn cautious_pace(&self) -> f64 {
+        self.gain.min(PROBE_GAIN) * self.payload_capacity()
+    }
+
+    fn payload_capacity(&self) -> f64 {
+        self.capacity() - self.overhead_rate.clamp(0.0, self.capacity() / 2.0)
+    }
+
+    pub fn handle_grant(&mut self, bytes: f64) {
+        self.period.granted += bytes;
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.congested_periods > 0
+    }
+
+    /// Others have measured the link at this rate.
+    pub fn handle_score(&mut self, rate: f64) {
+        if !self.is_congested() {
+            self.capacity = self.capacity.max(rate);
+        }
+    }
+
+    pub fn handle_sample(&mut self, sample: Sample, now: Duration) {
+        self.advance(now);
+        self.period.delivered += sample.delivered;
+        let Some(vote) = sample.vote else { return };
+        self.period.votes += 1;
+        if vote.is_congested {
+            self.period.congested += 1;
+            self.period.backlogged += u32::from(vote.is_backlogged);
+        }
+    }
+
+    /// Judges the period, if it is over.
+    pub fn advance(&mut self, now: Duration) {
+        let length = now.saturating_sub(self.period.began);
+        if length < Sampler::PERIOD {
+            return;
+        }
+        let period =
+            std::mem::replace(&mut self.period, Period { began: now, ..Period::default() });
+        let rate = period.delivered as f64 / length.as_secs_f64();
+        self.delivery_rate = self.delivery_rate.midpoint(rate);
+        let overhead_rate = rate - period.granted / length.as_secs_f64();
+        self.overhead_rate += (overhead_rate - self.overhead_rate) / f64::from(CYCLE_PERIODS);
+        let is_growing = self.delivery_rate > PROBE_GAIN * self.capacity;
+        self.capacity = self.capacity.max(self.delivery_rate);
+
+        let share = |votes: u32| f64::from(votes) / f64::from(period.votes.max(1));
+        // One connection alone cannot tell the link from the rest of its path.
+        let congested =
+            if period.congested > 1 && !is_growing { share(period.congested) } else { 0.0 };
+        if congested >= QUORUM {
+            self.capacity -= share(period.backlogged) * (self.capacity - self.delivery_rate);
+            let is_trying = self.congested_periods % CYCLE_PERIODS >= CYCLE_PERIODS * 3 / 4;
+            self.gain = if is_trying { 1.0 / DRAIN_GAIN } else { DRAIN_GAIN };
+            self.congested_periods += 1;
+        } else {
+            let step = if congested > 1.0 - QUORUM { PROBE_GAIN } else { self.gain };
+            self.gain = (self.gain * step).max(PROBE_GAIN);
+            self.congested_periods = 0;
+        }
+        tracing::trace!(rate, self.capacity, self.gain, ?period, "judged the link");
+    }
+}

@@ -1,0 +1,312 @@
+//! Decides which connection sends next. It has no clock and no tasks.
+//!
+//! Connections take turns round-robin, paced by the [`LinkEstimator`] and the operator's limit. Two
+//! kinds of traffic go first. One is a new channel's first [`NEW_BYTES`], so newcomers get in at once.
+//! The other is a *burst*: the rest of that first download, if its stream paused before it. That is
+//! how a probe finds the whole of a busy link without announcing itself. Among bursts the longest
+//! pause wins, and the winner is not paced by the estimate, so a low estimate cannot lower a score.
+//! The round-robin always keeps [`RESERVED_SHARE`] of the link, in turns small enough that a round
+//! takes [`ROUND`].
+//!
+//! A burst is earned by waiting because probes can afford to wait, and the users who overload a relay
+//! do not: however many of them arrive, a probe does not queue behind them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tollgate_node::limit::Bucket;
+use tollgate_protocol::Rate;
+use tollgate_tunnel::monitor::Sample;
+
+use super::Limits;
+use super::estimator::{DRAIN_GAIN, LinkEstimator};
+
+/// A flow is new until it has carried this much, which is room for a handshake and a request.
+pub(super) const NEW_BYTES: usize = 32 << 10;
+/// Longer than the longest measurement.
+const LONGEST_BURST: Duration = Duration::from_secs(60);
+/// A pause this long earns a burst, or ends one. It is more than a round trip.
+const PAUSE: Duration = Duration::from_secs(2);
+/// What bursts leave to the round-robin.
+const RESERVED_SHARE: f64 = 1.0 / 20.0;
+/// How long a connection waits for its next turn, unless turns would be under [`SMALLEST_TURN`].
+/// Several streams share those turns.
+const ROUND: Duration = Duration::from_millis(80);
+/// Headers add a fifth to a turn of this size.
+const SMALLEST_TURN: f64 = 512.0;
+/// No link is taken to be slower than this many bytes a second.
+pub(super) const SLOWEST_RATE: f64 = SMALLEST_TURN / RESERVED_SHARE / ROUND.as_secs_f64();
+/// The link's time that the largest turn takes, in seconds.
+const TURN_SECONDS: f64 = ROUND.as_secs_f64() / 8.0;
+/// A token bucket's depth in seconds: a timer may be this late without the link going idle.
+const SLACK_SECONDS: f64 = 2.0 * TURN_SECONDS;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct FlowId(u64);
+
+/// Rates are in bytes a second, and `now` is the time since any fixed origin.
+#[derive(Debug)]
+pub(super) struct RoundRobin {
+    limits: Limits,
+    link: LinkEstimator,
+    next_id: u64,
+    flows: BTreeMap<FlowId, Flow>,
+    /// The flows that want a turn, in the order in which they asked.
+    waiting: VecDeque<FlowId>,
+    /// Those of them that are new or bursting, by rank.
+    urgent: BTreeSet<(Duration, FlowId)>,
+    /// The flows that are bursting, by rank.
+    bursts: BTreeSet<(Duration, FlowId)>,
+    /// What bursts have been granted in about the last round, and when that was worked out.
+    burst_bytes: (f64, Duration),
+    /// The operator's limit. Every turn waits for it.
+    limit: Bucket,
+    /// The estimated pace. Every turn is charged to it, and all but the first burst and reserved turns wait for it.
+    pace: Bucket,
+    /// What bursts and the cap on pay leave to the round-robin.
+    regular: Bucket,
+    /// While this is open, the round-robin goes before bursts.
+    reserved: Bucket,
+}
+
+#[derive(Debug)]
+struct Flow {
+    phase: Phase,
+    /// Its longest pause while it was new, since it last opened or closed a stream.
+    rank: Duration,
+    /// When it had its last turn, unless it is waiting for the next.
+    served_at: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Phase {
+    New { granted: usize },
+    Bursting { until: Duration },
+    Regular,
+}
+
+impl RoundRobin {
+    pub fn new(limit: Rate, now: Duration) -> Self {
+        let bucket = Bucket::full(SLOWEST_RATE, 0.0, now);
+        Self {
+            limits: Limits { limit, score: None, is_over_cap: false },
+            link: LinkEstimator::new(now),
+            next_id: 0,
+            flows: BTreeMap::new(),
+            waiting: VecDeque::new(),
+            urgent: BTreeSet::new(),
+            bursts: BTreeSet::new(),
+            burst_bytes: (0.0, now),
+            limit: bucket,
+            pace: bucket,
+            reserved: bucket,
+            regular: bucket,
+        }
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.limits
+    }
+
+    pub fn set_limits(&mut self, limits: Limits) {
+        if let Some(score) = limits.score {
+            self.link.handle_score(bytes_per_second(score));
+        }
+        self.limits = limits;
+    }
+
+    pub fn handle_sample(&mut self, sample: Sample, now: Duration) {
+        self.link.handle_sample(sample, now);
+    }
+
+    pub fn is_congested(&mut self, now: Duration) -> bool {
+        self.link.advance(now);
+        self.link.is_congested()
+    }
+
+    /// Adds a flow. Only a new channel can earn a burst, so each burst costs an opening fee.
+    pub fn join(&mut self, is_new_channel: bool) -> FlowId {
+        let id = FlowId(self.next_id);
+        self.next_id += 1;
+        let phase = if is_new_channel { Phase::New { granted: 0 } } else { Phase::Regular };
+        self.flows.insert(id, Flow { phase, rank: Duration::ZERO, served_at: None });
+        id
+    }
+
+    pub fn leave(&mut self, id: FlowId) {
+        self.make_regular(id);
+        self.flows.remove(&id);
+        self.waiting.retain(|other| *other != id);
+    }
+
+    /// A flow has opened or closed a stream. A burst is one download, and its pause is on that stream.
+    pub fn handle_streams_changed(&mut self, id: FlowId, now: Duration) {
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        if let Phase::New { .. } = flow.phase {
+            if self.urgent.remove(&(flow.rank, id)) {
+                self.urgent.insert((Duration::ZERO, id));
+            }
+            flow.rank = Duration::ZERO;
+            flow.served_at = flow.served_at.and(Some(now));
+        } else {
+            self.make_regular(id);
+        }
+    }
+
+    /// Ends a flow's burst, or its chance of one.
+    pub fn make_regular(&mut self, id: FlowId) {
+        if let Some(flow) = self.flows.get_mut(&id) {
+            flow.phase = Phase::Regular;
+            self.urgent.remove(&(flow.rank, id));
+            self.bursts.remove(&(flow.rank, id));
+        }
+    }
+
+    /// A flow has used up its last turn and wants another. It does not ask again until it has had it.
+    pub fn handle_request(&mut self, id: FlowId, now: Duration) {
+        self.expire_bursts(now);
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        let pause = flow.served_at.take().map_or(Duration::ZERO, |at| now - at);
+        if let Phase::New { granted } = flow.phase {
+            flow.rank = flow.rank.max(pause);
+            if granted >= NEW_BYTES && flow.rank >= PAUSE {
+                flow.phase = Phase::Bursting { until: now + LONGEST_BURST };
+                self.bursts.insert((flow.rank, id));
+            } else if granted >= NEW_BYTES {
+                flow.phase = Phase::Regular;
+            }
+        }
+        if !matches!(flow.phase, Phase::Regular) {
+            self.urgent.insert((flow.rank, id));
+        }
+        self.waiting.push_back(id);
+    }
+
+    /// The next turn and its size in bytes, if one is due.
+    pub fn poll_grant(&mut self, now: Duration) -> Option<(FlowId, usize)> {
+        let next = *self.waiting.front()?;
+        self.expire_bursts(now);
+        self.link.advance(now);
+        let rates = self.rates(now);
+        for (bucket, rate) in [
+            (&mut self.limit, rates.limit),
+            (&mut self.pace, rates.pace),
+            (&mut self.reserved, rates.reserved),
+            (&mut self.regular, rates.regular),
+        ] {
+            bucket.resize(rate, rate * SLACK_SECONDS, now);
+        }
+        if !self.limit.is_open(now) {
+            return None;
+        }
+
+        let largest_turn = (rates.link * TURN_SECONDS).max(NEW_BYTES as f64 / 4.0);
+        let burst = self.next_urgent(now).filter(|(_, wait)| wait.is_zero());
+        let (id, bytes) = if let Some((id, _)) = burst
+            && (id == next || !self.reserved.is_open(now))
+        {
+            self.burst_bytes.0 += largest_turn;
+            (id, largest_turn)
+        } else if self.regular_wait(now).is_zero() {
+            let share = rates.regular * ROUND.as_secs_f64() / self.waiting.len() as f64;
+            let bytes = share.clamp(SMALLEST_TURN, largest_turn);
+            charge_up_to_a_round(&mut self.reserved, bytes, now);
+            charge_up_to_a_round(&mut self.regular, bytes, now);
+            (next, bytes)
+        } else {
+            return None;
+        };
+        self.limit.charge(bytes);
+        self.link.handle_grant(bytes);
+        charge_up_to_a_round(&mut self.pace, bytes, now);
+        // An urgent flow has usually just asked, so it is near the back.
+        let place = if id == next { 0 } else { self.waiting.iter().rposition(|it| *it == id)? };
+        self.waiting.remove(place);
+        let flow = self.flows.get_mut(&id)?;
+        flow.served_at = Some(now);
+        self.urgent.remove(&(flow.rank, id));
+        if let Phase::New { granted } = &mut flow.phase {
+            *granted += bytes as usize;
+        }
+        Some((id, bytes as usize))
+    }
+
+    /// How long until [`Self::poll_grant`] is worth calling again, if a flow is waiting.
+    pub fn poll_timeout(&mut self, now: Duration) -> Option<Duration> {
+        self.waiting.front()?;
+        let burst = self.next_urgent(now).map_or(Duration::MAX, |(_, wait)| wait);
+        let regular = self.regular_wait(now);
+        Some(self.limit.wait(now).max(burst.min(regular)))
+    }
+
+    /// How long until the round-robin may have a turn.
+    fn regular_wait(&mut self, now: Duration) -> Duration {
+        self.regular.wait(now).max(self.pace.wait(now)).min(self.reserved.wait(now))
+    }
+
+    fn rates(&mut self, now: Duration) -> Rates {
+        let limit = bytes_per_second(self.limits.limit);
+        let link = self.link.capacity().min(limit);
+        let cautious_pace = self.link.cautious_pace().min(limit);
+        let is_bursting = !self.bursts.is_empty();
+        // The winning burst already tries whether a congested link can carry more.
+        let pace = if is_bursting && self.link.is_congested() {
+            cautious_pace
+        } else {
+            self.link.pace().min(limit)
+        };
+        let reserved = RESERVED_SHARE * link;
+        let burst_rate = self.burst_rate(now);
+        let mut regular = if is_bursting { cautious_pace - burst_rate } else { pace };
+        if let Some(score) = self.limits.score.filter(|_| self.limits.is_over_cap) {
+            regular = regular.min(DRAIN_GAIN * bytes_per_second(score));
+        }
+        Rates { limit, link, pace, reserved, regular: regular.max(reserved) }
+    }
+
+    /// The urgent flow of the highest rank, and how long it has to wait. Only the winner is not paced.
+    fn next_urgent(&mut self, now: Duration) -> Option<(FlowId, Duration)> {
+        let first = *self.urgent.last()?;
+        let is_winner = first.0 >= PAUSE && self.bursts.last().is_none_or(|best| first >= *best);
+        Some((first.1, if is_winner { Duration::ZERO } else { self.pace.wait(now) }))
+    }
+
+    /// An exponential average.
+    fn burst_rate(&mut self, now: Duration) -> f64 {
+        let (bytes, at) = self.burst_bytes;
+        let bytes = bytes * (-now.saturating_sub(at).div_duration_f64(ROUND)).exp();
+        self.burst_bytes = (bytes, now);
+        bytes / ROUND.as_secs_f64()
+    }
+
+    fn expire_bursts(&mut self, now: Duration) {
+        let is_over = |id: &FlowId| {
+            let flow = &self.flows[id];
+            flow.served_at.is_some_and(|at| now >= at + PAUSE)
+                || matches!(flow.phase, Phase::Bursting { until } if now >= until)
+        };
+        let over: Vec<FlowId> = self.bursts.iter().map(|(_, id)| *id).filter(is_over).collect();
+        for id in over {
+            self.make_regular(id);
+        }
+    }
+}
+
+struct Rates {
+    limit: f64,
+    link: f64,
+    pace: f64,
+    reserved: f64,
+    regular: f64,
+}
+
+/// For buckets that some turns do not wait for, whose debt would otherwise grow without bound.
+fn charge_up_to_a_round(bucket: &mut Bucket, bytes: f64, now: Duration) {
+    if bucket.wait(now) < ROUND {
+        bucket.charge(bytes);
+    }
+}
+
+fn bytes_per_second(rate: Rate) -> f64 {
+    (rate.0 as f64 / 8.0).max(1.0)
+}

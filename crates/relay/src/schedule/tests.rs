@@ -1,0 +1,246 @@
+//! The scheduler in front of a modelled link.
+
+use std::time::Duration;
+
+use tollgate_protocol::Rate;
+
+use super::Limits;
+use super::model::{USER, User, World};
+
+/// A relay with greedy users, after it has had time to learn its link.
+fn busy(limit_mbps: u64, link_mbps: f64, buffer_ms: u64, users: u64) -> World {
+    let mut world = World::new(limit_mbps, link_mbps, buffer_ms);
+    world.add_regulars(users, USER);
+    world.run(10.0);
+    world
+}
+
+/// Connects with a new channel, shakes hands with a host, pauses, and then asks for all it can get.
+fn probe(world: &mut World, user: User, pause_seconds: f64) -> usize {
+    let probe = world.connect(user, true);
+    world.connections[probe].demand = 12_000.0;
+    world.run(pause_seconds);
+    world.connections[probe].demand = f64::INFINITY;
+    probe
+}
+
+/// Each limit, link, modem buffer and number of users.
+const LINKS: [(u64, f64, u64, u64); 6] = [
+    (20, 20.0, 40, 8),
+    (250, 5.0, 50, 1),
+    (80, 20.0, 40, 4),
+    (80, 20.0, 600, 30),
+    (5, 5.0, 400, 40),
+    (48, 12.0, 10, 20),
+];
+
+#[test]
+fn users_share_the_limit_equally_and_never_exceed_it() {
+    let outcome = busy(50, 1000.0, 40, 5).run(5.0);
+    assert!(outcome.mbps.iter().all(|mbps| (9.8..=10.1).contains(mbps)), "{outcome:?}");
+}
+
+#[test]
+fn an_overloaded_link_is_kept_full_with_a_short_queue_and_little_loss() {
+    for (limit, link, buffer_ms, users) in LINKS.into_iter().filter(|link| link.3 > 1) {
+        let outcome = busy(limit, link, buffer_ms, users).run(30.0);
+        assert!(outcome.link_use > 0.95, "{outcome:?}");
+        assert!(
+            outcome.queue_ms < 70.0 && (outcome.dropped < 0.12 || buffer_ms < 40),
+            "{outcome:?}"
+        );
+        assert!(outcome.longest_stall < Duration::from_millis(350), "{outcome:?}");
+    }
+}
+
+#[test]
+fn traffic_that_takes_no_turns_does_not_keep_the_modems_queue_full() {
+    let mut world = busy(80, 20.0, 600, 30);
+    world.overhead = 0.3;
+    world.run(10.0);
+    let outcome = world.run(30.0);
+    assert!(outcome.link_use > 0.9 && outcome.queue_ms < 150.0, "{outcome:?}");
+}
+
+#[test]
+fn a_link_that_slows_is_learnt_and_so_is_its_recovery() {
+    let mut world = busy(16, 16.0, 1000, 8);
+    world.link_mbps = 4.0;
+    world.run(20.0);
+    let slow = world.run(20.0);
+    assert!(slow.link_use > 0.93 && slow.queue_ms < 120.0, "{slow:?}");
+    world.link_mbps = 16.0;
+    world.run(4.0);
+    assert!(world.run(3.0).link_use > 0.93);
+}
+
+#[test]
+fn ordinary_jitter_and_loss_are_not_taken_for_congestion() {
+    for user in [User { own_delay_ms: 15, ..USER }, User { loss: 0.05, ..USER }] {
+        let mut world = World::new(100, 100.0, 40);
+        world.add_regulars(12, User { mbps: 0.3, ..user });
+        for _ in 0..60 {
+            world.run(0.5);
+            assert!(!world.is_congested());
+        }
+    }
+}
+
+#[test]
+fn a_minority_with_congested_paths_cannot_slow_the_rest() {
+    let mut world = World::new(100, 100.0, 40);
+    world.add_regulars(4, User { mbps: 1.0, own_delay_ms: 500, loss: 0.3, ..USER });
+    world.add_regulars(6, User { mbps: 1.0, ..USER });
+    for _ in 0..20 {
+        world.run(0.5);
+        assert!(!world.is_congested());
+    }
+}
+
+#[test]
+fn congestion_that_all_users_have_elsewhere_costs_under_a_quarter_of_the_link() {
+    for user in [User { own_delay_ms: 100, ..USER }, User { loss: 0.2, ..USER }] {
+        for seconds in [30.0, 32.0, 34.0] {
+            let mut world = World::new(100, 50.0, 40);
+            world.add_regulars(8, User { mbps: 1.0, ..user });
+            world.run(seconds);
+            for connection in &mut world.connections {
+                connection.user.mbps = f64::INFINITY;
+            }
+            world.run(8.0);
+            let outcome = world.run(20.0);
+            assert!(outcome.link_use > 0.75, "{outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn a_long_probe_gets_a_full_link_whatever_was_claimed_and_nobody_stalls() {
+    for (limit, link, buffer_ms, users) in LINKS {
+        let mut world = busy(limit, link, buffer_ms, users);
+        let probe = probe(&mut world, USER, 12.0);
+        let start = world.run(2.0);
+        let pull = world.run(32.0);
+        let least = if link / (users as f64) < 0.2 { 0.8 } else { 0.9 };
+        assert!(pull.shares[probe] > least, "{limit} {link}: {pull:?}");
+        assert!(start.longest_stall.max(pull.longest_stall) < Duration::from_secs(1), "{pull:?}");
+    }
+}
+
+#[test]
+fn small_turns_waste_little_of_a_slow_link_with_many_users() {
+    let outcome = busy(8, 2.0, 200, 120).run(30.0);
+    assert!(outcome.link_use > 0.8, "{outcome:?}");
+}
+
+#[test]
+fn a_probe_is_not_held_down_by_a_low_estimate() {
+    let mut world = World::new(100, 50.0, 40);
+    world.add_regulars(8, User { mbps: 0.5, own_delay_ms: 500, ..USER });
+    let probe = probe(&mut world, USER, 30.0);
+    world.run(1.5);
+    assert!(world.run(1.0).shares[probe] > 0.85);
+}
+
+#[test]
+fn a_probe_goes_before_any_number_of_newcomers_who_have_waited_less() {
+    let mut world = busy(48, 12.0, 40, 10);
+    let first = probe(&mut world, USER, 5.0);
+    world.run(2.0);
+    for pause in [0.1, 3.0].repeat(5) {
+        probe(&mut world, USER, pause);
+    }
+    world.run(1.0);
+    let outcome = world.run(3.0);
+    assert!(outcome.shares[first] > 0.85, "{outcome:?}");
+}
+
+#[test]
+fn slow_probes_together_fill_a_link_that_has_never_been_full() {
+    let mut world = World::new(100, 50.0, 40);
+    let probes = [(); 3].map(|()| world.connect(User { mbps: 20.0, ..USER }, true));
+    for probe in probes {
+        world.connections[probe].demand = 5000.0;
+    }
+    world.run(10.0);
+    for probe in probes {
+        world.connections[probe].demand = f64::INFINITY;
+    }
+    world.run(2.0);
+    assert!(world.run(10.0).link_use > 0.95);
+}
+
+#[test]
+fn a_slow_newcomer_leaves_the_link_full() {
+    let mut world = busy(200, 50.0, 40, 8);
+    probe(&mut world, User { mbps: 10.0, ..USER }, 10.0);
+    assert!(world.run(10.0).link_use > 0.93);
+}
+
+#[test]
+fn a_newcomers_first_page_comes_at_once_on_a_crowded_link() {
+    let mut world = busy(20, 5.0, 400, 40);
+    let newcomer = world.connect(USER, true);
+    world.connections[newcomer].demand = 30_000.0;
+    assert!(world.run(1.0).mbps[newcomer] * 125_000.0 > 29_900.0);
+}
+
+#[test]
+fn a_burst_lasts_at_most_a_minute() {
+    let mut world = busy(5, 50.0, 40, 3);
+    let probe = probe(&mut world, USER, 3.0);
+    world.run(58.0);
+    assert!(world.run(1.0).mbps[probe] > 4.5);
+    world.run(3.0);
+    assert!(world.run(1.0).mbps[probe] < 1.5);
+}
+
+#[test]
+fn a_standby_connection_that_downloads_on_a_new_stream_has_no_burst() {
+    let mut world = busy(5, 50.0, 40, 3);
+    let user = probe(&mut world, USER, 30.0);
+    world.open_stream(user);
+    assert!(world.run(2.0).mbps[user] < 1.5);
+}
+
+#[test]
+fn a_burst_outlasts_a_round_trip_but_not_a_pause_or_another_stream() {
+    for (pause, changes_streams, goes_on) in
+        [(1.2, false, true), (3.0, false, false), (0.0, true, false)]
+    {
+        let mut world = busy(5, 50.0, 40, 3);
+        let probe = probe(&mut world, USER, 10.0);
+        world.run(1.0);
+        world.connections[probe].demand = 0.0;
+        world.run(pause);
+        if changes_streams {
+            world.open_stream(probe);
+        }
+        world.connections[probe].demand = f64::INFINITY;
+        assert_eq!(world.run(2.0).mbps[probe] > 3.0, goes_on);
+    }
+}
+
+#[test]
+fn a_channel_that_has_downloaded_before_has_no_burst() {
+    for (is_new_channel, downloaded) in [(false, 0.0), (true, 64_000.0)] {
+        let mut world = busy(5, 50.0, 40, 3);
+        let user = world.connect(USER, is_new_channel);
+        world.connections[user].demand = downloaded;
+        world.run(20.0);
+        world.connections[user].demand = f64::INFINITY;
+        assert!(world.run(2.0).mbps[user] < 1.5);
+    }
+}
+
+#[test]
+fn a_relay_that_is_over_its_cap_slows_to_its_score_and_is_still_measured_in_full() {
+    let mut world = busy(50, 100.0, 40, 3);
+    let score = Some(Rate::mbps(20));
+    world.scheduler.set_limits(Limits { limit: Rate::mbps(50), score, is_over_cap: true });
+    world.run(1.0);
+    assert!((16.0..19.0).contains(&world.run(3.0).mbps.iter().sum::<f64>()));
+    let probe = probe(&mut world, USER, 5.0);
+    world.run(2.0);
+    assert!(world.run(3.0).mbps[probe] > 46.0);
+}

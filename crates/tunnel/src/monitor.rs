@@ -1,0 +1,196 @@
+//! Monitors the sending half of a relay's connections, TCP and QUIC alike, for the link estimator.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::Instant;
+
+use crate::Transport;
+
+/// A connection's running totals, as its transport counts them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    /// Bytes that the peer has acknowledged, in order or not.
+    pub delivered: u64,
+    /// Packets sent, retransmissions included. It wraps.
+    pub sent: u32,
+    /// Packets lost. It wraps.
+    pub lost: u32,
+    /// The smoothed round-trip time less the shortest.
+    pub queueing_delay: Duration,
+    /// Written bytes are waiting for the network.
+    pub is_backlogged: bool,
+}
+
+/// What a connection has done since its last sample.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Sample {
+    /// Bytes delivered.
+    pub delivered: u64,
+    /// Given at most once in a [`Sampler::PERIOD`], so that each connection counts once.
+    pub vote: Option<Vote>,
+}
+
+/// What one connection sees of its network path.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Vote {
+    /// The path has a queue in it, or is losing much.
+    pub is_congested: bool,
+    /// The connection had more to send than the network took.
+    pub is_backlogged: bool,
+}
+
+/// Turns running totals into samples. It has no clock: `now` is the time since the connection began.
+#[derive(Debug, Default)]
+pub struct Sampler {
+    sampled_at: Duration,
+    delivered: u64,
+    /// When it last voted, and the totals then.
+    voted: (Duration, Totals),
+    was_backlogged: bool,
+}
+
+impl Sampler {
+    /// How often a link is judged. It is longer than most users' round trips.
+    pub const PERIOD: Duration = Duration::from_millis(500);
+    /// More queueing delay than this is congestion. It is over most jitter, and under most modems' queues.
+    const DELAY_THRESHOLD: Duration = Duration::from_millis(25);
+    /// So is more loss than one packet in this many, which is how a link with no queue shows it.
+    const PACKETS_PER_LOSS: u32 = 10;
+
+    /// Whether it is time for a sample. There are several in a period, so that bytes count towards
+    /// the period in which they arrived.
+    pub fn is_due(&self, now: Duration) -> bool {
+        now >= self.sampled_at + Self::PERIOD / 8
+    }
+
+    /// Takes a sample.
+    pub fn sample(&mut self, totals: Totals, now: Duration) -> Sample {
+        let delivered = totals.delivered.saturating_sub(self.delivered);
+        self.delivered += delivered;
+        self.sampled_at = now;
+        self.was_backlogged |= totals.is_backlogged;
+
+        let (voted_at, before) = self.voted;
+        let sent = totals.sent.wrapping_sub(before.sent);
+        if now < voted_at + Self::PERIOD || sent < Self::PACKETS_PER_LOSS {
+            return Sample { delivered, vote: None };
+        }
+        self.voted = (now, totals);
+        let is_lossy = totals.lost.wrapping_sub(before.lost) > sent / Self::PACKETS_PER_LOSS;
+        let vote = Vote {
+            is_congested: is_lossy || totals.queueing_delay > Self::DELAY_THRESHOLD,
+            is_backlogged: std::mem::take(&mut self.was_backlogged),
+        };
+        Sample { delivered, vote: Some(vote) }
+    }
+}
+
+/// A connection whose transport keeps [`Totals`].
+pub trait Socket: Send + Unpin + 'static {
+    /// Its bytes.
+    fn stream(&mut self) -> Pin<&mut impl Transport>;
+
+    /// The totals, if the system gives them.
+    fn totals(&self) -> Option<Totals>;
+
+    /// Bounds the bytes that wait to be sent.
+    fn limit_unsent(&self, bytes: u32);
+}
+
+/// A connection that reports [`Sample`]s while it is in use.
+///
+/// It also keeps its own queue short. Unsent bytes have left the scheduler's hands and stand before
+/// every pong, so a backlogged connection may hold only as many as it delivered in the last sample.
+pub struct Monitored<S> {
+    socket: S,
+    report: Box<dyn Fn(Sample) + Send>,
+    sampler: Sampler,
+    began: Instant,
+    was_refused: bool,
+    unsent_bytes: u32,
+    most_unsent_bytes: u32,
+}
+
+impl<S: Socket> Monitored<S> {
+    /// Two full packets, so that one is always ready to go.
+    const FEWEST_UNSENT_BYTES: u64 = 3000;
+
+    /// Monitors a new connection, which never holds more than `unsent_bytes` waiting.
+    pub fn new(socket: S, unsent_bytes: u32, report: impl Fn(Sample) + Send + 'static) -> Self {
+        socket.limit_unsent(unsent_bytes);
+        Self {
+            socket,
+            report: Box::new(report),
+            sampler: Sampler::default(),
+            began: Instant::now(),
+            was_refused: false,
+            unsent_bytes,
+            most_unsent_bytes: unsent_bytes,
+        }
+    }
+
+    fn sample_if_due(&mut self) {
+        let now = self.began.elapsed();
+        if !self.sampler.is_due(now) {
+            return;
+        }
+        let mut totals = self.socket.totals().unwrap_or_default();
+        totals.is_backlogged |= std::mem::take(&mut self.was_refused);
+        let sample = self.sampler.sample(totals, now);
+        if totals.is_backlogged && totals.delivered > 0 {
+            let wanted = sample.delivered.max(Self::FEWEST_UNSENT_BYTES);
+            self.unsent_bytes = wanted.min(self.most_unsent_bytes.into()) as u32;
+        }
+        self.socket.limit_unsent(self.unsent_bytes);
+        (self.report)(sample);
+    }
+}
+
+impl<S: Socket> AsyncRead for Monitored<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        // Receipts follow a download's last bytes, which would otherwise count only at the next write.
+        self.sample_if_due();
+        self.socket.stream().poll_read(cx, buffer)
+    }
+}
+
+impl<S: Socket> AsyncWrite for Monitored<S> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.sample_if_due();
+        let written = self.socket.stream().poll_write_vectored(cx, slices);
+        self.was_refused |= written.is_pending();
+        written
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.socket.stream().poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.socket.stream().poll_shutdown(cx)
+    }
+}
