@@ -9,7 +9,7 @@ use tollgate_protocol::{ByteCount, RelayId};
 use tollgate_tunnel::Observer;
 use tollgate_uplink::Route;
 
-use crate::{ChannelSize, Departure, Invitation};
+use crate::{ChannelSize, Departure, Hops, Invitation};
 
 /// A client's configuration file. It needs `network`, `invite`, or a data folder that has had one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub struct Config {
     pub api: Option<SocketAddr>,
     /// The address to connect from, on a machine that has several.
     pub source: Option<IpAddr>,
-    /// How many paths share the streams. With one, a second stands by.
+    /// How many paths a busy client spreads its connections over. With one, a second stands by.
     pub relays_at_once: usize,
     /// How many relays a path goes through.
     pub hops: Hops,
@@ -45,19 +45,6 @@ pub struct Config {
     pub first_channel_bytes: ByteCount,
 }
 
-/// How many relays a path goes through. Each is paid for every byte.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Hops {
-    /// Any relay, and an exit after it if it is not one.
-    #[default]
-    Auto,
-    /// Exits only: the cheapest, and the easiest to block.
-    One,
-    /// Always two, so that no relay sees both the user's address and the destination.
-    Two,
-}
-
 impl Default for Config {
     fn default() -> Self {
         Self {
@@ -69,7 +56,7 @@ impl Default for Config {
             http: None,
             api: None,
             source: None,
-            relays_at_once: 1,
+            relays_at_once: 3,
             hops: Hops::Auto,
             keep_relays: true,
             optimistic: true,
@@ -97,7 +84,7 @@ pub struct Hooks {
     pub pull: Option<Arc<dyn Fn(RelayId) -> f64 + Send + Sync>>,
     /// Told of each total before its receipt leaves.
     pub signed: Option<Observer>,
-    /// Told when a relay is passed over or left, and why.
+    /// Told when a relay fails or is left, and why.
     pub left: Option<DepartureHook>,
     /// Wraps each way to the ledger.
     pub route: Option<RouteHook>,

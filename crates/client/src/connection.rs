@@ -2,18 +2,17 @@
 
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
-use tollgate_protocol::{Rate, RelayId};
+use tollgate_protocol::{ByteCount, RelayId};
+use tollgate_session::paths::{ConnectionEvent, Stopwatch, Transfer};
 use tollgate_tunnel::{Stream, Target, TunnelError, poll_read_buffered};
 
-use crate::path::Path;
-use crate::{Departure, Stall};
+use crate::Stall;
+use crate::path::Slot;
 
 /// A byte stream to a destination, through one relay or two.
 ///
@@ -21,85 +20,84 @@ use crate::{Departure, Stall};
 /// tell good data from bad should check it before consuming it, and [reject](Self::reject) the bad.
 pub struct Connection {
     stream: Stream,
-    path: Arc<Path>,
+    slot: Slot,
     phase: Phase,
     opened: Instant,
-    run: Run,
+    stopwatch: Stopwatch,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
     Unused,
-    Unanswered,
+    Asked,
     Answered,
-    Abandoned,
 }
 
 impl Connection {
     /// The relays that it goes through, nearest first.
     pub fn relays(&self) -> Vec<RelayId> {
-        self.path.hops().map(|hop| hop.hold.relay()).collect()
+        self.slot.relays.into_iter().flatten().collect()
     }
 
     /// Reports that the data is wrong. Nothing unconsumed is paid for, the path's other connections
     /// end too, and the exit is not used again for a day.
     pub fn reject(self) {
-        self.path.condemn(self.path.exit().hold.place, Departure::BadData);
+        self.slot.reject();
     }
 
     /// Asks for a stream, without waiting for the answer.
-    pub(crate) async fn open(path: Arc<Path>, target: &Target) -> Result<Self, TunnelError> {
-        let stream = path.tunnel().open_early(target).await?;
-        path.traffic.streams.fetch_add(1, Relaxed);
-        path.shared().counts.connections.fetch_add(1, Relaxed);
-        path.stir();
-        let opened = Instant::now();
-        Ok(Self { stream, path, phase: Phase::Unused, opened, run: Run::new(opened) })
+    pub(crate) async fn open(slot: Slot, target: &Target) -> Result<Self, TunnelError> {
+        let stream = slot.tunnel.open_early(target).await?;
+        let stopwatch = Stopwatch::default();
+        Ok(Self { stream, slot, phase: Phase::Unused, opened: Instant::now(), stopwatch })
     }
 
     pub(crate) async fn connected(&mut self) -> Result<(), TunnelError> {
         self.stream.connected().await
     }
 
-    /// The application hung up while more was coming. A path on which that keeps happening is replaced.
-    pub(crate) fn abandon(mut self) {
-        self.enter(Phase::Abandoned);
-        self.path.let_down(self.opened, Stall::Unwanted);
+    /// Ends the connection, and counts that against its path.
+    pub(crate) fn fail(mut self, stall: Stall) {
+        self.slot.fail(stall, self.opened);
     }
 
-    pub(crate) fn path(&self) -> &Arc<Path> {
-        &self.path
+    pub(crate) fn slot(&self) -> &Slot {
+        &self.slot
     }
 
-    fn enter(&mut self, phase: Phase) {
-        let unanswered = &self.path.traffic.unanswered;
-        match (std::mem::replace(&mut self.phase, phase), phase) {
-            (Phase::Unanswered, _) => drop(unanswered.fetch_sub(1, Relaxed)),
-            (_, Phase::Unanswered) => drop(unanswered.fetch_add(1, Relaxed)),
-            _ => {}
+    fn record(&self, transfer: Option<Transfer>) {
+        if let Some(transfer) = transfer {
+            self.slot.report(ConnectionEvent::Timed(transfer));
         }
     }
 }
 
 impl AsyncBufRead for Connection {
     fn poll_fill_buf(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<&[u8]>> {
-        let this = self.get_mut();
-        let filled = Pin::new(&mut this.stream).poll_fill_buf(cx);
-        if filled.is_pending() {
-            this.run.waiting.get_or_insert_with(Instant::now);
-        } else if let Some(since) = this.run.waiting.take() {
-            this.run.waited_for(since).inspect(|speed| this.path.judge_speed(*speed));
+        let Self { stream, stopwatch, slot, .. } = self.get_mut();
+        let filled = Pin::new(stream).poll_fill_buf(cx);
+        match &filled {
+            Poll::Pending => stopwatch.handle_wait(Instant::now()),
+            Poll::Ready(Err(_)) => slot.is_success = false,
+            Poll::Ready(Ok(_)) => {}
         }
         filled
     }
 
     fn consume(mut self: Pin<&mut Self>, bytes: usize) {
-        if bytes > 0 && self.phase != Phase::Answered {
-            self.enter(Phase::Answered);
+        if bytes == 0 {
+            return;
         }
-        self.run.bytes += bytes as u64;
-        self.path.traffic.received.fetch_add(bytes as u64, Relaxed);
         Pin::new(&mut self.stream).consume(bytes);
+        if self.phase != Phase::Answered {
+            self.phase = Phase::Answered;
+            self.slot.is_success = true;
+            self.slot.report(ConnectionEvent::Answered);
+        }
+        let bytes = bytes as u64;
+        let received = ByteCount(self.slot.received.fetch_add(bytes, Relaxed) + bytes);
+        let transfer = self.stopwatch.handle_data(ByteCount(bytes), Instant::now(), received);
+        self.record(transfer);
     }
 }
 
@@ -120,11 +118,12 @@ impl AsyncWrite for Connection {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         if self.phase == Phase::Unused {
-            self.enter(Phase::Unanswered);
+            self.phase = Phase::Asked;
+            self.slot.report(ConnectionEvent::Asked);
         }
-        // An exchange of small messages is not a slow download.
-        self.run = Run::new(Instant::now());
-        self.path.stir();
+        let received = ByteCount(self.slot.received.load(Relaxed));
+        let transfer = self.stopwatch.handle_write(Instant::now(), received);
+        self.record(transfer);
         Pin::new(&mut self.stream).poll_write(cx, bytes)
     }
 
@@ -139,46 +138,7 @@ impl AsyncWrite for Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        if self.phase == Phase::Answered {
-            // One at a time, so that a relay that fails most streams is still left.
-            let forgive = |strikes: u32| strikes.checked_sub(1);
-            self.path.traffic.strikes.fetch_update(Relaxed, Relaxed, forgive).ok();
-        }
-        self.enter(Phase::Answered);
-        if self.path.traffic.streams.fetch_sub(1, Relaxed) == 1 {
-            self.path.traffic.emptied.notify_one();
-        }
-    }
-}
-
-/// A stretch of one download with no long pause in it.
-struct Run {
-    started: Instant,
-    bytes: u64,
-    /// Time spent waiting on the relay, and not on the application.
-    waited: Duration,
-    waiting: Option<Instant>,
-}
-
-impl Run {
-    const PAUSE: Duration = Duration::from_secs(2);
-    const LENGTH: Duration = Duration::from_secs(5);
-    const LEAST_BYTES: u64 = 8 << 10;
-
-    fn new(now: Instant) -> Self {
-        Self { started: now, bytes: 0, waited: Duration::ZERO, waiting: None }
-    }
-
-    /// Ends a wait. It returns the run's speed when the run is long enough to judge the relay by.
-    fn waited_for(&mut self, since: Instant) -> Option<Rate> {
-        let now = Instant::now();
-        self.waited += now - since;
-        let (length, paused) = (now - self.started, now - since > Self::PAUSE);
-        if !paused && length < Self::LENGTH {
-            return None;
-        }
-        let Self { bytes, waited, .. } = std::mem::replace(self, Self::new(now));
-        let telling = !paused && bytes >= Self::LEAST_BYTES && waited >= length * 3 / 4;
-        telling.then(|| Rate((8.0 * bytes as f64 / length.as_secs_f64()) as u64))
+        let transfer = self.stopwatch.finish();
+        self.record(transfer);
     }
 }

@@ -1,24 +1,25 @@
 //! Putting a new connection on a path, and on another if the first lets it down.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
+use tollgate_session::Liveness;
+use tollgate_session::paths::{ConnectionEvent, Destination, Discovery, SessionId};
 use tollgate_tunnel::{Denial, Target, TunnelError, waking_timeout};
-use tollgate_uplink::Backoff;
 
-use crate::client::Shared;
-use crate::path::{Health, Path, lane};
+use crate::path::{Paths, Slot};
 use crate::proxy::framing;
-use crate::relays::roster::Need;
-use crate::{ConnectError, Connection, Stall};
+use crate::relays::directory::Directory;
+use crate::tasks::Tasks;
+use crate::{ConnectError, Connection, Stall, Wallet};
 
-/// How long a connection waits for there to be a path.
-const PATH_PATIENCE: Duration = Duration::from_secs(20);
-/// How long one path may take to reach a destination, when there is another to try.
-const ANSWER_PATIENCE: Duration = Duration::from_secs(4);
+/// How long a connection waits for there to be a path: a dial that times out, and then another.
+const PATH_TIMEOUT: Duration = Liveness::MAX_TIMEOUT.saturating_mul(4);
+/// How many of its timeouts a path gets to reach a destination, when there is another to try: one
+/// each for the relay, the name and the destination.
+const ANSWER_TIMEOUTS: u32 = 3;
 const ATTEMPTS: usize = 4;
 
 /// What an application says before the relay has answered. It is sent on at once, which saves a
@@ -57,147 +58,184 @@ impl<R: AsyncRead + Unpin> Opening<R> {
     }
 }
 
-impl Shared {
+/// Makes applications' connections.
+pub(crate) struct Dialer {
+    pub paths: Arc<Paths>,
+    pub directory: Arc<Directory>,
+    pub wallet: Wallet,
+    pub tasks: Tasks,
+    /// See [`Config::optimistic`](crate::Config::optimistic).
+    pub is_optimistic: bool,
+}
+
+/// An attempt that went wrong. It counts against its path if another then reaches the destination.
+struct Failure {
+    path: SessionId,
+    began: Instant,
+    took: Duration,
+    error: TunnelError,
+}
+
+impl Dialer {
+    /// Waits until some path can take a connection.
+    pub async fn ready(&self) -> Result<(), ConnectError> {
+        let ready = self.wait_for(None, || self.paths.has_path(None, &[]).then_some(())).await;
+        ready.inspect_err(|_| self.paths.count_failure())
+    }
+
     /// Opens a connection, and waits until a relay has reached the destination.
-    pub(crate) async fn dial<R: AsyncRead + Unpin>(
+    pub async fn dial<R: AsyncRead + Unpin>(
         &self,
         target: &Target,
         opening: &mut Opening<R>,
     ) -> Result<Connection, ConnectError> {
-        let (mut tried, mut failures) = (Vec::new(), Vec::new());
-        let mut path = self.wait_for_path_to(target).await?;
-        let error = loop {
-            tried.push(path.clone());
+        self.try_paths(target, opening).await.inspect_err(|error| {
+            if !matches!(error, ConnectError::Application(_)) {
+                self.paths.count_failure();
+            }
+        })
+    }
+
+    async fn try_paths<R: AsyncRead + Unpin>(
+        &self,
+        target: &Target,
+        opening: &mut Opening<R>,
+    ) -> Result<Connection, ConnectError> {
+        let to = destination(target);
+        let mut tried = Vec::new();
+        let mut failures = Vec::new();
+        let mut slot = self.wait_for_slot(&to).await?;
+        loop {
+            let path = slot.path();
             let began = Instant::now();
-            let error = match self.attempt(&tried, target, opening).await {
+            tried.push(path);
+            let attempt = self.attempt(slot, &to, &tried, target, opening);
+            let Ok(outcome) = waking_timeout(Liveness::IDLE_TIMEOUT, attempt).await else {
+                return Err(TunnelError::Silent.into());
+            };
+            let error = match outcome {
                 Ok(connection) => {
-                    // The destination was there, so the others had no excuse.
-                    let others = tried.iter().zip(failures);
-                    others.for_each(|(path, (asked, stall))| path.let_down(asked, stall));
+                    self.record_success(&connection, began, failures);
                     return Ok(connection);
                 }
                 Err(ConnectError::Relay(error)) => error,
                 Err(error) => return Err(error),
             };
-            if error == Denial::Forbidden.into() || error == Denial::NotAnExit.into() {
-                // The exit's policy may have changed, and then this was no fair try.
-                timeout(ANSWER_PATIENCE, self.refresh_descriptors()).await.ok();
-                if !self.allows(&path, target) {
-                    tried.pop();
-                    path = self.wait_for_path_to(target).await?;
-                    continue;
-                }
-            }
-            failures.push((began, Stall::of(&error)));
-            let denied = matches!(error, TunnelError::Denied(_));
+            let is_denied = matches!(error, TunnelError::Denied(_));
             if tried.len() == ATTEMPTS
                 || error == Denial::BadTarget.into()
-                || !(denied || opening.is_repeatable())
+                || !(is_denied || opening.is_repeatable())
             {
-                break error;
+                return Err(error.into());
             }
-            let final_word = error.is_destinations_fault() || error == Denial::Forbidden.into();
-            path = match self.pick_path(Some(target), &tried) {
-                Some(_) if final_word && tried.len() > 1 => break error,
+            if self.has_new_policy(path, &to, &error).await {
+                slot = self.wait_for_slot(&to).await?;
+                continue;
+            }
+            let is_final = error.is_destinations_fault() || error == Denial::Forbidden.into();
+            if is_final && !failures.is_empty() {
+                return Err(error.into());
+            }
+            slot = match self.paths.assign(&to, &tried) {
                 Some(other) => other,
-                None if final_word => break error,
+                None if is_final => return Err(error.into()),
                 None => {
-                    path.let_down(began, Stall::of(&error));
-                    sleep(Duration::from_millis(250)).await;
-                    self.wait_for_path_to(target).await?
+                    self.paths.record_failure(path, Stall::Refused, began);
+                    let other = self.paths.until(|| self.paths.assign(&to, &tried));
+                    match timeout(Liveness::MIN_TIMEOUT / 2, other).await {
+                        Ok(other) => other,
+                        Err(_) => self.wait_for_slot(&to).await?,
+                    }
                 }
             };
-        };
-        self.counts.failures.fetch_add(1, Relaxed);
-        Err(error.into())
+            failures.push(Failure { path, began, took: began.elapsed(), error });
+        }
     }
 
-    /// Waits for a path whose exit allows a destination, and builds one if the others do not.
-    async fn wait_for_path_to(&self, target: &Target) -> Result<Arc<Path>, ConnectError> {
-        let mut backoff = Backoff::default();
-        let deadline = Instant::now() + PATH_PATIENCE;
-        loop {
-            let shared = self.wait_for_path().await?.shared().clone();
-            if let Some(path) = self.pick_path(Some(target), &[]) {
-                return Ok(path);
-            }
-            let error = match timeout_at(deadline, lane::add_path_to(&shared, target)).await {
-                Ok(Ok(())) => continue,
-                Ok(Err(error)) => error,
-                Err(_) => ConnectError::NoRelay,
+    /// The destination was there, so the paths that failed had no excuse, unless it is slow for all.
+    fn record_success(&self, connection: &Connection, began: Instant, failures: Vec<Failure>) {
+        let mut event = ConnectionEvent::Established;
+        for failure in failures {
+            let stall = match failure.error {
+                TunnelError::Denied(Denial::Forbidden) => continue,
+                TunnelError::Silent if began.elapsed() > failure.took / 2 => continue,
+                TunnelError::Silent => Stall::Late,
+                _ => Stall::Refused,
             };
-            if matches!(error, ConnectError::NoExit)
-                || error.is_empty_wallet()
-                || Instant::now() >= deadline
-            {
-                self.counts.failures.fetch_add(1, Relaxed);
-                tracing::warn!("a connection found no path: {error}");
-                return Err(error);
-            }
-            backoff.pause().await;
+            self.paths.record_failure(failure.path, stall, failure.began);
+            event = ConnectionEvent::Rescued;
         }
+        connection.slot().report(event);
     }
 
-    fn allows(&self, path: &Path, target: &Target) -> bool {
-        self.access.roster.lock().suits(path.exit().hold.relay(), Need::Destination(target))
+    /// Whether an exit refused because its policy has changed, so that this was no fair try.
+    async fn has_new_policy(&self, path: SessionId, to: &Destination, error: &TunnelError) -> bool {
+        match error {
+            TunnelError::Denied(Denial::NotAnExit) => self.paths.forget_exit(path),
+            TunnelError::Denied(Denial::Forbidden) => {}
+            _ => return false,
+        }
+        let allowed = ANSWER_TIMEOUTS * self.paths.timeout(path);
+        timeout(allowed, self.directory.refresh_descriptors()).await.ok();
+        !self.paths.serves(path, to)
     }
 
-    /// Waits until some path can take a stream. An empty wallet is not waited for.
-    pub(crate) async fn wait_for_path(&self) -> Result<Arc<Path>, ConnectError> {
-        let (deadline, mut changes) = (Instant::now() + PATH_PATIENCE, self.paths.subscribe());
-        loop {
-            if let Some(path) = self.pick_path(None, &[]) {
-                return Ok(path);
-            }
-            if self.stopping.is_cancelled() {
-                return Err(ConnectError::Stopped);
-            }
-            let empty = self.trouble.lock().as_ref().is_some_and(ConnectError::is_empty_wallet);
-            if (empty && self.wallet.balance().channels.0 == 0)
-                || timeout_at(deadline, changes.changed()).await.is_err()
-            {
-                self.counts.failures.fetch_add(1, Relaxed);
-                return Err(self.trouble.lock().clone().unwrap_or(ConnectError::NoRelay));
+    /// Waits for a path whose exit allows the destination. One is built if the others do not.
+    async fn wait_for_slot(&self, to: &Destination) -> Result<Slot, ConnectError> {
+        if let Some(slot) = self.paths.assign(to, &[]) {
+            return Ok(slot);
+        }
+        if !self.paths.knows_exit_for(to) {
+            self.wait_for(None, || self.paths.has_path(None, &[]).then_some(())).await?;
+            timeout(PATH_TIMEOUT, self.directory.discover(Discovery::Ask)).await.ok();
+            if !self.paths.knows_exit_for(to) {
+                return Err(ConnectError::NoExit);
             }
         }
+        self.wait_for(Some(to), || self.paths.assign(to, &[])).await
     }
 
-    /// The least busy of the healthiest paths whose exits allow the target, if one is given.
-    pub(crate) fn pick_path(
+    /// Has a path built without delay, until `find` finds one. An empty wallet is not waited for.
+    async fn wait_for<T>(
         &self,
-        target: Option<&Target>,
-        besides: &[Arc<Path>],
-    ) -> Option<Arc<Path>> {
-        let mut paths = self.paths.borrow().clone();
-        paths.retain(|path| target.is_none_or(|target| self.allows(path, target)));
-        let untried =
-            paths.into_iter().filter(|it| !besides.iter().any(|old| Arc::ptr_eq(it, old)));
-        let mut ranked: Vec<_> = untried.map(|path| (path.health(), path)).collect();
-        ranked.sort_by_key(|(health, path)| (*health, path.lane));
-        let best = ranked.first().map(|it| it.0).filter(|health| *health <= Health::Poor)?;
-        let sharing = ranked.into_iter().take(self.config.relays_at_once).filter(|it| it.0 == best);
-        sharing.map(|(_, path)| path).min_by_key(|path| path.traffic.streams.load(Relaxed))
+        to: Option<&Destination>,
+        find: impl Fn() -> Option<T>,
+    ) -> Result<T, ConnectError> {
+        if let Some(found) = find() {
+            return Ok(found);
+        }
+        let _waiter = self.paths.add_waiter(to.cloned());
+        let outcome = self.paths.until(|| {
+            let empty = || self.paths.trouble().filter(ConnectError::is_empty_wallet);
+            let hopeless = || empty().filter(|_| self.wallet.balance().channels.0 == 0);
+            find().map(Ok).or_else(|| hopeless().map(Err))
+        });
+        match self.tasks.stopping.run_until_cancelled(timeout(PATH_TIMEOUT, outcome)).await {
+            Some(Ok(outcome)) => outcome,
+            Some(Err(_)) => Err(self.paths.trouble().unwrap_or(ConnectError::NoRelay)),
+            None => Err(ConnectError::Stopped),
+        }
     }
 
-    /// Tries the last of `tried`.
+    /// Tries one path. It is given up only when it is late or silent, and another is there to try.
     async fn attempt<R: AsyncRead + Unpin>(
         &self,
-        tried: &[Arc<Path>],
+        slot: Slot,
+        to: &Destination,
+        tried: &[SessionId],
         target: &Target,
         opening: &mut Opening<R>,
     ) -> Result<Connection, ConnectError> {
-        let path = &tried[tried.len() - 1];
+        let path = slot.path();
         let impatient = async {
-            waking_timeout(ANSWER_PATIENCE, path.doubted()).await.ok();
-            let mut changes = self.paths.subscribe();
-            while self.pick_path(Some(target), tried).is_none() {
-                changes.changed().await.ok();
-            }
+            let silent = self.paths.until(|| (!self.paths.is_responsive(path)).then_some(()));
+            waking_timeout(ANSWER_TIMEOUTS * self.paths.timeout(path), silent).await.ok();
+            self.paths.until(|| self.paths.has_path(Some(to), tried).then_some(())).await;
         };
         let mut impatient = std::pin::pin!(impatient);
         let mut connection = tokio::select! {
             biased;
-            opened = Connection::open(path.clone(), target) => opened?,
+            opened = Connection::open(slot, target) => opened?,
             () = &mut impatient => return Err(TunnelError::Silent.into()),
         };
         let mut sent = 0;
@@ -214,5 +252,28 @@ impl Shared {
                 () = &mut impatient, if repeatable => return Err(TunnelError::Silent.into()),
             }
         }
+    }
+}
+
+fn destination(target: &Target) -> Destination {
+    let (host, port) = match target {
+        Target::Host { host, port } => (host.trim_matches(['[', ']']).to_ascii_lowercase(), *port),
+        Target::Relay(contact) => (contact.address.ip().to_string(), contact.address.port()),
+    };
+    let is_address = host.parse::<std::net::IpAddr>().is_ok();
+    let domain = psl::domain_str(host.trim_end_matches('.')).filter(|_| !is_address);
+    Destination { site: domain.unwrap_or(&host).to_owned(), host, port }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_site_is_a_registrable_domain_or_an_address() {
+        let site = |host: &str| destination(&Target::Host { host: host.into(), port: 443 }).site;
+        assert_eq!(site("Login.Bank.co.uk."), site("www.bank.co.uk"));
+        assert_ne!(site("bank.co.uk"), site("news.co.uk"));
+        assert_ne!(site("10.0.3.4"), site("10.1.3.4"));
     }
 }

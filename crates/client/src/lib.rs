@@ -24,23 +24,25 @@ mod proxy;
 mod relays;
 mod session;
 mod site;
+mod tasks;
+mod treasury;
 mod wallet;
 
 pub use client::{Addresses, Client};
-pub use config::{Config, DepartureHook, Hooks, Hops, RouteHook};
+pub use config::{Config, DepartureHook, Hooks, RouteHook};
 pub use connection::Connection;
 pub use error::{ConnectError, StartError};
 pub use gift::Gift;
 pub use invitation::{Introduction, Invitation};
 pub use link::BadLink;
-pub use path::Health;
 pub use path::budget::Budget;
 pub use phrase::{BadPhrase, key_of, phrase_of};
+pub use relays::Departure;
 pub use relays::access::Access;
 pub use relays::roster::choice_weight;
-pub use relays::{Departure, Stall};
 pub use session::Session;
 pub use site::status::{HopStatus, PathStatus, Status};
+pub use tollgate_session::paths::{Health, Hops, Stall};
 pub use wallet::{Balance, Change, ChannelRecord, ChannelSize, Wallet, WalletError};
 
 /// What the proxies read, for whoever tests it.

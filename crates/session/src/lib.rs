@@ -7,6 +7,7 @@
 //! - [`wire`] is what the two ends of a session say to each other.
 //! - [`ClientSession`] is the client's end. Its [`Payer`] signs for what the application has taken,
 //!   and its [`Liveness`] measures the round trip and notices silence.
+//! - [`paths::Pool`] decides which relays a client connects to, and which carries each connection.
 //! - [`Tab`] is the relay's meter, which decides how far ahead of the receipts it may run.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
@@ -14,6 +15,7 @@
 mod client;
 mod delivery;
 mod liveness;
+pub mod paths;
 mod payer;
 mod tab;
 pub mod wire;

@@ -15,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{Contact, Digest, Knock, Meeting};
 use tollgate_runtime::net::TcpStream;
+use tollgate_session::Liveness;
 
 use crate::wire::{self, Binding};
 use crate::{Denial, Target, Transport, TunnelError, punch, tcp, tls, waking_timeout};
@@ -31,10 +32,10 @@ pub struct Link {
 }
 
 impl Link {
-    /// Enough for a lost SYN or two on a long path.
-    const PATIENCE: Duration = Duration::from_secs(8);
-    /// Whoever took the connection is there, and may be overloaded. A relay waits a little longer.
-    const LONG_PATIENCE: Duration = Duration::from_secs(28);
+    /// Enough for three lost SYNs on a long path.
+    const DIAL_TIMEOUT: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
+    /// Whoever took the connection is there, and may be overloaded. Callers try others meanwhile.
+    const HANDSHAKE_TIMEOUT: Duration = Liveness::MAX_TIMEOUT.saturating_mul(6);
     /// The relay's credit window is what really limits a stream, so these only have to be larger.
     const STREAM_WINDOW: u32 = 32 << 20;
     const CONNECTION_WINDOW: u32 = 128 << 20;
@@ -46,15 +47,6 @@ impl Link {
         Self::over(Self::dial(contact, source).await?, contact).await
     }
 
-    /// The same, for a caller that tries other relays meanwhile, and may have none.
-    pub async fn connect_patiently(
-        contact: &Contact,
-        source: Option<IpAddr>,
-    ) -> Result<Self, TunnelError> {
-        let transport = Self::dial(contact, source).await?;
-        Self::start(transport, contact.pin, contact.knock, Self::LONG_PATIENCE).await
-    }
-
     /// A byte stream to a relay, on which nothing has been said yet.
     pub async fn dial(
         contact: &Contact,
@@ -62,9 +54,13 @@ impl Link {
     ) -> Result<Box<dyn Transport>, TunnelError> {
         match contact.via {
             None => Ok(Box::new(Self::dial_tcp(contact.address, source).await?)),
-            Some(meeting) => waking_timeout(Self::PATIENCE, punch::call(contact, meeting, source))
-                .await
-                .map_err(|_| TunnelError::Unreachable("no hole could be punched in time".into()))?,
+            Some(meeting) => {
+                waking_timeout(Self::DIAL_TIMEOUT, punch::call(contact, meeting, source))
+                    .await
+                    .map_err(|_| {
+                        TunnelError::Unreachable("no hole could be punched in time".into())
+                    })?
+            }
         }
     }
 
@@ -74,14 +70,14 @@ impl Link {
             Self::dial_tcp(meeting.address, source).await?,
             meeting.pin,
             meeting.knock,
-            Self::PATIENCE,
+            Self::DIAL_TIMEOUT,
         )
         .await
     }
 
     /// Speaks to a relay at the far end of a byte stream.
     pub async fn over(transport: impl Transport, contact: &Contact) -> Result<Self, TunnelError> {
-        Self::start(transport, contact.pin, contact.knock, Self::PATIENCE).await
+        Self::start(transport, contact.pin, contact.knock, Self::HANDSHAKE_TIMEOUT).await
     }
 
     /// What a channel's key has to sign to be used here.
@@ -161,7 +157,7 @@ impl Link {
     }
 
     async fn dial_tcp(to: SocketAddr, source: Option<IpAddr>) -> Result<TcpStream, TunnelError> {
-        let stream = waking_timeout(Self::PATIENCE, TcpStream::connect(to, source))
+        let stream = waking_timeout(Self::DIAL_TIMEOUT, TcpStream::connect(to, source))
             .await
             .map_err(|_| TunnelError::Unreachable("timed out".into()))?
             .map_err(|error| TunnelError::Unreachable(error.to_string()))?;

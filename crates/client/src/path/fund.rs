@@ -1,60 +1,39 @@
-//! Keeps one hop in funds: successors before they are needed, and a fresh channel before one expires.
+//! Keeps one session in funds: its first channel, successors before they are needed, and a fresh
+//! channel before one expires. The pool has the last word on each opening.
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::{Amount, ByteCount, RelayId};
-use tollgate_tunnel::{ChannelUse, Ending, Funding, Rejection, Status, TunnelError, wire};
-use tollgate_uplink::Backoff;
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{Amount, ByteCount};
+use tollgate_session::Liveness;
+use tollgate_session::paths::{SessionId, Shortage};
+use tollgate_tunnel::{ChannelUse, Funding, Rejection, Status, TunnelError, waking_timeout, wire};
+use tollgate_uplink::CallError;
 
+use super::Paths;
 use super::budget::Budget;
-use super::{Hop, Path};
-use crate::{Change, ChannelSize, ConnectError, Departure, Wallet};
+use crate::treasury::Treasury;
+use crate::{Change, ChannelSize, Departure, Session, Wallet, WalletError};
 
-/// The open channels to a relay that have money left, oldest first.
-pub(super) fn usable(wallet: &Wallet, relay: RelayId) -> Vec<Funding> {
+/// The open channels to a session's relay that have money left and are not attached, oldest first.
+fn spare_channels(wallet: &Wallet, session: &Session) -> Vec<Funding> {
+    let status = session.tunnel().status();
     let mut channels = wallet.channels();
-    channels.retain(|it| it.relay == relay && it.signed_bytes < it.deposit_bytes);
+    channels.retain(|channel| {
+        channel.relay == session.relay()
+            && channel.signed_bytes < channel.deposit_bytes
+            && status.channels.iter().all(|attached| attached.terms.id != channel.id)
+    });
     channels.iter().filter_map(|channel| wallet.funding(channel.id)).collect()
 }
 
-/// Attaches whatever else the wallet has at this relay, such as a successor that was being opened
-/// when the path ended. A relay closes only what it has been shown, and the rest waits for expiry.
-pub(super) async fn gather(hop: &Hop) {
-    /// An opening may wait for a leader to be replaced, and giving up locks its deposit for days.
-    const PATIENCE: Duration = Duration::from_secs(10);
-    let (wallet, tunnel) = (&hop.hold.shared.wallet, hop.session.tunnel());
-    timeout(PATIENCE, wallet.finish_spends()).await.ok();
-    let loose = usable(wallet, hop.hold.relay()).into_iter();
-    let loose = loose.filter(|it| tunnel.receipt(it.key.id()).is_none());
-    futures::future::join_all(loose.map(|funding| hop.session.attach(funding))).await;
-}
-
-/// Runs until the hop's tunnel ends.
-pub(super) async fn keep_up(path: &Path, hop: &Hop) {
-    let tunnel = hop.session.tunnel();
-    let ending = async {
-        let status = tunnel.wait_for(|status| status.draining).await;
-        if status.ended.is_none() {
-            path.shun(hop.hold.place, Departure::Draining);
-        }
-        tunnel.wait_for(|_| false).await.ended.unwrap_or(TunnelError::Closed)
-    };
-    let error = tokio::select! {
-        error = ending => error,
-        () = Treasurer::new(path, hop).run() => return,
-    };
-    if let TunnelError::Ended(Ending::Superseded(id) | Ending::Expired(id)) = error
-        && tunnel.receipt(id).is_some()
-    {
-        // If too many copies of this wallet share the channel, coming back would push one out.
-        hop.hold.shared.wallet.give_back(id, Change::Notes);
-    }
-    // The second hop runs through the first, and so ends with it through no fault of its own.
-    match path.first.session.tunnel().status().ended {
-        Some(error) => path.condemn(path.first.hold.place, error.into()),
-        None => path.condemn(hop.hold.place, error.into()),
-    }
+/// Attaches whatever else the wallet has at a relay, such as a successor that is still being opened.
+/// A relay closes only what it has been shown, and the rest waits for expiry.
+pub(super) async fn gather(wallet: &Wallet, session: &Session) {
+    timeout(2 * Liveness::MAX_TIMEOUT, wallet.finish_spends()).await.ok();
+    join_all(spare_channels(wallet, session).into_iter().map(|spare| session.attach(spare))).await;
 }
 
 /// The traffic between two looks at a tunnel's channels. A fall in what remains is no measure of it,
@@ -69,14 +48,19 @@ fn newly_signed(before: &[ChannelUse], after: &[ChannelUse]) -> ByteCount {
     signed
 }
 
-struct Treasurer<'a> {
-    path: &'a Path,
-    hop: &'a Hop,
+pub(super) struct Treasurer<'a> {
+    id: SessionId,
+    session: &'a Session,
+    paths: &'a Paths,
+    treasury: &'a Treasury,
     wallet: &'a Wallet,
+    epoch: Duration,
     budget: Budget,
     /// The tunnel's channels at the last look.
     seen: Vec<ChannelUse>,
     seen_at: Instant,
+    /// Bytes have been carried since a channel was last found to need renewal.
+    has_traffic: bool,
     /// Channels added only because the relay said that its credit window was shut.
     pleas: u32,
 }
@@ -86,47 +70,46 @@ impl<'a> Treasurer<'a> {
     const LAST_EPOCHS: u64 = 2;
     const MAX_PLEAS: u32 = 3;
 
-    fn new(path: &'a Path, hop: &'a Hop) -> Self {
-        let shared = &hop.hold.shared;
-        let budget = Budget::new(shared.first_size(), shared.epoch_length());
-        let seen = hop.session.tunnel().status().channels;
-        Self { path, hop, wallet: &shared.wallet, budget, seen, seen_at: Instant::now(), pleas: 0 }
+    pub fn new(
+        id: SessionId,
+        session: &'a Session,
+        paths: &'a Paths,
+        treasury: &'a Treasury,
+    ) -> Self {
+        let wallet = &treasury.wallet;
+        let epoch = Duration::from_millis(wallet.network().params().epoch_ms);
+        Self {
+            id,
+            session,
+            paths,
+            treasury,
+            wallet,
+            epoch,
+            budget: Budget::new(treasury.first_size(), epoch),
+            seen: Vec::new(),
+            seen_at: Instant::now(),
+            has_traffic: false,
+            pleas: 0,
+        }
     }
 
-    async fn run(mut self) {
-        let (tunnel, mut backoff) = (self.hop.session.tunnel(), Backoff::default());
+    /// Runs until the session cannot be kept in funds.
+    pub async fn run(mut self) -> Result<std::convert::Infallible, Departure> {
+        self.attach_spares().await?;
         loop {
-            let status = tunnel.status();
+            let status = self.session.tunnel().status();
             self.look(&status);
             self.tidy(&status).await;
-            if !self.is_short(&status) {
-                self.wait(&status).await;
+            let shortage = self.shortage(&status);
+            if shortage.is_some() && self.attach_spares().await? {
                 continue;
             }
-            match self.add_channel(&status).await {
-                Ok(()) => backoff = Backoff::default(),
-                Err(error) => {
-                    let hopeless =
-                        error.is_empty_wallet() || matches!(error, ConnectError::Relay(_));
-                    let left = tunnel.status().remaining;
-                    if let ConnectError::Relay(error) = &error {
-                        self.path.shun(self.hop.hold.place, error.clone().into());
-                    }
-                    self.hop.hold.shared.report(error);
-                    if hopeless && (left.0 == 0 || status.starved) {
-                        // The last bytes that were paid for are still on their way to applications.
-                        sleep(Duration::from_secs(1)).await;
-                        // A window that is only worn grows back as it is used.
-                        if tunnel.status().remaining == left {
-                            return self.path.condemn(self.hop.hold.place, Departure::Unfunded);
-                        }
-                    }
-                    if hopeless {
-                        let spent = tunnel.wait_for(|status| status.remaining.0 == 0);
-                        timeout(Duration::from_secs(10), spent).await.ok();
-                    }
-                    backoff.pause().await;
-                }
+            let paths = self.paths;
+            let id = self.id;
+            tokio::select! {
+                biased;
+                () = paths.permit_opening(id, shortage) => self.add_channel(&status).await?,
+                () = self.wait(&status) => {}
             }
         }
     }
@@ -136,37 +119,41 @@ impl<'a> Treasurer<'a> {
         self.budget.record(carried, self.seen_at.elapsed());
         self.seen.clone_from(&status.channels);
         self.seen_at = Instant::now();
-        if carried.0 > 0 && !status.starved {
+        self.has_traffic |= carried.0 > 0;
+        if !status.starved {
             self.pleas = self.pleas.saturating_sub(u32::from(carried.0 >= 1 << 20));
         }
     }
 
     /// Waits for enough traffic to be worth another look, or for time to pass.
     async fn wait(&mut self, status: &Status) {
-        let (tunnel, before) = (self.hop.session.tunnel(), status.remaining.0);
+        let tunnel = self.session.tunnel();
+        let before = status.remaining.0;
         let stirred = |now: &Status| now.remaining.0 < before || now.starved != status.starved;
-        if timeout(self.hop.hold.shared.epoch_length() / 2, tunnel.wait_for(stirred)).await.is_ok()
-        {
+        // An unfunded session looks often, for an opening that finished without anyone waiting.
+        let longest = if before == 0 { Liveness::MAX_TIMEOUT } else { self.epoch / 2 };
+        if timeout(longest, tunnel.wait_for(stirred)).await.is_ok() {
             // The idle time before a burst is no part of its speed.
             self.budget.record(ByteCount::ZERO, self.seen_at.elapsed());
             self.seen_at = Instant::now();
             let step = |now: &Status| now.remaining.0 <= before - before / 8 || now.starved;
-            timeout(Duration::from_millis(500), tunnel.wait_for(step)).await.ok();
+            timeout(Liveness::MIN_TIMEOUT / 2, tunnel.wait_for(step)).await.ok();
         }
         if tunnel.status().ended.is_some() {
             std::future::pending::<()>().await;
         }
     }
 
-    fn is_short(&self, status: &Status) -> bool {
-        let live = || status.channels.iter().filter(|it| it.remaining().0 > 0);
-        let lasting: ByteCount =
-            live().filter(|it| !self.is_passing(it)).map(ChannelUse::remaining).sum();
-        let short =
-            lasting.min(status.remaining) < self.budget.reserve(self.wallet.balance().free());
-        let idle = self.path.condition.borrow().leaving
-            && self.path.traffic.streams.load(super::Relaxed) == 0;
-        (short || status.starved) && !idle && live().count() < wire::MAX_CHANNELS - 1
+    fn shortage(&mut self, status: &Status) -> Option<Shortage> {
+        let live = || status.channels.iter().filter(|channel| channel.remaining().0 > 0);
+        let lasting = live().filter(|channel| !self.is_passing(channel));
+        let lasting: ByteCount = lasting.map(ChannelUse::remaining).sum();
+        let reserve = self.budget.reserve(self.wallet.balance().free());
+        self.has_traffic &= !live().any(|channel| self.is_passing(channel));
+        let is_short = lasting.min(status.remaining) < reserve || status.starved;
+        let has_room = live().count() < wire::MAX_CHANNELS - 1;
+        let cause = if self.has_traffic { Shortage::Traffic } else { Shortage::Upkeep };
+        (is_short && has_room).then_some(cause)
     }
 
     /// Whether to replace a channel when the ledger allows. Taking turns with a clone is slow.
@@ -182,53 +169,106 @@ impl<'a> Treasurer<'a> {
 
     /// Gives back channels that are spent, and those that are passing once another can take over.
     async fn tidy(&self, status: &Status) {
-        let relieved =
-            status.channels.iter().any(|it| it.remaining().0 > 0 && !self.is_passing(it));
+        let lasts = |channel: &ChannelUse| channel.remaining().0 > 0 && !self.is_passing(channel);
+        let is_relieved = status.channels.iter().any(lasts);
         for channel in &status.channels {
             let id = channel.terms.id;
             if channel.remaining().0 == 0 {
                 self.wallet.give_back(id, Change::Notes);
-            } else if relieved && self.is_passing(channel) {
-                self.hop.session.release_channel(id, Change::Notes).await.ok();
+            } else if is_relieved && self.is_passing(channel) {
+                self.session.release_channel(id, Change::Notes).await.ok();
             }
         }
     }
 
-    async fn add_channel(&mut self, status: &Status) -> Result<(), ConnectError> {
-        let (relay, free) = (self.hop.hold.relay(), self.wallet.balance().free());
-        let mut size = self.budget.next_size(free);
-        let is_plea = status.starved && status.remaining >= self.budget.reserve(free);
-        if is_plea {
-            if self.pleas >= Self::MAX_PLEAS {
-                return Err(TunnelError::Silent.into());
-            }
-            size = size.min(self.hop.hold.shared.first_size());
+    /// Offers the channels that the wallet already has, all in one round trip, and says whether
+    /// there were any.
+    async fn attach_spares(&mut self) -> Result<bool, Departure> {
+        let status = self.session.tunnel().status();
+        let live = status.channels.iter().filter(|channel| channel.remaining().0 > 0);
+        let mut spares = spare_channels(self.wallet, self.session);
+        spares.truncate(wire::MAX_CHANNELS.saturating_sub(live.count()));
+        let verdicts = join_all(spares.into_iter().map(|spare| self.session.attach(spare))).await;
+        if verdicts.iter().any(Result::is_ok) {
+            self.paths.clear_trouble(self.id);
         }
-        let is_new = |it: &Funding| status.channels.iter().all(|old| old.terms.id != it.key.id());
-        let spare = usable(self.wallet, relay).into_iter().find(is_new);
-        let is_spare = spare.is_some();
-        let funding = match spare {
-            Some(funding) => funding,
-            None => self.wallet.open_channel(relay, size).await?,
+        let has_offered = !verdicts.is_empty();
+        // Another copy of the wallet may have used one up, which is no fault of the relay's.
+        let is_gone = |error: &_| {
+            matches!(error, TunnelError::Rejected(Rejection::Closed | Rejection::Expired))
         };
-        let affordable = ChannelSize::within(Amount(free.0 / 8)) >= Some(size.grown());
-        if affordable && size.grown() > size && self.budget.is_busy(free) {
+        if let Some(error) = verdicts.into_iter().filter_map(Result::err).find(|it| !is_gone(it)) {
+            self.carry_on_or(error.into()).await?;
+        }
+        Ok(has_offered)
+    }
+
+    async fn add_channel(&mut self, status: &Status) -> Result<(), Departure> {
+        let free = self.wallet.balance().free();
+        let is_plea = status.starved && status.remaining >= self.budget.reserve(free);
+        if is_plea && self.pleas >= Self::MAX_PLEAS {
+            return self.carry_on_or(Departure::Unfunded).await;
+        }
+        // If the ledger is slow the spend goes on without us, and the next try takes it up.
+        let opened = waking_timeout(3 * Liveness::MAX_TIMEOUT, self.open(status, is_plea)).await;
+        let opened = opened.unwrap_or(Err(WalletError::Ledger(RpcError::Unreachable.into())));
+        self.paths.record_opening(self.id, opened.as_ref().err());
+        match opened {
+            Ok(funding) => {
+                self.pleas += u32::from(is_plea);
+                if status.channels.is_empty() {
+                    // Only now is it known what the wallet holds.
+                    self.budget = Budget::new(self.treasury.first_size(), self.epoch);
+                }
+                match self.session.attach(funding).await {
+                    Ok(_) => self.paths.clear_trouble(self.id),
+                    // Carrying on would let a relay have channel after channel opened.
+                    Err(error @ TunnelError::Rejected(Rejection::Closed | Rejection::Expired)) => {
+                        return Err(error.into());
+                    }
+                    Err(error) => self.carry_on_or(error.into()).await?,
+                }
+                Ok(())
+            }
+            Err(_) if status.channels.is_empty() && !is_refusal(&opened) => Ok(()),
+            Err(WalletError::Empty { .. }) => self.carry_on_or(Departure::Unfunded).await,
+            Err(_) if is_refusal(&opened) => self.carry_on_or(Departure::NoLedger).await,
+            Err(_) => Ok(()),
+        }
+    }
+
+    async fn open(&self, status: &Status, is_plea: bool) -> Result<Funding, WalletError> {
+        let free = self.wallet.balance().free();
+        let size = if status.channels.is_empty() || is_plea {
+            self.treasury.ready().await?
+        } else {
+            self.budget.next_size(free)
+        };
+        let funding = self.wallet.open_channel(self.session.relay(), size).await?;
+        let can_grow = ChannelSize::within(Amount(free.0 / 8)) >= Some(size.grown());
+        if can_grow && size.grown() > size && self.budget.is_busy(free) {
             self.wallet.anticipate(size.grown());
         }
-        let id = funding.key.id();
-        match self.hop.session.attach(funding).await {
-            // Another copy of the wallet may have used it up, which is no fault of the relay's.
-            Err(TunnelError::Rejected(Rejection::Closed | Rejection::Expired)) if is_spare => {
-                return Ok(());
-            }
-            // It was offered when the path was built, and has been taken meanwhile.
-            Err(_) if self.hop.session.tunnel().receipt(id).is_some() => return Ok(()),
-            attached => attached?,
-        };
-        // Only now, or a ledger that is away would be held against the relay.
-        self.pleas += u32::from(is_plea);
-        *self.hop.hold.shared.trouble.lock() = None;
-        self.hop.hold.shared.paths.send_modify(|_| ());
+        Ok(funding)
+    }
+
+    /// No channel can be added for now. The session ends only if it is stuck without one.
+    async fn carry_on_or(&self, departure: Departure) -> Result<(), Departure> {
+        let before = self.session.tunnel().status();
+        if before.channels.is_empty() {
+            return Err(departure);
+        }
+        // The last bytes that were paid for are still on their way to applications, and a window that
+        // is only worn grows back as it is used.
+        sleep(before.responsiveness.timeout).await;
+        let is_stuck = before.remaining.0 == 0 || before.starved;
+        if is_stuck && self.session.tunnel().status().remaining == before.remaining {
+            return Err(departure);
+        }
         Ok(())
     }
+}
+
+fn is_refusal(opened: &Result<Funding, WalletError>) -> bool {
+    matches!(opened, Err(WalletError::Ledger(CallError::Refused(_))))
 }

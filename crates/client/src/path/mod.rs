@@ -1,336 +1,418 @@
-//! A path: one relay, or two, ready to carry streams.
+//! Drives the [`Pool`], which makes every decision about paths.
 //!
-//! Each [`lane`] keeps one path up. Each path has a task that keeps its hops in funds ([`fund`]) and
-//! watches for trouble ([`watch`]). A path that is merely poor is *shunned*: it goes on working until
-//! its lane has built another, and then until its streams are done. One that is dead or cheating is
-//! *condemned*, which ends its streams at once.
+//! [`Paths`] holds the pool, and is how connections, sessions and the status page reach it. The
+//! [`Supervisor`] carries out its actions, with one task for each session.
 
 pub(crate) mod budget;
 mod fund;
-pub(crate) mod lane;
-mod redial;
-pub(crate) mod watch;
+mod supervisor;
 
-use std::net::IpAddr;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use serde::Serialize;
-use tokio::sync::Notify;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
-use tollgate_protocol::{Rate, RelayId};
-use tollgate_tunnel::{Tunnel, TunnelError};
+use tokio_util::task::TaskTracker;
+use tollgate_protocol::{ByteCount, Network, RelayId};
+use tollgate_session::paths::{
+    Assignment, Candidate, ConnectionEvent, Destination, Discovery, Fault, Pool, SessionId,
+    Settings, Shortage, WaiterId,
+};
+use tollgate_tunnel::Tunnel;
 
-use crate::client::Shared;
-use crate::relays::roster::{Entry, Place, Roster};
-use crate::{Change, ConnectError, Departure, Session, Stall};
+pub(crate) use self::supervisor::Supervisor;
+use crate::relays::roster::Roster;
+use crate::{
+    Config, ConnectError, Departure, Hooks, HopStatus, PathStatus, Session, Stall, Status, Wallet,
+    WalletError, choice_weight,
+};
 
-/// How a path is doing, best first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Health {
-    /// Nothing is wrong.
-    Good,
-    /// It works, and a better one is being built.
-    Poor,
-    /// Its channels are spent, and a successor is on its way.
-    Unfunded,
-    /// It has been quiet for too long, and takes no new streams until it answers.
-    Quiet,
-    /// It takes no new streams, and closes after the last.
-    Leaving,
+/// A client's paths. Its lock is taken before the roster's, and no hook but `pull` runs under it.
+pub(crate) struct Paths {
+    state: Mutex<State>,
+    pub roster: Arc<Mutex<Roster>>,
+    pub roster_changed: Notify,
+    /// A prepaid relay was not found at its address.
+    pub relay_missed: Notify,
+    pub discovery: watch::Sender<Discovery>,
+    hooks: Hooks,
+    /// Has the supervisor plan again at once.
+    wake: Notify,
+    /// Has it do so shortly, so that a run of connections costs one plan.
+    wake_soon: Notify,
+    /// Touched after each plan.
+    planned: watch::Sender<()>,
 }
 
-pub(crate) struct Path {
-    pub lane: usize,
-    pub first: Hop,
-    pub second: Option<Hop>,
-    pub traffic: Traffic,
-    /// The device's own address when the path was built.
-    home: Option<IpAddr>,
-    condition: tokio::sync::watch::Sender<Condition>,
+struct State {
+    pool: Pool,
+    hops: BTreeMap<SessionId, Hop>,
+    /// Why the last attempt at a channel or a pass failed, unless a channel has been attached since.
+    trouble: Option<ConnectError>,
+    connections: u64,
+    failed_connections: u64,
+    departures: u64,
 }
 
-pub(crate) struct Hop {
-    pub session: Session,
-    pub hold: Hold,
+/// The driver's side of one of the pool's sessions.
+struct Hop {
+    relay: RelayId,
+    via: Option<SessionId>,
+    /// Once it has connected.
+    session: Option<Session>,
+    received: Arc<AtomicU64>,
+    order: watch::Sender<Order>,
+    /// The pool has granted an opening, which has not begun yet.
+    may_open: bool,
+    /// The tasks of the sessions that run through it.
+    dependents: TaskTracker,
 }
 
-/// What a path's streams tell its watch, without taking a lock.
-#[derive(Default)]
-pub(crate) struct Traffic {
-    pub streams: AtomicUsize,
-    /// Streams that have sent something and had nothing back.
-    pub unanswered: AtomicUsize,
-    pub received: AtomicU64,
-    /// Failures since the last stream that went well.
-    pub strikes: AtomicU32,
-    pub struck: Mutex<Option<Instant>>,
-    /// Something was asked of the relay since it was last heard.
-    pub asked: AtomicBool,
-    pub stirred: Notify,
-    pub emptied: Notify,
-    /// When a ping last took over a second.
-    pub laboured: Mutex<Option<Instant>>,
-    pub round_trip: Mutex<Option<Duration>>,
-    /// The best speed of late, and when it was reached.
-    pub peak: Mutex<Option<(Rate, Instant)>>,
+/// What a session's task is to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Order {
+    Connect,
+    Serve,
+    /// Pay what is owed, and hang up.
+    Close,
+    /// The same, and have the relay close its channels.
+    Release,
+    /// Hang up at once.
+    Abort,
 }
 
-#[derive(Clone, Default, PartialEq)]
-struct Condition {
-    shunned: Option<Departure>,
-    quiet: bool,
-    leaving: bool,
-    condemned: Option<Departure>,
-}
-
-impl Path {
-    const STRIKES: u32 = 3;
-
-    pub fn hops(&self) -> impl DoubleEndedIterator<Item = &Hop> {
-        std::iter::once(&self.first).chain(&self.second)
-    }
-
-    /// The hop that reaches destinations.
-    pub fn exit(&self) -> &Hop {
-        self.second.as_ref().unwrap_or(&self.first)
-    }
-
-    pub fn tunnel(&self) -> &Tunnel {
-        self.exit().session.tunnel()
-    }
-
-    /// Each relay, and its standing in the roster when it was chosen.
-    pub fn standings(&self) -> Vec<(Place, RelayId, f64)> {
-        self.hops().map(|hop| (hop.hold.place, hop.hold.relay(), hop.hold.standing)).collect()
-    }
-
-    pub fn health(&self) -> Health {
-        let Condition { shunned, quiet, leaving, condemned } = &*self.condition.borrow();
-        let has_ended = |hop: &Hop| hop.session.tunnel().status().ended.is_some();
-        if *leaving || condemned.is_some() || self.hops().any(has_ended) {
-            Health::Leaving
-        } else if *quiet {
-            Health::Quiet
-        } else if self.is_unfunded() {
-            Health::Unfunded
-        } else if shunned.is_some() {
-            Health::Poor
-        } else {
-            Health::Good
-        }
-    }
-
-    /// Has the path replaced, for the fault of the relay in this place.
-    pub fn shun(&self, place: Place, why: Departure) {
-        if self.change(|it| it.shunned = it.shunned.take().or(Some(why.clone()))) {
-            self.blame(place, &why);
-        }
-    }
-
-    /// Ends the path now, likewise.
-    pub fn condemn(&self, place: Place, why: Departure) {
-        if self.change(|it| it.condemned = it.condemned.take().or(Some(why.clone()))) {
-            self.blame(place, &why);
-        }
-    }
-
-    /// Counts the failure of a stream that was asked for at this time. Those that were waiting
-    /// together met one mishap, and count once.
-    pub fn let_down(&self, asked: Instant, stall: Stall) {
-        let mut struck = self.traffic.struck.lock();
-        if struck.is_none_or(|struck| asked >= struck) {
-            *struck = Some(Instant::now());
-            drop(struck);
-            self.strike(stall);
-        }
-    }
-
-    /// Counts a failure that may have been the destination's.
-    pub fn strike(&self, stall: Stall) {
-        if self.traffic.strikes.fetch_add(1, Relaxed) + 1 >= Self::STRIKES {
-            // Answers that are late on a congested path have not been withheld.
-            let is_slow = stall == Stall::Hesitant && self.is_congested();
-            let why = if is_slow { Departure::Slow } else { Departure::Stalling(stall) };
-            self.shun(self.exit().hold.place, why);
-        }
-    }
-
-    /// Has the watch check that the relay is still there, unless it is heard from soon.
-    pub fn stir(&self) {
-        if !self.traffic.asked.swap(true, Relaxed) {
-            self.traffic.stirred.notify_one();
-        }
-    }
-
-    /// Waits until a stream that is not open yet had better go elsewhere.
-    pub async fn doubted(&self) {
-        self.until(|it| it.quiet || it.condemned.is_some()).await;
-    }
-
-    pub fn shared(&self) -> &Arc<Shared> {
-        &self.first.hold.shared
-    }
-
-    /// Offers the path to streams, and starts its task.
-    fn launch(self: Arc<Self>) {
-        let shared = self.shared().clone();
-        shared.paths.send_modify(|paths| paths.push(self.clone()));
-        let listing = Listing(self.clone());
-        shared.spawn(async move { self.tend(listing).await });
-    }
-    async fn tend(&self, listing: Listing) {
-        let shared = self.shared();
-        let funding = futures::future::join_all(self.hops().map(|hop| fund::keep_up(self, hop)));
-        tokio::select! {
-            _ = funding => {}
-            () = watch::run(self) => {}
-            () = self.until(|it| it.condemned.is_some()) => {}
-            () = self.drained() => {}
-            () = shared.stopping.cancelled() => {}
-        }
-        let Condition { leaving, condemned, .. } = self.condition.borrow().clone();
-        drop(listing);
-        self.change(|it| it.leaving = true);
-        let is_failed = matches!(condemned, Some(Departure::Failed(_)));
-        let is_kept = condemned.is_none() && !leaving && !shared.releasing.load(Relaxed);
-        if condemned.is_none() && !is_kept {
-            futures::future::join_all(self.hops().map(fund::gather)).await;
-        }
-        // The second hop's last words go through the first, so it is closed first.
-        for Hop { session, hold } in self.hops().rev() {
-            shared.access.remove_carrier(hold.relay());
-            if is_failed {
-                session.tunnel().abort();
-            } else if is_kept {
-                session.tunnel().close().await;
-            } else {
-                session.release(Change::Notes).await;
-            }
-            hold.free();
-        }
-    }
-
-    fn is_unfunded(&self) -> bool {
-        self.hops().any(|hop| hop.session.tunnel().status().remaining.0 == 0)
-    }
-
-    async fn drained(&self) {
-        self.until(|it| it.leaving).await;
-        while self.traffic.streams.load(Relaxed) > 0 {
-            self.traffic.emptied.notified().await;
-        }
-    }
-
-    async fn until(&self, holds: impl FnMut(&Condition) -> bool) {
-        self.condition.subscribe().wait_for(holds).await.ok();
-    }
-
-    /// Says whether anything changed, and wakes whoever waits for a path if so.
-    fn change(&self, change: impl FnOnce(&mut Condition)) -> bool {
-        let changed = self.condition.send_if_modified(|condition| {
-            let before = condition.clone();
-            change(condition);
-            *condition != before
-        });
-        if changed {
-            self.shared().paths.send_modify(|_| ());
-        }
-        changed
-    }
-
-    fn blame(&self, place: Place, why: &Departure) {
-        self.hops().filter(|hop| hop.hold.place == place).for_each(|hop| hop.hold.blame(why));
-    }
-}
-
-/// Takes a path off the client's list however its task ends. Each points at the other, so without
-/// this neither would ever be freed.
-struct Listing(Arc<Path>);
-
-impl Drop for Listing {
-    fn drop(&mut self) {
-        self.0.shared().paths.send_modify(|paths| paths.retain(|it| !Arc::ptr_eq(it, &self.0)));
-    }
-}
-
-/// A path's choice of a relay. Other paths avoid the relay, so as not to fund it twice, but only
-/// [`Hold::claim`] excludes them.
-pub(crate) struct Hold {
-    pub shared: Arc<Shared>,
-    pub entry: Entry,
-    pub place: Place,
-    standing: f64,
-    claimed: AtomicBool,
-    freed: AtomicBool,
-}
-
-impl Hold {
-    fn new(shared: &Arc<Shared>, roster: &Roster, entry: Entry, place: Place) -> Self {
+impl Paths {
+    pub fn new(
+        config: &Config,
+        network: &Network,
+        roster: Arc<Mutex<Roster>>,
+        hooks: &Hooks,
+    ) -> Self {
+        let settings = Settings {
+            hops: config.hops,
+            paths: config.relays_at_once,
+            keep_relays: config.keep_relays,
+        };
+        let seed = tollgate_runtime::random();
+        let state = State {
+            pool: Pool::new(settings, network.params().clone(), seed, Instant::now()),
+            hops: BTreeMap::new(),
+            trouble: None,
+            connections: 0,
+            failed_connections: 0,
+            departures: 0,
+        };
         Self {
-            shared: shared.clone(),
-            standing: roster.standing(entry.contact.relay),
-            entry,
-            place,
-            claimed: AtomicBool::new(false),
-            freed: AtomicBool::new(false),
+            state: Mutex::new(state),
+            roster,
+            roster_changed: Notify::new(),
+            relay_missed: Notify::new(),
+            discovery: watch::Sender::default(),
+            hooks: hooks.clone(),
+            wake: Notify::new(),
+            wake_soon: Notify::new(),
+            planned: watch::Sender::default(),
         }
     }
 
-    /// Takes the sole right to attach channels at all of these relays, or at none. Claiming a path's
-    /// hops one at a time would let two paths each take the relay that the other needs.
-    fn claim(holds: &[&Self]) -> Result<(), ConnectError> {
-        let relays: Vec<_> = holds.iter().map(|hold| hold.relay()).collect();
-        if !holds[0].shared.access.roster.lock().attach(&relays) {
-            return Err(ConnectError::NoRelay);
-        }
-        for hold in holds {
-            hold.claimed.store(true, Relaxed);
-        }
-        Ok(())
+    /// Has the pool plan again.
+    pub fn wake(&self) {
+        self.wake.notify_one();
     }
 
-    fn unclaim(&self) {
-        if self.claimed.swap(false, Relaxed) {
-            self.shared.access.roster.lock().detach(self.relay());
+    /// Calls `find` now and after each plan, until it finds something.
+    pub async fn until<T>(&self, find: impl Fn() -> Option<T>) -> T {
+        let mut planned = self.planned.subscribe();
+        loop {
+            if let Some(found) = find() {
+                return found;
+            }
+            planned.changed().await.ok();
         }
     }
 
-    pub fn relay(&self) -> RelayId {
-        self.entry.contact.relay
+    /// Puts a connection on a path that it has not tried.
+    pub fn assign(self: &Arc<Self>, to: &Destination, tried: &[SessionId]) -> Option<Slot> {
+        let state = &mut *self.state.lock();
+        let assignment = state.pool.assign(to, tried, Instant::now())?;
+        let exit = &state.hops[&assignment.path];
+        let first = exit.via.and_then(|via| state.hops.get(&via));
+        state.connections += 1;
+        Some(Slot {
+            tunnel: exit.session.as_ref()?.tunnel().clone(),
+            relays: [first.map(|hop| hop.relay), Some(exit.relay)],
+            received: exit.received.clone(),
+            paths: self.clone(),
+            assignment,
+            is_success: false,
+        })
     }
 
-    fn blame(&self, why: &Departure) {
-        tracing::info!("leaving relay {:.8}: {why}", self.relay());
-        self.shared.access.roster.lock().rest(self.relay(), self.place, why, Instant::now());
-        self.shared.counts.departures.fetch_add(1, Relaxed);
-        if why.may_have_moved() && !fund::usable(&self.shared.wallet, self.relay()).is_empty() {
-            self.shared.relay_missed.notify_one();
+    /// Has a path built without delay, for as long as the guard lives.
+    pub fn add_waiter(&self, to: Option<Destination>) -> Waiter<'_> {
+        let id = self.state.lock().pool.add_waiter(to);
+        self.wake();
+        Waiter { paths: self, id }
+    }
+
+    pub fn has_path(&self, to: Option<&Destination>, besides: &[SessionId]) -> bool {
+        self.state.lock().pool.has_path(to, besides)
+    }
+
+    pub fn is_responsive(&self, path: SessionId) -> bool {
+        self.state.lock().pool.is_responsive(path)
+    }
+
+    pub fn timeout(&self, path: SessionId) -> Duration {
+        self.state.lock().pool.timeout(path)
+    }
+
+    pub fn serves(&self, path: SessionId, to: &Destination) -> bool {
+        self.with_roster().pool.serves(path, to)
+    }
+
+    pub fn knows_exit_for(&self, to: &Destination) -> bool {
+        self.with_roster().pool.knows_exit_for(to)
+    }
+
+    /// A path's exit says that it is none.
+    pub fn forget_exit(&self, path: SessionId) {
+        if let Some(hop) = self.state.lock().hops.get(&path) {
+            self.roster.lock().forget_exit(hop.relay);
         }
-        self.shared.hooks.left.iter().for_each(|hook| hook(self.relay(), why));
+        self.roster_changed.notify_one();
+        self.wake();
     }
 
-    /// Rests a relay that another has beaten to it. Whether it would have answered is not known yet.
-    fn pass_over(&self) {
-        let (mut roster, why) = (self.shared.access.roster.lock(), TunnelError::Silent.into());
-        roster.rest(self.relay(), self.place, &why, Instant::now());
+    /// A path has let down a connection that began waiting at `asked`.
+    pub fn record_failure(&self, path: SessionId, stall: Stall, asked: Instant) {
+        self.state.lock().pool.handle_failure(path, stall, asked, Instant::now());
+        self.wake();
     }
 
-    /// Not left to the drop, since an application may keep a dead stream, and so its path, for long.
-    fn free(&self) {
-        self.unclaim();
-        if !self.freed.swap(true, Relaxed) && self.shared.access.roster.lock().free(self.relay()) {
-            self.shared.access.remove_carrier(self.relay());
+    pub fn count_failure(&self) {
+        self.state.lock().failed_connections += 1;
+    }
+
+    pub fn trouble(&self) -> Option<ConnectError> {
+        self.state.lock().trouble.clone()
+    }
+
+    /// Keeps an error to explain why there is no path, and logs it if there is none.
+    pub fn report(&self, error: ConnectError) {
+        let text = error.to_string();
+        let mut state = self.state.lock();
+        let is_repeated = state.trouble.replace(error).is_some_and(|old| old.to_string() == text);
+        if !is_repeated && !state.pool.has_path(None, &[]) {
+            tracing::warn!("{text}");
+        }
+        self.wake();
+    }
+
+    pub fn status(&self, wallet: &Wallet) -> Status {
+        let balance = wallet.balance();
+        let epoch = wallet.epoch();
+        let state = self.state.lock();
+        let roster = self.roster.lock();
+        let relays = &roster.known.relays;
+        let mut paths = Vec::new();
+        for view in state.pool.view() {
+            let hops: Vec<_> = view.hops.iter().map(|id| &state.hops[id]).collect();
+            let statuses: Vec<_> = hops.iter().filter_map(|hop| hop.status()).collect();
+            let describe = |(hop, status): (&&Hop, &tollgate_tunnel::Status)| HopStatus {
+                relay: hop.relay,
+                score_bps: relays.get(&hop.relay).and_then(|entry| entry.score),
+                prepaid_bytes: status.remaining,
+            };
+            let round_trip = statuses.last().and_then(|exit| exit.responsiveness.round_trip);
+            paths.push(PathStatus {
+                hops: hops.iter().zip(&statuses).map(describe).collect(),
+                health: view.health,
+                streams: view.connections,
+                received_bytes: ByteCount(hops.last().map_or(0, |hop| hop.received.load(Relaxed))),
+                round_trip_ms: round_trip.map(|time| time.as_millis()),
+                speed_bps: view.speed,
+            });
+        }
+        let avoided = relays.iter().filter_map(|(id, entry)| Some((*id, entry.avoided.as_ref()?)));
+        Status {
+            network: wallet.network().id(),
+            account: wallet.account(),
+            epoch,
+            ready: state.pool.has_path(None, &[]),
+            trouble: state.trouble.as_ref().map(ToString::to_string),
+            balance,
+            paths,
+            known_relays: relays.len(),
+            avoided: avoided.map(|(id, why)| (id, why.to_string())).collect(),
+            connections: state.connections,
+            failed_connections: state.failed_connections,
+            departures: state.departures,
+        }
+    }
+
+    /// The state, with the pool told of the roster as it now is.
+    fn with_roster(&self) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        let pull = |relay| self.hooks.pull.as_ref().map_or(1.0, |pull| pull(relay));
+        state.pool.set_relays(self.roster.lock().known.relays.iter().map(|(&id, entry)| {
+            let candidate = Candidate {
+                id,
+                address: entry.contact.address,
+                exit: entry.exit.clone(),
+                is_behind_nat: entry.contact.via.is_some(),
+                weight: choice_weight(entry.score) * pull(id),
+            };
+            (candidate, entry.history)
+        }));
+        state
+    }
+
+    /// Tells the pool whether a session is short of money, and waits until it may open a channel.
+    async fn permit_opening(&self, id: SessionId, shortage: Option<Shortage>) {
+        let ask = || {
+            let State { pool, hops, .. } = &mut *self.state.lock();
+            if std::mem::take(&mut hops.get_mut(&id)?.may_open) && shortage.is_some() {
+                return Some(());
+            }
+            if pool.handle_shortage(id, shortage) {
+                self.wake();
+            }
+            None
+        };
+        self.until(ask).await;
+    }
+
+    fn record_opening(&self, id: SessionId, error: Option<&WalletError>) {
+        self.state.lock().pool.handle_opening(id, error.is_none(), Instant::now());
+        match error {
+            Some(error) => self.report(error.clone().into()),
+            None => self.wake(),
+        }
+    }
+
+    /// A session has had a channel attached.
+    fn clear_trouble(&self, id: SessionId) {
+        let mut state = self.state.lock();
+        state.trouble = None;
+        if let Some(hop) = state.hops.get(&id) {
+            self.roster
+                .lock()
+                .known
+                .relays
+                .entry(hop.relay)
+                .and_modify(|entry| entry.avoided = None);
+        }
+        self.wake();
+    }
+
+    /// A session or an attempt has ended, and not by the pool's choice.
+    fn end(&self, id: SessionId, why: &Departure) {
+        let (relay, is_blamed) = {
+            let mut state = self.state.lock();
+            let Some(hop) = state.hops.remove(&id) else { return };
+            tracing::debug!(?id, %why, "a session ended");
+            hop.stop(match why {
+                Departure::Failed(_) => Order::Abort,
+                _ if why.fault() == Fault::Cheated => Order::Release,
+                _ => Order::Close,
+            });
+            (hop.relay, state.pool.handle_ended(id, why.fault(), Instant::now()))
+        };
+        if is_blamed {
+            self.record_departure(relay, why);
+        }
+        self.wake();
+    }
+
+    fn record_departure(&self, relay: RelayId, why: &Departure) {
+        tracing::info!("relay {relay:.8}: {why}");
+        let is_prepaid = {
+            let mut state = self.state.lock();
+            state.departures += 1;
+            state.pool.is_prepaid(relay)
+        };
+        self.roster
+            .lock()
+            .known
+            .relays
+            .entry(relay)
+            .and_modify(|it| it.avoided = Some(why.clone()));
+        if is_prepaid && why.may_have_moved() {
+            self.relay_missed.notify_one();
+        }
+        if let Some(hook) = &self.hooks.left {
+            hook(relay, why);
         }
     }
 }
 
-impl Drop for Hold {
+impl Hop {
+    fn status(&self) -> Option<tollgate_tunnel::Status> {
+        Some(self.session.as_ref()?.tunnel().status())
+    }
+
+    fn stop(&self, order: Order) {
+        // Not left to the task, since the relay's channels may be attached elsewhere at once.
+        if let Some(session) = self.session.as_ref().filter(|_| order == Order::Abort) {
+            session.tunnel().abort();
+        }
+        self.order.send_replace(order);
+    }
+}
+
+/// A connection's place on a path.
+pub(crate) struct Slot {
+    pub tunnel: Tunnel,
+    /// The first hop, if there is one, and the exit.
+    pub relays: [Option<RelayId>; 2],
+    /// What all the path's connections have downloaded.
+    pub received: Arc<AtomicU64>,
+    /// Whether the connection, if it ended now, would be to the path's credit.
+    pub is_success: bool,
+    paths: Arc<Paths>,
+    assignment: Assignment,
+}
+
+impl Slot {
+    pub fn path(&self) -> SessionId {
+        self.assignment.path
+    }
+
+    pub fn report(&self, event: ConnectionEvent) {
+        self.paths.state.lock().pool.handle_connection(self.assignment, event, Instant::now());
+        self.paths.wake_soon.notify_one();
+    }
+
+    pub fn fail(&mut self, stall: Stall, asked: Instant) {
+        self.is_success = false;
+        self.paths.record_failure(self.path(), stall, asked);
+    }
+
+    pub fn reject(&self) {
+        self.paths.end(self.path(), &Departure::BadData);
+    }
+}
+
+impl Drop for Slot {
     fn drop(&mut self) {
-        self.free();
+        use ConnectionEvent::{Closed, Succeeded};
+        self.report(if self.is_success { Succeeded } else { Closed });
+    }
+}
+
+/// A connection that is waiting for a path.
+pub(crate) struct Waiter<'a> {
+    paths: &'a Paths,
+    id: WaiterId,
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.paths.state.lock().pool.remove_waiter(self.id);
+        self.paths.wake_soon.notify_one();
     }
 }

@@ -19,15 +19,14 @@ use tollgate_tunnel::{Denial, Target, TunnelError};
 
 use super::{Promise, REQUEST_PATIENCE};
 use crate::ConnectError;
-use crate::client::Shared;
-use crate::dial::Opening;
+use crate::dial::{Dialer, Opening};
 
 type Answer = Response<Either<Incoming, Full<Bytes>>>;
 
-pub(crate) async fn serve(application: TcpStream, shared: Arc<Shared>) -> io::Result<()> {
+pub(crate) async fn serve(application: TcpStream, dialer: Arc<Dialer>) -> io::Result<()> {
     let service = service_fn(|request| {
-        let shared = shared.clone();
-        async move { Ok::<_, Infallible>(answer(request, shared).await) }
+        let dialer = dialer.clone();
+        async move { Ok::<_, Infallible>(answer(request, dialer).await) }
     });
     server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
@@ -40,7 +39,7 @@ pub(crate) async fn serve(application: TcpStream, shared: Arc<Shared>) -> io::Re
         .map_err(io::Error::other)
 }
 
-async fn answer(request: Request<Incoming>, shared: Arc<Shared>) -> Answer {
+async fn answer(request: Request<Incoming>, dialer: Arc<Dialer>) -> Answer {
     let (uri, tunnel) = (request.uri(), request.method() == Method::CONNECT);
     let port = if tunnel {
         uri.port_u16()
@@ -55,9 +54,9 @@ async fn answer(request: Request<Incoming>, shared: Arc<Shared>) -> Answer {
     };
     let target = Target::Host { host: host.into(), port };
     let answer = if tunnel {
-        connect(request, target, shared).await
+        connect(request, target, dialer).await
     } else {
-        forward(request, target, shared).await
+        forward(request, target, dialer).await
     };
     answer.unwrap_or_else(|error| text(status_of(&error), error))
 }
@@ -65,13 +64,13 @@ async fn answer(request: Request<Incoming>, shared: Arc<Shared>) -> Answer {
 async fn connect(
     request: Request<Incoming>,
     target: Target,
-    shared: Arc<Shared>,
+    dialer: Arc<Dialer>,
 ) -> Result<Answer, ConnectError> {
-    let promise = Promise::make(&shared, target).await?;
-    shared.clone().serve(async move {
+    let promise = Promise::make(&dialer, target).await?;
+    dialer.clone().tasks.serve(async move {
         let upgraded = hyper::upgrade::on(request).await.ok();
         if let Some(parts) = upgraded.and_then(|it| it.downcast::<TokioIo<TcpStream>>().ok()) {
-            promise.keep(&shared, parts.io.into_inner(), &parts.read_buf, &[]).await.ok();
+            promise.keep(&dialer, parts.io.into_inner(), &parts.read_buf, &[]).await.ok();
         }
     });
     Ok(Response::new(Either::Right(Full::default())))
@@ -80,9 +79,9 @@ async fn connect(
 async fn forward(
     mut request: Request<Incoming>,
     target: Target,
-    shared: Arc<Shared>,
+    dialer: Arc<Dialer>,
 ) -> Result<Answer, ConnectError> {
-    let connection = shared.dial(&target, &mut Opening::new(tokio::io::empty())).await?;
+    let connection = dialer.dial(&target, &mut Opening::new(tokio::io::empty())).await?;
     let uri = std::mem::take(request.uri_mut());
     *request.uri_mut() = uri.path_and_query().cloned().map(Uri::from).unwrap_or_default();
     let headers = request.headers_mut();
@@ -97,7 +96,7 @@ async fn forward(
     let mut builder = client::conn::http1::Builder::new();
     let handshake = builder.preserve_header_case(true).handshake(TokioIo::new(connection));
     let (mut destination, connection) = handshake.await.map_err(broken)?;
-    shared.serve(async move { drop(connection.await) });
+    dialer.tasks.serve(async move { drop(connection.await) });
     let mut response = destination.send_request(request).await.map_err(broken)?;
     strip_hop_headers(response.headers_mut());
     Ok(response.map(Either::Left))

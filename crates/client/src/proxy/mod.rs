@@ -15,8 +15,7 @@ use tokio::task::yield_now;
 use tollgate_runtime::net::{TcpListener, TcpStream};
 use tollgate_tunnel::Target;
 
-use crate::client::Shared;
-use crate::dial::Opening;
+use crate::dial::{Dialer, Opening};
 use crate::{ConnectError, Connection};
 
 /// How long an application may take to say where it wants to go.
@@ -25,8 +24,8 @@ const MAX_CONNECTIONS: usize = 4096;
 
 pub(crate) async fn serve<F>(
     listener: TcpListener,
-    shared: Arc<Shared>,
-    handle: impl Fn(TcpStream, Arc<Shared>) -> F,
+    dialer: Arc<Dialer>,
+    handle: impl Fn(TcpStream, Arc<Dialer>) -> F,
 ) where
     F: Future<Output = io::Result<()>> + Send + 'static,
 {
@@ -34,8 +33,8 @@ pub(crate) async fn serve<F>(
     while let Ok(permit) = room.clone().acquire_owned().await {
         match listener.accept().await {
             Ok((application, _)) => {
-                let connection = handle(application, shared.clone());
-                shared.serve(async move { drop((connection.await, permit)) });
+                let connection = handle(application, dialer.clone());
+                dialer.tasks.serve(async move { drop((connection.await, permit)) });
                 // It is answered before the next is looked for, which is seldom there.
                 yield_now().await;
             }
@@ -53,11 +52,11 @@ enum Promise {
 
 impl Promise {
     /// Even an optimist waits for there to be a path, so an empty wallet still gets its error.
-    async fn make(shared: &Shared, target: Target) -> Result<Self, ConnectError> {
-        if shared.config.optimistic {
-            return shared.wait_for_path().await.map(|_| Self::Optimistic(target));
+    async fn make(dialer: &Dialer, target: Target) -> Result<Self, ConnectError> {
+        if dialer.is_optimistic {
+            return dialer.ready().await.map(|()| Self::Optimistic(target));
         }
-        let connection = shared.dial(&target, &mut Opening::new(tokio::io::empty())).await?;
+        let connection = dialer.dial(&target, &mut Opening::new(tokio::io::empty())).await?;
         Ok(Self::Connected(Box::new(connection)))
     }
 
@@ -66,7 +65,7 @@ impl Promise {
     /// download cannot pass for a whole one.
     async fn keep(
         self,
-        shared: &Shared,
+        dialer: &Dialer,
         mut application: TcpStream,
         early: &[u8],
         reply: &[u8],
@@ -77,7 +76,7 @@ impl Promise {
             let dialled = async {
                 match self {
                     Self::Connected(connection) => Ok(*connection),
-                    Self::Optimistic(target) => shared.dial(&target, &mut opening).await,
+                    Self::Optimistic(target) => dialer.dial(&target, &mut opening).await,
                 }
             };
             // The request to the relay has much further to go, so it leaves first.

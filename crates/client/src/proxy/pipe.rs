@@ -46,12 +46,11 @@ pub(super) async fn carry(
     let carried = carried.await;
     if framing.is_broken() {
         // A destination could do this too, to chase its visitors from relay to relay. So the relay
-        // is left and goes unpaid for it, but is not branded a cheat.
-        connection.path().strike(Stall::Garbled);
-        connection.path().strike(Stall::Garbled);
+        // loses quality and goes unpaid for it, but is not branded a cheat.
+        connection.fail(Stall::Garbled);
     } else if download.is_refused {
         // Usually a user who has lost interest. It is also all that TLS does about forged records.
-        connection.abandon();
+        connection.fail(Stall::Abandoned);
     }
     carried
 }

@@ -11,7 +11,7 @@ use tollgate_tunnel::{Denial, Target, TunnelError};
 
 use super::{Promise, REQUEST_PATIENCE};
 use crate::ConnectError;
-use crate::client::Shared;
+use crate::dial::Dialer;
 
 const VERSION: u8 = 5;
 const NO_AUTHENTICATION: u8 = 0;
@@ -32,10 +32,10 @@ enum Reply {
     UnsupportedAddress = 8,
 }
 
-pub(crate) async fn serve(application: TcpStream, shared: Arc<Shared>) -> io::Result<()> {
+pub(crate) async fn serve(application: TcpStream, dialer: Arc<Dialer>) -> io::Result<()> {
     let mut application = BufReader::with_capacity(LONGEST_REQUEST, application);
     let promise = match timeout(REQUEST_PATIENCE, read_request(&mut application)).await?? {
-        Ok(target) => Promise::make(&shared, target).await.map_err(|error| Reply::to(&error)),
+        Ok(target) => Promise::make(&dialer, target).await.map_err(|error| Reply::to(&error)),
         Err(reply) => Err(reply),
     };
     let promise = match promise {
@@ -43,7 +43,7 @@ pub(crate) async fn serve(application: TcpStream, shared: Arc<Shared>) -> io::Re
         Err(refusal) => return application.write_all(&refusal.encode()).await,
     };
     let early = application.buffer().to_vec();
-    promise.keep(&shared, application.into_inner(), &early, &Reply::Succeeded.encode()).await
+    promise.keep(&dialer, application.into_inner(), &early, &Reply::Succeeded.encode()).await
 }
 
 /// Where a SOCKS5 request wants to go, if it is one that the proxy would act on.

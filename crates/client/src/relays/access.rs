@@ -8,7 +8,7 @@
 //! account goes by a second uplink, which turns to the relays that hold its channels only when a
 //! validator and another relay have both failed it.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,18 +17,19 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use rand::seq::{IteratorRandom, SliceRandom};
-use tokio::time::Instant;
+use rand::seq::SliceRandom;
 use tollgate_node::files::{self, FileError, Problem};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Contact, Endpoint, Genesis, Network, RelayId};
+use tollgate_session::paths::Fault;
 use tollgate_tunnel::{Denial, Link, Tunnel, TunnelError};
 use tollgate_uplink::{Direct, GatewayKeys, Route, Uplink};
 
 use super::greeting::greet;
 use super::links::Links;
-use super::roster::{Entry, Known, Place, Roster};
-use crate::{Config, Introduction, Invitation, RouteHook, StartError};
+use super::roster::{Entry, Known, Roster};
+use crate::path::Paths;
+use crate::{Config, Hops, Introduction, Invitation, RouteHook, StartError};
 
 /// A client's network, its known relays, and an uplink over them.
 pub struct Access {
@@ -41,11 +42,12 @@ pub struct Access {
     scout: Arc<dyn Route>,
     gateway_keys: GatewayKeys,
     hook: Option<RouteHook>,
+    folder: PathBuf,
 }
 
 impl Access {
     const FILE: &str = "relays";
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 3;
 
     /// Finds the network from `given`, the configuration's network file, its data folder or its
     /// invitation, in that order. It writes nothing, so it can run beside a client.
@@ -54,6 +56,7 @@ impl Access {
         given: Option<(Network, Vec<Endpoint>)>,
         hook: Option<RouteHook>,
     ) -> Result<Self, StartError> {
+        let spares_exits = config.hops == Hops::Two;
         let saved = Self::load(&config.data)?;
         let given = match (given, &config.network) {
             // A client that knows relays reaches the ledger through them, and need not wait for seeds.
@@ -73,18 +76,21 @@ impl Access {
             }
             (None, Some((network, _)), _) => network.clone(),
             (None, None, Some(invitation)) => {
-                greeting.insert(greet(invitation, &links).await?).network.clone()
+                greeting.insert(greet(invitation, &links, spares_exits).await?).network.clone()
             }
             (None, None, None) => return Err(StartError::NoNetwork),
         };
         let known = saved.filter(|(saved, _)| saved.id() == network.id()).map(|(_, known)| known);
-        let mut roster = Roster::new(network.params().clone(), known.unwrap_or_default());
+        let mut roster = Roster::new(known.unwrap_or_default());
         if let Some(invitation) = &config.invite {
             if invitation.network != network.id() {
                 let (invited, own) = (invitation.network, network.id());
                 return Err(StartError::ForeignInvitation { invited, own });
             }
             invitation.relays.iter().for_each(|relay| roster.introduce(relay.clone()));
+        }
+        for (relay, entry) in &mut roster.known.relays {
+            entry.history.is_dialled |= spares_exits && links.has_called(*relay);
         }
 
         let (roster, uplink) = (Arc::new(Mutex::new(roster)), Uplink::new(network, Vec::new()));
@@ -95,7 +101,7 @@ impl Access {
             gateway_keys.learn(&key);
         }
 
-        let scout = Scout { roster: roster.clone(), links: links.clone() };
+        let scout = Scout { roster: roster.clone(), links: links.clone(), spares_exits };
         endpoints.shuffle(&mut tollgate_runtime::rng());
         let direct = |endpoint| {
             Arc::new(Direct::new(uplink.network().id(), endpoint, config.source)) as Arc<dyn Route>
@@ -113,6 +119,7 @@ impl Access {
             scout,
             gateway_keys,
             hook,
+            folder: config.data.clone(),
         };
         access.change_carriers(|_| ());
         Ok(access)
@@ -128,9 +135,8 @@ impl Access {
     pub fn invitation(&self) -> Option<Invitation> {
         let mut relays: Vec<_> = self.roster.lock().known.relays.values().cloned().collect();
         relays.shuffle(&mut tollgate_runtime::rng());
-        relays.sort_by_key(|it| {
-            (it.rests[0].is_some(), it.contact.via.is_some(), it.score.is_none())
-        });
+        relays
+            .sort_by_key(|it| (it.avoided.is_some(), it.contact.via.is_some(), it.score.is_none()));
         let exit = relays.iter().position(Entry::is_general_exit).unwrap_or(0);
         relays.get_mut(..=exit)?.rotate_right(1);
         let introduce = |it: Entry| Introduction { exit: it.exit.is_some(), contact: it.contact };
@@ -158,10 +164,18 @@ impl Access {
         }
     }
 
+    /// Saves the relays now, and whenever they have changed.
+    pub(crate) async fn keep_saved(self: Arc<Self>, paths: Arc<Paths>) {
+        loop {
+            self.save().await;
+            paths.roster_changed.notified().await;
+        }
+    }
+
     /// Saves the genesis and the relays, without which a user behind a firewall cannot come back.
-    pub(crate) async fn save(&self, folder: &Path) {
+    pub(crate) async fn save(&self) {
         let saved = (self.uplink.network().genesis().clone(), self.roster.lock().known.clone());
-        let path = folder.join(Self::FILE);
+        let path = self.folder.join(Self::FILE);
         let write =
             tollgate_runtime::spawn_blocking(move || files::save(&path, Self::FORMAT, &saved));
         if let Ok(Err(error)) = write.await {
@@ -212,18 +226,24 @@ impl Route for Carrier {
 struct Scout {
     roster: Arc<Mutex<Roster>>,
     links: Links,
+    /// With two hops, a relay that may become the exit must not see the client's address.
+    spares_exits: bool,
 }
 
 impl Scout {
     /// Some relays may be blocked, so others follow without waiting for a failure.
     async fn call(&self) -> Option<(RelayId, Link)> {
         const HEAD_START: Duration = Duration::from_millis(700);
-        let mut contacts = {
-            let roster = self.roster.lock();
-            let idle = roster.idle(Place::First, true, Instant::now());
-            idle.map(|entry| entry.contact.clone()).sample(&mut tollgate_runtime::rng(), 3)
-        };
-        contacts.sort_by_key(|contact| (contact.via.is_some(), tollgate_runtime::random::<u8>()));
+        let mut relays: Vec<_> = self.roster.lock().known.relays.values().cloned().collect();
+        let spares_exits = self.spares_exits && relays.len() > 1;
+        relays.retain(|relay| {
+            let may_be_exit = relay.exit.is_some() && !relay.history.is_dialled;
+            let is_banned = relay.avoided.as_ref().is_some_and(|why| why.fault() == Fault::Cheated);
+            !(relay.is_in_use || is_banned || spares_exits && may_be_exit)
+        });
+        relays.shuffle(&mut tollgate_runtime::rng());
+        relays.sort_by_key(|relay| (relay.avoided.is_some(), relay.contact.via.is_some()));
+        let contacts = relays.into_iter().take(3).map(|relay| relay.contact);
         let connect = |(turn, contact): (u32, Contact)| async move {
             tokio::time::sleep(turn * HEAD_START).await;
             Some((contact.relay, self.links.share(&contact).await.ok()?))

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{self, Request, Response};
 use tollgate_protocol::{Certified, Checkpoint, Contact, GatewayKey, Network, NetworkId};
+use tollgate_session::Liveness;
 use tollgate_uplink::Backoff;
 
 use super::links::Links;
@@ -20,11 +21,19 @@ pub(super) struct Greeting {
     pub gateway_key: Option<Certified<GatewayKey>>,
 }
 
-/// Asks all of an invitation's relays at once, and takes the first true answer.
-pub(super) async fn greet(invitation: &Invitation, links: &Links) -> Result<Greeting, StartError> {
+/// Asks all of an invitation's relays at once, and takes the first true answer. A client that
+/// `spares_exits` asks them in turn, exits last, since one that it has dialled cannot be its exit.
+pub(super) async fn greet(
+    invitation: &Invitation,
+    links: &Links,
+    spares_exits: bool,
+) -> Result<Greeting, StartError> {
     const PATIENCE: Duration = Duration::from_secs(15);
     const RETRIES: usize = 4;
-    let persist = async |contact: &Contact| {
+    let persist = async |contact: &Contact, turn: u32| {
+        if spares_exits && turn > 0 {
+            sleep(turn * Liveness::MAX_TIMEOUT).await;
+        }
         let (mut backoff, mut retries) = (Backoff::default(), 0..RETRIES);
         loop {
             let answer = ask(contact, invitation.network, links).await;
@@ -38,8 +47,10 @@ pub(super) async fn greet(invitation: &Invitation, links: &Links) -> Result<Gree
         }
     };
     let mut asked = FuturesUnordered::new();
-    for relay in &invitation.relays {
-        asked.push(persist(&relay.contact));
+    let mut relays: Vec<_> = invitation.relays.iter().collect();
+    relays.sort_by_key(|relay| spares_exits && relay.exit);
+    for (turn, relay) in (0..).zip(relays) {
+        asked.push(persist(&relay.contact, turn));
     }
     let mut failure = StartError::Unanswered("no answer in time".into());
     let first = async {

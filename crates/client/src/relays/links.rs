@@ -52,9 +52,7 @@ impl Links {
             free.then(|| call.link.clone())
         });
         match OptionFuture::from(waiting).await {
-            None | Some(Err(TunnelError::Silent)) => {
-                Link::connect_patiently(contact, self.source).await
-            }
+            None => Link::connect(contact, self.source).await,
             Some(link) => link,
         }
     }
@@ -66,6 +64,10 @@ impl Links {
             .iter()
             .filter_map(|(id, it)| Some((it.taken, *id, it.link.peek()?.clone().ok()?)));
         up.min_by_key(|(taken, ..)| *taken).map(|(_, relay, link)| (relay, link))
+    }
+
+    pub fn has_called(&self, relay: RelayId) -> bool {
+        self.calls.lock().contains_key(&relay)
     }
 
     pub fn forget(&self, relay: RelayId) {

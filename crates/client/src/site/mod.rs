@@ -15,14 +15,27 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use tollgate_node::web;
 
-use crate::ConnectError;
-use crate::client::Shared;
+use crate::path::Paths;
+use crate::{ConnectError, Status, Wallet};
 
-pub(crate) fn routes(shared: Arc<Shared>) -> Router {
-    type Client = State<Arc<Shared>>;
+/// What the pages are made from.
+struct Sources {
+    paths: Arc<Paths>,
+    wallet: Wallet,
+}
+
+impl Sources {
+    fn status(&self) -> Status {
+        self.paths.status(&self.wallet)
+    }
+}
+
+pub(crate) fn routes(paths: Arc<Paths>, wallet: Wallet) -> Router {
+    type Client = State<Arc<Sources>>;
+    let sources = Arc::new(Sources { paths, wallet });
     let mut registry = Registry::with_prefix("tollgate_client");
-    registry.register_collector(Box::new(Metrics(shared.clone())));
-    let watched = shared.clone();
+    registry.register_collector(Box::new(Metrics(sources.clone())));
+    let watched = sources.clone();
     let health = move || match watched.status() {
         status if status.ready => Ok(()),
         status => Err(status.trouble.unwrap_or_else(|| ConnectError::NoRelay.to_string())),
@@ -35,11 +48,11 @@ pub(crate) fn routes(shared: Arc<Shared>) -> Router {
         .route("/", get(page))
         .route("/v1/status", get(async |State(it): Client| Json(it.status())))
         .route("/v1/channels", get(async |State(it): Client| Json(it.wallet.channels())))
-        .with_state(shared)
+        .with_state(sources)
         .merge(web::common_routes(registry, health))
 }
 
-struct Metrics(Arc<Shared>);
+struct Metrics(Arc<Sources>);
 
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
@@ -65,7 +78,7 @@ impl Collector for Metrics {
             ("signed_bytes", "Bytes paid for.", self.0.wallet.signed_since_opening().0),
             ("connections", "Connections asked of relays.", status.connections),
             ("failed_connections", "Connections given up on.", status.failed_connections),
-            ("departures", "Relays left or passed over.", status.departures),
+            ("departures", "Relays that failed or were left.", status.departures),
         ] {
             let mut counter = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
             counter

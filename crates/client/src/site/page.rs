@@ -29,7 +29,7 @@ pub(super) fn render(status: &Status, wallet: &Wallet) -> Html<String> {
         ]))
         (section("Spending", "What you signed for in each epoch. A path of two hops pays both.",
             chart(&labels, &[Series::bars("Signed", spent)], |it| ByteCount(it).to_string())))
-        (section("Relays in use", "New connections take the first path. The others stand by.", paths(&status.paths)))
+        (section("Relays in use", "Each site stays on one path. New sites go to whichever delivers best.", paths(&status.paths)))
         @if !status.avoided.is_empty() {
             (section("Relays avoided", "Each is tried again after a while.",
                 table(["Relay", "Why"], status.avoided.iter().map(|(relay, why)| [id(relay), text(why)]), "")))
@@ -77,26 +77,21 @@ fn paths(paths: &[PathStatus]) -> Markup {
                 text(role),
                 health(path.health),
                 text(hop.score_bps.map_or("unscored".into(), |score| score.to_string())),
-                or_dash(path.peak_bps.map(|rate| rate.to_string())),
+                or_dash(path.speed_bps.map(|rate| rate.to_string())),
                 or_dash(path.round_trip_ms.map(|ms| format!("{ms} ms"))),
                 figure("prepaid", hop.prepaid_bytes, hop.prepaid_bytes.0),
             ]
         })
     });
-    table(
-        ["Relay", "Role", "Health", "Score", "Best speed", "Round trip", "Prepaid"],
-        rows,
-        "None yet.",
-    )
+    table(["Relay", "Role", "Health", "Score", "Speed", "Round trip", "Prepaid"], rows, "None yet.")
 }
 
 fn health(health: Health) -> Markup {
     match health {
         Health::Good => badge(Tone::Good, "good"),
-        Health::Poor => badge(Tone::Warning, "being replaced"),
+        Health::Poor => badge(Tone::Warning, "poor"),
         Health::Unfunded => badge(Tone::Warning, "topping up"),
-        Health::Quiet => badge(Tone::Bad, "not answering"),
-        Health::Leaving => badge(Tone::Warning, "finishing"),
+        Health::Silent => badge(Tone::Bad, "not answering"),
     }
 }
 

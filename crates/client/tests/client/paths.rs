@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tollgate_client::{ChannelSize, Client, Config, Departure, Hooks, Hops, Stall};
+use tollgate_client::{ChannelSize, Client, Config, Departure, Hooks, Hops};
 use tollgate_protocol::{ByteCount, Params, Purpose, Spend, Terms, Transaction};
 use tollgate_tunnel::{Denial, Target, TunnelError};
 
@@ -133,7 +133,7 @@ async fn junk_that_the_caller_rejects_is_not_paid_for_and_its_relay_is_dropped()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_relay_whose_downloads_the_application_keeps_hanging_up_on_is_left() {
+async fn a_relay_whose_downloads_the_application_keeps_hanging_up_on_gets_no_more() {
     let world = World::new(&[true, true]).await;
     let client = world.client(world.config(), 2).await;
     let forger = world.exit_of(&client);
@@ -144,28 +144,28 @@ async fn a_relay_whose_downloads_the_application_keeps_hanging_up_on_is_left() {
         let glance = async move { application.read_u8().await.unwrap() };
         assert!(tokio::join!(connection.carry(socket), glance).0.is_err());
     };
+    let exit = async || client.connect("localhost", world.origin.port()).await.unwrap().relays()[0];
     for _ in 0..4 {
         hang_up().await;
         world.fetch(&client, 1000).await.unwrap();
     }
-    assert_eq!(world.why_left(forger), None, "a user may cancel a download now and then");
+    assert_eq!(exit().await, forger.id(), "a user may cancel a download now and then");
     for _ in 0..3 {
         hang_up().await;
     }
-    assert_eq!(world.why_left(forger), Some(Departure::Stalling(Stall::Unwanted)));
+    assert_ne!(exit().await, forger.id());
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_relay_that_answers_pings_and_carries_nothing_is_left() {
+async fn a_relay_that_answers_pings_and_carries_nothing_gets_no_more() {
     let world = World::new(&[true, true]).await;
     let client = world.client(world.config(), 2).await;
     let stalling = world.exit_of(&client);
     *stalling.conduct.act.lock() = Act::Swallow;
     tokio::select! {
         fetched = world.fetch(&client, 1000) => panic!("{fetched:?}"),
-        () = until("it to be left", || world.why_left(stalling).is_some()) => {}
+        () = world.until_poor(&client, stalling) => {}
     }
-    assert!(matches!(world.why_left(stalling), Some(Departure::Stalling(Stall::Barren { .. }))));
     world.fetch(&client, 1000).await.unwrap();
 }
 
@@ -205,7 +205,7 @@ async fn a_relay_that_is_still_passing_on_a_slow_upload_is_not_taken_to_be_stall
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_slow_relay_is_left_and_the_stream_on_it_goes_on() {
+async fn a_slow_relay_gets_no_new_connections_and_the_stream_on_it_goes_on() {
     let world = World::new(&[true, true]).await;
     let client = world.client(world.config(), 2).await;
     let slow = world.exit_of(&client);
@@ -215,14 +215,15 @@ async fn a_slow_relay_is_left_and_the_stream_on_it_goes_on() {
     let mut sink = tokio::io::sink();
     tokio::select! {
         ended = tokio::io::copy(&mut connection, &mut sink) => panic!("{ended:?}"),
-        () = until("it to be left", || world.why_left(slow) == Some(Departure::Slow)) => {}
+        () = world.until_poor(&client, slow) => {}
     }
     world.fetch(&client, 1000).await.unwrap();
     connection.read_exact(&mut [0; 10_000]).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_relay_that_blames_destinations_that_others_reach_is_left_and_no_connection_fails() {
+async fn a_relay_that_blames_destinations_that_others_reach_is_asked_once_and_no_connection_fails()
+{
     let world = World::new(&[true, true]).await;
     let client = world.client(world.config(), 2).await;
     let liar = world.exit_of(&client);
@@ -230,7 +231,7 @@ async fn a_relay_that_blames_destinations_that_others_reach_is_left_and_no_conne
     for _ in 0..3 {
         world.fetch(&client, 1000).await.unwrap();
     }
-    assert_eq!(world.why_left(liar), Some(Departure::Stalling(Stall::Failing)));
+    assert_eq!(liar.conduct.targets.lock().len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

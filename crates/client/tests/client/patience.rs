@@ -10,7 +10,7 @@ use tollgate_client::{Client, Config, Departure, Hooks, Hops};
 
 use crate::world::{Act, Member, World, until};
 
-/// A silent path is condemned after seven seconds, or eleven if its first hop is heard from.
+/// Longer than a silent relay is given if it does not answer a redial.
 const LONG_SILENCE: Duration = Duration::from_secs(16);
 
 async fn ask_through_a_silence(world: &World, client: &Client, silent: &Member) {
@@ -97,24 +97,24 @@ async fn a_relay_that_says_it_is_strained_has_longer_to_bring_an_answer() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_black_hole_that_says_it_is_strained_is_still_left() {
+async fn a_black_hole_that_says_it_is_strained_still_gets_no_more() {
     let world = World::new(&[true, true]).await;
     let (client, relay) = with_a_strained_relay(&world, Act::Swallow).await;
     tokio::select! {
         fetched = world.fetch(&client, 1000) => panic!("{fetched:?}"),
-        () = until("it to be left", || world.why_left(relay).is_some()) => {}
+        () = world.until_poor(&client, relay) => {}
     }
-    assert!(matches!(world.why_left(relay), Some(Departure::Stalling(_))));
+    world.fetch(&client, 1000).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_strained_relay_that_is_late_with_stream_after_stream_is_left_as_slow() {
+async fn a_strained_relay_that_is_late_with_a_stream_is_not_asked_for_the_next() {
     let world = World::new(&[true, true]).await;
     let (client, relay) = with_a_strained_relay(&world, Act::Hesitate).await;
     for _ in 0..3 {
         world.fetch(&client, 1000).await.unwrap();
     }
-    assert_eq!(world.why_left(relay), Some(Departure::Slow));
+    assert_eq!(relay.conduct.targets.lock().len(), 1);
     assert_ne!(world.exit_of(&client).id(), relay.id());
 }
 

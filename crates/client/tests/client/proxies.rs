@@ -6,7 +6,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tollgate_client::{Client, Config, Invitation};
 
-use crate::world::{Act, World, content, listen, signed, until};
+use crate::world::{Act, World, content, listen, signed};
 
 /// Sends the greeting, the request and `early` in one piece, and returns the reply's code.
 async fn socks(client: &Client, port: u16, early: &[u8]) -> (u8, TcpStream) {
@@ -111,9 +111,10 @@ async fn padding_inside_tls_is_neither_delivered_nor_paid_for() {
         socks(&client, 443, &hello).await.1.read_to_end(&mut delivered).await.unwrap_err();
         assert!(!delivered.contains(&0xaa));
     }
-    until("the relay to be left", || world.why_left(cheat).is_some()).await;
+    world.until_poor(&client, cheat).await;
+    world.fetch(&client, 1000).await.unwrap();
     client.stop().await.unwrap();
-    assert!(signed(&client, None) <= 2 * 12);
+    assert!(signed(&client, Some(cheat.id())) <= 2 * 12);
 }
 
 #[tokio::test(flavor = "multi_thread")]

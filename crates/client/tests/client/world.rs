@@ -15,7 +15,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_client::{
-    Client, Config, Departure, Gift, Hooks, Introduction, Invitation, StartError,
+    Client, Config, Departure, Gift, Health, Hooks, Introduction, Invitation, PathStatus,
+    StartError,
 };
 use tollgate_node::files::FolderLock;
 use tollgate_protocol::*;
@@ -211,6 +212,14 @@ impl World {
     pub fn exit_of(&self, client: &Client) -> &Member {
         let exit = client.status().paths[0].hops.last().unwrap().relay;
         self.relays.iter().find(|member| member.id() == exit).unwrap()
+    }
+
+    /// Waits until the path that leaves by a relay is no longer good.
+    pub async fn until_poor(&self, client: &Client, member: &Member) {
+        let is_good = |path: &PathStatus| {
+            path.health == Health::Good && path.hops.last().unwrap().relay == member.id()
+        };
+        until("its path to be poor", || !client.status().paths.iter().any(is_good)).await;
     }
 
     pub fn why_left(&self, member: &Member) -> Option<Departure> {

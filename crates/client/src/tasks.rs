@@ -1,0 +1,55 @@
+//! The lifetime of a client's tasks.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::TaskTracker;
+
+/// Spawns tasks that end with the client. Clones share them.
+#[derive(Clone)]
+pub(crate) struct Tasks {
+    pub stopping: CancellationToken,
+    dropped: CancellationToken,
+    tracker: TaskTracker,
+    is_leaving: Arc<AtomicBool>,
+}
+
+impl Tasks {
+    /// Dropping the guard ends every task at once.
+    pub fn new() -> (Self, DropGuard) {
+        let dropped = CancellationToken::new();
+        let tasks = Self {
+            stopping: dropped.child_token(),
+            dropped: dropped.clone(),
+            tracker: TaskTracker::new(),
+            is_leaving: Arc::default(),
+        };
+        (tasks, dropped.drop_guard())
+    }
+
+    /// Runs a task that a stop waits for.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tracker.spawn(self.dropped.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Runs a task that a stop simply ends.
+    pub fn serve(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stopping.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Tells the tasks to finish, and ends those that have not within `timeout`.
+    pub async fn stop(&self, is_leaving: bool, timeout: Duration) {
+        self.is_leaving.store(is_leaving, Relaxed);
+        self.stopping.cancel();
+        self.tracker.close();
+        tokio::time::timeout(timeout, self.tracker.wait()).await.ok();
+        self.dropped.cancel();
+    }
+
+    /// Whether the client is stopping, and wants its channels closed too.
+    pub fn is_leaving(&self) -> bool {
+        self.is_leaving.load(Relaxed)
+    }
+}

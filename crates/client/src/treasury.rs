@@ -1,0 +1,87 @@
+//! What the wallet can afford, for those who open channels and buy passes.
+
+use tokio_util::sync::CancellationToken;
+use tollgate_protocol::{Amount, ByteCount};
+use tollgate_uplink::Backoff;
+
+use crate::{Budget, ChannelSize, Gift, Wallet, WalletError};
+
+pub(crate) struct Treasury {
+    pub wallet: Wallet,
+    first_channel_bytes: ByteCount,
+    /// Cancelled once any gift has been taken. Until then the wallet may look empty.
+    is_open: CancellationToken,
+    /// Makes sessions that start together read the account once.
+    counting: tokio::sync::Mutex<()>,
+}
+
+impl Treasury {
+    pub fn new(wallet: Wallet, first_channel_bytes: ByteCount) -> Self {
+        Self {
+            wallet,
+            first_channel_bytes,
+            is_open: CancellationToken::new(),
+            counting: Default::default(),
+        }
+    }
+
+    /// Lets spending begin.
+    pub fn open(&self) {
+        self.is_open.cancel();
+    }
+
+    /// The size of a first channel to a relay.
+    pub fn first_size(&self) -> ChannelSize {
+        self.size_for(self.wallet.balance().total())
+    }
+
+    /// Waits until it is known what the wallet can afford, and returns the size of a first channel.
+    pub async fn ready(&self) -> Result<ChannelSize, WalletError> {
+        self.is_open.cancelled().await;
+        let _turn = self.counting.lock().await;
+        if self.wallet.balance().free() < self.wallet.least_size().value() {
+            self.wallet.refresh().await?;
+        }
+        let balance = self.wallet.balance();
+        self.expect(balance.total());
+        Ok(self
+            .first_size()
+            .min(ChannelSize::within(balance.free()).unwrap_or(ChannelSize::SMALLEST)))
+    }
+
+    fn size_for(&self, funds: Amount) -> ChannelSize {
+        Budget::first_size(ChannelSize::covering(self.first_channel_bytes), funds)
+            .max(self.wallet.least_size())
+    }
+
+    /// Keeps notes for two paths of two hops, and for a pass or two.
+    fn expect(&self, funds: Amount) {
+        self.wallet.expect(self.wallet.pass_size(), 2);
+        self.wallet.expect(self.size_for(funds), 4);
+    }
+
+    /// A gift that has gone stops only a client that has nothing else to pay with.
+    pub async fn take_gift(&self, gift: Gift) -> Result<(), WalletError> {
+        const ATTEMPTS: usize = 10;
+        self.expect(self.wallet.balance().total().saturating_add(gift.amount()));
+        let (mut backoff, mut outcome) = (Backoff::default(), self.wallet.redeem(gift).await);
+        for _ in 1..ATTEMPTS {
+            if !matches!(outcome, Err(WalletError::Ledger(_))) {
+                break;
+            }
+            backoff.pause().await;
+            outcome = self.wallet.redeem(gift).await;
+        }
+        if let Err(WalletError::SpentGift) = outcome {
+            self.wallet.refresh().await?;
+            self.wallet.catch_up().await?;
+        }
+        match outcome {
+            Err(error) if self.wallet.balance().total() > Amount::ZERO => {
+                tracing::warn!("the invitation's gift was not taken: {error}");
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
+}

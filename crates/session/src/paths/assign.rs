@@ -1,0 +1,314 @@
+//! Which path carries a new connection, and what its fate says of that path.
+//!
+//! A site stays on its exit while that path is good, since logins are often tied to an address. A new
+//! site goes where it can expect the most: `quality / (1 + other sites that are downloading there)`.
+//! A path that has not been timed wins a tie, so each is tried without any being favoured by its score.
+
+use std::collections::BTreeSet;
+
+use tollgate_protocol::RelayId;
+use tollgate_runtime::Instant;
+
+use super::{Delivery, Pool, Relay, SessionId, Stopwatch, Transfer};
+
+/// Where a connection is going.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Destination {
+    /// A name or an address.
+    pub host: String,
+    /// The TCP port.
+    pub port: u16,
+    /// What must stay on one exit: the host's registrable domain, or else the host.
+    pub site: String,
+}
+
+/// A connection's place on a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Assignment {
+    /// The session with its exit.
+    pub path: SessionId,
+    connection: u64,
+}
+
+/// Names a connection that is waiting for a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WaiterId(u64);
+
+/// A step in a connection's life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ConnectionEvent {
+    /// The exit has reached the destination.
+    Established,
+    /// The same, after another exit had failed to, so its site now belongs here.
+    Rescued,
+    /// The application has written its first bytes, and received none.
+    Asked,
+    /// It has received its first.
+    Answered,
+    /// Its [`Stopwatch`] has timed a download.
+    Timed(Transfer),
+    /// It is over, and had been answered.
+    Succeeded,
+    /// It is over, and that says nothing of the path.
+    Closed,
+}
+
+/// How a relay that answers pings has let a connection down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum Stall {
+    #[error("its connections bring nothing")]
+    Unanswered,
+    #[error("it is slow to reach destinations")]
+    Late,
+    #[error("it fails to reach destinations")]
+    Refused,
+    #[error("applications keep hanging up on what it brings")]
+    Abandoned,
+    #[error("it brings junk in place of TLS records")]
+    Garbled,
+}
+
+#[derive(Debug)]
+pub(super) struct Connection {
+    site: String,
+    /// When it was opened, or last timed.
+    active: Instant,
+    pub is_established: bool,
+    pub is_unanswered: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Pin {
+    exit: RelayId,
+    placed: Instant,
+    used: Instant,
+    /// One of its downloads has lasted a whole lap.
+    is_bulk: bool,
+    /// A slow site makes every path look slow, and must not be chased from exit to exit.
+    settled_until: Instant,
+}
+
+impl Destination {
+    pub(super) fn is_served_by(&self, relay: &Relay) -> bool {
+        let policy = relay.candidate.exit.as_ref();
+        policy.is_some_and(|policy| policy.allows(&self.host, self.port))
+    }
+}
+
+impl Pool {
+    const MAX_PINS: usize = 1024;
+    /// When a path is added, a site that downloads in bulk moves there between connections if it can
+    /// expect under this share of that where it is. Three such sites against one just qualify.
+    const CROWDED_OUT: f64 = 0.7;
+
+    /// Whether a path could take a connection now: to this destination, or to most.
+    pub fn has_path(&self, to: Option<&Destination>, besides: &[SessionId]) -> bool {
+        self.eligible(to, besides).next().is_some()
+    }
+
+    /// Whether a path's exit serves a destination.
+    pub fn serves(&self, path: SessionId, to: &Destination) -> bool {
+        self.sessions.contains_key(&path) && to.is_served_by(self.relay_of(path))
+    }
+
+    /// Whether any exit that is known would serve a destination.
+    pub fn knows_exit_for(&self, to: &Destination) -> bool {
+        self.relays.values().any(|relay| to.is_served_by(relay))
+    }
+
+    /// Puts a connection on a path that it has not tried.
+    pub fn assign(
+        &mut self,
+        to: &Destination,
+        tried: &[SessionId],
+        now: Instant,
+    ) -> Option<Assignment> {
+        self.used = now;
+        let mut paths: Vec<_> = self.eligible(Some(to), tried).collect();
+        let pin = self.pins.get(&to.site).copied();
+        let home = pin.and_then(|pin| self.session_with(pin.exit));
+        let is_home_eligible = home.is_some_and(|home| paths.contains(&home));
+        self.rank(&mut paths, |_| 0);
+        paths.truncate(self.settings.paths);
+        self.rank(&mut paths, |path| self.rivals(path, &to.site, now));
+        let best = *paths.first()?;
+        let path = match pin.zip(home).filter(|_| is_home_eligible) {
+            Some((pin, home)) if self.should_stay(&to.site, pin, home, best, now) => home,
+            _ => best,
+        };
+        // A retry, or a port that its exit forbids, is no reason for the whole site to move.
+        let is_detour = !is_home_eligible && home.is_some_and(|home| self.is_open(home));
+        if !is_detour {
+            self.pin(&to.site, path, now);
+        }
+        let id = self.take_id();
+        let site = to.site.clone();
+        let connection =
+            Connection { site, active: now, is_established: false, is_unanswered: false };
+        self.sessions.get_mut(&path)?.connections.insert(id, connection);
+        Some(Assignment { path, connection: id })
+    }
+
+    /// A connection has found no path, and one should be built without delay.
+    pub fn add_waiter(&mut self, to: Option<Destination>) -> WaiterId {
+        let id = WaiterId(self.take_id());
+        self.waiters.insert(id, to);
+        id
+    }
+
+    /// It has a path, or has given up.
+    pub fn remove_waiter(&mut self, id: WaiterId) {
+        self.waiters.remove(&id);
+    }
+
+    /// Something has happened to a connection.
+    pub fn handle_connection(&mut self, at: Assignment, event: ConnectionEvent, now: Instant) {
+        let epoch = self.funds.epoch;
+        let Some(session) = self.sessions.get_mut(&at.path) else { return };
+        let Some(connection) = session.connections.get_mut(&at.connection) else { return };
+        match event {
+            ConnectionEvent::Established => connection.is_established = true,
+            ConnectionEvent::Rescued => {
+                connection.is_established = true;
+                let site = connection.site.clone();
+                self.pin(&site, at.path, now);
+            }
+            ConnectionEvent::Asked => connection.is_unanswered = true,
+            ConnectionEvent::Answered => connection.is_unanswered = false,
+            ConnectionEvent::Timed(transfer) => {
+                connection.active = now;
+                if let Some(pin) = self.pins.get_mut(&connection.site) {
+                    pin.is_bulk |= transfer.duration >= Stopwatch::LAP;
+                }
+                // Either hop may be the slow one.
+                for hop in self.hops(at.path) {
+                    let relay = self.sessions[&hop].relay;
+                    self.relay_mut(relay).history.delivery.record_transfer(transfer, epoch);
+                }
+            }
+            ConnectionEvent::Succeeded | ConnectionEvent::Closed => {
+                session.connections.remove(&at.connection);
+                if session.connections.is_empty() && session.status.remaining.0 > 0 {
+                    session.since = now;
+                }
+                if event == ConnectionEvent::Succeeded {
+                    let relay = session.relay;
+                    self.relay_mut(relay).history.delivery.record_outcome(true, epoch);
+                }
+            }
+        }
+    }
+
+    /// A path has let down a connection that began waiting at `asked`. Connections that were waiting
+    /// together met one mishap, and count once. Silence is not counted, since it has its own cost.
+    pub fn handle_failure(&mut self, path: SessionId, stall: Stall, asked: Instant, now: Instant) {
+        if !self.is_open(path) {
+            return;
+        }
+        let Some(session) = self.sessions.get_mut(&path) else { return };
+        if session.last_failure.is_none_or(|(at, _)| asked >= at) {
+            session.last_failure = Some((now, stall));
+            let relay = session.relay;
+            let epoch = self.funds.epoch;
+            // The other failures are often the destination's or the user's doing.
+            for _ in 0..if stall == Stall::Garbled { 2 } else { 1 } {
+                self.relay_mut(relay).history.delivery.record_outcome(false, epoch);
+            }
+        }
+    }
+
+    /// Sorts paths, best first. `rivals` says how many other sites are downloading on each.
+    pub(super) fn rank(&self, paths: &mut [SessionId], rivals: impl Fn(SessionId) -> usize) {
+        if paths.len() < 2 {
+            return;
+        }
+        paths.sort_by_cached_key(|&path| {
+            // Positive floats are ordered as their bits are.
+            let share = std::cmp::Reverse(self.share(path, rivals(path)).to_bits());
+            let is_timed = self.speed(path, Delivery::speed).is_some();
+            (self.health(path), share, is_timed, self.hops(path).count(), path)
+        });
+    }
+
+    fn eligible(
+        &self,
+        to: Option<&Destination>,
+        besides: &[SessionId],
+    ) -> impl Iterator<Item = SessionId> {
+        self.paths().filter(move |&path| {
+            !besides.contains(&path) && self.is_open(path) && self.relay_of(path).serves(to)
+        })
+    }
+
+    fn share(&self, path: SessionId, rivals: usize) -> f64 {
+        self.quality(path, Delivery::speed) / (1 + rivals) as f64
+    }
+
+    fn rivals(&self, path: SessionId, site: &str, now: Instant) -> usize {
+        let connections = self.sessions[&path].connections.values();
+        let active = connections.filter(|other| now < other.active + 2 * Stopwatch::LAP);
+        active
+            .map(|other| &other.site)
+            .filter(|other| *other != site)
+            .collect::<BTreeSet<_>>()
+            .len()
+    }
+
+    fn should_stay(
+        &self,
+        site: &str,
+        pin: Pin,
+        home: SessionId,
+        best: SessionId,
+        now: Instant,
+    ) -> bool {
+        if !self.is_reliable(home) {
+            return !self.is_reliable(best);
+        }
+        if home == best || now < pin.settled_until || !self.is_good(best) {
+            return true;
+        }
+        let share = |path| self.share(path, self.rivals(path, site, now));
+        let is_in_use = self.sessions[&home].connections.values().any(|open| open.site == site);
+        let is_crowded_out = pin.is_bulk
+            && self.sessions[&best].funded > Some(pin.placed)
+            && self.rivals(home, site, now) > 0
+            && share(home) < Self::CROWDED_OUT * share(best);
+        self.is_good(home) && (is_in_use || !is_crowded_out)
+    }
+
+    fn pin(&mut self, site: &str, path: SessionId, now: Instant) {
+        let exit = self.sessions[&path].relay;
+        let epoch = self.epoch();
+        if let Some(pin) = self.pins.get_mut(site) {
+            if pin.exit != exit {
+                pin.placed = now;
+                pin.settled_until = now + epoch;
+            }
+            pin.exit = exit;
+            pin.used = now;
+            return;
+        }
+        if self.pins.len() >= Self::MAX_PINS {
+            let oldest = self.pins.iter().min_by_key(|(_, pin)| pin.used);
+            if let Some(site) = oldest.map(|(site, _)| site.clone()) {
+                self.pins.remove(&site);
+            }
+        }
+        self.pins.insert(
+            site.to_owned(),
+            Pin { exit, placed: now, used: now, is_bulk: false, settled_until: now },
+        );
+    }
+}
+
+impl Relay {
+    /// Whether it exits to a destination, or, given none, to most.
+    pub(super) fn serves(&self, to: Option<&Destination>) -> bool {
+        match to {
+            Some(to) => to.is_served_by(self),
+            None => self.is_standing_exit,
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Which relays are prepaid, and how many more channels the client can justify opening.
+
+use std::collections::BTreeSet;
+
+use tollgate_protocol::{Amount, ByteCount, Epoch, Params, RelayId};
+
+/// One of the wallet's channels, past or present.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChannelSummary {
+    /// Whom it pays.
+    pub relay: RelayId,
+    /// The first epoch in which it is not served.
+    pub expires: Epoch,
+    /// The highest total signed on it.
+    pub signed: ByteCount,
+    /// Whether it is open, with money left.
+    pub is_usable: bool,
+}
+
+/// The wallet, as far as the choice of paths goes.
+///
+/// A channel that the client could do without, for a standby, a third path or a better relay, comes
+/// out of the *fee allowance*. For every `d` from 1 to 7, the channels opened in the last `d` days
+/// must number at most `4 + max(1.5 d, signed / (32 fees))`. A day is a channel's lifetime. So a light
+/// user opens about 14 a week, and a heavy one spends at most 3% on trying relays. The allowance is
+/// computed from the wallet's own record, so restarting the client does not refill it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Funds {
+    pub(super) prepaid: BTreeSet<RelayId>,
+    pub(super) allowance: usize,
+    pub(super) epoch: Epoch,
+}
+
+impl Funds {
+    const BURST: u64 = 4;
+    const EVERY_TWO_DAYS: u64 = 3;
+    const DAYS: u64 = 7;
+    const BYTES_PER_FEE_BYTE: u64 = 32;
+    /// A wallet with less than this many fees free keeps them for the path that it needs.
+    const LEAST_FREE_FEES: u64 = 32;
+
+    /// `epoch` is the current one, if it is known, and `free` is the credit outside channels.
+    pub fn new(
+        params: &Params,
+        epoch: Option<Epoch>,
+        free: Amount,
+        channels: &[ChannelSummary],
+    ) -> Self {
+        let opened = |channel: &ChannelSummary| params.opening(channel.expires);
+        let epoch = epoch.or(channels.iter().map(opened).max()).unwrap_or_default();
+        let fee = params.open_fee.buys().0.max(1);
+        let left_within = |days: u64| {
+            let mut count = 0;
+            let mut signed = 0u64;
+            for channel in channels {
+                if opened(channel).plus(days * params.channel_epochs) > epoch {
+                    count += 1;
+                    signed = signed.saturating_add(channel.signed.0);
+                }
+            }
+            let earned =
+                (days * Self::EVERY_TWO_DAYS / 2).max(signed / fee / Self::BYTES_PER_FEE_BYTE);
+            (Self::BURST + earned).saturating_sub(count)
+        };
+        let is_poor = free.buys().0 / fee < Self::LEAST_FREE_FEES;
+        let allowance = (1..=Self::DAYS).map(left_within).min().filter(|_| !is_poor);
+        let usable = channels.iter().filter(|channel| channel.is_usable);
+        Self {
+            prepaid: usable.map(|channel| channel.relay).collect(),
+            allowance: allowance.unwrap_or(0) as usize,
+            epoch,
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! How each path is doing, and when a silent connection is given up.
+//!
+//! | Timeouts missed | What happens |
+//! | --- | --- |
+//! | 1 | The path takes no new connections, and no longer counts towards those that are wanted. |
+//! | 2 | The relay is dialled again. An overloaded one answers, and a blocked or dead one does not. |
+//! | 6 | The session is closed if that costs nothing, or if the redial is unanswered and applications can reconnect by another path. |
+//! | 12 | It is closed if the redial is unanswered, or if new connections are waiting and have no other path. |
+//!
+//! Otherwise it is kept until [`Liveness::IDLE_TIMEOUT`]. Either way the channels stay in the wallet,
+//! and the relay is dialled again.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use tollgate_protocol::{ByteCount, Rate};
+
+use super::assign::Connection;
+use super::backoff::Clock;
+use super::{Closing, Delivery, Hops, Pool, Relay, SessionId, Stall};
+use crate::Liveness;
+
+/// A path whose quality is no more than this is not good.
+pub(super) const POOR: f64 = 0.5;
+/// 2 Mbit/s, in bytes a second. A path that has not been timed is expected to give at least this, so a
+/// client that uses only one site still leaves a relay that crawls.
+pub(super) const MODEST_SPEED: f64 = 250_000.0;
+const REDIAL_AFTER: u32 = 2;
+/// Leaves the redial four timeouts: a handshake, and two lost packets.
+const LOST_AFTER: u32 = 6;
+
+/// How a path is doing, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// Nothing is wrong.
+    Good,
+    /// It delivers no more than half of what it should, and takes connections as a last resort.
+    Poor,
+    /// Its channels are spent, and a successor is on its way.
+    Unfunded,
+    /// It has not answered a ping in time, and takes no connections until it does.
+    Silent,
+}
+
+/// One path at one moment.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PathView {
+    /// Its sessions, nearest first.
+    pub hops: Vec<SessionId>,
+    /// How it is doing.
+    pub health: Health,
+    /// How many connections it carries.
+    pub connections: usize,
+    /// What it has delivered lately, if it has been timed.
+    pub speed: Option<Rate>,
+}
+
+impl Pool {
+    /// The paths that have had money, the one that a new site would get first.
+    pub fn view(&self) -> Vec<PathView> {
+        let mut paths: Vec<_> = self.paths().collect();
+        paths.retain(|path| self.sessions[path].funded.is_some());
+        self.rank(&mut paths, |_| 0);
+        let view = |path| PathView {
+            hops: self.hops(path).collect(),
+            health: self.health(path),
+            connections: self.sessions[&path].connections.len(),
+            speed: self.speed(path, Delivery::speed).map(|speed| Rate((8.0 * speed) as u64)),
+        };
+        paths.into_iter().map(view).collect()
+    }
+
+    /// Whether a session, and its first hop, are connected and answering.
+    pub fn is_responsive(&self, id: SessionId) -> bool {
+        let answers = |hop| {
+            let session = self.sessions.get(&hop);
+            session.is_some_and(|session| session.connected.is_some() && !session.is_silent())
+        };
+        self.hops(id).all(answers)
+    }
+
+    /// How long an answer by way of a session can reasonably take.
+    pub fn timeout(&self, id: SessionId) -> Duration {
+        let session = self.sessions.get(&id);
+        session.map_or(self.usual_timeout, |session| session.status.responsiveness.timeout)
+    }
+
+    /// The sessions that are connected to exits, and may be used as such.
+    pub(super) fn paths(&self) -> impl Iterator<Item = SessionId> {
+        let connected = self.sessions.iter().filter(|(_, session)| session.connected.is_some());
+        connected.map(|(&id, _)| id).filter(|&id| self.is_exit(id))
+    }
+
+    pub(super) fn is_exit(&self, id: SessionId) -> bool {
+        let is_hidden = self.sessions[&id].via.is_some() || self.settings.hops != Hops::Two;
+        is_hidden && self.relay_of(id).candidate.exit.is_some()
+    }
+
+    /// A session's first hop, if it has one, and then itself.
+    pub(super) fn hops(&self, id: SessionId) -> impl Iterator<Item = SessionId> + use<> {
+        self.sessions.get(&id).and_then(|session| session.via).into_iter().chain([id])
+    }
+
+    pub(super) fn relay_of(&self, id: SessionId) -> &Relay {
+        &self.relays[&self.sessions[&id].relay]
+    }
+
+    /// Whether a session can carry bytes now.
+    pub(super) fn is_open(&self, id: SessionId) -> bool {
+        self.is_responsive(id)
+            && self.hops(id).all(|hop| self.sessions[&hop].status.remaining > ByteCount::ZERO)
+    }
+
+    pub(super) fn is_reliable(&self, path: SessionId) -> bool {
+        self.relay_of(path).history.delivery.reliability() > POOR
+    }
+
+    pub(super) fn is_good(&self, path: SessionId) -> bool {
+        self.health(path) == Health::Good
+    }
+
+    pub(super) fn health(&self, path: SessionId) -> Health {
+        if !self.is_responsive(path) {
+            Health::Silent
+        } else if !self.is_open(path) {
+            Health::Unfunded
+        } else if self.quality(path, Delivery::conclusive_speed) <= POOR {
+            Health::Poor
+        } else {
+            Health::Good
+        }
+    }
+
+    /// From 0 to 1. A path that has not been timed counts as being as fast as the best.
+    pub(super) fn quality(&self, path: SessionId, read: ReadSpeed) -> f64 {
+        let speed = self.relative(self.speed(path, read), read);
+        let reliability = self.relay_of(path).history.delivery.reliability();
+        speed * reliability * if self.is_draining(path) { POOR } else { 1.0 }
+    }
+
+    /// Whether a relay's record is that of a poor path, so that it is not worth connecting to.
+    pub(super) fn has_poor_record(&self, relay: &Relay) -> bool {
+        let delivery = &relay.history.delivery;
+        let speed = self.relative(delivery.conclusive_speed(), Delivery::conclusive_speed);
+        speed * delivery.reliability() <= POOR
+    }
+
+    /// The slower hop's speed.
+    pub(super) fn speed(&self, path: SessionId, read: ReadSpeed) -> Option<f64> {
+        let speeds = self.hops(path).filter_map(|hop| read(&self.relay_of(hop).history.delivery));
+        speeds.reduce(f64::min)
+    }
+
+    /// Why a session that is not good is being closed.
+    pub(super) fn verdict(&self, id: SessionId) -> Closing {
+        match self.sessions[&id].last_failure {
+            // Answers that come late have not been withheld.
+            Some((_, stall)) if !self.is_reliable(id) && stall != Stall::Late => {
+                Closing::Failing(stall)
+            }
+            _ if self.sessions[&id].status.is_draining => Closing::Draining,
+            _ if self.is_draining(id) => Closing::Unneeded,
+            _ => Closing::Slow,
+        }
+    }
+
+    /// Whether a session is silent, and a redial has failed or is overdue.
+    pub(super) fn is_lost(&self, id: SessionId) -> bool {
+        let Some(hop) = self.hops(id).find(|hop| self.sessions[hop].is_silent()) else {
+            return false;
+        };
+        let session = &self.sessions[&hop];
+        let status = &session.status;
+        let is_overdue = status.responsiveness.missed >= LOST_AFTER && !status.is_strained;
+        session.is_reachable.map_or(is_overdue, |is_reachable| !is_reachable)
+    }
+
+    pub(super) fn watch_sessions(&mut self, clock: &Clock) {
+        let measured = self.sessions.values().map(|session| session.status.responsiveness);
+        let timeouts = measured.filter_map(|found| found.round_trip.and(Some(found.timeout)));
+        self.usual_timeout = timeouts.min().unwrap_or(self.usual_timeout);
+        let timed =
+            self.working_paths().filter_map(|path| self.speed(path, Delivery::conclusive_speed));
+        if let speeds @ [_, _, ..] = &timed.collect::<Vec<_>>()[..] {
+            self.modest_speed = speeds.iter().copied().fold(0.0, f64::max).min(MODEST_SPEED);
+        }
+        for id in self.sessions.keys().copied().collect::<Vec<_>>() {
+            if self.sessions.contains_key(&id) {
+                self.watch_for_stall(id, clock);
+                self.watch_silence(id, clock);
+            }
+        }
+    }
+
+    fn watch_silence(&mut self, id: SessionId, clock: &Clock) {
+        let session = &self.sessions[&id];
+        let missed = session.status.responsiveness.missed;
+        // An exit behind a first hop that is silent or unpaid cannot be heard, however well it is.
+        if missed < REDIAL_AFTER || session.via.is_some_and(|via| !self.is_open(via)) {
+            return;
+        }
+        let has_other_path = self.paths().any(|path| self.is_open(path));
+        let is_overdue = missed >= 2 * LOST_AFTER;
+        if self.is_lost(id) && (has_other_path || is_overdue) {
+            self.close(id, Closing::Silent, clock.now);
+        } else if session.is_reachable == Some(true) {
+            let is_established = |connection: &Connection| connection.is_established;
+            let is_free = !self.connections_over(id).any(is_established);
+            let is_awaited =
+                !self.waiters.is_empty() || !self.connections_over(id).all(is_established);
+            if (missed >= LOST_AFTER && is_free) || (is_overdue && is_awaited && !has_other_path) {
+                self.close(id, Closing::Stale, clock.now);
+            }
+        } else if !(session.status.is_strained && has_other_path) {
+            let is_redial = |other: &super::Session| {
+                other.relay == session.relay
+                    && other.via == session.via
+                    && other.connected.is_none()
+            };
+            let backoff = self.relay_of(id).backoff[session.way()];
+            if !self.sessions.values().any(is_redial)
+                && backoff.is_over(clock, 2 * Liveness::MIN_TIMEOUT)
+            {
+                self.connect(session.relay, session.via, clock.now);
+            }
+        }
+    }
+
+    /// Counts a failure for every two timeouts in which a relay answers pings, connections wait for
+    /// their first answer, and not one byte moves.
+    fn watch_for_stall(&mut self, id: SessionId, clock: &Clock) {
+        let session = &self.sessions[&id];
+        let is_waited_on = session.connections.values().any(|connection| connection.is_unanswered);
+        let since =
+            (is_waited_on && self.is_open(id)).then(|| session.stalled_since.unwrap_or(clock.now));
+        // An upload may be held up by its destination, and an overloaded link holds up everything.
+        let has_excuse = session.status.has_backlog
+            || self.hops(id).any(|hop| self.sessions[&hop].status.is_strained);
+        let allowed = self.timeout(id) * if has_excuse { 8 } else { 2 };
+        self.update(id, |session| session.stalled_since = since);
+        if let Some(since) = since
+            && clock.has_reached(since + allowed)
+        {
+            self.handle_failure(id, Stall::Unanswered, since, clock.now);
+            self.update(id, |session| session.stalled_since = Some(clock.now));
+            clock.has_reached(clock.now + allowed);
+        }
+    }
+
+    /// A session's own connections, and those of the exits behind it.
+    pub(super) fn connections_over(&self, id: SessionId) -> impl Iterator<Item = &Connection> {
+        let sessions = self.exits_behind(id).chain([id]);
+        sessions.flat_map(|id| self.sessions[&id].connections.values())
+    }
+
+    fn is_draining(&self, path: SessionId) -> bool {
+        self.hops(path).any(|hop| self.sessions[&hop].status.is_draining)
+    }
+
+    /// A speed as a share of the best among the paths that work.
+    fn relative(&self, speed: Option<f64>, read: ReadSpeed) -> f64 {
+        let Some(speed) = speed else { return 1.0 };
+        let speeds =
+            self.working_paths().map(|path| self.speed(path, read).unwrap_or(self.modest_speed));
+        speed / speeds.fold(speed, f64::max)
+    }
+
+    fn working_paths(&self) -> impl Iterator<Item = SessionId> {
+        self.paths().filter(|&path| self.is_open(path) && self.is_reliable(path))
+    }
+}
+
+/// How much evidence a speed needs: [`Delivery::speed`] or [`Delivery::conclusive_speed`].
+pub(super) type ReadSpeed = fn(&Delivery) -> Option<f64>;

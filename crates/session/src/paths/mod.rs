@@ -1,0 +1,585 @@
+//! Which relays a client connects to, and which of them carries each connection.
+//!
+//! A [`Pool`] holds *sessions*, at most one in use for each relay. A session is reached directly or
+//! through another session, its first hop. A *path* is a session with an exit, and the way there.
+//!
+//! One mechanism decides which relays get traffic. Everything that the client sees of a path goes
+//! into its *quality*:
+//!
+//! ```text
+//! quality = speed / best path's speed × share of connections that went well × (1/2 if draining)
+//! ```
+//!
+//! A path is *good* if it answers pings, has money, and its quality is over 1/2. New connections go
+//! to good paths (`assign.rs`), and the pool builds paths until enough are good (`plan.rs`). So a
+//! silent, slow, failing or crowded relay needs no rule of its own: it stops counting, and gets
+//! less traffic.
+//!
+//! Promise 5 follows from three things. The pool never gives a channel back, so closing a session
+//! loses nothing. It plans routes over prepaid relays without waiting for the ledger, in either
+//! position. And while a user waits, it retries a prepaid relay every 2 s at most.
+
+mod assign;
+mod backoff;
+mod delivery;
+mod funds;
+mod health;
+mod plan;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+use tollgate_protocol::{ByteCount, ExitPolicy, Params, RelayId};
+use tollgate_runtime::Instant;
+
+pub use self::assign::{Assignment, ConnectionEvent, Destination, Stall, WaiterId};
+use self::assign::{Connection, Pin};
+use self::backoff::{Backoff, Clock};
+pub use self::delivery::{Delivery, Stopwatch, Transfer};
+pub use self::funds::{ChannelSummary, Funds};
+pub use self::health::{Health, PathView};
+use crate::{Liveness, Responsiveness};
+
+/// A client's sessions, and the decisions about them.
+///
+/// After any event the driver calls [`Self::handle_timeout`], takes every [`Action`], and sleeps
+/// until [`Self::poll_timeout`].
+#[derive(Debug)]
+pub struct Pool {
+    settings: Settings,
+    params: Params,
+    random: StdRng,
+    relays: BTreeMap<RelayId, Relay>,
+    funds: Funds,
+    sessions: BTreeMap<SessionId, Session>,
+    /// The exit that each site has been using.
+    pins: BTreeMap<String, Pin>,
+    /// Connections that have no path. One with no destination would take any.
+    waiters: BTreeMap<WaiterId, Option<Destination>>,
+    next_id: u64,
+    actions: VecDeque<Action>,
+    deadline: Option<Instant>,
+    discovery: Discovery,
+    /// When a connection was last asked for, or else when the client started.
+    used: Instant,
+    /// Bytes downloaded over the last epoch or so, and when that was computed.
+    recent_bytes: (f64, Instant),
+    /// The shortest timeout among the sessions, which stands in for that of a relay not yet reached.
+    usual_timeout: Duration,
+    /// [`health::MODEST_SPEED`], or less once several paths have shown the user's own link to be slower.
+    modest_speed: f64,
+    good_paths: usize,
+    /// After a path is lost, no fee is paid until then unless a user is waiting. The path may come
+    /// back, and the clients of a blocked relay must not all turn to the ledger at once.
+    hold_down: Instant,
+    /// When a working path may next be replaced by a new relay.
+    next_trial: Instant,
+    /// With two hops, since when every known exit has been one that was dialled.
+    exitless_since: Option<Instant>,
+    /// Grows while openings fail.
+    ledger: Backoff,
+    /// Grows with each opening that the fee allowance does not cover.
+    overdraft: Backoff,
+}
+
+/// What the user has chosen.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// How many relays a path goes through.
+    pub hops: Hops,
+    /// How many paths a busy client spreads its connections over.
+    pub paths: usize,
+    /// Whether to go back to prepaid relays when a new one could be afforded.
+    pub keep_relays: bool,
+}
+
+/// How many relays a path goes through. Each is paid for every byte.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Hops {
+    /// Any relay, and an exit after it if it is not one.
+    #[default]
+    Auto,
+    /// Exits only: the cheapest, and the easiest to block.
+    One,
+    /// Always two, so that no relay sees both the user's address and the destination.
+    Two,
+}
+
+/// A relay that the client knows of.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Candidate {
+    /// Which.
+    pub id: RelayId,
+    /// Where it is. A new address ends any backoff.
+    pub address: SocketAddr,
+    /// Where it exits to, if it is an exit.
+    pub exit: Option<ExitPolicy>,
+    /// Whether a hole has to be punched to reach it.
+    pub is_behind_nat: bool,
+    /// Its weight when a new relay is drawn. Zero rules it out.
+    pub weight: f64,
+}
+
+/// What the client has learnt of a relay at first hand, and keeps across restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct History {
+    /// How it has served.
+    pub delivery: Delivery,
+    /// With [`Hops::Two`], that it has seen the client's address, and so must not be its exit.
+    pub is_dialled: bool,
+}
+
+/// Names a session, or an attempt at one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SessionId(u64);
+
+/// How a session stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SessionStatus {
+    /// How promptly its relay answers.
+    pub responsiveness: Responsiveness,
+    /// What its attached channels can still pay for.
+    pub remaining: ByteCount,
+    /// What its connections have downloaded.
+    pub received: ByteCount,
+    /// Part of an upload has not been passed on yet.
+    pub has_backlog: bool,
+    /// The relay is stopping or crowded.
+    pub is_draining: bool,
+    /// The relay says that its link is overloaded.
+    pub is_strained: bool,
+}
+
+/// Why a session wants a channel to be opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortage {
+    /// Its traffic is using up those that it has, and pays for the next.
+    Traffic,
+    /// It has none, or they are about to expire. The pool decides whether it is worth a fee.
+    Upkeep,
+}
+
+/// What the pool asks of its driver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Connect to a relay, and report [`Pool::handle_connected`] or [`Pool::handle_ended`].
+    Connect {
+        /// The attempt's name.
+        session: SessionId,
+        /// To whom.
+        relay: RelayId,
+        /// The first hop, if there is one.
+        via: Option<SessionId>,
+    },
+    /// Attach the relay's channels to this session, and keep it in funds.
+    Attach(SessionId),
+    /// Open the channel that it asked for, and report [`Pool::handle_opening`].
+    OpenChannel(SessionId),
+    /// Check that the relay is still there.
+    Ping(SessionId),
+    /// Hang up. The relay's channels stay in the wallet.
+    Close(SessionId, Closing),
+}
+
+/// Why the pool closes a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Closing {
+    /// It carries nothing, and is not needed.
+    Unneeded,
+    /// The connection is dead through no fault of the relay's, which can be reached afresh.
+    Stale,
+    /// The relay has stopped answering, even a new connection.
+    Silent,
+    /// It carries nothing, and enough paths are better, since it is slow.
+    Slow,
+    /// Likewise, since its connections fail.
+    Failing(Stall),
+    /// Likewise, since its relay is stopping or crowded.
+    Draining,
+    /// It is a first hop, and the only exit that the client can find. It is to be used as an exit from
+    /// now on, so the channels that it has seen with the client's address should be closed.
+    Reassigned,
+}
+
+/// How a session or an attempt ended by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// No connection was made.
+    Unreachable,
+    /// It broke, or the relay refused to serve.
+    Failed,
+    /// The relay did what an honest one never would.
+    Cheated,
+}
+
+/// How far to go for more relays.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Discovery {
+    /// Those that are known will do.
+    #[default]
+    None,
+    /// Ask the directory again with the passes that are held, which is free.
+    Ask,
+    /// Buy another pass if that shows nothing new.
+    Buy,
+    /// The same, and soon, since the client has no path.
+    Urgent,
+}
+
+#[derive(Debug)]
+struct Relay {
+    candidate: Candidate,
+    history: History,
+    /// It is an exit for most destinations, or the best that is known.
+    is_standing_exit: bool,
+    /// For direct connections, and for those through a first hop. A relay that a censor blocks may
+    /// still make a good exit.
+    backoff: [Backoff; 2],
+    banned_until: Option<Instant>,
+}
+
+#[derive(Debug)]
+struct Session {
+    relay: RelayId,
+    via: Option<SessionId>,
+    connected: Option<Instant>,
+    /// When it began its current step: connecting, being funded, or standing idle.
+    since: Instant,
+    status: SessionStatus,
+    /// When it first had a channel attached.
+    funded: Option<Instant>,
+    opening: Opening,
+    /// Whether the relay had seen the client's address before this attempt.
+    was_dialled: bool,
+    /// While it is silent, whether its relay answered the last redial.
+    is_reachable: Option<bool>,
+    /// Grows while exits cannot be reached through it.
+    extension: Backoff,
+    connections: BTreeMap<u64, Connection>,
+    /// Since when connections have waited for a first answer while nothing moved.
+    stalled_since: Option<Instant>,
+    last_failure: Option<(Instant, Stall)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Opening {
+    None,
+    Asked(Shortage),
+    Granted,
+}
+
+impl Pool {
+    /// A pool with no relays. `seed` is all of its randomness.
+    pub fn new(settings: Settings, params: Params, seed: [u8; 32], now: Instant) -> Self {
+        Self {
+            settings,
+            params,
+            random: StdRng::from_seed(seed),
+            relays: BTreeMap::new(),
+            funds: Funds::default(),
+            sessions: BTreeMap::new(),
+            pins: BTreeMap::new(),
+            waiters: BTreeMap::new(),
+            next_id: 0,
+            actions: VecDeque::new(),
+            deadline: None,
+            discovery: Discovery::None,
+            used: now,
+            recent_bytes: (0.0, now),
+            usual_timeout: Liveness::MIN_TIMEOUT,
+            modest_speed: health::MODEST_SPEED,
+            good_paths: 0,
+            hold_down: now,
+            next_trial: now,
+            exitless_since: None,
+            ledger: Backoff::default(),
+            overdraft: Backoff::default(),
+        }
+    }
+
+    /// Replaces the relays that are known. A history counts only for one that is new to the pool.
+    pub fn set_relays(&mut self, known: impl IntoIterator<Item = (Candidate, History)>) {
+        let mut old = std::mem::take(&mut self.relays);
+        for (candidate, history) in known {
+            let mut relay = old.remove(&candidate.id).unwrap_or_else(|| Relay {
+                candidate: candidate.clone(),
+                history,
+                is_standing_exit: false,
+                backoff: Default::default(),
+                banned_until: None,
+            });
+            if relay.candidate.address != candidate.address {
+                relay.backoff = Default::default();
+            }
+            relay.candidate = candidate;
+            self.relays.insert(relay.candidate.id, relay);
+        }
+        old.retain(|id, _| self.sessions.values().any(|session| session.relay == *id));
+        self.relays.append(&mut old);
+        let is_general = |relay: &Relay| relay.candidate.exit.as_ref().map(ExitPolicy::is_general);
+        let best = self.relays.values().filter_map(is_general).max();
+        for relay in self.relays.values_mut() {
+            relay.is_standing_exit = best.is_some() && is_general(relay) == best;
+        }
+    }
+
+    /// The wallet has changed.
+    pub fn set_funds(&mut self, funds: Funds) {
+        for relay in self.relays.values_mut() {
+            relay.history.delivery.expire(funds.epoch);
+        }
+        self.funds = funds;
+    }
+
+    /// An attempt has shaken hands.
+    pub fn handle_connected(&mut self, id: SessionId, now: Instant) {
+        let Some(&Session { relay, via, .. }) = self.sessions.get(&id) else { return };
+        if let Some(old) = self.session_with(relay) {
+            let is_redial = self.sessions[&old].via == via;
+            if is_redial || !self.is_lost(old) {
+                if is_redial {
+                    self.update(old, |old| old.is_reachable = Some(true));
+                }
+                self.sessions.remove(&id);
+                self.actions.push_back(Action::Close(id, Closing::Unneeded));
+                return;
+            }
+            self.close(old, Closing::Stale, now);
+        }
+        self.update(id, |session| {
+            session.connected = Some(now);
+            session.since = now;
+        });
+        self.actions.push_back(Action::Attach(id));
+    }
+
+    /// A session's status may have changed.
+    pub fn handle_status(&mut self, id: SessionId, status: SessionStatus, now: Instant) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        let before = std::mem::replace(&mut session.status, status);
+        if (before.remaining.0 > 0) != (status.remaining.0 > 0) {
+            session.since = now;
+            session.funded.get_or_insert(now);
+        }
+        if (before.remaining, before.received) != (status.remaining, status.received) {
+            session.stalled_since = None;
+        }
+        session.is_reachable = session.is_reachable.filter(|_| session.is_silent());
+        let has_gone_silent = before.responsiveness.missed == 0 && session.is_silent();
+        if has_gone_silent && !session.connections.is_empty() {
+            // Relays are often blocked together, and the next connection should not find that out.
+            for (&other, session) in &self.sessions {
+                if session.connected.is_some() && !session.is_silent() {
+                    self.actions.push_back(Action::Ping(other));
+                }
+            }
+        }
+        let more = status.received.saturating_sub(before.received);
+        self.recent_bytes = (self.recent_bytes(now) + more.0 as f64, now);
+    }
+
+    /// A session wants a channel to be opened, or does not. Returns whether that is news.
+    pub fn handle_shortage(&mut self, id: SessionId, shortage: Option<Shortage>) -> bool {
+        let opening = shortage.map_or(Opening::None, Opening::Asked);
+        let session = self.sessions.get_mut(&id);
+        session.is_some_and(|session| std::mem::replace(&mut session.opening, opening) != opening)
+    }
+
+    /// The ledger has opened a channel that was granted, or has not.
+    pub fn handle_opening(&mut self, id: SessionId, is_open: bool, now: Instant) {
+        self.update(id, |session| {
+            session.opening =
+                if is_open { Opening::None } else { Opening::Asked(Shortage::Upkeep) };
+            session.since = if is_open { now } else { session.since };
+        });
+        if is_open {
+            self.ledger = Backoff::default();
+        } else {
+            self.ledger.fail(now, &mut self.random);
+        }
+    }
+
+    /// A session or an attempt has ended. Returns whether that is its own relay's failure, rather than
+    /// its first hop's, or that of a second attempt at a relay which is connected.
+    pub fn handle_ended(&mut self, id: SessionId, fault: Fault, now: Instant) -> bool {
+        let Some(session) = self.remove(id, now) else { return false };
+        let way_is_down = session.via.is_some_and(|via| !self.is_open(via));
+        if way_is_down && fault != Fault::Cheated {
+            return false;
+        }
+        if let Some(first) = session.via.and_then(|via| self.sessions.get_mut(&via)) {
+            if session.funded.is_some() {
+                first.extension = Backoff::default();
+            }
+            first.extension.fail(now, &mut self.random);
+        }
+        let ban = self.epoch().saturating_mul(self.params.channel_epochs as u32);
+        let relay = self.back_off(&session, now);
+        match fault {
+            Fault::Unreachable => relay.history.is_dialled = session.was_dialled,
+            Fault::Failed => {}
+            Fault::Cheated => relay.banned_until = Some(now + ban),
+        }
+        let Some(old) = self.session_with(session.relay) else { return true };
+        if fault == Fault::Unreachable && self.sessions[&old].via == session.via {
+            self.update(old, |old| old.is_reachable = Some(false));
+        }
+        false
+    }
+
+    /// Decides what to do, in the light of all that has been reported.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        let clock = Clock::new(now);
+        self.watch_sessions(&clock);
+        let good_paths = self.paths().filter(|&path| self.is_good(path)).count();
+        if good_paths < std::mem::replace(&mut self.good_paths, good_paths) {
+            self.hold_down =
+                now + Liveness::MAX_TIMEOUT.mul_f64(self.random.random_range(1.0..2.0));
+        }
+        self.plan(&clock);
+        self.deadline = clock.next_deadline();
+    }
+
+    /// When to call [`Self::handle_timeout`], if nothing happens first.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.deadline
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// How badly it wants more relays.
+    pub fn discovery(&self) -> Discovery {
+        self.discovery
+    }
+
+    /// What has been learnt of a relay.
+    pub fn history(&self, relay: RelayId) -> Option<History> {
+        self.relays.get(&relay).map(|relay| relay.history)
+    }
+
+    /// Whether the wallet has a usable channel to a relay.
+    pub fn is_prepaid(&self, relay: RelayId) -> bool {
+        self.funds.prepaid.contains(&relay)
+    }
+
+    /// Whether there is a session with a relay, or an attempt at one.
+    pub fn is_in_use(&self, relay: RelayId) -> bool {
+        self.sessions.values().any(|session| session.relay == relay)
+    }
+
+    /// The direct sessions that answer, and so can forward requests to the ledger.
+    pub fn carriers(&self) -> impl Iterator<Item = SessionId> {
+        let direct = self.sessions.iter().filter(|(_, session)| session.via.is_none());
+        direct.map(|(&id, _)| id).filter(|&id| self.is_responsive(id))
+    }
+
+    fn connect(&mut self, relay: RelayId, via: Option<SessionId>, now: Instant) {
+        let id = SessionId(self.take_id());
+        let exposes = via.is_none() && self.settings.hops == Hops::Two;
+        let history = &mut self.relay_mut(relay).history;
+        let was_dialled = history.is_dialled;
+        history.is_dialled |= exposes;
+        let session = Session {
+            relay,
+            via,
+            connected: None,
+            since: now,
+            status: SessionStatus::default(),
+            funded: None,
+            opening: Opening::None,
+            was_dialled,
+            is_reachable: None,
+            extension: Backoff::default(),
+            connections: BTreeMap::new(),
+            stalled_since: None,
+            last_failure: None,
+        };
+        self.sessions.insert(id, session);
+        self.actions.push_back(Action::Connect { session: id, relay, via });
+    }
+
+    fn close(&mut self, id: SessionId, why: Closing, now: Instant) {
+        let Some(session) = self.remove(id, now) else { return };
+        self.actions.push_back(Action::Close(id, why));
+        if why != Closing::Stale {
+            let pause = if why == Closing::Draining { self.epoch() } else { Duration::ZERO };
+            self.back_off(&session, now).backoff[session.way()].raise_to(pause);
+        }
+    }
+
+    /// Takes a session out, with those that run through it.
+    fn remove(&mut self, id: SessionId, now: Instant) -> Option<Session> {
+        for exit in self.exits_behind(id).collect::<Vec<_>>() {
+            self.close(exit, Closing::Stale, now);
+        }
+        self.sessions.remove(&id)
+    }
+
+    fn back_off(&mut self, session: &Session, now: Instant) -> &mut Relay {
+        let mut backoff = self.relays[&session.relay].backoff[session.way()];
+        // Only a session that lasted clears the past, or a relay that hangs up on everyone would be
+        // redialled in a tight loop.
+        let has_lasted = session.connected.is_some_and(|at| now >= at + Liveness::KEEPALIVE);
+        if has_lasted && session.funded.is_some() {
+            backoff = Backoff::default();
+        }
+        backoff.fail(now, &mut self.random);
+        let relay = self.relay_mut(session.relay);
+        relay.backoff[session.way()] = backoff;
+        relay
+    }
+
+    fn update(&mut self, id: SessionId, change: impl FnOnce(&mut Session)) {
+        self.sessions.get_mut(&id).map(change);
+    }
+
+    fn relay_mut(&mut self, id: RelayId) -> &mut Relay {
+        self.relays.get_mut(&id).expect("a relay is kept while it has a session")
+    }
+
+    /// The connected session with a relay.
+    fn session_with(&self, relay: RelayId) -> Option<SessionId> {
+        let mut connected = self.sessions.iter().filter(|(_, session)| session.connected.is_some());
+        connected.find(|(_, session)| session.relay == relay).map(|(&id, _)| id)
+    }
+
+    fn exits_behind(&self, first: SessionId) -> impl Iterator<Item = SessionId> {
+        self.sessions.iter().filter(move |(_, exit)| exit.via == Some(first)).map(|(&id, _)| id)
+    }
+
+    fn recent_bytes(&self, now: Instant) -> f64 {
+        let (bytes, at) = self.recent_bytes;
+        bytes * (-now.saturating_duration_since(at).div_duration_f64(self.epoch())).exp()
+    }
+
+    fn epoch(&self) -> Duration {
+        Duration::from_millis(self.params.epoch_ms)
+    }
+
+    fn take_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+}
+
+impl Session {
+    fn is_silent(&self) -> bool {
+        self.status.responsiveness.missed > 0
+    }
+
+    /// Which of its relay's backoffs applies.
+    fn way(&self) -> usize {
+        usize::from(self.via.is_some())
+    }
+}

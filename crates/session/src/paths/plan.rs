@@ -1,0 +1,548 @@
+//! Builds paths until enough are good, decides which channels are worth their fee, and closes the
+//! sessions that are left over.
+//!
+//! The plan is made afresh from the sessions as they stand, so it holds no relay in reserve and cannot
+//! wait on itself. An attempt that is overdue is not cancelled. It only stops counting, and another
+//! starts beside it, as in Happy Eyeballs (RFC 8305). No fee is paid until a relay has shaken hands.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use tollgate_protocol::RelayId;
+
+use super::backoff::{Backoff, Clock};
+use super::{
+    Action, Closing, Destination, Discovery, Hops, Opening, Pool, Relay, Session, SessionId,
+    Shortage,
+};
+use crate::Liveness;
+
+/// The most openings that one path can need.
+const FEES_PER_PATH: usize = 2;
+/// The longest backoff, in epochs.
+const MAX_BACKOFF_EPOCHS: u32 = 3;
+
+/// Some paths that are wanted: the standing ones, or one for a destination that those do not serve.
+struct Goal {
+    to: Option<Destination>,
+    /// How many are worth paying for.
+    wanted: usize,
+    /// How many are worth connecting, if they are prepaid.
+    most: usize,
+}
+
+/// How far a goal has been met.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    /// Paths that can carry bytes.
+    open: usize,
+    /// Those of them that are reliable, however slow.
+    working: usize,
+    good: usize,
+    /// Paths being built that are not overdue.
+    prompt: usize,
+    /// Those, and any that are overdue only because they wait for the ledger.
+    committed: usize,
+    /// Whether no path works, and a user is waiting.
+    is_urgent: bool,
+}
+
+/// The next step towards a path, and its weight in the draw.
+#[derive(Clone, Copy)]
+struct Step {
+    relay: RelayId,
+    via: Option<SessionId>,
+    weight: f64,
+}
+
+/// Which steps are being looked for.
+#[derive(Clone, Copy)]
+struct Search<'a> {
+    to: Option<&'a Destination>,
+    tally: Tally,
+    /// How many channels the path may need opened.
+    fees: usize,
+    clock: &'a Clock,
+}
+
+impl Pool {
+    pub(super) fn plan(&mut self, clock: &Clock) {
+        let goals = self.goals(clock);
+        self.discovery = Discovery::None;
+        for id in self.sessions.keys().copied().collect::<Vec<_>>() {
+            if self.sessions.contains_key(&id) {
+                self.consider_opening(id, &goals, clock);
+            }
+        }
+        for goal in &goals {
+            while let Some(step) = self.next_step(goal, clock) {
+                self.connect(step.relay, step.via, clock.now);
+            }
+        }
+        self.close_surplus(&goals, clock);
+        self.consider_discovery(&goals[0], clock);
+    }
+
+    /// The standing goal, and then one for each waiting destination that needs a special exit.
+    fn goals(&self, clock: &Clock) -> Vec<Goal> {
+        let most = self.settings.paths.max(2);
+        let day = self.epoch().saturating_mul(self.params.channel_epochs as u32);
+        let wanted = if self.is_busy(clock) {
+            most
+        } else if clock.now < self.used + day {
+            2
+        } else {
+            1
+        };
+        let most = if self.settings.keep_relays { most } else { wanted };
+        let mut goals = vec![Goal { to: None, wanted, most }];
+        let is_standing_met = self.has_path(None, &[]);
+        for to in self.waiters.values().flatten() {
+            let is_special = |relay: &Relay| to.is_served_by(relay) && !relay.is_standing_exit;
+            if is_standing_met || self.relays.values().any(is_special) {
+                goals.push(Goal { to: Some(to.clone()), wanted: 1, most: 1 });
+            }
+        }
+        goals
+    }
+
+    /// Whether it has lately downloaded as much as another channel would cost.
+    fn is_busy(&self, clock: &Clock) -> bool {
+        self.recent_bytes(clock.now) >= self.params.open_fee.buys().0 as f64
+    }
+
+    /// Counts the paths, leaving out those that depend on the session `without`.
+    fn tally(&self, goal: &Goal, without: Option<SessionId>, clock: &Clock) -> Tally {
+        let mut tally = Tally::default();
+        let is_wanted = !self.waiters.is_empty()
+            || self.sessions.values().any(|session| !session.connections.is_empty());
+        let mut building = Vec::new();
+        for (&id, session) in &self.sessions {
+            let serves = self.is_exit(id) && self.relay_of(id).serves(goal.to.as_ref());
+            let is_first_hop = !serves && session.via.is_none() && !self.leads_to_exit(id);
+            let is_redial = self.session_with(session.relay).is_some_and(|other| other != id);
+            let is_ending = without.is_some() && self.is_lapsing(id);
+            if self.hops(id).any(|hop| Some(hop) == without) || is_ending || is_redial {
+                continue;
+            }
+            if serves && self.is_open(id) {
+                tally.open += 1;
+                tally.working += usize::from(self.is_reliable(id));
+                tally.good += usize::from(self.is_good(id));
+            } else if (serves || is_first_hop) && !self.is_open(id) {
+                building.push(id);
+            }
+        }
+        tally.is_urgent = is_wanted && tally.working == 0;
+        for id in building {
+            if self.hops(id).any(|hop| self.sessions[&hop].is_silent()) {
+                continue;
+            }
+            let is_prompt = !self.is_overdue(id, tally.is_urgent, clock);
+            let awaits_ledger =
+                self.hops(id).any(|hop| self.sessions[&hop].opening != Opening::None);
+            // A mere attempt is no reason to refuse a channel to a relay that has answered.
+            let counts = without.is_none() || self.sessions[&id].connected.is_some();
+            tally.prompt += usize::from(is_prompt);
+            tally.committed += usize::from(counts && (is_prompt || awaits_ledger));
+        }
+        tally
+    }
+
+    /// Whether a path needs a channel opened, and has not been granted one.
+    fn is_lapsing(&self, id: SessionId) -> bool {
+        let has = |opening| self.hops(id).any(|hop| self.sessions[&hop].opening == opening);
+        has(Opening::Asked(Shortage::Upkeep)) && !has(Opening::Granted)
+    }
+
+    fn leads_to_exit(&self, first: SessionId) -> bool {
+        self.exits_behind(first).next().is_some()
+    }
+
+    /// A direct handshake takes two round trips, and gets one timeout. Every other step gets two.
+    fn is_overdue(&self, id: SessionId, is_urgent: bool, clock: &Clock) -> bool {
+        let session = &self.sessions[&id];
+        let is_plain_dial = session.connected.is_none()
+            && session.via.is_none()
+            && !self.relay_of(id).candidate.is_behind_nat;
+        let allowed = self.usual_timeout * if is_plain_dial { 1 } else { 2 };
+        clock.has_reached(session.since + if is_urgent { allowed / 2 } else { allowed })
+    }
+
+    /// How many channels may be opened now for one more path.
+    fn affordable(&self, goal: &Goal, tally: Tally, clock: &Clock) -> usize {
+        if tally.good + tally.committed >= goal.wanted
+            || !(tally.is_urgent || clock.has_reached(self.hold_down))
+        {
+            return 0;
+        }
+        let allowance = self.allowance();
+        if tally.working + tally.committed == 0 {
+            // Without this path nothing can be carried, so it may go beyond the allowance. A site or
+            // a relay that keeps spoiling paths must not be able to empty the wallet that way.
+            let is_cut_off = goal.to.is_none() && tally.open == 0;
+            let cap = if is_cut_off { Liveness::KEEPALIVE } else { self.epoch() };
+            return if self.overdraft.is_over(clock, cap) { FEES_PER_PATH } else { allowance };
+        }
+        let is_replacement = tally.working + tally.committed >= goal.wanted;
+        if is_replacement && !(self.is_busy(clock) && clock.has_reached(self.next_trial)) {
+            return 0;
+        }
+        allowance
+    }
+
+    fn allowance(&self) -> usize {
+        let granted = self.sessions.values().filter(|session| session.opening == Opening::Granted);
+        self.funds.allowance.saturating_sub(granted.count())
+    }
+
+    /// Grants a session the channel that it has asked for, or closes it if it is no use without one.
+    fn consider_opening(&mut self, id: SessionId, goals: &[Goal], clock: &Clock) {
+        let Opening::Asked(shortage) = self.sessions[&id].opening else { return };
+        let is_needed = shortage == Shortage::Traffic || self.is_carrying(id);
+        let worth = goals.iter().find_map(|goal| self.worth_a_fee(id, goal, clock));
+        if !is_needed && worth.is_none() {
+            let is_spent = self.sessions[&id].status.remaining.0 == 0;
+            let is_only_carrier = self.carriers().eq([id]);
+            if is_spent && !is_only_carrier && self.is_overdue(id, false, clock) {
+                self.close(id, Closing::Unneeded, clock.now);
+            }
+            return;
+        }
+        let is_awaited = self.is_carrying(id) || !self.waiters.is_empty() || self.good_paths == 0;
+        let cap = if is_awaited { Liveness::MAX_TIMEOUT } else { Liveness::KEEPALIVE };
+        if !self.is_responsive(id) || !self.ledger.is_over(clock, cap) {
+            return;
+        }
+        let is_retry = self.ledger.last_failure().is_some();
+        if let Some((goal, tally)) = worth.filter(|_| !is_needed && !is_retry && self.is_exit(id)) {
+            if self.allowance() == 0 {
+                let calm = MAX_BACKOFF_EPOCHS * self.epoch();
+                if self.overdraft.last_failure().is_some_and(|at| clock.now >= at + calm) {
+                    self.overdraft = Backoff::default();
+                }
+                self.overdraft.fail(clock.now, &mut self.random);
+            }
+            if tally.working + tally.committed >= goal.wanted {
+                self.next_trial = clock.now + self.epoch();
+            }
+        }
+        self.update(id, |session| session.opening = Opening::Granted);
+        self.actions.push_back(Action::OpenChannel(id));
+    }
+
+    /// Whether a goal needs a session, which is decided alike for its first channel and for a renewal.
+    fn worth_a_fee<'a>(
+        &self,
+        id: SessionId,
+        goal: &'a Goal,
+        clock: &Clock,
+    ) -> Option<(&'a Goal, Tally)> {
+        let tally = self.tally(goal, Some(id), clock);
+        let fees = self.affordable(goal, tally, clock);
+        let is_asking = |&hop: &SessionId| matches!(self.sessions[&hop].opening, Opening::Asked(_));
+        let fees = fees.checked_sub(self.hops(id).filter(is_asking).count())?;
+        let search = Search { to: goal.to.as_ref(), tally, fees, clock };
+        let serves = |id| {
+            let relay = self.relay_of(id);
+            self.is_exit(id) && relay.serves(search.to) && self.is_acceptable(relay, search)
+        };
+        let is_first_hop = self.sessions[&id].via.is_none() && self.settings.hops != Hops::One;
+        let leads_somewhere = || {
+            let exit_fees = |exit| usize::from(self.sessions[&exit].opening != Opening::None);
+            self.exits_behind(id).any(|exit| serves(exit) && exit_fees(exit) <= search.fees)
+                || (!self.relay_of(id).serves(search.to) || self.settings.hops == Hops::Two)
+                    && self
+                        .exits(self.sessions[&id].relay, search)
+                        .nth(self.first_hops_coming(Some(id), search))
+                        .is_some()
+        };
+        (serves(id) || is_first_hop && leads_somewhere()).then_some((goal, tally))
+    }
+
+    /// Prepaid relays come first, and first hops are shared only when nothing else is left.
+    fn next_step(&mut self, goal: &Goal, clock: &Clock) -> Option<Step> {
+        let tally = self.tally(goal, None, clock);
+        let fees = self.affordable(goal, tally, clock);
+        let prepaid = (tally.good + tally.prompt < goal.most).then_some(0);
+        let paid = (fees > 0).then_some(fees);
+        let budgets = if self.settings.keep_relays { [prepaid, paid] } else { [paid, prepaid] };
+        let finders = [Self::extensions, Self::dials];
+        let searches = budgets.into_iter().flatten();
+        let searches = searches.map(|fees| Search { to: goal.to.as_ref(), tally, fees, clock });
+        let own = searches.clone().flat_map(|search| finders.map(|find| (find, search)));
+        let steps = own
+            .map(|(find, search)| find(self, search))
+            .chain(searches.clone().map(|search| self.shared_extensions(search)))
+            .chain(searches.map(|search| self.converted_exits(search)))
+            .find(|steps| !steps.is_empty());
+        if steps.is_none() && fees > 0 && tally.prompt == 0 {
+            let need = match tally.working {
+                0 if goal.to.is_none() => Discovery::Urgent,
+                _ if self.is_busy(clock) && goal.to.is_none() => Discovery::Buy,
+                _ => Discovery::Ask,
+            };
+            self.discovery = self.discovery.max(need);
+        }
+        // Relays that have not failed come first, and the rest take turns.
+        let mut steps = steps?;
+        let failed = |step: &Step| {
+            self.relays[&step.relay].backoff[usize::from(step.via.is_some())].last_failure()
+        };
+        let oldest = steps.iter().map(failed).min()?;
+        steps.retain(|step| failed(step) == oldest);
+        steps.choose_weighted(&mut self.random, |step| step.weight).ok().copied()
+    }
+
+    /// Exits for first hops that lead to none.
+    fn extensions(&self, search: Search) -> Vec<Step> {
+        let is_idle = |first| {
+            let is_promising = |exit| {
+                self.sessions[&exit].connected.is_some() && !self.is_lost(exit)
+                    || !self.is_overdue(exit, search.tally.is_urgent, search.clock)
+            };
+            let is_path = self.is_exit(first) && self.relay_of(first).serves(None);
+            !is_path && !self.exits_behind(first).any(is_promising)
+        };
+        self.extensions_of(is_idle, search)
+    }
+
+    /// Exits behind any direct session, even one that is an exit or leads to one.
+    fn shared_extensions(&self, search: Search) -> Vec<Step> {
+        let is_last_resort = search.tally.working + search.tally.prompt == 0;
+        self.extensions_of(|_| is_last_resort, search)
+    }
+
+    fn extensions_of(&self, is_chosen: impl Fn(SessionId) -> bool, search: Search) -> Vec<Step> {
+        let mut steps = Vec::new();
+        for first in self.carriers().filter(|_| self.settings.hops != Hops::One) {
+            let session = &self.sessions[&first];
+            if !self.is_open(first)
+                || !is_chosen(first)
+                || !self.is_acceptable(self.relay_of(first), search)
+            {
+                continue;
+            }
+            let may_retry = session.extension.is_over(search.clock, self.backoff_cap(true, search));
+            for exit in self.exits(session.relay, search) {
+                let is_tried = |id| self.sessions[&id].relay == exit.candidate.id;
+                if !self.exits_behind(first).any(is_tried)
+                    && (may_retry || exit.backoff[1].last_failure().is_none())
+                {
+                    steps.push(exit.step(Some(first)));
+                }
+            }
+        }
+        steps
+    }
+
+    /// The relays that could be an exit behind this first hop.
+    fn exits<'a>(&'a self, first: RelayId, search: Search<'a>) -> impl Iterator<Item = &'a Relay> {
+        self.relays.values().filter(move |relay| {
+            relay.candidate.id != first
+                && relay.serves(search.to)
+                && !(self.settings.hops == Hops::Two && relay.history.is_dialled)
+                && self.fees_at(relay) <= search.fees
+                && self.is_available(relay, true, search)
+        })
+    }
+
+    /// How many first hops are about to need an exit. For the session `asking` to be funded, only
+    /// those that are being paid for count.
+    fn first_hops_coming(&self, asking: Option<SessionId>, search: Search) -> usize {
+        let is_coming = |&(&id, session): &(&SessionId, &Session)| {
+            let is_on_its_way = match (asking, session.connected) {
+                (Some(_), _) => session.opening == Opening::Granted || self.is_open(id),
+                (None, Some(_)) => !self.is_open(id) && !session.is_silent(),
+                (None, None) => !self.is_overdue(id, search.tally.is_urgent, search.clock),
+            };
+            // One that waits for the ledger must not keep a prepaid route from being tried.
+            let competes = asking.is_some() || self.fees_at(self.relay_of(id)) <= search.fees;
+            is_on_its_way
+                && competes
+                && Some(id) != asking
+                && !self.is_exit(id)
+                && !self.leads_to_exit(id)
+        };
+        self.sessions.iter().filter(is_coming).count()
+    }
+
+    /// Relays to connect to directly.
+    fn dials(&self, search: Search) -> Vec<Step> {
+        let hops = self.settings.hops;
+        let first_hops_coming = self.first_hops_coming(None, search);
+        let mut exits = Vec::new();
+        let mut first_hops = Vec::new();
+        for relay in self.relays.values() {
+            let Some(fees) = search.fees.checked_sub(self.fees_at(relay)) else { continue };
+            if !self.is_available(relay, false, search) {
+                continue;
+            }
+            if hops != Hops::Two && relay.serves(search.to) {
+                exits.push(relay);
+            } else if hops != Hops::One && !self.is_hidden_exit(relay) {
+                let mut behind = self.exits(relay.candidate.id, Search { fees, ..search });
+                if behind.nth(first_hops_coming).is_some() {
+                    first_hops.push(relay);
+                }
+            }
+        }
+        // While there is no path, one attempt takes the quickest way. The others are drawn fairly, or
+        // relays that are not exits would earn nothing.
+        let is_dialling_exit =
+            self.sessions.keys().any(|&id| self.is_exit(id) && !self.is_open(id));
+        let is_hurried = search.to.is_some() || search.tally.open == 0 && !is_dialling_exit;
+        if is_hurried && !exits.is_empty() {
+            first_hops.clear();
+        }
+        let costs_no_exit = |relay: &&Relay| !relay.serves(None) || relay.history.is_dialled;
+        if first_hops.iter().any(costs_no_exit) {
+            first_hops.retain(costs_no_exit);
+        }
+        exits.into_iter().chain(first_hops).map(|relay| relay.step(None)).collect()
+    }
+
+    /// Whether a relay has been kept from seeing the client's address, and has one of its channels.
+    fn is_hidden_exit(&self, relay: &Relay) -> bool {
+        self.settings.hops == Hops::Two
+            && relay.serves(None)
+            && !relay.history.is_dialled
+            && self.fees_at(relay) == 0
+    }
+
+    /// With two hops and no prepaid first hop to be had, the prepaid exits that could become one for
+    /// good, since another would remain.
+    fn converted_exits(&self, search: Search) -> Vec<Step> {
+        let Tally { working, prompt, is_urgent, .. } = search.tally;
+        let may_serve = |relay: &Relay| {
+            let is_out = match self.session_with(relay.candidate.id) {
+                Some(session) => self.is_lost(session),
+                None => relay.backoff[0].last_failure().is_some(),
+            };
+            self.fees_at(relay) == 0 && !self.is_hidden_exit(relay) && !(is_out && is_urgent)
+        };
+        if working + prompt > 0 || self.relays.values().any(may_serve) {
+            return Vec::new();
+        }
+        let can_convert = |relay: &&Relay| {
+            let mut exits = self.exits(relay.candidate.id, Search { fees: 0, ..search });
+            self.is_hidden_exit(relay)
+                && self.is_available(relay, false, search)
+                && exits.next().is_some()
+        };
+        self.relays.values().filter(can_convert).map(|relay| relay.step(None)).collect()
+    }
+
+    fn fees_at(&self, relay: &Relay) -> usize {
+        usize::from(!self.is_prepaid(relay.candidate.id))
+    }
+
+    /// A relay with a poor record is used only when nothing else works.
+    fn is_acceptable(&self, relay: &Relay, search: Search) -> bool {
+        search.tally.working == 0 || !self.has_poor_record(relay)
+    }
+
+    fn is_available(&self, relay: &Relay, is_behind_first_hop: bool, search: Search) -> bool {
+        let Search { tally, clock, .. } = search;
+        // An attempt or a connection that is getting nowhere does not bar the other way to the relay.
+        let bars = |(&id, session): (&SessionId, &Session)| {
+            session.relay == relay.candidate.id
+                && match session.connected {
+                    _ if !is_behind_first_hop && session.via.is_none() => true,
+                    Some(_) => !self.is_lost(id),
+                    None => !self.is_overdue(id, tally.is_urgent, clock),
+                }
+        };
+        let cap = self.backoff_cap(self.fees_at(relay) == 0, search);
+        relay.candidate.weight > 0.0
+            && relay.banned_until.is_none_or(|until| clock.has_reached(until))
+            && !self.sessions.iter().any(bars)
+            && self.is_acceptable(relay, search)
+            && relay.backoff[usize::from(is_behind_first_hop)].is_over(clock, cap)
+    }
+
+    fn backoff_cap(&self, is_prepaid: bool, search: Search) -> Duration {
+        let Tally { working, is_urgent, .. } = search.tally;
+        match (is_prepaid, is_urgent) {
+            (true, _) if is_urgent || !search.clock.has_reached(self.hold_down) => {
+                2 * Liveness::MIN_TIMEOUT
+            }
+            (false, true) => Liveness::KEEPALIVE,
+            (true, false) if working == 0 => Liveness::KEEPALIVE,
+            _ => MAX_BACKOFF_EPOCHS * self.epoch(),
+        }
+    }
+
+    fn is_carrying(&self, id: SessionId) -> bool {
+        self.connections_over(id).next().is_some()
+    }
+
+    /// Closes the sessions that carry nothing and that the pool would not connect now.
+    fn close_surplus(&mut self, goals: &[Goal], clock: &Clock) {
+        let standing = &goals[0];
+        let mut ids: Vec<_> =
+            self.sessions.keys().copied().filter(|&id| self.is_open(id)).collect();
+        self.rank(&mut ids, |_| 0);
+        for id in ids.into_iter().rev() {
+            if !self.is_open(id) || self.is_carrying(id) || self.leads_to_exit(id) {
+                continue;
+            }
+            let good = self.tally(standing, None, clock).good;
+            let is_standing = self.is_exit(id) && self.relay_of(id).serves(None);
+            let idle_until = self.sessions[&id].since + Liveness::KEEPALIVE;
+            if good < standing.wanted || !self.waiters.is_empty() {
+                return;
+            } else if !self.is_good(id) {
+                self.close(id, self.verdict(id), clock.now);
+            } else if (!is_standing || good > self.settings.paths.max(2))
+                && clock.has_reached(idle_until)
+            {
+                self.close(id, Closing::Unneeded, clock.now);
+            }
+        }
+    }
+
+    fn consider_discovery(&mut self, standing: &Goal, clock: &Clock) {
+        // A client whose every known relay is blocked cannot ask for more, so it asks before then.
+        let has_failed = |relay: &&Relay| {
+            relay.backoff[0].last_failure().is_some() && !self.is_in_use(relay.candidate.id)
+        };
+        let failed = self.relays.values().filter(has_failed).count();
+        if failed > 0 && self.relays.len() - failed <= standing.wanted && self.allowance() > 0 {
+            self.discovery = self.discovery.max(Discovery::Buy);
+        }
+        if self.settings.hops == Hops::Two {
+            self.free_an_exit(clock);
+        }
+    }
+
+    /// With two hops, on a network whose every exit has already been dialled, the only way to carry
+    /// anything is to take one of them back as the exit. The directory is given time to show another.
+    fn free_an_exit(&mut self, clock: &Clock) {
+        let exits = || self.relays.values().filter(|relay| relay.serves(None));
+        if self.relays.len() < 2 || exits().any(|relay| !relay.history.is_dialled) {
+            self.exitless_since = None;
+            return;
+        }
+        let since = *self.exitless_since.get_or_insert(clock.now);
+        if !clock.has_reached(since + Liveness::MAX_TIMEOUT) {
+            return;
+        }
+        let Some(exit) =
+            exits().map(|relay| relay.candidate.id).min_by_key(|&id| self.is_in_use(id))
+        else {
+            return;
+        };
+        if let Some(session) = self.session_with(exit) {
+            self.close(session, Closing::Reassigned, clock.now);
+        }
+        self.relay_mut(exit).history.is_dialled = false;
+        clock.has_reached(clock.now + Liveness::MIN_TIMEOUT);
+    }
+}
+
+impl Relay {
+    fn step(&self, via: Option<SessionId>) -> Step {
+        Step { relay: self.candidate.id, via, weight: self.candidate.weight }
+    }
+}

@@ -1,0 +1,304 @@
+//! What users get from the pool, on virtual time.
+
+mod world;
+
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use self::world::{Relay, SECOND, State, World, exit, volunteer};
+use super::{Closing, Hops};
+
+const MB: u64 = 1_000_000;
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// A client that has downloaded enough to want all of its paths.
+fn busy(hops: Hops, relays: &[Relay], seed: u64) -> World {
+    let mut world = World::new(hops, relays, seed);
+    world.fetch("first.example", 10 * MB);
+    world.run(20 * SECOND);
+    world
+}
+
+#[test]
+fn a_client_opens_a_third_path_only_once_it_is_busy() {
+    let mut world = World::new(Hops::Auto, &[exit(20.0); 8], 0);
+    world.fetch("chat.example", 20_000);
+    world.run(HOUR);
+    assert_eq!((world.good_paths(), world.channels.len()), (2, 2));
+    world.fetch("video.example", 3 * MB);
+    world.run(5 * SECOND);
+    assert_eq!((world.good_paths(), world.channels.len()), (3, 3));
+}
+
+#[test]
+fn parallel_downloads_from_different_sites_add_up_three_relays() {
+    for sites in [3, 6, 9] {
+        let mut world = busy(Hops::Auto, &[exit(20.0); 3], sites);
+        for site in 0..sites {
+            world.download(&format!("{site}.example"), 20 * MB);
+        }
+        let mbps = (sites * 160) as f64 / world.finish(HOUR).unwrap().as_secs_f64();
+        assert!(mbps > 55.0, "{mbps} Mbps from {sites} sites");
+    }
+}
+
+#[test]
+fn sites_that_began_on_two_paths_spread_to_the_third() {
+    let mut world = World::new(Hops::Auto, &[exit(20.0); 3], 0);
+    world.run(5 * SECOND);
+    let mut round = || {
+        (0..6).for_each(|site| world.download(&format!("{site}.example"), 10 * MB));
+        480.0 / world.finish(HOUR).unwrap().as_secs_f64()
+    };
+    let mbps = [round(), round(), round()];
+    assert!(mbps[0] < 41.0 && mbps[1] > 50.0 && mbps[2] > 50.0, "{mbps:?}");
+}
+
+#[test]
+fn a_site_stays_on_its_exit_while_that_is_good_and_leaves_when_it_is_not() {
+    let mut world = busy(Hops::Auto, &[exit(20.0), exit(25.0), exit(30.0)], 0);
+    let exits_of_the_bank = |world: &mut World| {
+        world.routes.clear();
+        for other in 0..20 {
+            world.download(&format!("{other}.example"), 3 * MB);
+            world.download("bank.example", 2 * MB);
+            world.finish(HOUR).unwrap();
+        }
+        let own = world.routes.iter().filter(|(site, _)| site == "bank.example");
+        let mut exits: Vec<_> = own.map(|(_, exit)| *exit).collect();
+        exits.dedup();
+        exits
+    };
+    let [home] = exits_of_the_bank(&mut world)[..] else { panic!("{:?}", world.routes) };
+    world.relays[home].mbps = 4.0;
+    let exits = exits_of_the_bank(&mut world);
+    assert!(exits.len() == 2 && exits[0] == home, "{exits:?}");
+}
+
+#[test]
+fn a_relay_that_slows_its_users_loses_their_bytes_and_keeps_its_channel() {
+    let mut share = 0.0;
+    for seed in 0..10 {
+        let mut world = busy(Hops::Auto, &[exit(6.0), exit(20.0), exit(20.0)], seed);
+        world.delivered.clear();
+        for site in 0..40 {
+            world.fetch(&format!("{site}.example"), 3 * MB / 2);
+            world.run(10 * SECOND);
+        }
+        share += world.delivered.get(&0).map_or(0.0, |bytes| *bytes as f64 / 60e6) / 10.0;
+        assert!(world.is_prepaid(0));
+    }
+    assert!(share < 0.05, "it kept {share} of the bytes, where an equal relay would have a third");
+}
+
+#[test]
+fn a_slow_relay_is_replaced_at_most_once_an_epoch() {
+    let mut relays = [exit(3.0); 12];
+    relays[0] = exit(20.0);
+    relays[3..].iter_mut().for_each(|relay| relay.is_known = false);
+    let mut world = busy(Hops::Auto, &relays, 0);
+    world.relays.iter_mut().for_each(|relay| relay.is_known = true);
+    let began = world.now;
+    for site in 0.. {
+        world.download(&format!("a{site}.example"), 10 * MB);
+        world.download(&format!("b{site}.example"), 10 * MB);
+        world.finish(HOUR).unwrap();
+        if world.now > began + HOUR / 2 {
+            break;
+        }
+    }
+    assert!((4..=7).contains(&world.channels.len()), "{} channels", world.channels.len());
+}
+
+/// Fees in MB a day over a week, for 20 MB a day. Each relay has this chance of leaving in an hour.
+fn light_users_fees(hops: Hops, exit_share: f64, churn: f64, restarts: bool, seed: u64) -> f64 {
+    let mut random = StdRng::seed_from_u64(seed);
+    let new_relay =
+        |random: &mut StdRng| Relay { is_exit: random.random_bool(exit_share), ..exit(20.0) };
+    let mut relays = vec![exit(20.0); 2];
+    relays.extend((0..4).map(|_| new_relay(&mut random)));
+    let mut world = World::new(hops, &relays, seed);
+    for hour in 0..7 * 24 {
+        for number in 0..world.relays.len() {
+            let relay = world.relays[number];
+            if relay.is_known && random.random_bool(churn) {
+                // The pass shows another of the same kind in its place.
+                world.relays[number] = Relay { state: State::Down, is_known: false, ..relay };
+                world.relays.push(relay);
+            }
+        }
+        if restarts {
+            world.restart();
+        }
+        if hour % 24 < 16 {
+            world.fetch("news.example", 5 * MB / 4);
+        }
+        world.run(HOUR);
+    }
+    // The first pass costs as much as a channel.
+    (world.channels.len() + 1) as f64 * 1.048_576 / 7.0
+}
+
+#[test]
+fn a_light_user_pays_at_most_three_megabytes_a_day_in_fees() {
+    for (hops, exit_share, restarts) in
+        [(Hops::Auto, 1.0, false), (Hops::Auto, 0.3, true), (Hops::Two, 0.5, false)]
+    {
+        for seed in 0..4 {
+            let fees = light_users_fees(hops, exit_share, 0.0, restarts, seed);
+            assert!(fees <= 3.0, "{fees} with {hops:?}, seed {seed}");
+        }
+    }
+}
+
+/// Even one path then loses 12 relays in a mean week, so an unlucky week cannot be bounded.
+#[test]
+fn the_mean_light_user_pays_no_more_when_a_twentieth_of_relays_leave_each_hour() {
+    let fees: Vec<_> =
+        (0..20).map(|seed| light_users_fees(Hops::Auto, 0.3, 0.05, false, seed)).collect();
+    assert!(fees.iter().sum::<f64>() / 20.0 <= 3.0, "{fees:?}");
+}
+
+#[test]
+fn an_unused_client_keeps_one_path() {
+    let mut world = World::new(Hops::Auto, &[exit(20.0); 4], 0);
+    world.run(7 * 24 * HOUR);
+    assert_eq!(world.good_paths(), 1);
+    assert!(world.channels.len() <= 10, "{} channels", world.channels.len());
+}
+
+#[test]
+fn a_short_outage_costs_no_fee() {
+    for state in [State::Down, State::Blocked, State::Lossy] {
+        let mut world = busy(Hops::Auto, &[exit(20.0); 8], 0);
+        let relay = world.last_exit();
+        world.relays[relay].state = state;
+        world.run(2 * SECOND);
+        world.relays[relay].state = State::Up;
+        world.run(60 * SECOND);
+        assert_eq!((world.good_paths(), world.channels.len()), (3, 3), "{state:?}");
+    }
+}
+
+#[test]
+fn a_download_is_moved_off_a_blocked_relay_and_waits_for_a_lossy_one() {
+    for (state, seconds) in [(State::Blocked, 11..13), (State::Lossy, 28..31)] {
+        let mut world = busy(Hops::Auto, &[exit(20.0); 3], 0);
+        world.download("video.example", 10 * MB);
+        world.run(SECOND);
+        let relay = world.last_exit();
+        world.relays[relay].state = state;
+        let took = world.finish(25 * SECOND).unwrap_or_else(|| {
+            world.relays[relay].state = State::Up;
+            25 * SECOND + world.finish(HOUR).unwrap()
+        });
+        assert!(seconds.contains(&(took + SECOND).as_secs()), "{state:?}: {took:?}");
+        assert_eq!(world.closings.contains(&(relay, Closing::Silent)), state == State::Blocked);
+        assert!(world.is_prepaid(relay));
+    }
+}
+
+#[test]
+fn a_client_whose_relays_are_all_blocked_dials_sparingly() {
+    for (is_waiting, most) in [(false, 130), (true, 300)] {
+        let mut world = busy(Hops::Auto, &[exit(20.0); 8], 0);
+        world.relays.iter_mut().for_each(|relay| relay.state = State::Blocked);
+        world.dials.clear();
+        if is_waiting {
+            world.download("news.example", MB);
+        }
+        world.run(600 * SECOND);
+        assert!(world.dials.len() < most, "{} dials in ten minutes", world.dials.len());
+        assert_eq!(world.channels.len(), 3);
+    }
+}
+
+#[test]
+fn with_two_hops_no_exit_is_ever_dialled() {
+    for seed in 0..40 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut relays = [exit(20.0); 8];
+        relays[..seed as usize % 4].fill(volunteer(20.0));
+        let mut world = busy(Hops::Two, &relays, seed);
+        for site in 0..10 {
+            let relay = random.random_range(0..relays.len());
+            world.relays[relay].state = State::Down;
+            world.fetch(&format!("{site}.example"), MB);
+            world.relays[relay].state = State::Up;
+            if site % 3 == 0 {
+                world.restart();
+            }
+        }
+        assert_eq!(world.exposed_downloads, 0, "seed {seed}: {:?}", world.dials);
+    }
+}
+
+#[test]
+fn with_two_hops_the_only_exit_is_taken_back_from_being_a_first_hop() {
+    let mut world = busy(Hops::Two, &[exit(20.0); 2], 0);
+    let exit = world.last_exit();
+    world.relays[exit].is_exit = false;
+    assert!(world.fetch("news.example", MB) < 30 * SECOND);
+    assert!(world.closings.contains(&(1 - exit, Closing::Reassigned)));
+}
+
+/// Whether the prepaid relays that are up could make a path.
+fn has_prepaid_route(world: &World, hops: Hops) -> bool {
+    let prepaid: Vec<_> =
+        (0..world.relays.len()).filter(|relay| world.is_prepaid(*relay)).collect();
+    let is_entry = |relay: usize| world.relays[relay].state == State::Up;
+    prepaid.iter().any(|&exit| {
+        let Relay { is_exit, state, .. } = world.relays[exit];
+        let has_first_hop = prepaid.iter().any(|&first| {
+            // With two hops, an exit that has not been dialled is worth more as an exit.
+            let is_spared =
+                hops == Hops::Two && world.relays[first].is_exit && !world.is_dialled(first);
+            first != exit && is_entry(first) && !is_spared
+        });
+        let is_direct = hops != Hops::Two && is_entry(exit);
+        let is_behind = hops != Hops::One && has_first_hop && !world.is_dialled(exit);
+        is_exit && state != State::Down && (is_direct || is_behind)
+    })
+}
+
+#[test]
+fn promise_5_without_the_ledger_any_prepaid_route_carries_within_seconds() {
+    let mut waits = Vec::new();
+    for seed in 0..300 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let hops = [Hops::Auto, Hops::Auto, Hops::One, Hops::Two][seed as usize % 4];
+        let mut relays = vec![exit(20.0); random.random_range(2..6)];
+        relays.extend((0..random.random_range(0..4)).map(|_| volunteer(20.0)));
+        let mut world = busy(hops, &relays, seed);
+        world.is_ledger_up = false;
+        for round in 0..8 {
+            for relay in &mut world.relays {
+                let states = [State::Up, State::Up, State::Blocked, State::Down];
+                relay.state = states[random.random_range(0..states.len())];
+            }
+            if random.random_bool(0.2) {
+                world.restart();
+            }
+            world.download(&format!("{round}.example"), 1000);
+            let had_route = has_prepaid_route(&world, hops);
+            match world.finish(60 * SECOND) {
+                Some(took) => waits.extend(had_route.then_some((took, seed, round))),
+                None => assert!(
+                    !has_prepaid_route(&world, hops),
+                    "seed {seed}, round {round}: {:?}",
+                    world.dials
+                ),
+            }
+            world.run(random.random_range(0..30) * SECOND);
+        }
+    }
+    waits.sort();
+    let [median, slow, slowest] =
+        [waits.len() / 2, waits.len() * 95 / 100, waits.len() - 1].map(|at| waits[at]);
+    assert!(
+        waits.len() > 1000 && median.0 < SECOND && slowest.0 < 12 * SECOND,
+        "{median:?} {slow:?} {slowest:?}"
+    );
+}

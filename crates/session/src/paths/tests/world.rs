@@ -1,0 +1,393 @@
+//! A model of relays, a ledger and a wallet, which drives a real [`Pool`] on virtual time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tollgate_protocol::{Amount, ByteCount, Epoch, ExitPolicy, Params, RelayId};
+use tollgate_runtime::Instant;
+
+use crate::paths::*;
+use crate::{Liveness, Responsiveness};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum State {
+    Up,
+    /// Silent to the client, and reachable from other relays.
+    Blocked,
+    /// Resets connections, and refuses new ones.
+    Down,
+    /// Silent on the connections that it has, and answers new ones.
+    Lossy,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Relay {
+    pub is_exit: bool,
+    pub mbps: f64,
+    pub state: State,
+    pub is_known: bool,
+}
+
+pub fn exit(mbps: f64) -> Relay {
+    Relay { is_exit: true, mbps, state: State::Up, is_known: true }
+}
+
+pub fn volunteer(mbps: f64) -> Relay {
+    Relay { is_exit: false, ..exit(mbps) }
+}
+
+struct Link {
+    relay: usize,
+    via: Option<SessionId>,
+    started: Instant,
+    is_connected: bool,
+    is_attached: bool,
+    is_funded: bool,
+    heard: Instant,
+    /// When the ledger will answer its opening.
+    opening: Option<Instant>,
+    received: u64,
+}
+
+struct Download {
+    site: String,
+    left: u64,
+    waiter: Option<WaiterId>,
+    place: Option<(Assignment, Stopwatch)>,
+}
+
+pub struct World {
+    pub pool: Pool,
+    pub relays: Vec<Relay>,
+    pub is_ledger_up: bool,
+    pub channels: Vec<ChannelSummary>,
+    pub now: Instant,
+    /// Each attempt: the relay, and whether it was direct.
+    pub dials: Vec<(usize, bool)>,
+    pub closings: Vec<(usize, Closing)>,
+    /// Each download's site and exit.
+    pub routes: Vec<(String, usize)>,
+    /// Bytes that each relay has delivered as an exit.
+    pub delivered: BTreeMap<usize, u64>,
+    /// The relays that have accepted a connection from the client's own address.
+    pub exposed: BTreeSet<usize>,
+    /// How many downloads have left by one of those.
+    pub exposed_downloads: usize,
+    settings: Settings,
+    params: Params,
+    start: Instant,
+    links: BTreeMap<SessionId, Link>,
+    downloads: Vec<Download>,
+}
+
+fn id(relay: usize) -> RelayId {
+    RelayId([relay as u8; 32])
+}
+
+impl World {
+    pub fn new(hops: Hops, relays: &[Relay], seed: u64) -> Self {
+        let settings = Settings { hops, paths: 3, keep_relays: true };
+        let params = Params::for_epoch_ms(600_000);
+        let now = Instant::now();
+        let mut key = [0; 32];
+        key[..8].copy_from_slice(&seed.to_le_bytes());
+        Self {
+            pool: Pool::new(settings, params.clone(), key, now),
+            relays: relays.to_vec(),
+            is_ledger_up: true,
+            channels: Vec::new(),
+            now,
+            dials: Vec::new(),
+            closings: Vec::new(),
+            routes: Vec::new(),
+            delivered: BTreeMap::new(),
+            exposed: BTreeSet::new(),
+            exposed_downloads: 0,
+            settings,
+            params,
+            start: now,
+            links: BTreeMap::new(),
+            downloads: Vec::new(),
+        }
+    }
+
+    /// Kills the client, and starts it from its disk.
+    pub fn restart(&mut self) {
+        let known: Vec<_> = self.known().collect();
+        self.pool =
+            Pool::new(self.settings, self.params.clone(), [self.dials.len() as u8; 32], self.now);
+        self.pool.set_relays(known);
+        self.links.clear();
+        self.downloads.clear();
+    }
+
+    pub fn download(&mut self, site: &str, bytes: u64) {
+        self.downloads.push(Download { site: site.into(), left: bytes, waiter: None, place: None });
+    }
+
+    pub fn run(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.step(end);
+        }
+    }
+
+    /// Runs until every download is done, and returns how long that took, unless it is over `limit`.
+    pub fn finish(&mut self, limit: Duration) -> Option<Duration> {
+        let began = self.now;
+        while !self.downloads.is_empty() && self.now < began + limit {
+            self.step(began + limit);
+        }
+        self.downloads.is_empty().then(|| self.now - began)
+    }
+
+    pub fn fetch(&mut self, site: &str, bytes: u64) -> Duration {
+        self.download(site, bytes);
+        self.finish(600 * SECOND).expect("the download never ended")
+    }
+
+    pub fn is_prepaid(&self, relay: usize) -> bool {
+        self.channels.iter().any(|channel| channel.relay == id(relay) && channel.is_usable)
+    }
+
+    pub fn last_exit(&self) -> usize {
+        self.routes.last().unwrap().1
+    }
+
+    pub fn good_paths(&self) -> usize {
+        self.pool.view().iter().filter(|path| path.health == Health::Good).count()
+    }
+
+    pub fn is_dialled(&self, relay: usize) -> bool {
+        self.pool.history(id(relay)).is_some_and(|history| history.is_dialled)
+    }
+
+    fn known(&self) -> impl Iterator<Item = (Candidate, History)> {
+        let known = self.relays.iter().enumerate().filter(|(_, relay)| relay.is_known);
+        known.map(|(number, relay)| {
+            let candidate = Candidate {
+                id: id(number),
+                address: ([10, 0, 0, number as u8], 443).into(),
+                exit: relay.is_exit.then(ExitPolicy::default),
+                is_behind_nat: false,
+                weight: 1.0,
+            };
+            (candidate, self.pool.history(id(number)).unwrap_or_default())
+        })
+    }
+
+    fn epoch(&self) -> Epoch {
+        Epoch((self.now - self.start).as_millis() as u64 / self.params.epoch_ms)
+    }
+
+    fn step(&mut self, end: Instant) {
+        let was_idle = self.downloads.is_empty();
+        let epoch = self.epoch();
+        for channel in &mut self.channels {
+            channel.is_usable &= channel.expires > epoch;
+        }
+        for session in self.links.keys().copied().collect::<Vec<_>>() {
+            self.step_link(session);
+        }
+        let known: Vec<_> = self.known().collect();
+        self.pool.set_relays(known);
+        self.pool.set_funds(Funds::new(&self.params, Some(epoch), Amount(1 << 34), &self.channels));
+        self.step_downloads();
+        self.pool.handle_timeout(self.now);
+        while let Some(action) = self.pool.poll_action() {
+            self.perform(action);
+        }
+        let is_settled =
+            |link: &Link| link.is_funded && link.opening.is_none() && link.heard == self.now;
+        let next = if was_idle && self.links.values().all(is_settled) {
+            self.pool.poll_timeout().unwrap_or(end).min(self.now + 300 * SECOND)
+        } else {
+            self.now + ROUND_TRIP
+        };
+        assert!(next > self.now, "the pool asked to be woken in the past");
+        let next = next.min(end);
+        for link in self.links.values_mut().filter(|link| link.heard == self.now) {
+            link.heard = next.checked_sub(ROUND_TRIP).unwrap_or(next).max(self.now);
+        }
+        self.now = next;
+    }
+
+    fn perform(&mut self, action: Action) {
+        match action {
+            Action::Connect { session, relay, via } => {
+                let relay = usize::from(relay.0[0]);
+                self.dials.push((relay, via.is_none()));
+                let link = Link {
+                    relay,
+                    via,
+                    started: self.now,
+                    is_connected: false,
+                    is_attached: false,
+                    is_funded: false,
+                    heard: self.now,
+                    opening: None,
+                    received: 0,
+                };
+                self.links.insert(session, link);
+            }
+            Action::Attach(session) => {
+                let relay = self.links[&session].relay;
+                let twin = self.links.values().any(|link| link.relay == relay && link.is_attached);
+                assert!(!twin, "a relay's channels were attached to two connections");
+                self.links.get_mut(&session).unwrap().is_attached = true;
+            }
+            Action::OpenChannel(session) => {
+                let wait = if self.is_ledger_up { SECOND } else { 15 * SECOND };
+                self.links.get_mut(&session).unwrap().opening = Some(self.now + wait);
+            }
+            Action::Ping(_) => {}
+            Action::Close(session, why) => {
+                self.closings.extend(self.links.remove(&session).map(|link| (link.relay, why)));
+            }
+        }
+    }
+
+    /// Whether bytes pass between the client and a session's relay.
+    fn passes(&self, session: SessionId) -> bool {
+        let Some(link) = self.links.get(&session) else { return false };
+        let is_own_hop_open = match self.relays[link.relay].state {
+            State::Up => true,
+            State::Blocked => link.via.is_some(),
+            State::Lossy => !link.is_connected,
+            State::Down => false,
+        };
+        is_own_hop_open && link.via.is_none_or(|via| self.passes(via) && self.links[&via].is_funded)
+    }
+
+    fn step_link(&mut self, session: SessionId) {
+        let now = self.now;
+        let epoch = self.epoch();
+        let passes = self.passes(session);
+        let Some(link) = self.links.get_mut(&session) else { return };
+        let relay = id(link.relay);
+        link.heard = if passes { now } else { link.heard };
+        let timeout = if link.is_connected { Liveness::IDLE_TIMEOUT } else { DIAL_TIMEOUT };
+        if self.relays[link.relay].state == State::Down || now >= link.heard + timeout {
+            let fault = if link.is_connected { Fault::Failed } else { Fault::Unreachable };
+            self.links.remove(&session);
+            self.pool.handle_ended(session, fault, now);
+            return;
+        }
+        if !link.is_connected {
+            if passes && now >= link.started + 2 * ROUND_TRIP {
+                link.is_connected = true;
+                self.exposed.extend(link.via.is_none().then_some(link.relay));
+                self.pool.handle_connected(session, now);
+            }
+            return;
+        }
+        if link.opening.take_if(|answered| now >= *answered).is_some() {
+            if self.is_ledger_up {
+                let expires = self.params.expiry(epoch);
+                self.channels.push(ChannelSummary {
+                    relay,
+                    expires,
+                    signed: ByteCount::ZERO,
+                    is_usable: true,
+                });
+            }
+            self.pool.handle_opening(session, self.is_ledger_up, now);
+        }
+        let own =
+            self.channels.iter().filter(|channel| channel.relay == relay && channel.is_usable);
+        let expires = own.map(|channel| channel.expires).max();
+        link.is_funded = link.is_attached && expires.is_some() && (passes || link.is_funded);
+        if link.is_attached && link.opening.is_none() {
+            let is_short = expires.is_none_or(|expires| expires <= epoch.plus(2));
+            self.pool.handle_shortage(session, is_short.then_some(Shortage::Upkeep));
+        }
+        let missed = (now - link.heard).as_secs().saturating_sub(1) as u32;
+        let status = SessionStatus {
+            responsiveness: Responsiveness {
+                round_trip: Some(ROUND_TRIP),
+                timeout: SECOND,
+                missed,
+            },
+            remaining: ByteCount(u64::from(link.is_funded)),
+            received: ByteCount(link.received),
+            ..SessionStatus::default()
+        };
+        self.pool.handle_status(session, status, now);
+    }
+
+    /// Each download has an equal share of its relays. One that loses its path begins again elsewhere.
+    fn step_downloads(&mut self) {
+        let mut downloads = std::mem::take(&mut self.downloads);
+        for download in &mut downloads {
+            download.place.take_if(|(at, _)| !self.links.contains_key(&at.path));
+        }
+        let paths: Vec<_> =
+            downloads.iter().filter_map(|it| Some(it.place.as_ref()?.0.path)).collect();
+        for download in &mut downloads {
+            match &mut download.place {
+                None => self.place(download),
+                Some((at, _)) if !self.passes(at.path) => {}
+                Some((at, stopwatch)) => {
+                    let hops = self.hops(at.path);
+                    let share = |&relay: &usize| {
+                        let users = paths.iter().filter(|path| self.hops(**path).contains(&relay));
+                        self.relays[relay].mbps * 125_000.0 / users.count() as f64
+                    };
+                    let speed = hops.iter().map(share).fold(f64::MAX, f64::min);
+                    let bytes = download.left.min((speed * ROUND_TRIP.as_secs_f64()) as u64);
+                    download.left -= bytes;
+                    self.carry(*at, stopwatch, bytes, download.left == 0);
+                }
+            }
+        }
+        downloads.retain(|download| download.left > 0);
+        self.downloads = downloads;
+    }
+
+    fn place(&mut self, download: &mut Download) {
+        let to =
+            Destination { host: download.site.clone(), port: 443, site: download.site.clone() };
+        let Some(at) = self.pool.assign(&to, &[], self.now) else {
+            download.waiter.get_or_insert_with(|| self.pool.add_waiter(Some(to)));
+            return;
+        };
+        if let Some(waiter) = download.waiter.take() {
+            self.pool.remove_waiter(waiter);
+        }
+        let link = &self.links[&at.path];
+        self.exposed_downloads += usize::from(self.exposed.contains(&link.relay));
+        self.routes.push((to.site, link.relay));
+        self.pool.handle_connection(at, ConnectionEvent::Established, self.now);
+        let mut stopwatch = Stopwatch::default();
+        stopwatch.handle_write(self.now, ByteCount(link.received));
+        download.place = Some((at, stopwatch));
+    }
+
+    fn carry(&mut self, at: Assignment, stopwatch: &mut Stopwatch, bytes: u64, is_last: bool) {
+        for relay in self.hops(at.path) {
+            let own = |channel: &&mut ChannelSummary| channel.relay == id(relay);
+            self.channels.iter_mut().rfind(own).unwrap().signed += ByteCount(bytes);
+        }
+        let link = self.links.get_mut(&at.path).unwrap();
+        link.received += bytes;
+        *self.delivered.entry(link.relay).or_default() += bytes;
+        stopwatch.handle_wait(self.now - ROUND_TRIP);
+        let lap = stopwatch.handle_data(ByteCount(bytes), self.now, ByteCount(link.received));
+        for transfer in lap.into_iter().chain(is_last.then(|| stopwatch.finish()).flatten()) {
+            self.pool.handle_connection(at, ConnectionEvent::Timed(transfer), self.now);
+        }
+        if is_last {
+            self.pool.handle_connection(at, ConnectionEvent::Succeeded, self.now);
+        }
+    }
+
+    fn hops(&self, path: SessionId) -> Vec<usize> {
+        let link = &self.links[&path];
+        let first = link.via.and_then(|via| self.links.get(&via));
+        first.into_iter().chain([link]).map(|link| link.relay).collect()
+    }
+}
