@@ -24,11 +24,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use tollgate_runtime::net::TcpInfo;
 
 use self::link::Link;
 pub use self::link::Shape;
 pub use self::socket::{connect, listen};
-use self::tcp::{Connection, Packet};
+use self::tcp::{Connection, Packet, Phase};
 
 /// How long a closed socket goes on acknowledging, as in `FIN-WAIT-2` and `TIME-WAIT`.
 const LINGER: Duration = Duration::from_secs(60);
@@ -99,6 +100,8 @@ struct Socket {
     peer: SocketAddr,
     connection: Connection,
     owner: Owner,
+    /// As last logged.
+    phase: Phase,
     resets_on_close: bool,
     reader: Option<Waker>,
     writer: Option<Waker>,
@@ -324,6 +327,7 @@ impl Network {
             peer,
             connection: Connection::default(),
             owner,
+            phase: Phase::Connecting,
             resets_on_close: false,
             reader: None,
             writer: None,
@@ -359,6 +363,13 @@ impl Network {
         }
         while let Some(packet) = connection.poll_transmit(self.now) {
             self.send(machine, Datagram { from, to, packet });
+        }
+        if std::mem::replace(&mut socket.phase, connection.phase()) != connection.phase() {
+            let TcpInfo { segments_sent, segments_resent, rtt, .. } = connection.info();
+            let phase = connection.phase();
+            tracing::debug!(
+                "{from} > {to} {phase:?}, rtt {rtt:.0?}, resent {segments_resent} of {segments_sent}"
+            );
         }
         if connection.is_readable() {
             self.wake(machine, socket.reader.take());

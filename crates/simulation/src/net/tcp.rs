@@ -95,6 +95,16 @@ struct Transmission {
     is_app_limited: bool,
 }
 
+/// How a connection stands, for logs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Phase {
+    Connecting,
+    Flowing,
+    /// Its retransmission timer has run out this many times in a row.
+    BackingOff(u32),
+    Failed(ErrorKind),
+}
+
 #[derive(Default)]
 pub struct Connection {
     pub error: Option<ErrorKind>,
@@ -141,6 +151,15 @@ pub struct Connection {
 impl Connection {
     pub fn is_established(&self) -> bool {
         self.first_outstanding > 0 && self.next_expected > 0
+    }
+
+    pub fn phase(&self) -> Phase {
+        match self.error {
+            Some(error) => Phase::Failed(error),
+            None if self.timeouts > 0 => Phase::BackingOff(self.timeouts),
+            None if self.is_established() => Phase::Flowing,
+            None => Phase::Connecting,
+        }
     }
 
     pub fn is_readable(&self) -> bool {
