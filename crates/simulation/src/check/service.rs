@@ -206,6 +206,7 @@ impl Record {
     fn check_user(&mut self, place: usize, has_quorum: bool) {
         let mut funded = Vec::new();
         let mut buyable = Vec::new();
+        let mut funds_at = Vec::new();
         self.users[place].last_unfunded.resize(self.relays.len(), Duration::ZERO);
         for (relay, state) in self.relays.iter().enumerate() {
             let channels =
@@ -215,6 +216,7 @@ impl Record {
             let last_paid = channels().filter_map(|channel| channel.signed_at).max();
             let is_located = state.moved.is_none_or(|moved| last_paid > Some(moved + STALL_BOUND));
             let is_known = funds > 0 || self.users[place].invited_to.contains(&relay);
+            funds_at.push(funds);
             if funds < LEAST_FUNDS {
                 self.users[place].last_unfunded[relay] = now();
             } else if is_located {
@@ -253,8 +255,10 @@ impl Record {
         let crosses = |since, bound| (bound..bound + Self::CHECK_EVERY).contains(&(now() - since));
         let is_locked_out = crosses(user.locked_out_since, LOCKOUT_BOUND);
         if let Some(path) = funded.filter(|_| crosses(user.stalled_since, STALL_BOUND)) {
-            let detail =
-                format!("User({place}) got nothing for {STALL_BOUND:?}, funded via {path:?}");
+            let funds: Vec<_> = path.iter().map(|relay| funds_at[*relay]).collect();
+            let detail = format!(
+                "User({place}) got nothing for {STALL_BOUND:?}, with {funds:?} bytes at {path:?}"
+            );
             self.violate(Property::Stall, detail);
         }
         if let Some(path) = buyable.filter(|_| is_locked_out) {

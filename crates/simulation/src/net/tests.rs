@@ -56,11 +56,7 @@ impl Download {
     /// Runs for so many seconds, and returns the goodput.
     fn mbps_over(&mut self, seconds: u32) -> f64 {
         let before = self.received.lock().0;
-        for _ in 0..500 * seconds {
-            libc_overrides::set_now(libc_overrides::now() + Duration::from_millis(2));
-            self.network.lock().advance_to(libc_overrides::now());
-            self.machines.iter_mut().for_each(Machine::step);
-        }
+        run(&self.network, &mut self.machines, seconds);
         (self.received.lock().0 - before) as f64 * 8e-6 / f64::from(seconds)
     }
 
@@ -122,4 +118,64 @@ fn a_firewall_or_a_killed_peer_ends_a_connection_and_a_rebooted_peer_does_not() 
         download.mbps_over(10);
         assert_eq!(download.error(), error);
     }
+}
+
+/// Goodput in Mbps, and the percentage of segments that are retransmissions, when so many endless
+/// flows share a link with a round trip of 100 ms.
+fn share_link(algorithm: &'static str, mbps: f64, queue_ms: u64, flows: u32) -> (f64, f64) {
+    libc_overrides::take_over(0);
+    let network = Arc::new(Mutex::new(Network::new(0)));
+    let down = Shape { mbps: 1000.0, queue: Duration::from_millis(queue_ms), loss: 0.0 };
+    let up = Shape { mbps, ..down };
+    let access = Access { up, down, delay: Duration::from_millis(25), caps_backoff: false };
+    let mut sender = Machine::new(&network, access, 0);
+    let mut receiver = Machine::new(&network, Access { up: down, ..access }, 1);
+    let address = SocketAddr::new(network.lock().address(receiver.id), 80);
+    receiver.start(async move {
+        let listener = TcpListener::bind(address).unwrap();
+        while let Ok((mut stream, _)) = listener.accept().await {
+            tokio::spawn(async move { tokio::io::copy(&mut stream, &mut tokio::io::sink()).await });
+        }
+    });
+    let send = move |flow| async move {
+        tokio::time::sleep(flow * Duration::from_millis(200)).await;
+        let mut stream = TcpStream::connect(address, None).await.unwrap();
+        stream.set_congestion(&[algorithm]);
+        tokio::io::copy(&mut tokio::io::repeat(0), &mut stream).await
+    };
+    sender.start(async move { drop(futures::future::join_all((0..flows).map(send)).await) });
+    let mut machines = [sender, receiver];
+    let mut totals_after = |seconds| {
+        run(&network, &mut machines, seconds);
+        let mut totals = [0.0; 3];
+        for socket in network.lock().sockets.iter().flatten() {
+            let info = socket.connection.info();
+            totals[0] += info.bytes_acked as f64;
+            totals[1] += f64::from(info.segments_resent);
+            totals[2] += f64::from(info.segments_sent);
+        }
+        totals
+    };
+    let before = totals_after(15);
+    let after = totals_after(40);
+    let [acked, resent, sent] = [0, 1, 2].map(|place| after[place] - before[place]);
+    (acked * 8e-6 / 40.0, 100.0 * resent / sent)
+}
+
+fn run(network: &SharedNetwork, machines: &mut [Machine], seconds: u32) {
+    for _ in 0..500 * seconds {
+        libc_overrides::set_now(libc_overrides::now() + Duration::from_millis(2));
+        network.lock().advance_to(libc_overrides::now());
+        machines.iter_mut().for_each(Machine::step);
+    }
+}
+
+#[test]
+fn probe() {
+    for (mbps, queue) in [(2.0, 30), (10.0, 30), (10.0, 350)] {
+        for flows in [1, 4, 16] {
+            println!("{mbps} {queue} {flows} {:.2?}", share_link("bbr", mbps, queue, flows));
+        }
+    }
+    println!("cubic {:.2?}", share_link("cubic", 10.0, 30, 4));
 }
