@@ -121,7 +121,7 @@ impl Record {
         };
         Self {
             relays: relay_ids.into_iter().zip(&plan.relays).map(relay).collect(),
-            users: plan.users.iter().map(User::new).collect(),
+            users: plan.users.iter().map(|user| User::new(user, plan.relays.len())).collect(),
             stampedes: 0,
             last_apart: BTreeMap::new(),
             transfers: Vec::new(),

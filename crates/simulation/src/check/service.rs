@@ -42,6 +42,8 @@ pub struct User {
     pub longest_stall: Duration,
     /// For each relay, when its channels there were last spent.
     last_unfunded: Vec<Duration>,
+    /// For each relay, the bytes missing from transfers through it that broke.
+    undelivered: Vec<u64>,
 }
 
 pub struct Transfer {
@@ -67,7 +69,7 @@ enum State {
 }
 
 impl User {
-    pub fn new(plan: &UserPlan) -> Self {
+    pub fn new(plan: &UserPlan, relays: usize) -> Self {
         Self {
             hops: plan.hops,
             invited_to: plan.invited_to.clone(),
@@ -78,7 +80,14 @@ impl User {
             stalled_since: Duration::ZERO,
             locked_out_since: Duration::ZERO,
             longest_stall: Duration::ZERO,
-            last_unfunded: Vec::new(),
+            last_unfunded: vec![Duration::ZERO; relays],
+            undelivered: vec![0; relays],
+        }
+    }
+
+    fn count_undelivered(&mut self, ended: &Transfer) {
+        for relay in &ended.relays {
+            self.undelivered[*relay] += (ended.sizes.0 + ended.sizes.1 - ended.delivered) as u64;
         }
     }
 }
@@ -146,6 +155,7 @@ impl Record {
             return;
         }
         transfer.state = if outcome.is_ok() { State::Completed(now()) } else { State::Failed };
+        self.users[transfer.user].count_undelivered(transfer);
         let Transfer { user, sizes: (up, down), started, delivered, .. } = *transfer;
         let silence = now() - transfer.silent_since;
         let relays = transfer.relays.clone();
@@ -174,6 +184,7 @@ impl Record {
         for transfer in &mut self.transfers {
             if transfer.user == user && transfer.state == State::Open {
                 transfer.state = State::Dropped;
+                self.users[user].count_undelivered(transfer);
             }
         }
     }
@@ -207,15 +218,19 @@ impl Record {
         let mut funded = Vec::new();
         let mut buyable = Vec::new();
         let mut funds_at = Vec::new();
-        self.users[place].last_unfunded.resize(self.relays.len(), Duration::ZERO);
         for (relay, state) in self.relays.iter().enumerate() {
             let channels =
                 || self.channels.values().filter(|it| it.relay == relay && it.user == Some(place));
-            let funds: u64 = channels().map(|channel| channel.remaining(self.epoch)).sum();
+            let unsigned: u64 = channels().map(|channel| channel.remaining(self.epoch)).sum();
+            // What a relay sent into a connection that broke is never signed for, but uses up the
+            // prepaid limit all the same. That is at most one credit window.
+            let signed: u64 = channels().map(|channel| channel.signed).sum();
+            let window = (signed / 4).max(1 << 20) + signed / 32;
+            let funds = unsigned.saturating_sub(self.users[place].undelivered[relay].min(window));
             // A relay that has moved is out of reach until the user has found it again.
             let last_paid = channels().filter_map(|channel| channel.signed_at).max();
             let is_located = state.moved.is_none_or(|moved| last_paid > Some(moved + STALL_BOUND));
-            let is_known = funds > 0 || self.users[place].invited_to.contains(&relay);
+            let is_known = unsigned > 0 || self.users[place].invited_to.contains(&relay);
             funds_at.push(funds);
             if funds < LEAST_FUNDS {
                 self.users[place].last_unfunded[relay] = now();

@@ -121,8 +121,8 @@ fn a_firewall_or_a_killed_peer_ends_a_connection_and_a_rebooted_peer_does_not() 
 }
 
 /// Goodput in Mbps, and the percentage of segments that are retransmissions, when so many endless
-/// flows share a link with a round trip of 100 ms.
-fn share_link(algorithm: &'static str, mbps: f64, queue_ms: u64, flows: u32) -> (f64, f64) {
+/// BBR flows share a link with a round trip of 100 ms.
+fn share_link(mbps: f64, queue_ms: u64, flows: u32) -> (f64, f64) {
     libc_overrides::take_over(0);
     let network = Arc::new(Mutex::new(Network::new(0)));
     let down = Shape { mbps: 1000.0, queue: Duration::from_millis(queue_ms), loss: 0.0 };
@@ -140,7 +140,7 @@ fn share_link(algorithm: &'static str, mbps: f64, queue_ms: u64, flows: u32) -> 
     let send = move |flow| async move {
         tokio::time::sleep(flow * Duration::from_millis(200)).await;
         let mut stream = TcpStream::connect(address, None).await.unwrap();
-        stream.set_congestion(&[algorithm]);
+        stream.set_congestion(&["bbr"]);
         tokio::io::copy(&mut tokio::io::repeat(0), &mut stream).await
     };
     sender.start(async move { drop(futures::future::join_all((0..flows).map(send)).await) });
@@ -171,11 +171,19 @@ fn run(network: &SharedNetwork, machines: &mut [Machine], seconds: u32) {
 }
 
 #[test]
-fn probe() {
-    for (mbps, queue) in [(2.0, 30), (10.0, 30), (10.0, 350)] {
-        for flows in [1, 4, 16] {
-            println!("{mbps} {queue} {flows} {:.2?}", share_link("bbr", mbps, queue, flows));
-        }
+fn flows_that_share_a_link_fill_it_and_lose_at_least_as_much_as_on_linux() {
+    // The last figure is the percentage that Linux retransmitted through a `tbf` queue.
+    for (mbps, queue_ms, flows, on_linux) in [
+        (2.0, 60, 4, 17.0),
+        (2.0, 60, 16, 25.0),
+        (10.0, 30, 1, 0.0),
+        (10.0, 30, 4, 10.0),
+        (10.0, 30, 16, 18.0),
+        (10.0, 350, 4, 0.0),
+        (10.0, 350, 16, 18.0),
+    ] {
+        let (goodput, resent) = share_link(mbps, queue_ms, flows);
+        let is_alike = goodput > 0.93 * mbps && (on_linux..=1.7 * on_linux + 1.0).contains(&resent);
+        assert!(is_alike, "{flows} flows on {mbps} Mbps: {goodput} Mbps, {resent}% resent");
     }
-    println!("cubic {:.2?}", share_link("cubic", 10.0, 30, 4));
 }
