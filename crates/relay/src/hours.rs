@@ -60,6 +60,11 @@ impl From<Hours> for String {
     }
 }
 
+/// The date and time in this machine's time zone.
+pub(crate) fn now() -> jiff::Zoned {
+    jiff::Zoned::try_from(tollgate_runtime::wall_time()).unwrap_or_default()
+}
+
 #[cfg(test)]
 mod tests {
     use jiff::civil::time;

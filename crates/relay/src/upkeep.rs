@@ -125,7 +125,7 @@ pub(crate) async fn keep_in_touch(relay: &Shared) {
 
 /// Moves the bytes that streams have counted into the accounts, and returns their total.
 pub(crate) fn count_carried(relay: &Shared) -> ByteCount {
-    let (bytes, today) = (ByteCount(relay.carried.swap(0, Relaxed)), jiff::Zoned::now());
+    let (bytes, today) = (ByteCount(relay.carried.swap(0, Relaxed)), crate::hours::now());
     relay.accounts.lock().handle_carried(bytes, (today.year(), today.month()))
 }
 
@@ -142,6 +142,6 @@ fn due_rest(relay: &Shared) -> Option<Rest> {
     if quota.is_some_and(|quota| used >= quota) {
         return Some(Rest::QuotaUsed);
     }
-    let is_outside = relay.config.hours.is_some_and(|it| !it.contains(jiff::Zoned::now().time()));
+    let is_outside = relay.config.hours.is_some_and(|it| !it.contains(crate::hours::now().time()));
     is_outside.then_some(Rest::OutsideHours)
 }

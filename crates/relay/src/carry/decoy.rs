@@ -75,7 +75,8 @@ impl Decoy {
             StatusCode::OK => self.home.clone(),
             _ => format!("<html><body><h1>{status}</h1></body></html>\n").into(),
         };
-        let date = jiff::Timestamp::now().strftime("%a, %d %b %Y %H:%M:%S GMT").to_string();
+        let date =
+            crate::hours::now().timestamp().strftime("%a, %d %b %Y %H:%M:%S GMT").to_string();
         Response::builder()
             .status(status)
             .header(header::SERVER, self.server)
