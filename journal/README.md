@@ -39,6 +39,7 @@ With an hour to spare, read [scoring](scoring.md), [epochs and caps](epochs-and-
 | [scrub](scrub.md) | When may a validator set its log aside? |
 | [amnesia-guard](amnesia-guard.md) | How does a validator with an old disk avoid voting twice? |
 | [keys](keys.md) | How are the threshold keys made and handed on, with no dealer? |
+| [restart](restart.md) | How does a network go on when its quorum is lost for good? |
 | [committee](committee.md) | Who becomes a validator, and what does a third of the votes cost? |
 | [spreading](spreading.md) | Should receipts travel in the leader's blocks, or in everyone's batches? |
 | [admission](admission.md) | Who gets into the log when everybody wants to? |

@@ -18,7 +18,7 @@ pub enum StartError {
     NoNetwork,
     #[error(
         "foreign invitation: it is for network {invited:.12}, and this client is on {own:.12}; \
-         use another folder for it"
+         use another folder for it, or if the network was restarted, give its new file with --network"
     )]
     ForeignInvitation { invited: NetworkId, own: NetworkId },
     #[error("foreign invitation: its relays are not on the network that it names; ask for another")]

@@ -15,11 +15,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_cryptography::{Digestible, blake3};
-use tollgate_protocol::{Digest, NetworkId, ValidatorId, codec};
+use tollgate_protocol::{Digest, Network, NetworkId, ValidatorId, codec};
 
 use crate::block::Framed;
 use crate::keys::{Dealing, Keys, Round};
-use crate::{Committee, Founding};
+use crate::{Committee, Founding, StartError};
 
 /// The engine's state after some block. Every validator's encodes to the same bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,6 +65,22 @@ impl Bookmark {
         match &self.0.succession {
             Succession::Dealt(keys) => keys.holders().members(),
             _ => &[],
+        }
+    }
+
+    /// Where an engine starts: at a snapshot's bookmark, or else before the first block.
+    pub(crate) fn resume(
+        network: &Network,
+        founding: &Founding,
+        saved: Option<Self>,
+    ) -> Result<Self, StartError> {
+        if !founding.founded(network) {
+            return Err(StartError::WrongFounding);
+        }
+        let genesis = Self::genesis(network.genesis_hash(), founding);
+        match saved {
+            Some(at) if at != genesis && !at.follows(&genesis) => Err(StartError::WrongBookmark),
+            saved => Ok(saved.unwrap_or(genesis)),
         }
     }
 

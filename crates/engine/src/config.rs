@@ -70,6 +70,8 @@ pub enum StartError {
     Listen { address: std::net::SocketAddr, cause: std::io::Error },
     #[error("cannot use {path} for the log: {cause}")]
     Folder { path: std::path::PathBuf, cause: std::io::Error },
+    #[error("the log on this disk cannot be read: {0}")]
+    UnreadableLog(String),
     #[error("cannot start the engine's thread: {0}")]
     Thread(std::io::Error),
 }

@@ -120,12 +120,16 @@ fn run(shared: &Arc<Shared>, listen: SocketAddr, log: PathBuf) -> Result<(), Fai
     let config = tcp::runtime_config().with_worker_threads(THREADS).with_storage_directory(log);
     runtime::Runner::new(config).start(|context| async move {
         RUNTIMES.lock().push(Handle::current().id());
-        let door = Door::new(shared.identity.clone(), shared.network.id().0, shared.host.clone());
+        let door = Door::new(
+            shared.identity.clone(),
+            shared.network.genesis_hash().0,
+            shared.host.clone(),
+        );
         let (context, switchboard) = (Steady::new(context, door), shared.switchboard.clone());
         let (transport, connections) = tcp::start(
             &context,
             &shared.identity,
-            &shared.network.id().0,
+            &shared.network.genesis_hash().0,
             listen,
             &shared.switchboard.addresses,
             move |lane, from, body| switchboard.receive(lane, from, body),

@@ -69,16 +69,7 @@ impl Shared {
         if busy_block > idle_block || idle_block >= leader_timeout {
             return Err(StartError::BadTiming);
         }
-        if !config.founding.founded(&config.network) {
-            return Err(StartError::WrongFounding);
-        }
-        let genesis = Bookmark::genesis(config.network.id(), &config.founding);
-        let position = match config.resume.clone() {
-            Some(at) if at != genesis && !at.follows(&genesis) => {
-                return Err(StartError::WrongBookmark);
-            }
-            resume => resume.unwrap_or(genesis),
-        };
+        let position = Bookmark::resume(&config.network, &config.founding, config.resume.clone())?;
         let switchboard = Arc::new(Switchboard::new(&config));
         switchboard.follow(position.era(), position.involved());
         let Config { network, identity, timing, host, .. } = config;

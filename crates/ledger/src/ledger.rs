@@ -168,6 +168,21 @@ impl Ledger {
 }
 
 impl State {
+    /// Replaces an inherited committee with the genesis's founders. Nothing is issued, so a founder
+    /// keeps the bond that it has, if any. Other validators get their stake back after the delay.
+    pub fn seat_founders(&mut self, network: &Network) {
+        let returns = self.clock.running().epoch.next().plus(network.params().unbond_epochs);
+        for former in self.validators.candidates(&self.stakes) {
+            // One that has no bond has nothing to get back.
+            self.stakes.leave(Role::Validator, former.id.account(), returns).ok();
+        }
+        let founders = &network.genesis().validators;
+        for founder in founders {
+            self.stakes.enter(founder.account(), Entry::Validator { endpoint: None }, Amount::ZERO);
+        }
+        self.validators = Validators::founded(founders);
+    }
+
     pub fn account(&self, id: AccountId) -> AccountState {
         let roles = [Role::Relay, Role::Seat, Role::Validator];
         AccountState {

@@ -86,6 +86,7 @@ impl Ledger {
         if let Some(checkpoint) = &mut ledger.state.checkpoint {
             checkpoint.height = 0;
         }
+        ledger.state.seat_founders(network);
         Ok(ledger)
     }
 }

@@ -256,6 +256,7 @@ impl World {
             validators: founding.validators(),
             accounts: (10..23).map(funds).collect(),
             snapshot: None,
+            predecessors: Vec::new(),
         };
         let home = |key: &SecretKey| folder.path().join(key.public().to_string());
         let config =

@@ -35,7 +35,7 @@ impl<T: Statement> Certified<T> {
 
     /// The statement, if a quorum really signed it.
     pub fn verify(&self, network: &Network) -> Result<&T, BadCertificate> {
-        network.check(T::DOMAIN, &self.statement.message(network.id()), &self.signature)?;
+        network.check(&self.statement, &self.signature)?;
         Ok(&self.statement)
     }
 

@@ -12,8 +12,8 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    AddressTag, Amount, BadCertificate, ByteCount, Certified, Digest, Epoch, Network, Params, Rate,
-    RelayId, Revealed, SeatId, Statement,
+    AddressTag, Amount, BadCertificate, ByteCount, Certified, Digest, Epoch, Network, Params,
+    Predecessor, Rate, RelayId, Revealed, SeatId, Statement,
 };
 
 document! {
@@ -104,6 +104,10 @@ message! {
 
 impl Statement for Beacon {
     const DOMAIN: &'static str = "tollgate/beacon/1";
+
+    fn is_history_of(&self, earlier: &Predecessor) -> bool {
+        self.epoch < earlier.undrawn
+    }
 }
 
 impl Roster {

@@ -4,8 +4,8 @@ use borsh::BorshSerialize;
 
 use crate::merkle::Path;
 use crate::{
-    Amount, BadCertificate, ByteCount, Certified, Digest, Epoch, Measurement, Network, Rate,
-    RelayId, Statement, Timestamp,
+    Amount, BadCertificate, ByteCount, Certified, Digest, Epoch, Measurement, Network, Predecessor,
+    Rate, RelayId, Statement, Timestamp,
 };
 
 document! {
@@ -80,6 +80,10 @@ document! {
 
 impl Statement for EpochSummary {
     const DOMAIN: &'static str = "tollgate/epoch/1";
+
+    fn is_history_of(&self, earlier: &Predecessor) -> bool {
+        self.epoch < earlier.unsettled
+    }
 }
 
 impl EpochSummary {

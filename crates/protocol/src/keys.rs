@@ -167,6 +167,11 @@ pub trait Statement: BorshSerialize {
     fn message(&self, network: NetworkId) -> Vec<u8> {
         codec::encode(&(network, self))
     }
+
+    /// Whether a committee that a restart has replaced could rightly have certified this.
+    fn is_history_of(&self, _earlier: &crate::Predecessor) -> bool {
+        false
+    }
 }
 
 impl PublicKey {

@@ -8,12 +8,12 @@ use commonware_cryptography::bls12381::primitives::ops;
 use commonware_cryptography::bls12381::primitives::variant::MinSig;
 
 use crate::{
-    AccountId, Amount, BadCertificate, Denomination, Digest, Params, ThresholdKey,
-    ThresholdSignature, ValidatorId,
+    AccountId, Amount, BadCertificate, Denomination, Digest, Epoch, Params, Statement,
+    ThresholdKey, ThresholdSignature, ValidatorId,
 };
 
 byte_string! {
-    /// The hash of a [`Genesis`]. Every signature names it.
+    /// The hash of a [`Genesis`]. Every signature names that of the network's first.
     NetworkId, 32
 }
 
@@ -36,6 +36,26 @@ document! {
         /// The digest of a ledger snapshot to start from instead, for a network that is carried
         /// over from another, or a benchmark that begins with millions of channels.
         pub snapshot: Option<Digest>,
+        /// If the network was restarted after losing its quorum, its earlier lives, oldest first.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub predecessors: Vec<Predecessor>,
+    }
+
+    /// A life of the network that ended in a restart. Its key verifies the history that it made,
+    /// and nothing else.
+    #[derive(Copy)]
+    #[serde(deny_unknown_fields)]
+    pub struct Predecessor {
+        /// The hash of its genesis.
+        pub genesis: NetworkId,
+        /// The key of its certificates.
+        pub key: ThresholdKey,
+        /// The first epoch that it did not settle.
+        pub unsettled: Epoch,
+        /// The first epoch whose committees it did not draw.
+        pub undrawn: Epoch,
+        /// The digest of the state that it handed over.
+        pub handover: Digest,
     }
 
     /// An account's first balance.
@@ -75,6 +95,11 @@ impl Genesis {
     /// grows with the square.
     pub const MAX_VALIDATORS: usize = 32;
 
+    /// Names exactly this genesis.
+    pub fn hash(&self) -> NetworkId {
+        NetworkId(Digest::of("tollgate/genesis/2", self).0)
+    }
+
     /// All the money that it makes, if it names no snapshot.
     pub fn issued(&self) -> Amount {
         self.money().sum()
@@ -92,7 +117,7 @@ pub struct Network(Arc<Inner>);
 
 #[derive(Debug)]
 struct Inner {
-    id: NetworkId,
+    hash: NetworkId,
     genesis: Genesis,
     key: G2,
     mint: Vec<G2>,
@@ -125,13 +150,24 @@ impl Network {
         let (Some(key), Some(mint)) = (genesis.key.point(), mint) else {
             return flaw("every key must be a point of BLS12-381");
         };
-        let id = NetworkId(Digest::of("tollgate/genesis/1", &genesis).0);
-        Ok(Self(Arc::new(Inner { id, genesis, key, mint, checked: Mutex::default() })))
+        let hash = genesis.hash();
+        Ok(Self(Arc::new(Inner { hash, genesis, key, mint, checked: Mutex::default() })))
     }
 
-    /// Its identity.
+    /// Its identity, which restarts keep, so that receipts and wallets outlive them. A genesis only
+    /// claims it: to tell whether a stranger's genesis is the right one, use [`Self::genesis_hash`].
     pub fn id(&self) -> NetworkId {
-        self.0.id
+        self.0.genesis.predecessors.first().map_or(self.0.hash, |first| first.genesis)
+    }
+
+    /// Names its present genesis, and so its keys. Until a restart it is the same as [`Self::id`].
+    pub fn genesis_hash(&self) -> NetworkId {
+        self.0.hash
+    }
+
+    /// Whether it goes on from the genesis with this hash, after one restart or more.
+    pub fn succeeds(&self, genesis: NetworkId) -> bool {
+        self.0.genesis.predecessors.iter().any(|earlier| earlier.genesis == genesis)
     }
 
     /// How it began.
@@ -148,20 +184,28 @@ impl Network {
         &self.0.mint[denomination.index()]
     }
 
-    pub(crate) fn check(
+    pub(crate) fn check<T: Statement>(
         &self,
-        domain: &str,
-        message: &[u8],
+        statement: &T,
         signature: &ThresholdSignature,
     ) -> Result<(), BadCertificate> {
+        let message = statement.message(self.id());
         let checked = || self.0.checked.lock().unwrap_or_else(PoisonError::into_inner);
-        let memo = Digest::of(domain, &(message, signature));
+        let memo = Digest::of(T::DOMAIN, &(&message, signature));
         if checked().contains(&memo) {
             return Ok(());
         }
         let point = signature.point().ok_or(BadCertificate::Forged)?;
-        ops::verify_message::<MinSig>(&self.0.key, domain.as_bytes(), message, &point)
-            .map_err(|_| BadCertificate::Forged)?;
+        let verifies = |key: &G2| {
+            ops::verify_message::<MinSig>(key, T::DOMAIN.as_bytes(), &message, &point).is_ok()
+        };
+        let predecessors = self.0.genesis.predecessors.iter();
+        let mut former_keys = predecessors
+            .filter(|earlier| statement.is_history_of(earlier))
+            .filter_map(|earlier| earlier.key.point());
+        if !verifies(&self.0.key) && !former_keys.any(|key| verifies(&key)) {
+            return Err(BadCertificate::Forged);
+        }
         let mut checked = checked();
         if checked.len() >= Self::REMEMBERED_CERTIFICATES {
             checked.clear();
@@ -175,3 +219,61 @@ impl Network {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("bad genesis: {0}")]
 pub struct BadGenesis(&'static str);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::Authority;
+    use crate::{Beacon, Checkpoint, EpochSummary, Generation, Note, SecretKey, Supply, Timestamp};
+
+    #[test]
+    fn a_replaced_committee_certifies_its_own_history_and_nothing_after_it() {
+        let old = Authority::default();
+        let before = old.network().genesis().clone();
+        let predecessor = Predecessor {
+            genesis: before.hash(),
+            key: before.key,
+            unsettled: Epoch(7),
+            undrawn: Epoch(8),
+            handover: Digest::ZERO,
+        };
+        // Rotating the keys gives each purpose another.
+        let mut keys = [&before.mint[..], &[before.key]].concat();
+        keys.rotate_left(1);
+        let key = keys.pop().unwrap();
+        let genesis = Genesis { key, mint: keys, predecessors: vec![predecessor], ..before };
+        let new = Network::new(genesis).unwrap();
+        assert_eq!(new.id(), old.network().id());
+        assert_ne!(new.genesis_hash(), old.network().genesis_hash());
+
+        let settles = |epoch| {
+            let summary = EpochSummary {
+                epoch: Epoch(epoch),
+                start_ms: Timestamp(0),
+                end_ms: Timestamp(1),
+                previous: Digest::ZERO,
+                payouts: Digest::ZERO,
+                probes: Digest::ZERO,
+                supply: Supply::default(),
+            };
+            old.certify(summary).verify(&new).is_ok()
+        };
+        assert_eq!([6, 7].map(settles), [true, false]);
+        let draws = |epoch| {
+            let beacon = Beacon { epoch: Epoch(epoch), roster: Digest::ZERO };
+            old.certify(beacon).verify(&new).is_ok()
+        };
+        assert_eq!([7, 8].map(draws), [true, false]);
+        let checkpoint = Checkpoint {
+            height: 1,
+            time: Timestamp(0),
+            epoch: Epoch(0),
+            epoch_ends: Timestamp(1),
+            settled: None,
+            outcomes: Digest::ZERO,
+        };
+        assert!(old.certify(checkpoint).verify(&new).is_err());
+        let note = old.note(&SecretKey::generate(), Generation(0), Denomination::SMALLEST);
+        assert_eq!(Note::verify_all(&new, &[note]), [false]);
+    }
+}

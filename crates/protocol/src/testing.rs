@@ -34,6 +34,7 @@ impl Authority {
             validators: (0..4).map(|index| ValidatorId([index; 32])).collect(),
             accounts,
             snapshot: None,
+            predecessors: Vec::new(),
         };
         let network = Network::new(genesis).expect("the test's rules should make sense");
         Self { network, gateways: Arc::default() }

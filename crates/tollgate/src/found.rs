@@ -1,7 +1,9 @@
 //! `tollgate found`: the key ceremony that starts a network, with no dealer.
 
+use std::fs::File;
+use std::io::BufReader;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -14,6 +16,7 @@ use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     Allocation, Digest, Endpoint, Genesis, Network, NetworkId, Params, ValidatorId,
 };
+use tollgate_validator::Handover;
 
 use crate::output::Output;
 
@@ -53,7 +56,10 @@ A plan:
     { id = "3b6a…", peers = "v1.example.org:7000", api = "v1.example.org:7001" },
     …
   ]
-  accounts = [{ account = "tollgate1ns0…", amount = 1000000000000000 }]"#;
+  accounts = [{ account = "tollgate1ns0…", amount = 1000000000000000 }]
+
+To restart a network that has lost its quorum, in place of epoch_ms and accounts:
+  restart_from = "handover.bin"    # from `tollgate validator export`"#;
 
 /// What the founders agree on beforehand.
 #[derive(Serialize, Deserialize)]
@@ -70,6 +76,8 @@ pub struct Plan {
     /// Where nodes look when every validator that they know has left.
     #[serde(default)]
     pub seeds: Vec<String>,
+    /// For a restart: the file from `tollgate validator export`, which fixes the rules and the money.
+    pub restart_from: Option<PathBuf>,
 }
 
 #[derive(Serialize)]
@@ -90,7 +98,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         }
         return output.show(&serde_json::json!({ "id": me }), me);
     };
-    let plan: Plan = config::load(&plan)?;
+    let plan = Plan::load(&plan)?;
     let draft = plan.draft()?;
     let (network_file, founding_file) = (out.join("network.toml"), out.join("founding.bin"));
     for file in [&network_file, &founding_file] {
@@ -111,7 +119,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let founding: Founding = founding?;
 
     let genesis = Genesis { key: founding.key(), mint: founding.mint(), ..draft };
-    let network = Network::new(genesis.clone())?.id();
+    let network = Network::new(genesis.clone())?.genesis_hash();
     files::write(&founding_file, &founding.to_bytes())?;
     config::save(
         &network_file,
@@ -126,22 +134,46 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
 }
 
 impl Plan {
+    fn load(path: &Path) -> anyhow::Result<Self> {
+        let mut plan: Self = config::load(path)?;
+        config::anchor(path, &mut plan.restart_from);
+        Ok(plan)
+    }
+
     /// The genesis with stand-in keys, checked now so that no ceremony is held for a bad one.
     fn draft(&self) -> anyhow::Result<Genesis> {
+        let genesis = match &self.restart_from {
+            Some(file) => self.restarted(file)?,
+            None => self.fresh()?,
+        };
+        Network::new(genesis.clone())?;
+        Ok(genesis)
+    }
+
+    fn restarted(&self, file: &Path) -> anyhow::Result<Genesis> {
+        ensure!(
+            self.epoch_ms.is_none() && self.params.is_none() && self.accounts.is_empty(),
+            "a restart keeps the rules and the money, so leave out epoch_ms, [params] and accounts"
+        );
+        let read = || anyhow::Ok(Handover::read(&mut BufReader::new(File::open(file)?))?);
+        let handover = read().with_context(|| format!("cannot read {}", file.display()))?;
+        let founders = self.founders.iter().map(|founder| founder.id).collect();
+        Ok(Genesis { name: self.name.clone(), ..handover.successor(founders) })
+    }
+
+    fn fresh(&self) -> anyhow::Result<Genesis> {
         let params = match (self.epoch_ms, &self.params) {
             (Some(epoch_ms), None) => Params::for_epoch_ms(epoch_ms),
             (None, Some(params)) => params.clone(),
             _ => anyhow::bail!("the plan must have either epoch_ms or [params]"),
         };
-        let genesis = Genesis {
+        Ok(Genesis {
             name: self.name.clone(),
             params,
             validators: self.founders.iter().map(|founder| founder.id).collect(),
             accounts: self.accounts.clone(),
             ..Authority::default().network().genesis().clone()
-        };
-        Network::new(genesis.clone())?;
-        Ok(genesis)
+        })
     }
 
     fn listen_address(&self, me: ValidatorId) -> anyhow::Result<SocketAddr> {

@@ -84,7 +84,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Wallet(arguments) => runtime()?.block_on(wallet::run(arguments, output)),
         Command::Relay(arguments) => relay::run(arguments, output),
         Command::Prober(arguments) => runtime()?.block_on(prober::run(arguments, output)),
-        Command::Validator(arguments) => runtime()?.block_on(validator::run(arguments)),
+        Command::Validator(arguments) => runtime()?.block_on(validator::run(arguments, output)),
         Command::Found(arguments) => found::run(arguments, output),
         Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),
         Command::Devnet(arguments) => runtime()?.block_on(devnet::run(arguments, output)),

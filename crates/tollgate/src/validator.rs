@@ -3,9 +3,14 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use anyhow::ensure;
+use serde_json::json;
 use tollgate_node::process;
+use tollgate_protocol::Checkpoint;
 use tollgate_uplink::{Uplink, find_validators};
 use tollgate_validator::{Config, Hooks};
+
+use crate::output::Output;
 
 /// Keep the settlement log, together with the network's other validators.
 #[derive(clap::Args)]
@@ -32,17 +37,54 @@ enum Command {
         #[arg(long, value_name = "ADDRESS")]
         api: Option<SocketAddr>,
     },
+    /// Write a stopped validator's last state to a file, to restart a network that has lost its quorum.
+    Export {
+        /// Its configuration.
+        #[arg(long, default_value = "validator.toml", value_name = "FILE")]
+        config: PathBuf,
+        /// The file to write.
+        #[arg(long, default_value = "handover.bin", value_name = "FILE")]
+        out: PathBuf,
+    },
 }
 
-pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Command::Run { config, data, peers, api } = arguments.command;
-    let (file, signal) = (Config::load(&config)?, process::stop_signal()?);
-    let config = Config {
-        data: data.unwrap_or(file.data),
-        peers: peers.unwrap_or(file.peers),
-        api: api.unwrap_or(file.api),
-        ..file
-    };
+pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    match arguments.command {
+        Command::Run { config, data, peers, api } => {
+            let file = Config::load(&config)?;
+            let config = Config {
+                data: data.unwrap_or(file.data),
+                peers: peers.unwrap_or(file.peers),
+                api: api.unwrap_or(file.api),
+                ..file
+            };
+            serve(config).await
+        }
+        Command::Export { config, out } => export(Config::load(&config)?, out, output).await,
+    }
+}
+
+async fn export(config: Config, out: PathBuf, output: Output) -> anyhow::Result<()> {
+    ensure!(!out.exists(), "{} exists, and would be replaced", out.display());
+    let file = out.clone();
+    // The engine's storage brings its own runtime, which cannot start inside this one.
+    let (sender, exported) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || drop(sender.send(tollgate_validator::export(&config, &file))));
+    let handover = exported.await??;
+    let Checkpoint { height, settled, .. } = handover.checkpoint();
+    let digest = handover.digest();
+    let text = format!(
+        "Wrote the state after block {height} to {}.\nIts digest is {digest}.\n\
+         Compare both with the other survivors, and restart from the highest block.",
+        out.display()
+    );
+    let value =
+        json!({ "height": height, "settled_epoch": settled, "digest": digest, "file": out });
+    output.show(&value, text)
+}
+
+async fn serve(config: Config) -> anyhow::Result<()> {
+    let signal = process::stop_signal()?;
     // These keep the list of validators beside the network file current, which is how a validator
     // that has lost its data finds its peers.
     find_validators(&config.network, None).await?;

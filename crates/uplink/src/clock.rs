@@ -26,7 +26,9 @@ impl LedgerClock {
     }
 
     pub fn observe(&mut self, checkpoint: Checkpoint) {
-        if checkpoint.height <= self.latest.height {
+        // A restarted network counts its blocks afresh, but its time and epochs go on.
+        let is_later = checkpoint.time > self.latest.time && checkpoint.epoch >= self.latest.epoch;
+        if checkpoint.height <= self.latest.height && !is_later {
             return;
         }
         self.latest = checkpoint;

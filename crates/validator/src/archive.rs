@@ -13,14 +13,15 @@ use parking_lot::Mutex;
 use tollgate_engine::Watch;
 use tollgate_ledger::Settlement;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Certified, DrawProof, Epoch, EpochSummary};
+use tollgate_protocol::{Certified, DrawProof, Epoch, EpochSummary, Network};
 
+use crate::Disk;
 use crate::context::Context;
 use crate::letter::{CHUNK_BYTES, Want};
 use crate::peers::{Peers, Turn};
 use crate::settled::{Settled, Table};
 
-const SHELF: &str = "epochs";
+pub const SHELF: &str = "epochs";
 /// Of the newest epochs, and again of the older ones last read. Driftway's take 50 MB each.
 const CACHED: usize = 2;
 const MENDS_AT_ONCE: usize = 4;
@@ -270,6 +271,12 @@ impl State {
             self.recent.pop_first();
         }
     }
+}
+
+/// Whether an epoch's file is on the disk, certified and whole.
+pub fn is_stored(network: &Network, disk: &dyn Disk, epoch: Epoch) -> bool {
+    let file = disk.read(&name(epoch), 0, Settled::MAX_BYTES);
+    file.is_some_and(|file| Settled::from_file(network, epoch, &file).is_some())
 }
 
 fn name(epoch: Epoch) -> String {

@@ -9,14 +9,20 @@ use std::sync::Arc;
 use axum::Router;
 use serde::{Deserialize, Serialize};
 use tollgate_engine::wire::Courier;
-use tollgate_engine::{Application, BadFounding, Founding, Stop, Timing, TokioHost};
+use tollgate_engine::{Application, BadFounding, Founding, Replay, Stop, Timing, TokioHost};
 use tollgate_ledger::{BadSnapshot, Ledger};
 use tollgate_node::config::anchor;
 use tollgate_node::files::{self, FileError, FolderLock};
 use tollgate_node::web::{self, ListenError};
 use tollgate_protocol::Network;
 
-use crate::{Allowance, Folder, Setup, Validator, server};
+use crate::validator::{newest_sound, resume_from};
+use crate::{
+    Allowance, Disk, ExportError, Folder, Handover, Origin, Setup, Validator, restart, server,
+};
+
+/// The engine's part of the data folder.
+const ENGINE: &str = "engine";
 
 /// A validator's configuration file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +40,7 @@ pub struct Config {
     pub peers: SocketAddr,
     /// Where to listen for everyone else.
     pub api: SocketAddr,
-    /// The ledger to start from, if the genesis names one.
+    /// The ledger to start from, if the genesis names one. After a restart, that is the handover file.
     pub genesis_snapshot: Option<PathBuf>,
     /// How many threads may check signatures at once. By default, one for each core.
     pub workers: Option<NonZeroUsize>,
@@ -81,6 +87,8 @@ pub enum StartError {
     Founding(#[from] BadFounding),
     #[error(transparent)]
     Snapshot(#[from] BadSnapshot),
+    #[error(transparent)]
+    Export(#[from] ExportError),
     #[error("this network's genesis names a snapshot: set genesis_snapshot to a copy of it")]
     NoSnapshot,
 }
@@ -110,20 +118,50 @@ impl Config {
         Ok(config)
     }
 
-    fn genesis(&self, network: &Network) -> Result<Ledger, StartError> {
+    fn genesis(&self, network: &Network) -> Result<Origin, StartError> {
         if network.genesis().snapshot.is_none() {
-            return Ok(Ledger::new(network));
+            return Ok(Ledger::new(network).into());
         }
         let path = self.genesis_snapshot.as_ref().ok_or(StartError::NoSnapshot)?;
-        Ok(Ledger::inherit(network, File::open(path).map_err(FileError::at(path))?)?)
+        let file = File::open(path).map_err(FileError::at(path))?;
+        if network.genesis().predecessors.is_empty() {
+            return Ok(Ledger::inherit(network, file)?.into());
+        }
+        Ok(Origin::inherit(network, file)?)
     }
+
+    fn founding(&self) -> Result<Founding, StartError> {
+        let bytes = fs::read(&self.founding).map_err(FileError::at(&self.founding))?;
+        Ok(Founding::from_bytes(&bytes)?)
+    }
+}
+
+/// Replays a stopped validator's disk to its last block, and writes the state to the new file `to`,
+/// for a network to be restarted from. It blocks, so call it outside any async runtime.
+pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
+    let (network, _) = tollgate_node::config::load_network(&config.network)?;
+    let _lock = FolderLock::take(&config.data)?;
+    let folder = Folder::of(&network, &config.data);
+    let engine_folder = folder.path(ENGINE);
+    let disk: Arc<dyn Disk> = Arc::new(folder);
+    let (_, loaded) = newest_sound(&network, &*disk);
+    let (resume, origin) = resume_from(loaded, || config.genesis(&network))?;
+    let log = Replay::open(&network, &config.founding()?, resume, &engine_folder)?;
+    let (handover, ledger) = restart::export(&network, &disk, origin, log)?;
+    let write = || {
+        let file = File::create_new(to)?;
+        handover.write(&ledger, &file)?;
+        file.sync_all()
+    };
+    write().map_err(FileError::at(to))?;
+    Ok(handover)
 }
 
 /// Starts a validator on the caller's Tokio runtime. It blocks while the newest snapshot is loaded.
 pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     let (network, endpoints) = tollgate_node::config::load_network(&config.network)?;
-    let founding = fs::read(&config.founding).map_err(FileError::at(&config.founding))?;
-    let (founding, identity) = (Founding::from_bytes(&founding)?, files::read_key(&config.key)?);
+    let founding = config.founding()?;
+    let identity = files::read_key(&config.key)?;
     let folder = FolderLock::take(&config.data)?;
     let listener = web::listen(config.api)?.into_tokio();
     let listener = listener.map_err(|error| ListenError::Other(config.api, error))?;
@@ -131,12 +169,14 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     let tls = tollgate_uplink::tls::acceptor(network.id(), &identity);
     let host = TokioHost::current();
     let workers = config.workers.or(std::thread::available_parallelism().ok());
+    let disk = Folder::of(&network, &config.data);
+    let engine_folder = disk.path(ENGINE);
     let setup = Setup {
         network: network.clone(),
         id: identity.id(),
         endpoints: endpoints.clone(),
         host: host.clone(),
-        disk: Arc::new(Folder::new(&config.data)),
+        disk: Arc::new(disk),
         workers: workers.map_or(1, NonZeroUsize::get),
         allowance: config.allowance,
     };
@@ -153,7 +193,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
             courier,
         };
         let application = hooks.application.into_iter().fold(application, |it, wrap| wrap(it));
-        Ok(tollgate_engine::start(engine, config.peers, &config.data.join("engine"), application)?)
+        Ok(tollgate_engine::start(engine, config.peers, &engine_folder, application)?)
     };
     let validator = Validator::start(setup, || config.genesis(&network), launch)?;
     let routes = hooks.api.into_iter().fold(server::routes(&validator), |it, wrap| wrap(it));

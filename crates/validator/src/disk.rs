@@ -12,6 +12,9 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use tollgate_node::files::{self, FileError};
 use tollgate_node::process::halt;
+use tollgate_protocol::Network;
+
+use crate::{archive, volume};
 
 /// Files named `shelf/name`. Every method may block.
 pub trait Disk: Send + Sync + 'static {
@@ -36,7 +39,12 @@ pub trait Disk: Send + Sync + 'static {
 
 /// A real folder.
 #[derive(Debug)]
-pub struct Folder(PathBuf);
+pub struct Folder {
+    /// For settled epochs and notes' marks, which a restarted network takes over.
+    history: PathBuf,
+    /// For all that belongs to one log.
+    log: PathBuf,
+}
 
 /// A disk in memory, which outlives the validators that are started on it.
 #[derive(Debug, Default)]
@@ -45,12 +53,27 @@ pub struct MemoryDisk(Mutex<BTreeMap<String, Vec<u8>>>);
 impl Folder {
     /// Keeps files under this path.
     pub fn new(path: &Path) -> Self {
-        Self(path.to_owned())
+        Self { history: path.to_owned(), log: path.to_owned() }
+    }
+
+    /// The same, but a restarted network keeps its log in a subfolder, and leaves the old one as it is.
+    pub fn of(network: &Network, path: &Path) -> Self {
+        let mut folder = Self::new(path);
+        if !network.genesis().predecessors.is_empty() {
+            folder.log.push(format!("restart-{:.12}", network.genesis_hash()));
+        }
+        folder
+    }
+
+    /// Where a shelf or a file is.
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
+        let is_history = name.starts_with(archive::SHELF) || name.starts_with(volume::SHELF);
+        if is_history { self.history.join(name) } else { self.log.join(name) }
     }
 
     fn change(&self, name: &str, change: impl FnOnce(&Path, &Path) -> Result<(), FileError>) {
-        let path = self.0.join(name);
-        let shelf = path.parent().unwrap_or(&self.0);
+        let path = self.path(name);
+        let shelf = path.parent().unwrap_or(&self.log);
         let made = if shelf.exists() { Ok(()) } else { files::create_folder(shelf) };
         if let Err(error) = made.and_then(|()| change(shelf, &path)) {
             halt(format_args!("the disk is full or failing: {error}"));
@@ -80,7 +103,7 @@ impl Disk for Folder {
     }
 
     fn read(&self, name: &str, offset: u64, limit: usize) -> Option<Vec<u8>> {
-        let mut file = File::open(self.0.join(name)).ok()?;
+        let mut file = File::open(self.path(name)).ok()?;
         let length = file.metadata().ok()?.len().saturating_sub(offset).min(limit as u64);
         let mut bytes = vec![0; length as usize];
         file.seek(SeekFrom::Start(offset)).ok()?;
@@ -89,19 +112,19 @@ impl Disk for Folder {
     }
 
     fn list(&self, shelf: &str) -> Vec<String> {
-        let entries = fs::read_dir(self.0.join(shelf)).into_iter().flatten().flatten();
+        let entries = fs::read_dir(self.path(shelf)).into_iter().flatten().flatten();
         entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
     }
 
     fn rename(&self, from: &str, to: &str) {
         self.change(to, |shelf, path| {
-            let renamed = fs::rename(self.0.join(from), path);
+            let renamed = fs::rename(self.path(from), path);
             renamed.and_then(|()| File::open(shelf)?.sync_all()).map_err(FileError::at(path))
         });
     }
 
     fn remove(&self, name: &str) {
-        if let Err(error) = fs::remove_file(self.0.join(name))
+        if let Err(error) = fs::remove_file(self.path(name))
             && error.kind() != io::ErrorKind::NotFound
         {
             tracing::warn!(name, %error, "cannot delete a file that is no longer needed");

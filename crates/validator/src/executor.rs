@@ -6,15 +6,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_engine::{Block, Log, Stop};
+use tollgate_engine::{Block, Bookmark, Log, Stop};
 use tollgate_ledger::{Event, Executed, Ledger, Lookup, Membership, Recalled};
 use tollgate_protocol::{
-    Body, Checkpoint, Digest, Epoch, RelayId, Role, Timestamp, Transaction, ValidatorId,
+    Body, Checked, Checkpoint, Digest, Epoch, RelayId, Role, Timestamp, Transaction, ValidatorId,
+    Verified,
 };
 
 use crate::Validator;
 use crate::batch::Payload;
 use crate::context::Progress;
+use crate::restart::Uncertified;
 use crate::snapshot::{Loaded, Manifest, Position};
 use crate::snapshots;
 use crate::spread::Transactions;
@@ -46,13 +48,40 @@ pub fn tip_of(ledger: &Ledger) -> Checkpoint {
     })
 }
 
+/// Runs the block that follows `before` through the ledger.
+pub fn apply(
+    ledger: &mut Ledger,
+    before: &Bookmark,
+    block: &Block,
+    payload: &Payload,
+    transactions: &[Verified<Checked>],
+    recalled: Recalled,
+) -> Executed {
+    let members = before.committee().members();
+    ledger.follow_committee(members, before.incoming());
+    let block = tollgate_ledger::Block {
+        height: block.height,
+        time: block.time,
+        proposer: block.proposer,
+        committee: members.len(),
+        backlog: payload.drained.is_none() || payload.drained != tip_of(ledger).closing(),
+        transactions,
+    };
+    ledger.execute_with(&block, recalled)
+}
+
 impl Executor {
     pub fn new(validator: Arc<Validator>, log: Log) -> Self {
         Self { validator, log, unsaved_bytes: 0 }
     }
 
-    pub async fn run(mut self) -> Stop {
+    pub async fn run(mut self, uncertified: Vec<Uncertified>) -> Stop {
         let validator = self.validator.clone();
+        for settled in uncertified {
+            validator.archive.expect(settled.epoch().previous()).await;
+            let (settlement, draw) = settled.into_parts();
+            validator.archive.add(settlement, draw);
+        }
         self.resume().await;
         if let Some((manifest, loaded)) = self.shortcut().await {
             self.jump(manifest, loaded).await;
@@ -99,27 +128,22 @@ impl Executor {
         recalled: Recalled,
     ) {
         let Validator { context, spread, intake, certifier, snapshots, .. } = &*self.validator;
-        let (before, committee) = (context.tip(), context.committee().members().len());
-        let backlog = payload.drained.is_none() || payload.drained != before.closing();
+        let before = context.tip();
         let (mut ledger, began) = (context.ledger.clone().write_owned().await, context.now());
-        let Block { height, time, proposer, .. } = block;
+        let height = block.height;
         let bookmark = self.log.bookmark();
-        ledger.follow_committee(bookmark.committee().members(), bookmark.incoming());
         let claimants = bonded_claimants(&ledger, &batches);
         let relays = ledger.draw().map_or(0, |draw| draw.roster().relays.len());
         let filed = self.validator.register.filed();
         let shared = context.clone();
         let execute = move || {
             let transactions: Vec<_> = batches.iter().flat_map(|it| it.iter()).cloned().collect();
-            let transactions = &*transactions;
-            let block =
-                tollgate_ledger::Block { height, time, proposer, committee, backlog, transactions };
-            let executed = ledger.execute_with(&block, recalled);
-            shared.charges.settle(shared.network.params(), &ledger, transactions, &executed);
+            let executed = apply(&mut ledger, &bookmark, &block, &payload, &transactions, recalled);
+            shared.charges.settle(shared.network.params(), &ledger, &transactions, &executed);
             ledger.forget_marks(filed);
-            (executed, ledger.downgrade())
+            (executed, ledger.downgrade(), payload)
         };
-        let (executed, ledger) = context.host.compute(execute).await;
+        let (executed, ledger, payload) = context.host.compute(execute).await;
         let Executed { outcomes, paid, tree, checkpoint, events } = executed;
         context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
 

@@ -53,6 +53,7 @@ mod pool;
 mod post;
 mod queue;
 mod register;
+mod restart;
 mod rpc;
 mod screen;
 mod seal;
@@ -66,8 +67,9 @@ mod validator;
 mod volume;
 
 pub use allowance::Allowance;
-pub use config::{Config, Handle, Hooks, StartError, Wrapper, start};
+pub use config::{Config, Handle, Hooks, StartError, Wrapper, export, start};
 pub use disk::{Disk, Folder, MemoryDisk};
+pub use restart::{ExportError, Handover, Origin};
 pub use settled::{Settled, Table};
 pub use validator::{Setup, Status, Validator};
 

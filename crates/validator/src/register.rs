@@ -278,7 +278,12 @@ impl Catalogue {
         self.volumes.iter().map(|volume| volume.marks).sum()
     }
 
-    fn find(&self, params: &Params, disk: &dyn Disk, lookup: &Lookup) -> Result<Found, Damaged> {
+    pub fn find(
+        &self,
+        params: &Params,
+        disk: &dyn Disk,
+        lookup: &Lookup,
+    ) -> Result<Found, Damaged> {
         for volume in self.volumes.iter().rev() {
             let made = volume.span.generation(params);
             if lookup.made_in.contains(&made)
@@ -291,7 +296,12 @@ impl Catalogue {
     }
 
     /// Writes the volumes that a later catalogue has and this one has not.
-    fn extend(&self, params: &Params, disk: &dyn Disk, filing: Filing) -> Result<Self, Damaged> {
+    pub fn extend(
+        &self,
+        params: &Params,
+        disk: &dyn Disk,
+        filing: Filing,
+    ) -> Result<Self, Damaged> {
         let Filing { before: filed, mut marks } = filing;
         let mut spans = BTreeMap::<Span, (u64, Vec<Source>)>::new();
         let mut add = |first: Epoch, count, source| {

@@ -7,7 +7,6 @@ use serde::Serialize;
 use tokio::sync::{RwLock, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tollgate_engine::{Application, Bookmark, Engine, Host, Inbox, Log, Watch};
-use tollgate_ledger::Ledger;
 use tollgate_protocol::{Endpoint, Epoch, Network, Timestamp, ValidatorId};
 
 use crate::addresses::Addresses;
@@ -24,7 +23,8 @@ use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::mint::Mint;
 use crate::peers::Peers;
-use crate::register::{Catalogue, Register};
+use crate::register::Register;
+use crate::restart::{Carried, Origin};
 use crate::rpc::Limits;
 use crate::snapshot::{self, Loaded, Manifest, Position};
 use crate::snapshots::Snapshots;
@@ -104,19 +104,15 @@ pub struct Status {
 impl Validator {
     /// Reads the disk, which blocks, and goes on from the newest sound snapshot there or else from
     /// `genesis`. `launch` starts the engine, for this application and from that bookmark.
-    pub fn start<E>(
+    pub fn start<O: Into<Origin>, E>(
         setup: Setup,
-        genesis: impl FnOnce() -> Result<Ledger, E>,
+        genesis: impl FnOnce() -> Result<O, E>,
         launch: impl FnOnce(Arc<dyn Application>, Option<Bookmark>) -> Result<(Engine, Log, Inbox), E>,
     ) -> Result<Arc<Self>, E> {
         let Setup { network, id, endpoints, host, disk, workers, allowance } = setup;
-        let (kept, position) = newest_sound(&network, &*disk);
-        let (resume, draw, ledger, catalogue) = match position {
-            Some((Position { bookmark, draw, ledger }, filed)) => {
-                (Some(bookmark), draw, ledger, filed)
-            }
-            None => (None, None, genesis()?, Catalogue::default()),
-        };
+        let (kept, loaded) = newest_sound(&network, &*disk);
+        let (resume, Origin { ledger, carried }) = resume_from(loaded, genesis)?;
+        let Carried { draw, catalogue, uncertified } = carried;
         let (store, deputy) = (Store::open(disk.clone()), Arc::new(Deputy::default()));
         let (engine, log, inbox) = launch(deputy.clone(), resume)?;
 
@@ -173,7 +169,7 @@ impl Validator {
         context.spawn(post::tick(validator.clone()));
         let (executor, stop) = (Executor::new(validator.clone(), log), context.stop.clone());
         context.spawn(async move {
-            executor.run().await;
+            executor.run(uncertified).await;
             stop.cancel();
         });
         Ok(validator)
@@ -211,8 +207,20 @@ impl Validator {
     }
 }
 
+/// Where execution goes on from: a snapshot, or else the genesis.
+pub(crate) fn resume_from<O: Into<Origin>, E>(
+    loaded: Option<Loaded>,
+    genesis: impl FnOnce() -> Result<O, E>,
+) -> Result<(Option<Bookmark>, Origin), E> {
+    let Some((Position { bookmark, draw, ledger }, catalogue)) = loaded else {
+        return Ok((None, genesis()?.into()));
+    };
+    let carried = Carried { draw, catalogue, uncertified: Vec::new() };
+    Ok((Some(bookmark), Origin { ledger, carried }))
+}
+
 /// The snapshots worth keeping, and the last one's state.
-fn newest_sound(network: &Network, disk: &dyn Disk) -> (Vec<Manifest>, Option<Loaded>) {
+pub(crate) fn newest_sound(network: &Network, disk: &dyn Disk) -> (Vec<Manifest>, Option<Loaded>) {
     let mut kept = snapshot::survey(network, disk);
     while let Some(newest) = kept.last() {
         if let Some(position) = newest.load(network, disk) {

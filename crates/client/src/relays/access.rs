@@ -83,8 +83,8 @@ impl Access {
         let known = saved.filter(|(saved, _)| saved.id() == network.id()).map(|(_, known)| known);
         let mut roster = Roster::new(known.unwrap_or_default());
         if let Some(invitation) = &config.invite {
-            if invitation.network != network.id() {
-                let (invited, own) = (invitation.network, network.id());
+            let (invited, own) = (invitation.network, network.genesis_hash());
+            if invited != own && !network.succeeds(invited) {
                 return Err(StartError::ForeignInvitation { invited, own });
             }
             invitation.relays.iter().for_each(|relay| roster.introduce(relay.clone()));
@@ -141,7 +141,7 @@ impl Access {
         relays.get_mut(..=exit)?.rotate_right(1);
         let introduce = |it: Entry| Introduction { exit: it.exit.is_some(), contact: it.contact };
         let relays = relays.into_iter().take(3).map(introduce).collect();
-        Some(Invitation { network: self.uplink.network().id(), relays, gift: None })
+        Some(Invitation { network: self.uplink.network().genesis_hash(), relays, gift: None })
     }
 
     pub(crate) fn bank(&self) -> &Uplink {

@@ -76,7 +76,7 @@ async fn ask(contact: &Contact, id: NetworkId, links: &Links) -> Result<Greeting
     let (file, tip, key) =
         tokio::join!(ask(Request::Network), ask(Request::Tip), ask(Request::GatewayKey));
     let Response::Network(file) = file? else { return Err(StartError::ForeignRelays) };
-    let network = Network::new(file.genesis).ok().filter(|network| network.id() == id);
+    let network = Network::new(file.genesis).ok().filter(|network| network.genesis_hash() == id);
     let network = network.ok_or(StartError::ForeignRelays)?;
     let tip = match tip {
         Ok(Response::Tip(tip)) => tip.verify(&network).ok().copied(),

@@ -111,7 +111,7 @@ impl Wallet {
         uplink: Uplink,
         bank: Uplink,
     ) -> Result<Self, WalletError> {
-        let (store, book) = Store::open(folder, uplink.network().id(), key.id())?;
+        let (store, book) = Store::open(folder, uplink.network(), key.id())?;
         let generation = book.cursors.last_key_value().map(|((generation, _), _)| *generation);
         let core = Arc::new(Core {
             key,

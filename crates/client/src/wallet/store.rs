@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use tollgate_node::files::{self, FileError, FolderLock, Problem};
-use tollgate_protocol::{AccountId, NetworkId};
+use tollgate_protocol::{AccountId, Network};
 
 use super::book::Book;
 use super::{Core, WalletError};
@@ -31,19 +31,27 @@ impl Store {
 
     pub fn open(
         folder: &Path,
-        network: NetworkId,
+        network: &Network,
         account: AccountId,
     ) -> Result<(Self, Book), WalletError> {
         let lock = FolderLock::take(folder).map_err(Arc::new)?;
+        let genesis = network.genesis_hash();
         let mut book = match Self::read(folder) {
-            Ok(book) => book.unwrap_or_else(|| Book::new(network, account)),
+            // The new mint signs every note that was paid for, and the new ledger proves every channel.
+            Ok(Some(old)) if network.succeeds(old.owner.0) && old.owner.1 == account => {
+                tracing::info!(
+                    "the network was restarted; reading the wallet back from the ledger"
+                );
+                Book { behind: true, ..Book::new(genesis, account) }
+            }
+            Ok(book) => book.unwrap_or_else(|| Book::new(genesis, account)),
             Err(error) if matches!(error.problem, Problem::Damaged) => {
                 tracing::warn!("{error}; reading the wallet back from the ledger");
-                Book { behind: true, ..Book::new(network, account) }
+                Book { behind: true, ..Book::new(genesis, account) }
             }
             Err(error) => return Err(error.into()),
         };
-        if book.owner != (network, account) {
+        if book.owner != (genesis, account) {
             return Err(WalletError::ForeignFolder);
         }
         let request = folder.join(Self::REQUEST);

@@ -16,23 +16,23 @@ use commonware_consensus::marshal::resolver::p2p as resolver;
 use commonware_consensus::marshal::{self, Start, Update};
 use commonware_consensus::types::{Epoch, FixedEpocher, Height, ViewDelta};
 use commonware_cryptography::certificate::{Provider, Scoped};
-use commonware_cryptography::{Digested, Digestible, Signer};
+use commonware_cryptography::{Digested, Digestible, Signer, blake3};
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_runtime::buffer::paged::CacheRef;
-use commonware_storage::archive::{Archive, prunable};
+use commonware_storage::archive::{Archive, Identifier, prunable};
 use commonware_storage::translator::EightCap;
 use commonware_utils::acknowledgement::Exact;
 use commonware_utils::{Acknowledgement, NZDuration, NZU64, NZUsize};
 use parking_lot::Mutex;
 
-use super::{BUFFER_BYTES, FORMAT, MAILBOX, Marshal, Run, Runtime, Scheme};
-use crate::MAX_VALIDATORS;
+use super::{BUFFER_BYTES, FORMAT, MAILBOX, Marshal, Run, Runtime, Scheme, page_cache};
 use crate::block::Framed;
 use crate::committee::signing_key;
 use crate::failure::Failure;
 use crate::net::{Lane, Link};
 use crate::shared::Shared;
+use crate::{Bookmark, MAX_VALIDATORS};
 
 /// The marshal syncs after each batch of acknowledgements, and loses nothing if they come late.
 const ACKNOWLEDGE_EVERY: usize = 8;
@@ -55,17 +55,17 @@ pub(super) async fn open<E: Runtime>(
     run: &Run,
 ) -> Result<(Marshal, impl Future<Output = ()> + use<E>), Failure> {
     let shared = &run.shared;
-    let finalizations = archive_config(shared, &run.pages, "finalizations", MAX_VALIDATORS);
+    let at = shared.position.get();
+    let finalizations = archive_config(&run.pages, &at, "finalizations", MAX_VALIDATORS);
     let finalizations = prunable::Archive::init(context.child("finalizations"), finalizations);
     let finalizations = finalizations.await.map_err(Failure::of_storage)?;
     let blocks = prunable::Archive::init(
         context.child("blocks"),
-        archive_config(shared, &run.pages, "blocks", ()),
+        archive_config(&run.pages, &at, "blocks", ()),
     );
     let blocks = blocks.await.map_err(Failure::of_storage)?;
     let runs: Vec<(u64, u64)> = blocks.ranges().collect();
 
-    let at = shared.position.get();
     let genesis = at.genesis_block();
     let config = marshal::Config {
         provider: Committees(shared.clone()),
@@ -182,9 +182,31 @@ pub(super) async fn prune(run: &Run, marshal: &Marshal) -> Infallible {
     }
 }
 
+/// The unbroken run of final blocks after a bookmark, from the disk of an engine that is not running.
+pub(crate) async fn read_blocks<E: Runtime>(
+    context: E,
+    at: &Bookmark,
+) -> Result<Vec<Framed>, String> {
+    let config = archive_config(&page_cache(), at, "blocks", ());
+    let archive: prunable::Archive<_, _, blake3::Digest, Framed> =
+        prunable::Archive::init(context, config).await.map_err(|error| error.to_string())?;
+    let mut blocks = Vec::new();
+    let mut parent = at.digest();
+    for height in at.height() + 1.. {
+        let block = archive.get(Identifier::Index(height)).await;
+        let Some(block) = block.map_err(|error| error.to_string())? else { break };
+        if block.parent != parent {
+            return Err(format!("block {height} does not follow the one before"));
+        }
+        parent = block.digest();
+        blocks.push(block);
+    }
+    Ok(blocks)
+}
+
 pub(super) fn archive_config<C>(
-    shared: &Shared,
     pages: &CacheRef,
+    at: &Bookmark,
     name: &str,
     codec_config: C,
 ) -> prunable::Config<EightCap, C> {
@@ -198,7 +220,7 @@ pub(super) fn archive_config<C>(
         compression: None,
         codec_config,
         // Each section keeps two files open, and a ten-minute epoch may have 24,000 blocks.
-        items_per_section: NZU64!(shared.position.read(|at| 4 * at.era_blocks().get())),
+        items_per_section: NZU64!(4 * at.era_blocks().get()),
         key_write_buffer: BUFFER_BYTES,
         value_write_buffer: BUFFER_BYTES,
         replay_buffer: BUFFER_BYTES,
@@ -211,7 +233,7 @@ impl Provider for Committees {
 
     fn scoped(&self, era: Epoch) -> Option<Scoped<Scheme>> {
         let committee = self.0.position.read(|at| at.committee_of(era.get()).cloned())?;
-        let scheme = Scheme::verifier(self.0.network.id(), &committee);
+        let scheme = Scheme::verifier(self.0.network.genesis_hash(), &committee);
         Some(Scoped::scheme(Arc::new(scheme)))
     }
 }

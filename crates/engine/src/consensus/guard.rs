@@ -182,7 +182,7 @@ fn same(a: &Vote, b: &Vote) -> bool {
 fn is_mine(run: &Run, vote: &Vote) -> bool {
     let Some(alone) = Committee::new(&[run.shared.me]) else { return false };
     // The vote may be from an era whose committee is not known here.
-    let scheme = Scheme::verifier(run.shared.network.id(), &alone);
+    let scheme = Scheme::verifier(run.shared.network.genesis_hash(), &alone);
     let (rng, first) = (&mut rand::rng(), Participant::new(0));
     match &signed_as(vote.clone(), first) {
         Vote::Notarize(vote) => vote.verify(rng, &scheme, &Sequential),

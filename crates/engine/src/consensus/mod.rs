@@ -36,6 +36,7 @@ use commonware_utils::NZUsize;
 use rand::CryptoRng;
 use tollgate_protocol::ValidatorId;
 
+pub(crate) use self::archive::read_blocks;
 pub(crate) use self::gossip::Gossip;
 use self::gossip::Heard;
 pub(crate) use self::leash::Place;

@@ -25,7 +25,7 @@ pub(crate) async fn scrub<E: Runtime>(
     let pages = page_cache();
     Memory::open(context.child("memory"), shared).await?;
     for name in ["finalizations", "blocks"] {
-        read_all(&context, archive_config(shared, &pages, name, ())).await?;
+        read_all(&context, archive_config(&pages, &shared.position.get(), name, ())).await?;
     }
     for partition in partitions {
         if partition.starts_with(&format!("{FORMAT}-votes-")) {
@@ -49,7 +49,7 @@ fn cache_config(shared: &Shared, pages: &CacheRef, name: &str) -> prunable::Conf
         key_partition: format!("{name}-key"),
         value_partition: format!("{name}-value"),
         items_per_section: CACHE_SECTION_ITEMS,
-        ..archive_config(shared, pages, name, ())
+        ..archive_config(pages, &shared.position.get(), name, ())
     }
 }
 

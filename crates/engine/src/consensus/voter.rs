@@ -55,7 +55,8 @@ pub(super) async fn vote<E: Runtime>(
     loop {
         let at = shared.position.get();
         let era_over = shared.position.until(|now| now.era() != at.era());
-        let scheme = Scheme::signer(shared.network.id(), at.committee(), &shared.identity);
+        let scheme =
+            Scheme::signer(shared.network.genesis_hash(), at.committee(), &shared.identity);
         let scheme = scheme.map(|scheme| clearance.restrict(run, &at, scheme));
         let (Some(scheme), Some(floor)) = (scheme, floor(run, marshal, &at).await) else {
             shared.progress.update(|progress| (progress.voting, progress.leader) = (false, None));

@@ -99,6 +99,7 @@ impl World {
             validators: founding.validators(),
             accounts: Vec::new(),
             snapshot: None,
+            predecessors: Vec::new(),
         };
         let network = Network::new(genesis).expect("the genesis makes sense");
         Arc::new(Self { network, founding, record: Mutex::default(), certify_every })

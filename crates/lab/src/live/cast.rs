@@ -153,6 +153,7 @@ impl Plan {
             validators: founding.validators(),
             accounts: Vec::new(),
             snapshot: None,
+            predecessors: Vec::new(),
         };
         // Everyone who comes by invitation downloads the genesis. No real one lists every user.
         let accounts = pockets(&secret, &all, hosts);

@@ -140,8 +140,16 @@ impl Rig {
         fs::write(folder.join(Self::FOUNDING), founding.to_bytes())?;
 
         let (key, mint, validators) = (founding.key(), founding.mint(), founding.validators());
-        let mut genesis =
-            Genesis { name: "lab".into(), key, mint, params, validators, accounts, snapshot: None };
+        let mut genesis = Genesis {
+            name: "lab".into(),
+            key,
+            mint,
+            params,
+            validators,
+            accounts,
+            snapshot: None,
+            predecessors: Vec::new(),
+        };
         let mut preload = Preload::new(&Network::new(genesis.clone())?);
         fill(&mut preload);
         genesis.snapshot = Some(preload.finish().write(File::create(folder.join(Self::GENESIS))?)?);

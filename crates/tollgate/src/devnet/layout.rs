@@ -49,6 +49,7 @@ impl Layout {
                 founders: Vec::new(),
                 accounts: Vec::new(),
                 seeds: Vec::new(),
+                restart_from: None,
             },
         };
         (0..wanted.validators).try_for_each(|_| layout.validator(ports))?;

@@ -110,6 +110,11 @@ impl Devnet {
         self.restart(&node);
     }
 
+    /// Takes a node that has stopped for good off the list.
+    pub fn forget(&mut self, node: &Node) {
+        self.nodes.retain(|it| it.name != node.name);
+    }
+
     pub fn restart(&mut self, node: &Node) {
         let log = File::options().create(true).append(true).open(&node.log).unwrap();
         let mut command = Command::new(&node.command[0]);

@@ -14,7 +14,7 @@ use crate::promises::{self, earned};
 const ONE_RELAY: &[&str] = &["--relays", "1", "--probers", "0"];
 
 /// Each channel's total, once this validator has saved all that the client has signed.
-fn all_saved(net: &Devnet, validator: &Node) -> BTreeMap<String, u64> {
+pub fn all_saved(net: &Devnet, validator: &Node) -> BTreeMap<String, u64> {
     wait("every receipt to be saved", || {
         let used = net.channels().into_iter().filter(|channel| channel["signed_bytes"] != 0);
         let saved = used.map(|channel| {

@@ -13,5 +13,6 @@ mod faults;
 mod guides;
 mod main_job;
 mod pages;
+mod restart;
 mod succession;
 mod user;

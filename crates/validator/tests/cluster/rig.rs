@@ -66,6 +66,7 @@ impl Rig {
             accounts: (funded.map(|key| Allocation { account: key.id(), amount: Amount(1 << 50) }))
                 .collect(),
             snapshot: None,
+            predecessors: Vec::new(),
         };
         let configs: Vec<_> = (0..keys.len())
             .map(|it| {

@@ -61,6 +61,7 @@ impl Town {
             validators: founding.validators(),
             accounts: (0..=RELAY).map(funds).collect(),
             snapshot: None,
+            predecessors: Vec::new(),
         };
         let network = Network::new(genesis).unwrap();
         Self { simulation: simulation.clone(), network, hosts: Vec::new(), founding }

@@ -1,0 +1,176 @@
+//! Half of the validators are lost for good, and the rest follow `docs/operations.md`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tollgate_node::config;
+use tollgate_node::testing::spare_address;
+use tollgate_validator::Config;
+
+use crate::devnet::{Devnet, Node, list, tollgate, total, wait};
+use crate::faults::all_saved;
+use crate::origin::{Origin, Proxy};
+use crate::promises;
+
+fn succeed(arguments: &[&str]) -> Value {
+    let output = tollgate(&[&["--json"], arguments].concat());
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+fn config_file(validator: &Node) -> &Path {
+    validator.command[4].as_ref()
+}
+
+/// A file beside a validator's configuration.
+fn file(validator: &Node, name: &str) -> String {
+    config_file(validator).with_file_name(name).display().to_string()
+}
+
+/// A validator with a new key and an empty disk, which is not running yet.
+fn recruit(net: &Devnet, name: &str, like: &Node) -> Node {
+    let folder = net.path(name);
+    fs::create_dir(&folder).unwrap();
+    let settings = Config::new(&folder, spare_address(), spare_address());
+    config::save(&folder.join("validator.toml"), &settings).unwrap();
+    let made = succeed(&["found", "--key", settings.key.to_str().unwrap()]);
+    let mut command = like.command.clone();
+    command[4] = folder.join("validator.toml").display().to_string();
+    Node {
+        name: name.into(),
+        id: made["id"].as_str().unwrap().into(),
+        command,
+        data: settings.data,
+        log: folder.join("log"),
+        api: format!("http://{}", settings.api),
+        ..like.clone()
+    }
+}
+
+/// Holds the ceremony, and points each founder's configuration at what came of it.
+fn refound(founders: &[Node], handover: &str) {
+    let mut plan = format!("name = 'devnet'\nrestart_from = '{handover}'\n");
+    for founder in founders {
+        let Config { peers, api, .. } = Config::load(config_file(founder)).unwrap();
+        plan += &format!("[[founders]]\nid = '{}'\npeers = '{peers}'\napi = '{api}'\n", founder.id);
+    }
+    let attend = |founder: &Node| {
+        let [key, plan_file, out] =
+            ["validator.key", "restart.toml", "restart"].map(|name| file(founder, name));
+        let settings = Config::load(config_file(founder)).unwrap();
+        let listen = settings.peers.to_string();
+        fs::write(&plan_file, &plan).unwrap();
+        succeed(&[
+            "found", "--key", &key, "--plan", &plan_file, "--out", &out, "--listen", &listen,
+        ]);
+        let settings = Config {
+            network: "restart/network.toml".into(),
+            founding: "restart/founding.bin".into(),
+            genesis_snapshot: Some(handover.into()),
+            ..settings
+        };
+        config::save(config_file(founder), &settings).unwrap();
+    };
+    std::thread::scope(|scope| {
+        for founder in founders {
+            scope.spawn(|| attend(founder));
+        }
+    });
+}
+
+fn newest_snapshot(validator: &Node) -> PathBuf {
+    let files = fs::read_dir(validator.data.join("snapshots")).unwrap();
+    let paths = files.map(|entry| entry.unwrap().path());
+    let manifests = paths.filter(|path| path.extension().unwrap() == "manifest");
+    let height = |path: &PathBuf| path.file_stem().unwrap().to_str().unwrap().parse::<u64>().ok();
+    manifests.max_by_key(height).unwrap()
+}
+
+#[test]
+fn two_survivors_of_four_restart_the_network_and_nobody_loses_anything() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "5"]);
+    let origin = Origin::start();
+    let client = net.client();
+    let mut validators = net.all("validator");
+    let lost = validators.split_off(2);
+    let witness = validators[0].clone();
+    let mut moved = origin.download(&client, Proxy::Socks, 1_000_000);
+    let last = net.settle(2);
+    moved += origin.download(&client, Proxy::Socks, 1_000_000);
+    let epoch = |node: &Node, number: u64| {
+        let root = node.read(&format!("/v1/epochs/{number}"))["root"].take();
+        (root, node.read(&format!("/v1/epochs/{number}/payouts")))
+    };
+    let epochs: Vec<_> = (0..=last).map(|number| epoch(&witness, number)).collect();
+    let issued = witness.read("/v1/supply")["issued"].take();
+    let saved = all_saved(&net, &witness);
+
+    for node in &lost {
+        net.stop(node, Signal::KILL);
+        net.forget(node);
+    }
+    // The relay is left holding receipts that no ledger has seen.
+    moved += origin.download(&client, Proxy::Socks, 1_000_000);
+    let stalled = |node: &Node| node.read("/v1/status")["stalled"] == true;
+    wait("the log to stop", || validators.iter().all(stalled).then_some(()));
+    let credit = |client: &Node| {
+        let balance = client.read("/v1/status")["balance"].take();
+        balance.as_object().unwrap().values().filter_map(Value::as_u64).sum::<u64>()
+    };
+    let credit_before = credit(&client);
+
+    let mut exports = Vec::new();
+    for survivor in &validators {
+        net.stop(survivor, Signal::KILL);
+        // As if the quorum had gone just before the last epoch was certified.
+        fs::remove_file(survivor.data.join(format!("epochs/{last}"))).unwrap();
+        fs::remove_file(newest_snapshot(survivor)).unwrap();
+        let [settings, out] = ["validator.toml", "handover.bin"].map(|name| file(survivor, name));
+        exports.push(succeed(&["validator", "export", "--config", &settings, "--out", &out]));
+    }
+    assert_eq!(exports[0]["digest"], exports[1]["digest"], "{exports:?}");
+
+    let recruits = ["validator-5", "validator-6"].map(|name| recruit(&net, name, &witness));
+    refound(&[&validators[..], &recruits].concat(), &file(&witness, "handover.bin"));
+    validators.iter().for_each(|survivor| net.restart(survivor));
+    recruits.iter().for_each(|recruit| net.add(recruit.clone()));
+    // A recruit has only the handover, and no relay has been able to claim again.
+    for (path, &before) in &saved {
+        assert!(total([&recruits[0].read(path)], "saved_bytes") >= before);
+    }
+    for (number, before) in (0..).zip(&epochs) {
+        assert_eq!(epoch(&recruits[0], number), *before);
+    }
+    assert_eq!(recruits[0].read("/v1/supply")["issued"], issued);
+
+    let old_file = net.path("old.toml");
+    fs::rename(net.path("network.toml"), &old_file).unwrap();
+    fs::copy(file(&witness, "restart/network.toml"), net.path("network.toml")).unwrap();
+    for node in
+        ["relay", "prober", "client"].into_iter().flat_map(|role| net.all(role)).collect::<Vec<_>>()
+    {
+        net.stop(&node, Signal::KILL);
+        net.restart(&node);
+    }
+    moved += wait("a download", || origin.try_download(&client, Proxy::Socks, 1_000_000).ok());
+    let saved_after: u64 = all_saved(&net, &recruits[1]).values().sum();
+    assert!(saved_after >= moved, "{saved_after} saved of {moved} moved");
+    // It pays for the last download, and for a pass and a channel or two.
+    wait("the wallet to be whole", || (credit(&client) + 10_000_000 > credit_before).then_some(()));
+    assert!(credit(&client) <= credit_before);
+
+    let is_scored = |number| {
+        let rows = list(witness.read(&format!("/v1/epochs/{number}/payouts")));
+        rows.iter().any(|row| row["capacity_bps"].as_u64() > Some(0))
+    };
+    let scored = wait("a score", || Some(net.settle(1)).filter(|&number| is_scored(number)));
+    promises::hold_through(&net, scored);
+    let (network, key) = (file(&witness, "restart/network.toml"), file(&lost[0], "validator.key"));
+    let bonds =
+        succeed(&["wallet", "balance", "--network", &network, "--key", &key])["bonds"].take();
+    assert!(bonds[0]["returns"].is_u64(), "a lost validator's stake is kept for it: {bonds}");
+    let old_audit = tollgate(&["verify", "--network", old_file.to_str().unwrap()]);
+    assert!(!old_audit.status.success(), "the old key verified the new ledger");
+}

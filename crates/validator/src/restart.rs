@@ -1,0 +1,214 @@
+//! Carrying a network's state over to a new committee, when the old one has lost its quorum for good.
+//!
+//! A validator signs a checkpoint only when that block and its batches are on its disk, and a
+//! certificate takes a quorum of `n - f`. Any `f + 1` validators therefore include one whose disk has
+//! everything that was ever acknowledged. [`export`] replays one disk to its end and gives a
+//! [`Handover`]. The new founders hold a ceremony for a genesis that names its digest.
+//!
+//! The new network has new keys, so nothing that the old committee signs afterwards counts in it.
+//! `docs/operations.md` has the procedure.
+
+use std::io::{self, BufReader, Read, Write};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_engine::Replay;
+use tollgate_ledger::{BadSnapshot, Event, Ledger, Lookup, Settlement, Snapshot};
+use tollgate_protocol::merkle::Tree;
+use tollgate_protocol::{
+    Checkpoint, Digest, DrawProof, Epoch, EpochSummary, Genesis, Measurement, Network, Payout,
+    Predecessor, Transaction, ValidatorId,
+};
+
+use crate::batch::Payload;
+use crate::register::Catalogue;
+use crate::store::Store;
+use crate::{Disk, archive, executor};
+
+const HEADER: [u8; 19] = *b"tollgate/handover/1";
+
+/// The state from which a network's log begins.
+pub struct Origin {
+    pub(crate) ledger: Ledger,
+    pub(crate) carried: Carried,
+}
+
+/// What a validator needs beside the ledger, to go on where an earlier log ended.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Carried {
+    /// Of the oldest epoch that is not settled, if its beacon had come.
+    pub draw: Option<Arc<DrawProof>>,
+    pub catalogue: Catalogue,
+    /// Oldest first.
+    pub uncertified: Vec<Uncertified>,
+}
+
+/// An epoch that had settled when the quorum was lost, and whose certificate is not on the disk. The
+/// new committee certifies it.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Uncertified {
+    summary: EpochSummary,
+    payouts: Vec<Payout>,
+    measurements: Vec<Measurement>,
+    draw: Option<Arc<DrawProof>>,
+}
+
+/// The head of a handover file, which the ledger's snapshot follows.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Handover {
+    /// Of the network that stopped.
+    genesis: Genesis,
+    /// After the last block that was executed.
+    checkpoint: Checkpoint,
+    /// The digest of the snapshot.
+    ledger: Digest,
+    carried: Carried,
+}
+
+/// Why a disk gave no handover.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum ExportError {
+    #[error("this validator has executed no block")]
+    Empty,
+    #[error("{0} is damaged or missing; copy it from another survivor's data folder")]
+    Damaged(String),
+}
+
+impl From<Ledger> for Origin {
+    fn from(ledger: Ledger) -> Self {
+        Self { ledger, carried: Carried::default() }
+    }
+}
+
+impl Origin {
+    /// Reads the handover file that a restarted network's genesis names.
+    pub(crate) fn inherit(network: &Network, from: impl Read) -> Result<Self, BadSnapshot> {
+        let mut from = BufReader::new(from);
+        let handover = Handover::read(&mut from)?;
+        let named = network.genesis().predecessors.last().map(|last| last.handover);
+        if named != Some(handover.digest()) {
+            return Err(BadSnapshot::NotTheGenesis);
+        }
+        Ok(Self { ledger: Ledger::inherit(network, from)?, carried: handover.carried })
+    }
+}
+
+impl Handover {
+    /// Reads the head of a handover file.
+    pub fn read(from: &mut impl Read) -> Result<Self, BadSnapshot> {
+        if <[u8; HEADER.len()]>::deserialize_reader(from)? != HEADER {
+            return Err(BadSnapshot::Format);
+        }
+        Ok(Self::deserialize_reader(from)?)
+    }
+
+    /// Names the whole file. Validators that have executed the same blocks export the same, unless
+    /// only some of them have the last epoch's certificate.
+    pub fn digest(&self) -> Digest {
+        Digest::of("tollgate/handover/1", self)
+    }
+
+    /// The ledger after the last block that it includes.
+    pub fn checkpoint(&self) -> Checkpoint {
+        self.checkpoint
+    }
+
+    /// The genesis of the network that goes on from here with these founders. It has the old keys,
+    /// for the ceremony to replace.
+    pub fn successor(&self, founders: Vec<ValidatorId>) -> Genesis {
+        let unsettled = self.checkpoint.settled.map_or(Epoch(0), Epoch::next);
+        let mut genesis = self.genesis.clone();
+        genesis.predecessors.push(Predecessor {
+            genesis: self.genesis.hash(),
+            key: self.genesis.key,
+            unsettled,
+            undrawn: self.carried.draw.as_ref().map_or(unsettled, |draw| draw.roster.epoch.next()),
+            handover: self.digest(),
+        });
+        Genesis {
+            validators: founders,
+            accounts: Vec::new(),
+            snapshot: Some(self.ledger),
+            ..genesis
+        }
+    }
+
+    pub(crate) fn write(&self, ledger: &Snapshot, mut to: impl Write) -> io::Result<()> {
+        to.write_all(&borsh::to_vec(&(HEADER, self))?)?;
+        ledger.write(to).map(drop)
+    }
+}
+
+impl Uncertified {
+    pub fn epoch(&self) -> Epoch {
+        self.summary.epoch
+    }
+
+    pub fn into_parts(self) -> (Settlement, Option<Arc<DrawProof>>) {
+        let Self { summary, payouts, measurements, draw } = self;
+        let payout_tree = Tree::new(&payouts);
+        let measurement_tree = Tree::new(&measurements);
+        (Settlement { summary, payouts, measurements, payout_tree, measurement_tree }, draw)
+    }
+}
+
+/// Executes every block of `log` whose batches are on the disk. A block without them was never
+/// executed or signed for here.
+pub(crate) fn export(
+    network: &Network,
+    disk: &Arc<dyn Disk>,
+    Origin { mut ledger, mut carried }: Origin,
+    mut log: Replay,
+) -> Result<(Handover, Snapshot), ExportError> {
+    let store = Store::open(disk.clone());
+    let params = network.params();
+    while let Some(block) = log.peek() {
+        let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
+        let batches = payload.batches.iter().map(|entry| store.read(entry.digest, 0).pop());
+        let Some(batches) = batches.collect::<Option<Vec<_>>>() else {
+            tracing::warn!(height = block.height, "a final block's batches are not on this disk");
+            break;
+        };
+        let transactions = batches.iter().flat_map(|batch| batch.transactions()).collect();
+        let transactions = Transaction::check_vouched(network, transactions);
+        let lookups = Lookup::all(params, executor::tip_of(&ledger).epoch, &transactions);
+        let mut recalled = tollgate_ledger::Recalled::new();
+        for lookup in lookups {
+            let found = carried.catalogue.find(params, &**disk, &lookup)?;
+            recalled.insert(lookup.fingerprint, found);
+        }
+        let executed =
+            executor::apply(&mut ledger, log.bookmark(), block, &payload, &transactions, recalled);
+        for event in executed.events {
+            match event {
+                Event::Frozen(_) => carried.draw = None,
+                Event::Drawn(proof) => carried.draw = Some(Arc::new(proof)),
+                Event::Settled(settlement) => {
+                    let Settlement { summary, payouts, measurements, .. } = *settlement;
+                    let draw = carried.draw.clone();
+                    carried.uncertified.push(Uncertified { summary, payouts, measurements, draw });
+                }
+            }
+        }
+        log.acknowledge(&ledger.nominees());
+    }
+    carried.uncertified.retain(|settled| !archive::is_stored(network, &**disk, settled.epoch()));
+
+    // Filing makes the result the same whichever snapshot the replay began from.
+    let mut snapshot = ledger.snapshot();
+    carried.catalogue = carried.catalogue.extend(params, &**disk, snapshot.file_marks())?;
+    let handover = Handover {
+        genesis: network.genesis().clone(),
+        checkpoint: ledger.checkpoint().ok_or(ExportError::Empty)?,
+        ledger: snapshot.write(io::sink()).expect("a sink takes any write"),
+        carried,
+    };
+    Ok((handover, snapshot))
+}
+
+impl From<crate::volume::Damaged> for ExportError {
+    fn from(crate::volume::Damaged(volume): crate::volume::Damaged) -> Self {
+        Self::Damaged(volume.span.file())
+    }
+}
