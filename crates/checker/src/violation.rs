@@ -34,7 +34,7 @@ pub enum Breach {
     ShortEpoch,
     /// A score is above what a majority of its committee measured.
     ScoreWithoutMajority,
-    /// A score is above the claim, or rose on one committee's word.
+    /// A score is above the claim, or above what most of its long pulls read.
     UnconfirmedScore,
     /// A funded channel stopped working in a partition.
     CutOff,

@@ -40,7 +40,7 @@ planted! {
     refusing_a_receipt_on_an_open_channel_is_an_early_refund: RefusesAsClosed => [EarlyRefund];
     a_relay_may_close_its_own_channel: ClosesForRelay => [];
     an_epoch_may_not_end_early: HurriesEpochs => [ShortEpoch];
-    a_rise_on_one_committees_word_is_unconfirmed: TrustsOneCommittee => [UnconfirmedScore];
+    a_rise_that_no_long_pulls_show_is_unconfirmed: TrustsShortProbes => [UnconfirmedScore];
     a_score_over_the_claim_is_unconfirmed: IgnoresClaim => [UnconfirmedScore];
     a_second_certificate_changes_an_epoch: Resettles => [ChangedEpoch];
     a_validator_that_shows_other_payouts_changes_an_epoch: ShowsOtherPayouts => [ChangedEpoch];
@@ -212,15 +212,14 @@ impl World {
             (Bug::IgnoresCap, _) | (Bug::KeepsCapForEver | Bug::ForgetsSpareCap, 2) => Rate(1_000),
             (Bug::KeepsCapForEver, 1) => Rate(1_000),
             (Bug::HoldsExcess | Bug::BurnsExcess | Bug::HoldsNothingBack, _) => Rate(1_000),
-            (Bug::TrustsOneCommittee, 2) => Rate::mbps(5),
+            (Bug::TrustsShortProbes, 2) => Rate::mbps(5),
             _ => Rate::mbps(1),
         };
         let mut votes = Vec::new();
         for (seat, figure) in self.seats.iter().zip(1..) {
             let bps = Rate(unit.0 * figure);
-            let report = Report { bps, ..Report::failed(relay, Finding::Measured, 0) };
-            let reports =
-                Reports { epoch, revealed: None, reports: vec![report], channels: vec![] };
+            let report = Report { bps, ..Report::failed(relay, Finding::Measured) };
+            let reports = Reports { epoch, ticket: None, reports: vec![report], channels: vec![] };
             let reports = Transaction::Reports(Signed::new(self.network(), seat, reports));
             self.recorder.request(&Request::Submit(reports));
             let bps = if self.bug == Bug::InventsVotes { Rate::mbps(9) } else { bps };
@@ -228,8 +227,7 @@ impl World {
                 seat: seat.id(),
                 bps,
                 finding: Finding::Measured,
-                audit_bps: None,
-                at_ms: 0,
+                pull_bps: (figure <= 3).then_some(Rate::mbps(10)),
             });
         }
         let capacity_bps = match self.bug {
@@ -240,9 +238,18 @@ impl World {
         let dropped = if self.bug == Bug::ShrinksCommittee { 8 } else { 0 };
         let committee = self.seats.iter().skip(dropped).map(SecretKey::id).collect();
         let claim_bps = Rate::mbps(if self.bug == Bug::IgnoresClaim { 4 } else { 50 });
-        let (reason, before) = (Reason::Majority, Track::default());
-        let (reports, unclosed) = (votes, Vec::new());
-        Measurement { relay, committee, reports, capacity_bps, reason, claim_bps, before, unclosed }
+        Measurement {
+            relay,
+            committee,
+            reports: votes,
+            tickets: Vec::new(),
+            sustained_bps: Rate::mbps(10),
+            capacity_bps,
+            reason: Reason::Majority,
+            claim_bps,
+            before: Track::default(),
+            unclosed: Vec::new(),
+        }
     }
 
     fn settle(&mut self, epoch: Epoch) {

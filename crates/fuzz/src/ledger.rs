@@ -181,13 +181,13 @@ impl Driver {
         };
         let report = |(relay, bps): (u8, Rate)| {
             let finding = if bps.0 % 4 == 1 { Finding::Corrupt } else { Finding::Measured };
-            let (relay, at_ms) = (key(relay).id(), bps.0 as u32);
-            Report { relay, bps, finding, audit_bps: Some(rates[2]), at_ms }
+            Report { relay: key(relay).id(), bps, finding, pull_bps: Some(rates[2]) }
         };
-        let revealed = epoch.previous().map(|before| TurnSecret::of(id, key(seat), before));
+        let ticket =
+            self.ledger.draw().map(|draw| Lottery::enter(key(seat), draw.randomness()).ticket());
         let reports = (0..).zip(rates).map(report).collect();
         let channels = receipts.iter().filter_map(own).collect();
-        Transaction::Reports(signed(seat, Reports { epoch, revealed, reports, channels }))
+        Transaction::Reports(signed(seat, Reports { epoch, ticket, reports, channels }))
     }
 
     fn end_epoch(&mut self) {

@@ -144,8 +144,8 @@ impl Run<'_> {
     }
 
     fn reports(&mut self, seat: SeatId, said: &Reports) -> Fact {
-        let Reports { epoch, revealed, ref reports, ref channels } = *said;
-        if let Err(refusal) = self.state.scorer.reveal(seat, epoch, revealed) {
+        let Reports { epoch, ticket, ref reports, ref channels } = *said;
+        if let Err(refusal) = self.state.scorer.admit(seat, epoch, ticket) {
             return Fact::Refused(refusal);
         }
         let scorer = &mut self.state.scorer;

@@ -24,6 +24,7 @@ use tollgate_protocol::{
 
 use crate::execute::Run;
 use crate::ledger::State;
+use crate::measurement::Scorer;
 use crate::prober_pay::Shares;
 
 state! {
@@ -78,13 +79,16 @@ impl Probes {
                 for (place, seat) in draw.committee(group).enumerate() {
                     let used = drawn.get(first + place).copied().flatten();
                     if !relay.barred && used.is_none() {
-                        let bytes = relay.allowance(params, group.is_auditor(place));
+                        let bytes = relay.allowance(params, group.orders_pull(place));
                         self.kept.insert((relay.id, seat, epoch), Allowance::of(bytes));
                     }
                     // Nobody can prove a probe of a relay that is down.
                     let Some(score) = row.capacity_bps else { continue };
-                    let least = relay.least_probe(params, score);
-                    let reported = row.reports.iter().any(|vote| vote.seat == seat);
+                    let vote = row.reports.iter().find(|vote| vote.seat == seat);
+                    let reported = vote.is_some();
+                    let with_pull = group.orders_pull(place)
+                        || vote.is_some_and(|vote| vote.pull_bps.is_some());
+                    let least = relay.least_probe(params, score, with_pull);
                     shares.count(seat, reported && used.is_some_and(|used| used.delivered > least));
                 }
             }
@@ -118,11 +122,12 @@ impl Probes {
     fn allowance(
         &mut self,
         params: &Params,
-        draw: &Draw,
+        scorer: &Scorer,
         relay: RelayId,
         seat: SeatId,
         opened: Epoch,
     ) -> Option<&mut Allowance> {
+        let draw = scorer.committees()?;
         let roster = draw.roster();
         if opened < roster.epoch {
             return self.kept.get_mut(&(relay, seat, opened));
@@ -130,9 +135,9 @@ impl Probes {
         let seats = params.committee_seats as usize;
         let index = roster.relay_place(relay)?;
         let place = draw.place(seat, relay)?;
-        let audits = draw.group_of(relay).is_some_and(|group| group.is_auditor(place));
+        let with_pull = scorer.is_puller(params, seat, relay);
         self.drawn.resize(roster.relays.len() * seats, None);
-        let whole = Allowance::of(roster.relays[index].allowance(params, audits));
+        let whole = Allowance::of(roster.relays[index].allowance(params, with_pull));
         Some(self.drawn[index * seats + place].get_or_insert(whole))
     }
 }
@@ -188,10 +193,9 @@ impl Run<'_> {
         delivered: ByteCount,
     ) {
         let State { scorer, probes, channels, books, accounts, fees, .. } = self.state;
-        let Some(draw) = scorer.committees() else { return };
         let Terms { id, relay, deposit, expires } = channel.terms;
         let opened = self.params.opening(expires);
-        let allowance = probes.allowance(self.params, draw, relay, seat, opened);
+        let allowance = probes.allowance(self.params, scorer, relay, seat, opened);
         let Some(allowance) = allowance.filter(|it| it.channels > 0) else { return };
         let named = channels.name_as_probe(books, epoch, id, allowance.bytes);
         allowance.bytes -= named.fresh + named.counted;

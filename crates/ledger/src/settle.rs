@@ -31,9 +31,6 @@ impl Run<'_> {
                 accounts.credit(self.now, seat.account(), pay);
             }
         }
-        for seat in scored.slashed {
-            *burned += stakes.slash(Role::Seat, seat.account());
-        }
         let length_ms = span.length_ms();
         let mut payouts =
             books.settle(self.params, length_ms, &scored.scores, &probes.debtors(), |id| {

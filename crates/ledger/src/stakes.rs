@@ -114,13 +114,6 @@ impl Stakes {
         }
     }
 
-    /// Ends a role for a proven fault, and returns the stake that is forfeit.
-    pub fn slash(&mut self, role: Role, id: AccountId) -> Amount {
-        let stake = self.members.remove(&(role, id)).map_or(Amount::ZERO, |member| member.worth());
-        self.total -= stake;
-        stake
-    }
-
     /// Gives up the stakes that are due back in this epoch.
     pub fn release(&mut self, epoch: Epoch) -> Vec<(AccountId, Amount)> {
         let due = |_: &_, member: &mut Member| member.returns.is_some_and(|when| when <= epoch);

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_node::crowd::Crowd;
@@ -15,7 +15,7 @@ use tollgate_runtime::net::TcpListener;
 use tollgate_tunnel::Transport;
 
 use crate::measurer::{Local, remote};
-use crate::wire::{Badge, Purpose, admit};
+use crate::wire::{Badge, Purpose, admit, receive};
 use crate::{HostConfig, MeasurerConfig, StartError};
 
 /// The key that a seat gives to its other machines.
@@ -68,8 +68,8 @@ pub(crate) fn address_of(listener: &TcpListener) -> Result<SocketAddr, StartErro
 /// Connections that have not shown the password yet.
 const MAX_STRANGERS: usize = 1024;
 const GREETING_TIME: Duration = Duration::from_secs(10);
-/// Longer than any measurer waits.
-const DOWNLOAD_TIME: Duration = Duration::from_secs(120);
+/// Longer than any visit lingers. Hanging up first would add a farewell that the relay carries unpaid.
+const DOWNLOAD_TIME: Duration = Duration::from_secs(600);
 
 async fn accept(listener: TcpListener, badge: Badge, local: Arc<Local>, stop: CancellationToken) {
     let strangers = Crowd::new(MAX_STRANGERS);
@@ -84,19 +84,20 @@ async fn accept(listener: TcpListener, badge: Badge, local: Arc<Local>, stop: Ca
             let greeted = spot.during(timeout(GREETING_TIME, admit(stream, &badge))).await;
             let (mut stream, purpose) = greeted.ok_or(io::ErrorKind::ConnectionAborted)???;
             match purpose {
-                Purpose::Download(size) => timeout(DOWNLOAD_TIME, pour(&mut stream, size)).await?,
+                Purpose::Download => timeout(DOWNLOAD_TIME, pour(&mut stream)).await?,
                 Purpose::Errand => remote::obey(stream, &local).await,
             }
         }));
     }
 }
 
-async fn pour(to: &mut impl Transport, size: ByteCount) -> io::Result<()> {
+async fn pour(to: &mut impl Transport) -> io::Result<()> {
     static ZEROS: [u8; 64 << 10] = [0; _];
-    for sent in (0..size.0).step_by(ZEROS.len()) {
-        to.write_all(&ZEROS[..(size.0 - sent).min(ZEROS.len() as u64) as usize]).await?;
+    loop {
+        let ByteCount(size) = receive(to, size_of::<u64>()).await?;
+        for sent in (0..size).step_by(ZEROS.len()) {
+            to.write_all(&ZEROS[..(size - sent).min(ZEROS.len() as u64) as usize]).await?;
+        }
+        to.flush().await?;
     }
-    to.flush().await?;
-    // Hanging up first would add a farewell that the relay carries and is never paid for.
-    to.read_u8().await.map(drop)
 }

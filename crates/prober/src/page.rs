@@ -105,8 +105,9 @@ fn summary(seat: &Seat, view: &View) -> Markup {
 fn schedule(seat: &Seat, view: &View) -> Markup {
     let epoch_ms = seat.uplink.network().params().epoch_ms;
     let labels: Vec<_> = (0..12).map(|part| format!("{} s", part * epoch_ms / 12_000)).collect();
-    let turns = chart(&labels, &[Series::bars("Turns", view.schedule)], |count| count.to_string());
-    section("Schedule", "When this epoch's turns fall. Whom each is for stays secret.", turns)
+    let visits =
+        chart(&labels, &[Series::bars("Visits", view.schedule)], |count| count.to_string());
+    section("Schedule", "When this epoch's visits fall. Whom each is for stays secret.", visits)
 }
 
 fn measurers(seat: &Seat) -> Markup {
@@ -134,15 +135,15 @@ fn reports(view: &View) -> Markup {
             Finding::Stalled => badge(Tone::Bad, "stalled"),
             Finding::Corrupt => badge(Tone::Bad, "corrupt"),
         };
-        let audit = report.audit_bps.map(text).unwrap_or_default();
+        let pull = report.pull_bps.map(text).unwrap_or_default();
         let (expected, found) = (text(report.expected_bps), text(report.bps));
-        [text(report.epoch), page::id(report.relay), expected, found, audit, finding]
+        [text(report.epoch), page::id(report.relay), expected, found, pull, finding]
     });
     section(
         "Reports",
         "The newest first. A seat is paid the same whatever it reports.",
         table(
-            ["Epoch", "Relay", "Expected", "Found", "Audit", "Turn"],
+            ["Epoch", "Relay", "Expected", "Short probe", "Long pull", "Finding"],
             rows,
             "No visit has ended yet.",
         ),
@@ -152,15 +153,15 @@ fn reports(view: &View) -> Markup {
 fn epochs(view: &View) -> Markup {
     let row = |it: &EpochView| {
         let accepted = count(&format!("accepted-{}", it.epoch), it.acknowledged);
-        let [planned, audits, left_out, failed] =
-            [it.planned, it.audits, it.left_out, it.failed].map(text);
-        [text(it.epoch), planned, audits, left_out, failed, accepted, text(it.fetched_bytes)]
+        let [planned, pulls, left_out, failed] =
+            [it.planned, it.pulls, it.left_out, it.failed].map(text);
+        [text(it.epoch), planned, pulls, left_out, failed, accepted, text(it.fetched_bytes)]
     };
     section(
         "Epochs",
         "Reports go to the ledger in the last fifth of their epoch, and each one accepted is paid.",
         table(
-            ["Epoch", "Planned", "Audits", "No room", "Failed", "Accepted", "Fetched"],
+            ["Epoch", "Planned", "Long pulls", "No room", "Failed", "Accepted", "Fetched"],
             view.epochs.iter().rev().map(row),
             "This seat has not been in a draw yet.",
         ),

@@ -1,20 +1,24 @@
-//! A seat's timetable for one epoch. It has no sockets or clocks, and follows from the draw and the
-//! seat's secret alone.
+//! A prober's timetable for one epoch. It has no sockets or clocks.
 //!
-//! Visits are booked in order of priority, each at its secret moment or the first later time at
-//! which the seat's link has room for all its fetches. One that fits nowhere is left out. Every seat
-//! uses the same order, so when all run short they leave out the same relays, and the rest keep
-//! their quorums.
+//! Each visit is booked at a secret time, drawn from all those at which the link of the prober has
+//! room. Long pulls are booked first, and then short probes, each in order of priority. What fits
+//! nowhere is left out. Every prober uses the same order, so when all run short they leave out the same
+//! relays, and the rest keep their quorums.
 //!
-//! Sizes and pauses vary as users' do. A relay that is fast only for the first so many bytes, or
-//! the first few fetches, cannot know how many will be enough.
+//! Two visits that overlap at one relay would each read half of its link. That is rare, except in an
+//! epoch for which the ledger has ordered pulls. Such an epoch is cut into equal parts: one for each pull,
+//! and one for everyone else's short probes.
 
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use tollgate_protocol::{Digest, Draw, Params, Rate, RosterRelay, SeatId, TurnSecret};
+use tollgate_protocol::{
+    AddressTag, Digest, Draw, Group, Lottery, Params, Rate, RosterRelay, SecretKey,
+};
 
-/// One seat's work in one epoch.
+use crate::trace::pull_window;
+
+/// One prober's work in one epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
     /// In order of time.
@@ -23,133 +27,215 @@ pub struct Plan {
     pub left_out: usize,
 }
 
-/// A visit to all the relays at one address, at once. Times count from the epoch's start.
+/// A visit to all the relays in one IP prefix, at once. Times count from the epoch's start.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Visit {
     /// Whom to measure.
     pub relays: Vec<RosterRelay>,
     /// When to open channels and connect.
     pub connect_ms: u64,
-    /// The turn, and then an audit's fetches, if this seat audits.
-    pub fetches: Vec<Fetch>,
+    /// When to open a stream to the origin.
+    pub open_ms: u64,
+    /// When the short probe begins.
+    pub start_ms: u64,
+    /// Why a long pull follows it, if one does.
+    pub pull: Option<PullKind>,
     /// How long to stay connected afterwards.
     pub linger_ms: u64,
 }
 
-/// One download from each relay of a visit.
+/// Who chose a prober for a long pull.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Fetch {
-    /// When it begins.
-    pub at_ms: u64,
-    /// Its size, as the time that it should take at full speed.
-    pub link_ms: u64,
+pub enum PullKind {
+    /// The draw, since the ledger ordered one.
+    Ordered,
+    /// The prober's secret [`Lottery`].
+    Routine,
 }
 
 impl Plan {
-    /// The part of an epoch in which fetches fall: from when the one before can have settled, until
-    /// there is just time to report.
-    pub fn span(params: &Params) -> Range<u64> {
-        params.grace_ms..params.epoch_ms - (params.epoch_ms / 20).min(1_000)
-    }
-
-    /// How late a seat can be and still keep to the plan that anyone can work out afterwards.
-    pub fn leeway_ms(params: &Params) -> u64 {
-        (params.epoch_ms / 20).min(5_000)
-    }
-
-    /// Plans a seat's visits within `span`, to those of its relays that are `wanted`.
+    /// Plans a prober's visits from `now_ms` on, to those of its relays that are `wanted`.
     pub fn new(
         params: &Params,
         draw: &Draw,
-        (seat, secret): (SeatId, TurnSecret),
-        span: Range<u64>,
+        prober: &SecretKey,
+        now_ms: u64,
         wanted: impl Fn(&RosterRelay) -> bool,
     ) -> Self {
         let roster = draw.roster();
-        let Some(link) = roster.seat_place(seat).map(|place| roster.seats[place].link) else {
+        let Some(link) = roster.seat_place(prober.id()).map(|place| roster.seats[place].link)
+        else {
             return Self::default();
         };
-        let mut duties: Vec<_> = draw
-            .duties(seat)
-            .map(|(group, audit)| {
-                let relays: Vec<_> =
-                    draw.members(group).copied().filter(|it| !it.barred && wanted(it)).collect();
-                (relays.iter().map(|relay| relay.priority).max(), group.tag, relays, audit)
-            })
-            .filter(|(priority, ..)| priority.is_some())
-            .collect();
-        duties.sort_by_cached_key(|&(priority, tag, ..)| {
-            (Reverse(priority), Digest::of("tollgate/order-of-visits/1", &(draw.randomness(), tag)))
-        });
+        let mut duties = duties(params, draw, prober, wanted);
+        let times = Times::new(params, now_ms);
+        let mut diary = Diary::new(link, times.span.clone());
+        let mut plan = Self::default();
 
-        let (mut plan, mut diary) = (Self::default(), Diary::new(link, span.clone()));
-        for (_, tag, relays, audit) in duties {
-            let mut dice =
-                Dice::new(Digest::of("tollgate/visit/1", &(secret, draw.randomness(), tag)));
-            let mut fetches = shape(params, audit, &mut dice);
-            let moment_ppm = secret.moment_ppm(draw.randomness(), tag);
-            let Some(start_ms) = diary.book(&mut fetches, room(&relays), moment_ppm) else {
-                plan.left_out += relays.len();
-                continue;
+        // A crowd of newcomers must leave room for everyone's quorum, and the reverse.
+        let cost = |duty: &Duty, length_ms| {
+            u128::from(room(&duty.relays).min(link).0) * u128::from(length_ms)
+        };
+        let probes_cost = duties.iter().map(|duty| cost(duty, times.probe_ms)).sum();
+        let third = diary.capacity() / 3;
+        let mut pull_budget = diary.capacity().saturating_sub(probes_cost).clamp(third, 2 * third);
+        duties.retain(|duty| {
+            let Some(kind) = duty.pull else { return true };
+            let cost = cost(duty, times.pull_ms);
+            let part = match kind {
+                PullKind::Ordered => duty.part(&times, duty.place),
+                PullKind::Routine => times.span.clone(),
             };
-            // Some users fetch as soon as they arrive, and most have been there a while.
-            let dwell_ms =
-                dice.below(4 * (start_ms - span.start) / 3 + 1).min(start_ms - span.start);
-            let connect_ms = (start_ms - dwell_ms).saturating_sub(SETUP_MS);
-            let linger_ms = dice.below(params.epoch_ms / 3);
-            plan.visits.push(Visit { relays, connect_ms, fetches, linger_ms });
+            let start_ms = (cost <= pull_budget)
+                .then(|| diary.book(duty, times.pull_ms, part, kind == PullKind::Ordered));
+            let Some(start_ms) = start_ms.flatten() else { return true };
+            pull_budget -= cost;
+            plan.visits.push(duty.visit(params, &times, start_ms, Some(kind)));
+            false
+        });
+        for duty in duties {
+            let part = duty.part(&times, duty.group.pulls.into());
+            let start_ms = diary.book(&duty, times.probe_ms, part, false);
+            match start_ms.or_else(|| diary.book(&duty, times.probe_ms, times.span.clone(), false))
+            {
+                Some(start_ms) => plan.visits.push(duty.visit(params, &times, start_ms, None)),
+                None => plan.left_out += duty.relays.len(),
+            }
         }
-        plan.visits.sort_by_key(|visit| visit.fetches[0].at_ms);
+        plan.visits.sort_by_key(|visit| visit.start_ms);
         plan
     }
 }
 
-impl Visit {
-    /// Whether it goes on after the turn.
-    pub fn is_audit(&self) -> bool {
-        self.fetches.len() > 1
-    }
-
-    /// How much of the seat's link its fetches need.
-    pub fn room(&self) -> Rate {
-        room(&self.relays)
-    }
-}
-
-/// Opening a channel and shaking hands.
-const SETUP_MS: u64 = 1_500;
-/// What a fetch spends on round trips, beyond the time that its bytes take.
-const RAMP_MS: u64 = 500;
-/// Long enough for a relay to count the next fetch as a new one.
-pub(crate) const LEAST_PAUSE_MS: u64 = 700;
-
-/// A little more than is expected, so that a relay can show that it has got faster.
+/// How much of a prober's link these relays need: a little more than is expected of them.
 pub(crate) fn room(relays: &[RosterRelay]) -> Rate {
     let expected = relays.iter().map(|relay| relay.expected).fold(Rate::ZERO, Rate::saturating_add);
     expected.saturating_add(Rate(expected.0 / 8))
 }
 
-/// A visit's fetches, timed from its first.
-fn shape(params: &Params, audit: bool, dice: &mut Dice) -> Vec<Fetch> {
-    let turn = |dice: &mut Dice| dice.long_tailed(params.turn_ms, 600, 2_500);
-    let mut sizes = vec![turn(dice)];
-    if audit {
-        let mut left_ms = dice.long_tailed(params.audit_ms, 500, 3_500);
-        let last_ms = left_ms.min(2 * params.turn_ms);
-        left_ms -= last_ms;
-        while left_ms > params.turn_ms / 2 {
-            sizes.push((2 * turn(dice)).clamp(1, 3 * params.turn_ms).min(left_ms));
-            left_ms -= sizes[sizes.len() - 1];
-        }
-        sizes.push(last_ms + left_ms);
-    }
-    let mut next_ms = 0;
-    let time = |link_ms| {
-        let at_ms = next_ms;
-        next_ms += link_ms + RAMP_MS + LEAST_PAUSE_MS + dice.below(params.epoch_ms / 20);
-        Fetch { at_ms, link_ms }
+/// How long to wait between opening a stream and fetching on it. A busy relay gives its link to a new
+/// connection's first download if that comes after a pause of 2.5 s, and to the longer pause first. So a
+/// short probe that falls within another prober's pull interrupts it, and is not starved.
+pub(crate) fn pause_ms(params: &Params, is_pull: bool) -> u64 {
+    let pause_ms = match params.epoch_ms / 10 {
+        // Such short epochs are for tests with idle relays.
+        ..2_500 => 0,
+        tenth => tenth.min(4_000),
     };
-    sizes.into_iter().map(time).collect()
+    if is_pull { pause_ms } else { pause_ms + pause_ms / 8 }
+}
+
+/// The lengths that a plan is made of, in milliseconds.
+struct Times {
+    /// When fetches may happen in an epoch that began on time.
+    whole: Range<u64>,
+    /// What is left of that.
+    span: Range<u64>,
+    /// The earliest time to connect.
+    connect_ms: u64,
+    latency_ms: u64,
+    probe_ms: u64,
+    /// With its short probe.
+    pull_ms: u64,
+}
+
+impl Times {
+    fn new(params: &Params, now_ms: u64) -> Self {
+        // What a few round trips take. Tests' short epochs have no long paths.
+        let latency_ms = (params.epoch_ms / 40).min(1_300);
+        // Connecting, opening a stream to the origin, and pausing.
+        let lead_ms = 2 * latency_ms + pause_ms(params, false);
+        let end_ms = params.epoch_ms - (params.epoch_ms / 20).min(1_000);
+        let probe_ms = params.probe_ms + latency_ms;
+        Self {
+            whole: params.grace_ms + lead_ms..end_ms,
+            span: now_ms + lead_ms..end_ms,
+            connect_ms: now_ms,
+            latency_ms,
+            probe_ms,
+            pull_ms: probe_ms + pull_window(params).as_millis() as u64,
+        }
+    }
+}
+
+/// A group that the prober is drawn for.
+struct Duty<'a> {
+    group: &'a Group,
+    /// The prober's place in its committee.
+    place: usize,
+    relays: Vec<RosterRelay>,
+    pull: Option<PullKind>,
+    /// Random, and the same for every prober.
+    lot: u64,
+    /// Random, and this prober's secret: for when it starts, connects and leaves.
+    dice: [u64; 3],
+}
+
+fn duties<'a>(
+    params: &Params,
+    draw: &'a Draw,
+    prober: &SecretKey,
+    wanted: impl Fn(&RosterRelay) -> bool,
+) -> Vec<Duty<'a>> {
+    let lottery = Lottery::enter(prober, draw.randomness());
+    let secret = Digest(prober.derive("tollgate/visits/1", &draw.randomness()));
+    let roll = |seed: Digest, tag: AddressTag, which: u8| {
+        u64::from_le_bytes(Digest::of("tollgate/visit/2", &(seed, tag, which)).prefix())
+    };
+    let mut duties = Vec::new();
+    for (group, place) in draw.duties(prober.id()) {
+        let members = draw.members(group).copied();
+        let relays: Vec<_> = members.filter(|relay| !relay.barred && wanted(relay)).collect();
+        let pull = if group.orders_pull(place) {
+            Some(PullKind::Ordered)
+        } else {
+            (group.pulls == 0 && lottery.picks(params, group.tag)).then_some(PullKind::Routine)
+        };
+        if !relays.is_empty() {
+            let lot = roll(draw.randomness(), group.tag, 0);
+            let dice = [0, 1, 2].map(|which| roll(secret, group.tag, which));
+            duties.push(Duty { group, place, relays, pull, lot, dice });
+        }
+    }
+    duties.sort_by_cached_key(|duty| {
+        // Routine pulls are few, and a flood of newcomers must not be able to stop them.
+        let is_routine = duty.pull == Some(PullKind::Routine);
+        Reverse((is_routine, duty.relays.iter().map(|relay| relay.priority).max(), duty.lot))
+    });
+    duties
+}
+
+impl Duty<'_> {
+    /// The part of the epoch for the pull from this place, or past those, for short probes. The parts'
+    /// order differs between groups, so that a prober's work is spread over the epoch.
+    fn part(&self, times: &Times, index: usize) -> Range<u64> {
+        if self.group.pulls == 0 {
+            return times.span.clone();
+        }
+        let parts = u64::from(self.group.pulls) + 1;
+        let length_ms = times.whole.end.saturating_sub(times.whole.start) / parts;
+        let start_ms = times.whole.start + (self.lot % parts + index as u64) % parts * length_ms;
+        start_ms..start_ms + length_ms
+    }
+
+    fn visit(
+        &self,
+        params: &Params,
+        times: &Times,
+        start_ms: u64,
+        pull: Option<PullKind>,
+    ) -> Visit {
+        // Some users fetch as soon as they arrive, and most have been there a while.
+        let spare_ms = start_ms - times.span.start;
+        Visit {
+            relays: self.relays.clone(),
+            connect_ms: times.connect_ms + self.dice[1] % (spare_ms + 1),
+            open_ms: start_ms - pause_ms(params, pull.is_some()) - times.latency_ms,
+            start_ms,
+            pull,
+            linger_ms: self.dice[2] % (params.epoch_ms / 3),
+        }
+    }
 }
 
 /// How much of the link is booked in each slot of the span.
@@ -167,147 +253,128 @@ impl Diary {
         Self { link, start_ms: span.start, booked: vec![Rate::ZERO; slots as usize] }
     }
 
-    /// Moves the fetches to where there is room, and returns the time of the first. An audit that
-    /// is too long for what is left of the epoch loses fetches from its middle.
-    fn book(&mut self, fetches: &mut Vec<Fetch>, room: Rate, moment_ppm: u64) -> Option<u64> {
-        let room = room.min(self.link);
-        loop {
-            if let Some(shift) = self.find(fetches, room, moment_ppm) {
-                for fetch in fetches.iter_mut() {
-                    for booked in &mut self.booked[Self::slots(fetch, shift)] {
-                        *booked += room;
-                    }
-                    fetch.at_ms += self.start_ms + shift as u64 * Self::SLOT_MS;
-                }
-                return Some(fetches[0].at_ms);
-            }
-            let last = fetches.pop()?;
-            if let [_, .., before] = &mut fetches[..] {
-                before.link_ms = before.link_ms.min(last.link_ms);
+    /// The link's rate times the span's milliseconds.
+    fn capacity(&self) -> u128 {
+        u128::from(self.link.0) * u128::from(Self::SLOT_MS) * self.booked.len() as u128
+    }
+
+    /// Books a visit within a part of the epoch, and returns when it starts. `aligned` visits start at
+    /// multiples of their length, so that a crowd of them leaves no gaps.
+    fn book(
+        &mut self,
+        duty: &Duty,
+        length_ms: u64,
+        part: Range<u64>,
+        aligned: bool,
+    ) -> Option<u64> {
+        let room = room(&duty.relays).min(self.link);
+        let length = (length_ms / Self::SLOT_MS).max(1) as usize;
+        let first = (part.start.saturating_sub(self.start_ms) / Self::SLOT_MS) as usize;
+        let end = part.end.saturating_sub(self.start_ms).div_ceil(Self::SLOT_MS) as usize;
+        let part = self.booked.get(first..end.min(self.booked.len()))?;
+
+        let mut starts = Vec::new();
+        let mut free_run = 0;
+        for (slot, &booked) in (first..).zip(part) {
+            free_run = if booked <= self.link - room { free_run + 1 } else { 0 };
+            if free_run >= length && (!aligned || (slot + 1 - first).is_multiple_of(length)) {
+                starts.push(slot + 1 - length);
             }
         }
-    }
-
-    fn find(&self, fetches: &[Fetch], room: Rate, moment_ppm: u64) -> Option<usize> {
-        let starts = (self.booked.len() + 1).checked_sub(Self::slots(fetches.last()?, 0).end)?;
-        let moment = (starts as u64 * moment_ppm / 1_000_000) as usize;
-        let is_free = |&booked: &Rate| booked <= self.link - room;
-        let fits = |&shift: &usize| {
-            fetches.iter().all(|fetch| self.booked[Self::slots(fetch, shift)].iter().all(is_free))
-        };
-        (moment..starts).chain(0..moment).find(fits)
-    }
-
-    fn slots(fetch: &Fetch, shift: usize) -> Range<usize> {
-        let end_ms = fetch.at_ms + fetch.link_ms + RAMP_MS;
-        let (first, end) = (fetch.at_ms / Self::SLOT_MS, end_ms.div_ceil(Self::SLOT_MS));
-        shift + first as usize..shift + end as usize
-    }
-}
-
-struct Dice(blake3::OutputReader);
-
-impl Dice {
-    fn new(seed: Digest) -> Self {
-        Self(blake3::Hasher::new_keyed(&seed.0).finalize_xof())
-    }
-
-    fn below(&mut self, bound: u64) -> u64 {
-        let mut roll = [0; 8];
-        self.0.fill(&mut roll);
-        u64::from_le_bytes(roll) % bound.max(1)
-    }
-
-    /// About `mean` on average, from `least` to `most` thousandths of it, with an exponential tail.
-    fn long_tailed(&mut self, mean: u64, least: u64, most: u64) -> u64 {
-        const STEP: u64 = 10;
-        let mut thousandths = least;
-        while thousandths < most && self.below(1000 - least + STEP) >= STEP {
-            thousandths += STEP;
+        let start = starts[duty.dice[0].checked_rem(starts.len() as u64)? as usize];
+        for booked in &mut self.booked[start..start + length] {
+            *booked += room;
         }
-        mean * thousandths / 1000
+        Some(self.start_ms + start as u64 * Self::SLOT_MS)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{AddressTag, Amount, Epoch, RelayId, Roster, RosterSeat};
+    use tollgate_protocol::{Amount, Epoch, RelayId, Roster, RosterSeat};
 
     use super::*;
 
-    fn params() -> Params {
-        Params::for_epoch_ms(60_000)
+    const PARAMS: fn() -> Params = || Params::for_epoch_ms(60_000);
+
+    fn key(prober: u8) -> SecretKey {
+        SecretKey::from_seed([prober; 32])
     }
 
-    /// Nine seats, so that each is drawn for every one of these relays of 20 Mbps.
-    fn draw(relays: u8, seat_mbps: u64) -> Draw {
+    /// Nine probers, so that each is drawn for every one of these relays of 20 Mbps.
+    fn draw(relays: u8, pulls: u8, prober_mbps: u64) -> Draw {
         let relay = |id| RosterRelay {
-            auditors: 1,
+            pulls,
             priority: u32::from(id % 2),
             ..RosterRelay::new(RelayId([id; 32]), Rate::mbps(20), AddressTag([id; 16]))
         };
-        let seat = |id| RosterSeat::new(SeatId([id; 32]), Amount(1), Rate::mbps(seat_mbps));
-        let (relays, seats) = ((0..relays).map(relay).collect(), (0..9).map(seat).collect());
-        Draw::new(&params(), Roster { epoch: Epoch(1), relays, seats }, Digest([3; 32]))
+        let seat = |id| RosterSeat::new(key(id).id(), Amount(1), Rate::mbps(prober_mbps));
+        let mut seats: Vec<_> = (0..9).map(seat).collect();
+        seats.sort_by_key(|seat| seat.id);
+        let roster = Roster { epoch: Epoch(1), relays: (0..relays).map(relay).collect(), seats };
+        Draw::new(&PARAMS(), roster, Digest([3; 32]))
     }
 
-    fn plan(draw: &Draw, seat: u8) -> Plan {
-        let seat = (SeatId([seat; 32]), TurnSecret([seat; 32]));
-        Plan::new(&params(), draw, seat, Plan::span(&params()), |_| true)
+    fn plan(draw: &Draw, prober: u8) -> Plan {
+        Plan::new(&PARAMS(), draw, &key(prober), 1_000, |_| true)
+    }
+
+    fn all_visits(draw: &Draw) -> Vec<Visit> {
+        (0..9).flat_map(|prober| plan(draw, prober).visits).collect()
+    }
+
+    fn busy(visit: &Visit) -> Range<u64> {
+        let times = Times::new(&PARAMS(), 0);
+        let length_ms = if visit.pull.is_some() { times.pull_ms } else { times.probe_ms };
+        visit.start_ms..visit.start_ms + length_ms - Diary::SLOT_MS
     }
 
     #[test]
-    fn a_seat_never_overbooks_its_link_nor_leaves_the_span() {
-        let plan = plan(&draw(120, 50), 0);
-        let fetches = || plan.visits.iter().flat_map(|it| it.fetches.iter().map(move |f| (it, f)));
-        for (visit, fetch) in fetches() {
-            let during =
-                |it: &Fetch| (it.at_ms..it.at_ms + it.link_ms + RAMP_MS).contains(&fetch.at_ms);
-            let booked: Rate =
-                fetches().filter(|(_, it)| during(it)).map(|(it, _)| it.room()).sum();
-            assert!(booked <= Rate::mbps(50));
-            assert!(visit.connect_ms <= fetch.at_ms && fetch.at_ms >= Plan::span(&params()).start);
-            assert!(fetch.at_ms + fetch.link_ms < Plan::span(&params()).end);
+    fn a_prober_never_overbooks_its_link_and_pauses_before_each_visit() {
+        let plan = plan(&draw(120, 3, 50), 0);
+        for visit in &plan.visits {
+            let during = plan.visits.iter().filter(|other| busy(other).contains(&visit.start_ms));
+            assert!(during.map(|other| room(&other.relays)).sum::<Rate>() <= Rate::mbps(50));
+            assert!(visit.connect_ms < visit.open_ms && visit.open_ms + 2_500 < visit.start_ms);
+            assert!(busy(visit).end < 60_000);
         }
     }
 
     #[test]
-    fn a_seat_that_runs_short_leaves_out_the_lowest_priority() {
-        let plan = plan(&draw(100, 50), 0);
+    fn a_prober_that_runs_short_leaves_out_the_lowest_priority() {
+        let plan = plan(&draw(100, 0, 50), 0);
         assert!(plan.left_out > 0 && plan.left_out + plan.visits.len() == 100);
         assert_eq!(plan.visits.iter().filter(|visit| visit.relays[0].priority == 1).count(), 50);
     }
 
     #[test]
-    fn a_whole_committee_keeps_to_the_budget_and_each_visit_to_its_allowance() {
-        let (draw, params) = (draw(250, 10_000), params());
-        let visits: Vec<_> = (0..9).flat_map(|seat| plan(&draw, seat).visits).collect();
-        let link_ms = |visit: &Visit| visit.fetches.iter().map(|it| it.link_ms).sum::<u64>();
+    fn ordered_pulls_overlap_neither_each_other_nor_any_short_probe() {
+        let visits = all_visits(&draw(50, 3, 10_000));
+        let pulls: Vec<_> = visits.iter().filter(|visit| visit.pull.is_some()).collect();
+        assert_eq!(pulls.len(), 3 * 50);
+        for pull in pulls {
+            let inside = pull.start_ms + 2 * Diary::SLOT_MS..busy(pull).end - 2 * Diary::SLOT_MS;
+            let overlaps =
+                |visit: &&Visit| busy(visit).start < inside.end && inside.start < busy(visit).end;
+            let same_relay = visits.iter().filter(|visit| visit.relays == pull.relays);
+            assert_eq!(same_relay.filter(overlaps).count(), 1);
+        }
+    }
+
+    #[test]
+    fn otherwise_visits_fall_evenly_over_the_epoch_and_few_are_pulls() {
+        let visits = all_visits(&draw(250, 0, 10_000));
+        let mut fifths = [0; 5];
         for visit in &visits {
-            let relay = visit.relays[0];
-            assert!(
-                relay.expected.over_ms(link_ms(visit)) < relay.allowance(&params, visit.is_audit())
-            );
+            fifths[(visit.start_ms as usize - 8_100) / 10_000] += 1;
         }
-        assert_eq!(visits.iter().filter(|visit| visit.is_audit()).count(), 250);
-        let mean_ms = visits.iter().map(link_ms).sum::<u64>() / 250;
-        assert!(mean_ms.abs_diff(9 * params.turn_ms + params.audit_ms) < 400, "{mean_ms}");
+        assert!(fifths.iter().all(|count| (380..520).contains(count)), "{fifths:?}");
+        let pulls = visits.iter().filter(|visit| visit.pull == Some(PullKind::Routine)).count();
+        assert!((4..20).contains(&pulls), "{pulls} of 250, where a 24th is due");
     }
 
     #[test]
-    fn turns_fall_evenly_over_the_whole_epoch() {
-        let draw = draw(250, 10_000);
-        let mut sixths = [0; 6];
-        for visit in (0..9).flat_map(|seat| plan(&draw, seat).visits) {
-            sixths[visit.fetches[0].at_ms as usize / 10_000] += 1;
-        }
-        assert!(sixths.iter().all(|count| (250..470).contains(count)), "{sixths:?}");
-    }
-
-    #[test]
-    fn a_span_that_is_over_has_room_for_nobody() {
-        let seat = (SeatId([0; 32]), TurnSecret([0; 32]));
-        let over = Range { start: 70_000, end: 59_000 };
-        assert_eq!(Plan::new(&params(), &draw(3, 100), seat, over, |_| true).left_out, 3);
+    fn an_epoch_that_is_over_has_room_for_nobody() {
+        assert_eq!(Plan::new(&PARAMS(), &draw(3, 3, 100), &key(0), 70_000, |_| true).left_out, 3);
     }
 }

@@ -4,22 +4,22 @@
 //! when nobody is left to measure it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, mpsc};
+use tokio::sync::{Barrier, OnceCell, mpsc};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tollgate_client::{Change, ChannelSize, WalletError};
 use tollgate_protocol::{
-    Checkpoint, Descriptor, Draw, Epoch, Fact, Locate, Rate, RelayId, Report, Reports, RosterRelay,
-    Signed, Timestamp, Transaction, TurnSecret,
+    Checkpoint, Descriptor, Draw, Epoch, Fact, Locate, Lottery, Params, Rate, RelayId, Report,
+    Reports, RosterRelay, Signed, Ticket, Timestamp, Transaction,
 };
 use tollgate_tunnel::Funding;
 use tollgate_uplink::{Backoff, CallError};
 
 use crate::seat::Seat;
-use crate::{Names, Plan, visit};
+use crate::{Names, Plan, PullKind, visit};
 
 /// One pass over a seat's duties. An epoch that an outage stretches gets another, for what is left.
 pub struct Round {
@@ -32,13 +32,16 @@ pub struct Round {
     relays: Vec<RelayId>,
     /// As the directory had them when the round began.
     listed: OnceCell<BTreeMap<RelayId, Descriptor>>,
+    routine_pulls: Barrier,
+    /// The prober's lottery ticket, once it has made all the routine pulls that it gives away.
+    ticket: OnceLock<Ticket>,
 }
 
 /// Does a seat's part in the epoch of this draw.
 pub async fn work(seat: Arc<Seat>, draw: Arc<Draw>) {
     let (epoch, first_hops) = (draw.roster().epoch, seat.first_hops.iter().map(|it| it.relay));
     seat.unnamed.adopt(&seat.wallet, epoch, &first_hops.collect());
-    seat.send(epoch, &[]);
+    seat.send(epoch, None, &[]);
     let (mut done, mut planned_for) = (BTreeSet::new(), Timestamp(0));
     // Overtime is short, and all of it is needed.
     let pause = Duration::from_millis((seat.uplink.network().params().epoch_ms / 80).min(1_000));
@@ -60,18 +63,22 @@ async fn pass(seat: &Arc<Seat>, draw: &Arc<Draw>, tip: Checkpoint, done: &mut BT
     let left_ms = tip.epoch_ends.ms_since(seat.uplink.now().unwrap_or(tip.time));
     let ends = Instant::now() + Duration::from_millis(left_ms);
     let start = ends.checked_sub(epoch).unwrap_or_else(Instant::now);
-    let mut span = Plan::span(network.params());
     let now_ms = start.elapsed().as_millis() as u64;
-    if now_ms > span.start + Plan::leeway_ms(network.params()) {
-        span.start = now_ms;
-    }
-    let secret = TurnSecret::of(network.id(), &seat.key, tip.epoch);
     let wanted = |relay: &RosterRelay| !done.contains(&relay.id);
-    let plan = Plan::new(network.params(), draw, (seat.id, secret), span, wanted);
+    let plan = Plan::new(network.params(), draw, &seat.key, now_ms, wanted);
     seat.status.planned(tip.epoch, network.params().epoch_ms, &plan);
     let relays = plan.visits.iter().flat_map(|visit| &visit.relays).map(|relay| relay.id).collect();
-    let (seat, draw, listed) = (seat.clone(), draw.clone(), OnceCell::new());
-    let round = Arc::new(Round { seat, ends, draw, start, relays, listed });
+    let routine = plan.visits.iter().filter(|visit| visit.pull == Some(PullKind::Routine));
+    let round = Arc::new(Round {
+        seat: seat.clone(),
+        ends,
+        draw: draw.clone(),
+        start,
+        relays,
+        listed: OnceCell::new(),
+        routine_pulls: Barrier::new(routine.count()),
+        ticket: OnceLock::new(),
+    });
     round.seat.wallet.expect(ChannelSize::FIRST, round.relays.len());
 
     let (deliver, mut delivered) = mpsc::channel(plan.visits.len().max(1));
@@ -97,7 +104,7 @@ async fn pass(seat: &Arc<Seat>, draw: &Arc<Draw>, tip: Checkpoint, done: &mut BT
         let reports: Vec<_> =
             reports.filter_map(|it| round.seat.conduct.report(tip.epoch, it)).collect();
         done.extend(reports.iter().map(|report| report.relay));
-        round.seat.send(tip.epoch, &reports);
+        round.seat.send(tip.epoch, round.ticket.get().copied(), &reports);
         sleep_until((Instant::now() + epoch / 40).min(ends)).await;
     }
 }
@@ -127,6 +134,17 @@ impl Gathered {
 impl Round {
     pub fn epoch(&self) -> Epoch {
         self.draw.roster().epoch
+    }
+
+    pub fn params(&self) -> &Params {
+        self.seat.uplink.network().params()
+    }
+
+    /// Waits for the round's other routine pulls, since the ticket that goes with a report of one would
+    /// tell a colluding validator of the rest.
+    pub async fn finish_routine_pull(&self) {
+        self.routine_pulls.wait().await;
+        self.ticket.get_or_init(|| Lottery::enter(&self.seat.key, self.draw.randomness()).ticket());
     }
 
     /// When a time in the plan comes.
@@ -189,7 +207,7 @@ impl Round {
 
 impl Seat {
     /// Sends these reports, and the names of all the channels that are waiting.
-    fn send(self: &Arc<Self>, epoch: Epoch, reports: &[Report]) {
+    fn send(self: &Arc<Self>, epoch: Epoch, ticket: Option<Ticket>, reports: &[Report]) {
         let mut batches = reports.chunks(Transaction::MAX_ITEMS);
         loop {
             let may_name = Some(epoch) > self.interrupted;
@@ -198,17 +216,22 @@ impl Seat {
             if reports.is_empty() && names.is_empty() {
                 return;
             }
-            self.spawn(self.clone().submit(epoch, reports.to_vec(), names));
+            self.spawn(self.clone().submit(epoch, ticket, reports.to_vec(), names));
         }
     }
 
     /// Keeps sending until the ledger has them, or their epoch has settled.
-    async fn submit(self: Arc<Self>, epoch: Epoch, reports: Vec<Report>, names: Names) {
+    async fn submit(
+        self: Arc<Self>,
+        epoch: Epoch,
+        ticket: Option<Ticket>,
+        reports: Vec<Report>,
+        names: Names,
+    ) {
         let Self { uplink, key, status, wallet, .. } = &*self;
         let (network, count) = (uplink.network().id(), reports.len());
-        let revealed = epoch.previous().map(|before| TurnSecret::of(network, key, before));
         let channels = names.sign(network, self.id, epoch);
-        let reports = Reports { epoch, revealed, reports, channels };
+        let reports = Reports { epoch, ticket, reports, channels };
         let signed = Transaction::Reports(Signed::new(network, key, reports));
         let mut backoff = Backoff::default();
         while uplink.latest().is_none_or(|tip| tip.settled < Some(epoch)) {

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_client::{Wallet, WalletError};
 use tollgate_node::web;
@@ -127,10 +126,6 @@ pub struct Notice {
     pub relay: RelayId,
     /// What pays for it.
     pub channel: ChannelId,
-    /// Whether it goes on after the turn.
-    pub audit: bool,
-    /// When the turn is due.
-    pub turn: Instant,
 }
 
 impl Prober {

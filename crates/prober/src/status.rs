@@ -37,7 +37,7 @@ pub struct View {
     pub epochs: VecDeque<EpochView>,
     /// Newest first.
     pub reports: VecDeque<ReportView>,
-    /// How many turns fall in each twelfth of the epoch. Whom they are for stays secret.
+    /// How many visits fall in each twelfth of the epoch. Whom they are for stays secret.
     pub schedule: [u64; 12],
 }
 
@@ -46,7 +46,7 @@ pub struct View {
 pub struct EpochView {
     pub epoch: Epoch,
     pub planned: usize,
-    pub audits: usize,
+    pub pulls: usize,
     pub left_out: usize,
     pub measured: usize,
     pub failed: usize,
@@ -62,7 +62,7 @@ pub struct ReportView {
     pub expected_bps: Rate,
     pub bps: Rate,
     pub finding: Finding,
-    pub audit_bps: Option<Rate>,
+    pub pull_bps: Option<Rate>,
 }
 
 impl Status {
@@ -116,10 +116,10 @@ impl Status {
         (counts.epoch, counts.left_out) = (epoch, plan.left_out);
         counts.planned = counts.measured + counts.failed;
         for visit in &plan.visits {
-            view.schedule[(12 * visit.fetches[0].at_ms / epoch_ms).min(11) as usize] +=
+            view.schedule[(12 * visit.start_ms / epoch_ms).min(11) as usize] +=
                 visit.relays.len() as u64;
             counts.planned += visit.relays.len();
-            counts.audits += usize::from(visit.is_audit()) * visit.relays.len();
+            counts.pulls += usize::from(visit.pull.is_some()) * visit.relays.len();
         }
         view.epochs.push_back(counts);
         if view.epochs.len() > Self::EPOCHS {
@@ -133,7 +133,7 @@ impl Status {
     }
 
     pub fn visited(&self, epoch: Epoch, visit: &Visit, reports: &[Report]) {
-        for &Report { relay, bps, finding, audit_bps, .. } in reports {
+        for &Report { relay, bps, finding, pull_bps } in reports {
             self.reports.get_or_create(&[("finding", format!("{finding:?}"))]).inc();
             self.count(epoch, |it| {
                 *(if bps.0 > 0 { &mut it.measured } else { &mut it.failed }) += 1
@@ -141,7 +141,7 @@ impl Status {
             let expected = visit.relays.iter().find(|it| it.id == relay).map(|it| it.expected);
             let expected_bps = expected.unwrap_or_default();
             let recent = &mut self.view.lock().reports;
-            recent.push_front(ReportView { epoch, relay, expected_bps, bps, finding, audit_bps });
+            recent.push_front(ReportView { epoch, relay, expected_bps, bps, finding, pull_bps });
             recent.truncate(Self::REPORTS);
         }
     }

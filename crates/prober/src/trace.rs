@@ -1,32 +1,26 @@
-//! When a fetch's bytes arrived, and what speed that shows.
-//!
-//! The start of a fetch shows little: the connection is ramping up, and a busy relay may be
-//! finishing someone else's burst. Loss and a stalled reader both make bytes arrive late and in
-//! lumps, so a line between two arbitrary points can be far steeper than the link. But bytes are
-//! never early. So the speed is that of the line which touches the curve *from above* in two
-//! stretches, one in the middle of the fetch and one at its end.
+//! When a fetch's bytes arrived, and the two rates that can be read from that.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{ByteCount, Rate};
+use tollgate_protocol::{ByteCount, Params, Rate};
 
 /// A curve of bytes against time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Trace {
-    /// Microseconds since the fetch began, and the bytes that came then.
+    /// Microseconds since the fetch was asked for, and the bytes that came then.
     arrivals: Vec<(u64, u64)>,
 }
 
-/// Two stretches of a fetch, in hundredths of its bytes.
-type Window = [RangeInclusive<u64>; 2];
+/// How long a pull may run: its nominal length, and a twelfth more, up to a second, for the request to
+/// reach the origin and the first bytes to come back.
+pub fn pull_window(params: &Params) -> Duration {
+    Duration::from_millis(params.pull_ms + (params.pull_ms / 12).min(1_000))
+}
 
 impl Trace {
     /// Arrivals closer than this are kept as one, which bounds a trace by its duration.
     const GRAIN_US: u64 = 1_000;
-    const LATE: Window = [30..=55, 85..=100];
-    const EARLY: Window = [10..=30, 55..=70];
 
     /// Notes that so many more bytes have come.
     pub fn push(&mut self, at: Duration, bytes: usize) {
@@ -37,19 +31,9 @@ impl Trace {
         }
     }
 
-    /// Notes that the fetch was given up, with more to come. What did come in its last half then
-    /// counts as having taken until now.
-    pub fn cut(&mut self, at: Duration) {
-        let (half, mut late) = (self.bytes().0 / 2, 0);
-        while let Some((_, bytes)) = self.arrivals.pop_if(|_| late < half) {
-            late += bytes;
-        }
-        self.push(at, late as usize);
-    }
-
     /// The sum of fetches that began together, moment by moment.
     pub fn sum<'a>(traces: impl IntoIterator<Item = &'a Self>) -> Self {
-        let mut arrivals: Vec<_> = traces.into_iter().flat_map(|it| &it.arrivals).collect();
+        let mut arrivals: Vec<_> = traces.into_iter().flat_map(|trace| &trace.arrivals).collect();
         arrivals.sort_unstable();
         let mut sum = Self::default();
         for &(at_us, bytes) in arrivals {
@@ -69,34 +53,69 @@ impl Trace {
         ByteCount(self.arrivals.iter().map(|(_, bytes)| bytes).sum())
     }
 
-    /// The speed of its later part.
-    pub fn speed(&self) -> Rate {
-        self.slope(Self::LATE)
+    /// All that came, over this time.
+    pub fn mean_rate(&self, time: Duration) -> Rate {
+        rate(self.bytes().0, time.as_micros() as u64)
     }
 
-    /// The speed of a [sum](Self::sum). Its parts end at different times, so its best stretch may not
-    /// be its last.
-    pub fn joint_speed(&self) -> Rate {
-        self.slope(Self::LATE).max(self.slope(Self::EARLY))
-    }
-
-    fn slope(&self, [from, to]: Window) -> Rate {
+    /// What a long pull that asked for `size` sustained: the lesser of two rates.
+    ///
+    /// The first is all the bytes that came within [`pull_window`], over the pull's nominal length. None
+    /// of them existed before the request, so no way of holding some back can raise it, and a token
+    /// bucket adds only its depth. The second is the median rate in the pull's last half, by when most
+    /// buckets are empty. A median is not lowered by one loss, or by another prober's short probe.
+    pub fn sustained_rate(&self, params: &Params, size: ByteCount) -> Rate {
+        const SLOTS: u64 = 7;
+        let mut end_us = pull_window(params).as_micros() as u64;
+        if let Some(&(last_us, _)) = self.arrivals.last().filter(|_| self.bytes() >= size) {
+            end_us = end_us.min(last_us);
+        }
+        let slot_us = (end_us / 2 / SLOTS).max(1);
+        let mut slots = [0; SLOTS as usize];
         let mut total = 0;
-        let mut curve = vec![(0, 0)];
-        curve.extend(self.arrivals.iter().map(|&(at_us, bytes)| {
+        for &(at_us, bytes) in self.arrivals.iter().take_while(|(at_us, _)| *at_us <= end_us) {
             total += bytes;
-            (at_us, total)
-        }));
-        // A stretch reaches back to the last point before it, so that a lump cannot leave it empty.
-        let place = |percent: u64| curve.partition_point(|it| it.1 * 100 <= total * percent) - 1;
-        let starts = &curve[place(*from.start())..=place(*from.end())];
-        let ends = &curve[(place(*to.start()) + 1).min(place(*to.end()))..=place(*to.end())];
-        let slope = |start: &(u64, u64), end: &(u64, u64)| {
-            ((end.1 - start.1) * 8_000_000).checked_div(end.0 - start.0).unwrap_or(0)
-        };
-        let least = |end| starts.iter().map(|start| slope(start, end)).min();
-        Rate(ends.iter().filter_map(least).max().unwrap_or(0))
+            if let Some(slot) = slots.get_mut(((end_us - at_us) / slot_us) as usize) {
+                *slot += bytes;
+            }
+        }
+        slots.sort_unstable();
+        rate(total, 1_000 * params.pull_ms).min(rate(slots[slots.len() / 2], slot_us))
     }
+
+    /// What a short probe reads: the rate of the fetch's best stretch.
+    ///
+    /// Its start shows little, since the connection is ramping up. Loss and a stalled reader both make
+    /// bytes arrive late and in lumps, so a line between two arbitrary points can be far steeper than
+    /// the link. But bytes are never early. So a stretch's rate is the slope of the line that touches the
+    /// curve from above near both of its ends. A relay can still flatter it, which raises no score.
+    pub fn peak_rate(&self) -> Rate {
+        let mut curve = vec![(0, 0)];
+        let mut total = 0;
+        for &(at_us, bytes) in &self.arrivals {
+            total += bytes;
+            curve.push((at_us, total));
+        }
+        let place =
+            |percent: u64| curve.partition_point(|(_, bytes)| bytes * 100 <= total * percent) - 1;
+        let mut peak = Rate::ZERO;
+        // In percent of the bytes: a stretch starts within 20 before this, and ends 15 to 25 after it.
+        for mark in (25..=75).step_by(10) {
+            // Each range reaches back to the last point before it, so that no lump can leave it empty.
+            let starts = &curve[place(mark - 20)..=place(mark)];
+            let ends = &curve[(place(mark + 15) + 1).min(place(mark + 25))..=place(mark + 25)];
+            for (end_us, end_bytes) in ends {
+                let slopes =
+                    starts.iter().map(|(at_us, bytes)| rate(end_bytes - bytes, end_us - at_us));
+                peak = peak.max(slopes.min().unwrap_or_default());
+            }
+        }
+        peak
+    }
+}
+
+fn rate(bytes: u64, time_us: u64) -> Rate {
+    Rate(bytes.saturating_mul(8_000_000).checked_div(time_us).unwrap_or(0))
 }
 
 #[cfg(test)]
@@ -105,45 +124,68 @@ mod tests {
 
     use super::*;
 
-    /// A hundred pieces of 12.5 kB, each arriving at the millisecond given. At 10 ms apart that is
-    /// 10 Mbps.
-    fn trace(arrival_ms: impl Fn(u64) -> u64) -> Trace {
+    /// Pieces of 12.5 kB, each arriving at the millisecond given. At 10 ms apart that is 10 Mbps.
+    fn trace(pieces: u64, arrival_ms: impl Fn(u64) -> u64) -> Trace {
         let mut trace = Trace::default();
-        (1..=100).for_each(|piece| trace.push(Duration::from_millis(arrival_ms(piece)), 12_500));
+        for piece in 1..=pieces {
+            trace.push(Duration::from_millis(arrival_ms(piece)), 12_500);
+        }
         trace
     }
 
-    #[test]
-    fn a_slow_start_and_a_wait_for_the_link_do_not_count() {
-        let waited = trace(|piece| if piece <= 25 { 100 * piece } else { 2_250 + 10 * piece });
-        assert_eq!(waited.speed(), Rate::mbps(10));
+    /// What a pull in a ten-minute epoch reads, in hundredths of 10 Mbps, given a claim in Mbps.
+    fn pulled(claim_mbps: u64, arrival_ms: impl Fn(u64) -> u64) -> u64 {
+        let params = Params::for_epoch_ms(600_000);
+        let size = Rate::mbps(claim_mbps).over_ms(params.pull_ms);
+        let rate = trace(size.0 / 12_500, arrival_ms).sustained_rate(&params, size);
+        (rate.0 + 50_000) / 100_000
     }
 
     #[test]
-    fn a_relay_that_slows_down_after_a_burst_is_seen_to() {
-        let slowed = trace(|piece| if piece <= 50 { piece } else { 50 + 10 * (piece - 50) });
-        assert_eq!(slowed.speed(), Rate::mbps(10));
+    fn a_pull_reads_the_link_despite_a_long_path_and_a_stall() {
+        assert_eq!(pulled(40, |piece| 10 * piece), 100);
+        assert_eq!(pulled(40, |piece| 500 + 10 * piece + 500 * u64::from(piece > 3000)), 100);
+        assert_eq!(pulled(5, |piece| 10 * piece), 50);
     }
 
     #[test]
-    fn a_relay_that_sends_a_part_quickly_and_sits_out_the_rest_is_timed_to_the_end() {
-        let mut stalled = trace(|piece| piece);
-        stalled.cut(Duration::from_millis(5_050));
-        assert_eq!(stalled.speed(), Rate::mbps(1));
+    fn a_token_bucket_of_ten_seconds_gains_at_most_a_third_whatever_the_claim() {
+        // The relay sends at its claim until the bucket's 1000 pieces are spent.
+        let bucket = |claim: u64| {
+            pulled(claim, |piece| (100 * piece / claim).max(10 * piece.saturating_sub(1000)))
+        };
+        assert_eq!((11..80).map(bucket).max(), Some(130));
+        assert_eq!([15, 20, 70].map(bucket), [100; 3]);
     }
 
     #[test]
-    fn two_relays_that_take_turns_on_one_link_show_one_link_together() {
-        let (first, second) = (trace(|piece| 10 * piece), trace(|piece| 1_000 + 10 * piece));
-        assert_eq!(first.speed() + second.speed(), Rate::mbps(20));
-        assert_eq!(Trace::sum([&first, &second]).joint_speed(), Rate::mbps(10));
-        assert_eq!(Trace::sum([&first, &first]).joint_speed(), Rate::mbps(20));
+    fn holding_bytes_back_for_the_second_half_gains_only_the_allowance_for_latency() {
+        assert_eq!(pulled(40, |piece| (17_500 + 5 * piece).max(10 * piece)), 103);
     }
 
     #[test]
-    fn nothing_is_no_speed_and_one_lump_is_timed_from_the_request() {
-        assert_eq!(Trace::default().speed(), Rate::ZERO);
-        assert_eq!(trace(|_| 1_000).speed(), Rate::mbps(10));
+    fn a_relay_that_stops_half_way_sustains_nothing() {
+        assert_eq!(pulled(40, |piece| if piece < 2000 { 10 * piece } else { 60_000 }), 0);
+    }
+
+    #[test]
+    fn a_short_probe_is_not_lowered_by_a_slow_start() {
+        let ramp = trace(100, |piece| if piece <= 40 { 100 * piece } else { 3_600 + 10 * piece });
+        assert_eq!(ramp.peak_rate(), Rate::mbps(10));
+    }
+
+    #[test]
+    fn machines_add_up_only_where_they_overlap() {
+        let first = trace(100, |piece| 10 * piece);
+        let second = trace(100, |piece| 1_000 + 10 * piece);
+        assert_eq!(Trace::sum([&first, &second]).peak_rate(), Rate::mbps(10));
+        assert_eq!(Trace::sum([&first, &first]).peak_rate(), Rate::mbps(20));
+    }
+
+    #[test]
+    fn nothing_is_no_rate_and_one_lump_is_timed_from_the_request() {
+        assert_eq!(Trace::default().peak_rate(), Rate::ZERO);
+        assert_eq!(trace(100, |_| 1_000).peak_rate(), Rate::mbps(10));
     }
 
     proptest! {
@@ -153,10 +195,11 @@ mod tests {
             pieces in 1..70u64,
         ) {
             let held = from..from + pieces;
-            let lumpy = trace(|piece| 10 * if held.contains(&piece) { held.end } else { piece });
-            prop_assert!(lumpy.speed() <= Rate::mbps(10));
-            if pieces < 14 {
-                prop_assert_eq!(lumpy.speed(), Rate::mbps(10));
+            let lumpy =
+                trace(100, |piece| 10 * if held.contains(&piece) { held.end } else { piece });
+            prop_assert!(lumpy.peak_rate() <= Rate::mbps(10));
+            if pieces < 30 {
+                prop_assert_eq!(lumpy.peak_rate(), Rate::mbps(10));
             }
         }
     }

@@ -8,12 +8,12 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tollgate_protocol::{ByteCount, Digest, SecretKey, codec};
+use tollgate_protocol::{Digest, SecretKey, codec};
 use tollgate_runtime::net::TcpStream;
 use tollgate_tunnel::tls::Identity;
 use tollgate_tunnel::{Transport, tcp};
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 /// What a seat's hosts know each other by.
 #[derive(Clone)]
@@ -35,7 +35,8 @@ impl Badge {
 /// What a connection to a host is for.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Purpose {
-    Download(ByteCount),
+    /// Sizes follow, each answered with so many bytes.
+    Download,
     Errand,
 }
 

@@ -18,7 +18,7 @@ use tollgate_engine::Founding;
 use tollgate_node::testing::spare_address;
 use tollgate_node::{config, files};
 use tollgate_prober::{
-    Conduct, Config, Hooks, Host, HostConfig, MeasurerConfig, Notice, Origin, Prober,
+    Conduct, Config, Download, Hooks, Host, HostConfig, MeasurerConfig, Notice, Origin, Prober,
     RemoteMeasurer, StartError, host_key,
 };
 use tollgate_protocol::*;
@@ -43,10 +43,9 @@ async fn an_exit_and_a_non_exit_are_scored_earn_nothing_from_it_and_an_impostor_
 
     let (rows, payouts) = world
         .epoch_when(|rows, payouts| {
-            let audited = |row: &&Measurement| row.reports.iter().any(|it| it.audit_bps.is_some());
             let whole = |row: &&Measurement| row.capacity_bps.is_some() && row.reports.len() == 3;
             let netted = payouts.iter().all(|row| row.signed_bytes == row.probe_bytes);
-            rows.iter().filter(audited).filter(whole).count() == 2 && netted
+            rows.iter().filter(whole).count() == 2 && netted
         })
         .await;
     for relay in [exit.id(), non_exit.id()] {
@@ -172,12 +171,7 @@ async fn a_relay_is_not_blamed_for_a_visit_that_failed_while_the_seat_was_cut_of
     struct Partition(Direct, OnceLock<Instant>);
     #[async_trait]
     impl Origin for Partition {
-        async fn fetch(
-            &self,
-            _: &Tunnel,
-            _: ByteCount,
-            _: &mut (dyn FnMut(usize) + Send),
-        ) -> Result<(), Finding> {
+        async fn connect(&self, _: &Tunnel, _: ByteCount) -> Result<Box<dyn Download>, Finding> {
             Err(self.1.set(Instant::now()).map_or(Finding::Corrupt, |()| Finding::Stalled))
         }
     }

@@ -1,19 +1,19 @@
 //! Who measures whom. The roster is frozen first and the beacon signed afterwards, so anyone can
 //! replay a draw and nobody can steer it.
 //!
-//! Relays that share an address form a [`Group`], and each group gets one committee: distinct
-//! seats, drawn by stake. The first few of them also audit. Seats too slow to fill the group's link
-//! are passed over, but never more than a third of the stake, so a tenth of the stake gets at most
-//! 15% of any draw by declaring huge links.
+//! The relays in one IP prefix form a [`Group`], and each group gets one committee: distinct probers,
+//! drawn by stake. The first few of them make any long pulls that the ledger has ordered. Probers too
+//! slow to fill the group's link are passed over, but never more than a third of the stake, so a tenth
+//! of the stake gets at most 15% of any draw by declaring huge links.
 //!
-//! The draw says nothing about *when*. Each seat takes its moments from its own
-//! [`TurnSecret`](crate::TurnSecret).
+//! The draw does not say when a prober comes, nor who makes a routine pull: see
+//! [`Lottery`](crate::Lottery).
 
 use std::collections::BTreeMap;
 
 use crate::{
     AddressTag, Amount, BadCertificate, ByteCount, Certified, Digest, Epoch, Network, Params,
-    Predecessor, Rate, RelayId, Revealed, SeatId, Statement,
+    Predecessor, Rate, RelayId, SeatId, Statement,
 };
 
 document! {
@@ -34,14 +34,14 @@ document! {
         pub id: RelayId,
         /// The speed that it says it has.
         pub claim: Rate,
-        /// Shared by all relays at one address.
+        /// Shared by all relays in one IP prefix.
         pub tag: AddressTag,
-        /// What earlier committees found. It sizes the turns, so that a claim does not.
+        /// What earlier epochs found. It sizes the probes, so that a claim does not.
         pub expected: Rate,
-        /// No committee has measured it yet, so `expected` is a guess.
+        /// Nobody has measured it yet, so `expected` is a guess.
         pub newcomer: bool,
-        /// How many of its committee also audit it.
-        pub auditors: u8,
+        /// How many long pulls the ledger orders of it in this epoch.
+        pub pulls: u8,
         /// A seat that cannot fit in all its turns leaves out the lowest.
         pub priority: u32,
         /// It has kept seats' channels open for too long, so no seat visits it.
@@ -57,8 +57,6 @@ document! {
         pub stake: Amount,
         /// What its measurers can pull together.
         pub link: Rate,
-        /// The newest secret that it has given up, which binds it to its later ones.
-        pub revealed: Option<Revealed>,
     }
 }
 
@@ -88,17 +86,17 @@ message! {
         groups: Vec<Group>,
     }
 
-    /// The relays at one address, which are measured at the same moments by the same seats.
+    /// The relays in one IP prefix, which are measured at the same moments by the same seats.
     pub struct Group {
-        /// Their address.
+        /// Their prefix.
         pub tag: AddressTag,
         /// Places in the roster's relays, in order.
         pub members: Vec<u32>,
         /// Places in the roster's seats, as drawn. It is empty if there are too few seats for a
         /// majority of a whole committee.
         pub committee: Vec<u32>,
-        /// How many of the committee, from its first, also audit.
-        pub auditors: u8,
+        /// How many of the committee, from its first, are ordered to make a long pull.
+        pub pulls: u8,
     }
 }
 
@@ -113,7 +111,7 @@ impl Statement for Beacon {
 impl Roster {
     /// What the validators sign to draw its committees.
     pub fn beacon(&self) -> Beacon {
-        Beacon { epoch: self.epoch, roster: Digest::of("tollgate/roster/1", self) }
+        Beacon { epoch: self.epoch, roster: Digest::of("tollgate/roster/2", self) }
     }
 
     /// A relay's place in the list.
@@ -128,31 +126,55 @@ impl Roster {
 }
 
 impl RosterRelay {
+    /// The largest try of a short probe, in time at the expected rate: enough for a 320 ms round trip.
+    pub const LONGEST_PROBE_MS: u64 = 800;
+    /// How many times its expected rate a relay can show in one epoch. It bounds what a false claim
+    /// costs probers, in bytes and in money locked in channels.
+    const MAX_RISE: u64 = 4;
+
     /// A relay that nothing is known about yet.
     pub fn new(id: RelayId, claim: Rate, tag: AddressTag) -> Self {
-        let (auditors, priority, barred) = Default::default();
-        Self { id, claim, tag, expected: claim, newcomer: true, auditors, priority, barred }
+        let (pulls, priority, barred) = Default::default();
+        Self { id, claim, tag, expected: claim, newcomer: true, pulls, priority, barred }
     }
 
-    /// The most that one seat's visit may carry and have refunded: room for the longest turn on the
-    /// longest path, and for the longest audit.
-    pub fn allowance(&self, params: &Params, audit: bool) -> ByteCount {
-        const RAMP_MS: u64 = 1_000;
-        let audit_ms = if audit { 4 * params.audit_ms } else { 0 };
-        self.expected.over_ms(3 * params.turn_ms + RAMP_MS + audit_ms)
+    /// The highest figure that a prober reports.
+    pub fn ceiling(&self) -> Rate {
+        Rate(self.expected.0.saturating_mul(Self::MAX_RISE))
     }
 
-    /// A probe is paid for only if it downloaded more than this: a quarter of a mean turn at the relay's
-    /// score. The shortest honest turn is 0.6 of the mean, and a delivery statement lags by up to a fifth.
-    pub fn least_probe(&self, params: &Params, score: Rate) -> ByteCount {
-        self.expected.min(score).over_ms(params.turn_ms / 4)
+    /// The most that a short probe fetches: two tries.
+    pub fn probe_bytes(&self) -> ByteCount {
+        self.expected.over_ms(2 * Self::LONGEST_PROBE_MS)
+    }
+
+    /// What a long pull asks for.
+    pub fn pull_bytes(&self, params: &Params) -> ByteCount {
+        self.ceiling().min(self.claim).over_ms(params.pull_ms)
+    }
+
+    /// The most that one prober's visit may carry and have refunded.
+    pub fn allowance(&self, params: &Params, with_pull: bool) -> ByteCount {
+        /// For the origin's TLS handshake. Its record headers take well under a 64th.
+        const HANDSHAKE: ByteCount = ByteCount(16 << 10);
+        let pull = if with_pull { self.pull_bytes(params) } else { ByteCount::ZERO };
+        let payload = self.probe_bytes().saturating_add(pull);
+        payload.saturating_add(ByteCount(payload.0 / 64)).saturating_add(HANDSHAKE)
+    }
+
+    /// A visit is paid for only if it downloaded more than this: at the relay's score, half of the
+    /// smallest short probe, and a quarter of any pull. A delivery statement lags by up to a fifth, and a
+    /// slow prober fetches less.
+    pub fn least_probe(&self, params: &Params, score: Rate, with_pull: bool) -> ByteCount {
+        let pull_ms = if with_pull { params.pull_ms / 4 } else { 0 };
+        self.expected.min(score).over_ms(params.probe_ms / 2 + pull_ms)
     }
 }
 
 impl RosterSeat {
-    /// A seat that has revealed nothing yet.
+    /// An entry for a roster.
     pub fn new(id: SeatId, stake: Amount, link: Rate) -> Self {
-        Self { id, stake, link, revealed: None }
+        Self { id, stake, link }
     }
 }
 
@@ -167,9 +189,9 @@ impl DrawProof {
 }
 
 impl Group {
-    /// Whether the seat in this place of the committee also audits.
-    pub fn is_auditor(&self, place: usize) -> bool {
-        place < self.auditors.into()
+    /// Whether the seat in this place of the committee is ordered to make a long pull.
+    pub fn orders_pull(&self, place: usize) -> bool {
+        place < self.pulls.into()
     }
 }
 
@@ -184,9 +206,9 @@ impl Draw {
         let group = |(tag, members): (AddressTag, Vec<u32>)| {
             let relays = || members.iter().map(|&place| &roster.relays[place as usize]);
             let speed = relays().map(|relay| relay.expected).fold(Rate::ZERO, Rate::saturating_add);
-            let auditors = relays().map(|relay| relay.auditors).max().unwrap_or(0);
+            let pulls = relays().map(|relay| relay.pulls).max().unwrap_or(0);
             let committee = urn.draw(Digest::of("tollgate/committee/1", &(randomness, tag)), speed);
-            Group { tag, members, committee, auditors }
+            Group { tag, members, committee, pulls }
         };
         let groups = lines.into_iter().map(group).collect();
         Self { roster, randomness, groups }
@@ -228,12 +250,12 @@ impl Draw {
         self.committee(self.group_of(relay)?).position(|drawn| drawn == seat)
     }
 
-    /// The groups that a seat is drawn for, each with whether it also audits them.
-    pub fn duties(&self, seat: SeatId) -> impl Iterator<Item = (&Group, bool)> {
+    /// The groups that a seat is drawn for, each with its place in the committee.
+    pub fn duties(&self, seat: SeatId) -> impl Iterator<Item = (&Group, usize)> {
         let seat = self.roster.seat_place(seat);
         self.groups.iter().filter_map(move |group| {
             let place = group.committee.iter().position(|&drawn| Some(drawn as usize) == seat)?;
-            Some((group, group.is_auditor(place)))
+            Some((group, place))
         })
     }
 }

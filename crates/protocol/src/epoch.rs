@@ -73,7 +73,7 @@ document! {
         pub staked: Amount,
         /// Fees not yet paid out to seats.
         pub fees: Amount,
-        /// Held too long, or slashed.
+        /// Held too long.
         pub burned: Amount,
     }
 }

@@ -136,8 +136,8 @@ document! {
         WrongEpoch,
         #[error("the seat was not drawn for that relay")]
         NotDrawn,
-        #[error("the seat's secret is not on the chain of its earlier ones")]
-        FalseSecret,
+        #[error("the lottery ticket is not this prober's for this epoch")]
+        FalseTicket,
         #[error("too few validators would stay: another must sit first, or a quorum vote to evict")]
         TooFewValidators,
         #[error("only a validator that sits in the committee may vote")]

@@ -42,11 +42,13 @@ document! {
         pub redeem_generations: u64,
         /// The size of a probe committee.
         pub committee_seats: u32,
-        /// How much of a relay's link one seat's turn takes, on average.
-        pub turn_ms: u64,
-        /// How much more of it an audit takes, on average. At 0 there are no audits.
-        pub audit_ms: u64,
-        /// The most that a relay's first score can be.
+        /// The size of a short probe from nearby, in time at the relay's expected rate.
+        pub probe_ms: u64,
+        /// The length of a long pull. A token bucket of `b` seconds gains at most `(b + 1 s) / pull`.
+        pub pull_ms: u64,
+        /// The mean number of epochs between a relay's routine pulls.
+        pub pull_epochs: u64,
+        /// The rate that a relay is assumed to have until it has been measured. It earns nothing by it.
         pub starter_bps: Rate,
     }
 }
@@ -76,9 +78,10 @@ impl Params {
             generation_epochs: 7 * DAY,
             redeem_generations: 52,
             committee_seats: 9,
-            // Short epochs are for tests, and must still have room for every seat's turn.
-            turn_ms: (epoch_ms / 40).min(450),
-            audit_ms: (epoch_ms / 20).min(1_300),
+            // Short epochs are for tests, and must still have room for three pulls and the probes.
+            probe_ms: (epoch_ms / 40).min(200),
+            pull_ms: (epoch_ms / 12).min(34_000),
+            pull_epochs: 24,
             starter_bps: Rate::mbps(20),
         }
     }
@@ -87,6 +90,12 @@ impl Params {
     /// memory as a channel does, and so it costs the same.
     pub fn transfer_fee(&self) -> Amount {
         self.open_fee
+    }
+
+    /// How much of a relay's link probes take in an epoch, on average, when probers are far from it: a
+    /// short probe from 200 ms away is 2.5 times the size of one from nearby.
+    pub fn probe_budget_ms(&self) -> u64 {
+        u64::from(self.committee_seats) * self.probe_ms * 5 / 2 + self.pull_ms / self.pull_epochs
     }
 
     /// The generation of the notes that are made in this epoch.
@@ -114,6 +123,7 @@ impl Params {
             self.hold_epochs,
             self.generation_epochs,
             self.redeem_generations,
+            self.pull_epochs,
         ];
         let rules = [
             (self.epoch_ms >= 1_000, "epoch_ms must be at least 1000"),
@@ -122,8 +132,9 @@ impl Params {
             (!lives.contains(&0), "every span of epochs must be at least 1"),
             (self.fee_ppm <= 1_000_000, "fee_ppm must be at most 1000000"),
             ((1..=255).contains(&self.committee_seats), "committee_seats must be from 1 to 255"),
-            ((1..self.epoch_ms).contains(&self.turn_ms), "turn_ms must be a part of epoch_ms"),
-            (self.audit_ms < self.epoch_ms, "audit_ms must be less than epoch_ms"),
+            ((1..=self.pull_ms).contains(&self.probe_ms), "probe_ms must be from 1 to pull_ms"),
+            (self.pull_ms <= self.epoch_ms / 8, "pull_ms must be at most an eighth of epoch_ms"),
+            (self.pull_ms <= 50_000, "pull_ms must be at most 50000"),
         ];
         rules.into_iter().find(|(holds, _)| !holds).map(|(_, rule)| rule)
     }

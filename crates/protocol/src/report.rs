@@ -2,7 +2,7 @@
 
 use crate::{
     ByteCount, ChannelId, Epoch, Rate, Receipt, RelayId, SeatId, Signature, SignatureBatch, Signed,
-    Statement, TurnSecret,
+    Statement, Ticket,
 };
 
 message! {
@@ -10,27 +10,25 @@ message! {
     pub struct Reports {
         /// Which epoch.
         pub epoch: Epoch,
-        /// The seat's secret of the epoch before, unless there was none.
-        pub revealed: Option<TurnSecret>,
+        /// Shows that it was the lottery's choice to make the routine pulls among them, if any.
+        pub ticket: Option<Ticket>,
         /// At most one for each relay.
         pub reports: Vec<Report>,
         /// Channels that it has finished with, in this epoch or a recent one.
         pub channels: Vec<ProbeChannel>,
     }
 
-    /// One seat's turn at one relay.
+    /// One prober's visit to one relay.
     #[derive(Copy)]
     pub struct Report {
         /// Who was measured.
         pub relay: RelayId,
-        /// What it delivered.
+        /// What its short probe read.
         pub bps: Rate,
-        /// How the turn went.
+        /// How the short probe went.
         pub finding: Finding,
-        /// What it delivered at the end of a longer visit. Only a drawn auditor's counts.
-        pub audit_bps: Option<Rate>,
-        /// How far into the epoch the turn began.
-        pub at_ms: u32,
+        /// What its long pull read, if it made one. It counts only if the draw or the lottery chose it.
+        pub pull_bps: Option<Rate>,
     }
 
     /// A channel, owned up to after its turn so that the relay does not earn from it.
@@ -72,6 +70,10 @@ document! {
         pub committee: Vec<SeatId>,
         /// What those that reported said, in the committee's order.
         pub reports: Vec<Vote>,
+        /// The lottery tickets of those that made routine pulls.
+        pub tickets: Vec<(SeatId, Ticket)>,
+        /// What most of its last five long pulls sustained, this epoch's included. Zero is none.
+        pub sustained_bps: Rate,
         /// The score, unless it was withheld.
         pub capacity_bps: Option<Rate>,
         /// The rule that set or withheld it.
@@ -89,28 +91,41 @@ document! {
     pub struct Vote {
         /// Who.
         pub seat: SeatId,
-        /// What it measured.
+        /// What its short probe read.
         pub bps: Rate,
-        /// How its turn went.
+        /// How the short probe went.
         pub finding: Finding,
-        /// What its audit found, if it was an auditor.
-        pub audit_bps: Option<Rate>,
-        /// How far into the epoch its turn began.
-        pub at_ms: u32,
+        /// What its long pull read, if it was chosen to make one.
+        pub pull_bps: Option<Rate>,
     }
 
     /// What the ledger remembers of a relay from one epoch to the next.
     #[derive(Default)]
     pub struct Track {
-        /// What the last two committees that reached a figure found, newest first. Zero is none.
-        pub measured_bps: [Rate; 2],
-        /// By how much their turns fell short of the majority's figure, for the last three.
-        pub shortfalls_ppm: [u64; 3],
-        /// The last few audits, newest first.
-        pub audits_bps: Vec<Rate>,
+        /// Its last five long pulls, newest first.
+        pub pulls: Vec<Pull>,
+        /// What a majority of the last committee's short probes reached. Zero is none.
+        pub majority_bps: Rate,
+        /// How many short probes failed in each of the last two scored epochs, newest first.
+        pub failures: [u8; 2],
+        /// How many epochs have passed since the last pull.
+        pub epochs_unpulled: u64,
+        /// The level of the leaky bucket that limits how many pulls the ledger orders.
+        pub pull_debt: u64,
     }
 
-    /// How a turn went.
+    /// One long pull.
+    #[derive(Copy)]
+    pub struct Pull {
+        /// What the relay sustained.
+        pub bps: Rate,
+        /// What all the relays in its IP prefix sustained together.
+        pub prefix_bps: Rate,
+        /// What the short probe just before it read.
+        pub probe_bps: Rate,
+    }
+
+    /// How a short probe went.
     #[derive(Copy, PartialOrd, Ord)]
     #[serde(rename_all = "snake_case")]
     pub enum Finding {
@@ -136,29 +151,34 @@ document! {
     #[derive(Copy, PartialOrd, Ord)]
     #[serde(rename_all = "snake_case")]
     pub enum Reason {
-        /// It is what a majority measured.
-        Majority,
+        /// It is what long pulls sustained.
+        Sustained,
+        /// The same, and short probes were much faster.
+        Burst,
         /// The relay delivered all that it claimed.
         Claim,
-        /// Several seats found it much slower than the majority did.
-        Uneven,
-        /// It shares a link with other relays at its address.
+        /// This epoch's short probes read less than long pulls did.
+        Majority,
+        /// Several recent short probes failed.
+        Unreliable,
+        /// It shares a link with other relays in its IP prefix.
         SharedLink,
-        /// It is a first score.
-        Starter,
-        /// It has risen, and a second committee has yet to agree.
-        Unconfirmed,
-        /// Most of the recent audits found less.
-        Audited,
+        /// Withheld: too few long pulls have got anything through it.
+        NoPulls,
         /// Withheld: the network has too few seats.
         NoCommittee,
         /// Withheld: too few seats reported.
         NoQuorum,
-        /// Withheld: too many turns failed. The votes say how.
+        /// Withheld: too many short probes failed. The votes say how.
         Failed,
         /// Withheld: it is not measured while it keeps seats' channels open.
         Unclosed,
     }
+}
+
+impl Track {
+    /// How many long pulls are remembered.
+    pub const PULLS: usize = 5;
 }
 
 impl Finding {
@@ -194,13 +214,23 @@ impl Measurement {
     /// Why the score is what it is, for the relay's operator.
     pub fn explanation(&self) -> &'static str {
         match self.reason {
-            Reason::Majority => "This is the speed that a majority of the committee measured.",
-            Reason::Claim => "The committee measured all the speed that you claim.",
-            Reason::Uneven => "Several seats found the relay much slower than the others did.",
-            Reason::SharedLink => "The relays at your address share one link, and so one score.",
-            Reason::Starter => "A first score is held low until a second committee agrees.",
-            Reason::Unconfirmed => "The relay was faster than before; a rise takes two committees.",
-            Reason::Audited => "Most recent audits found the relay slower on longer visits.",
+            Reason::Sustained => "This is the speed that the relay kept up in most long downloads.",
+            Reason::Burst => {
+                "The link is fast for a moment, but this is what it kept up in long downloads."
+            }
+            Reason::Claim => "Probers measured all the speed that you claim.",
+            Reason::Majority => {
+                "Most probers found the relay slower in this epoch than long downloads had before."
+            }
+            Reason::Unreliable => {
+                "In the last three epochs, several probers got nothing or under half the usual speed."
+            }
+            Reason::SharedLink => {
+                "Other relays in your IP prefix were measured at the same time, and share the speed."
+            }
+            Reason::NoPulls => {
+                "A score needs long downloads by two probers, and there are too few."
+            }
             Reason::NoCommittee => "The network has too few probers to draw a committee.",
             Reason::NoQuorum => "Too few of the committee's seats reported.",
             Reason::Failed => "Too many of the committee's seats got nothing through the relay.",
@@ -208,16 +238,30 @@ impl Measurement {
         }
     }
 
+    /// The long pulls that the score rests on, for the relay's operator.
+    pub fn pull_summary(&self) -> String {
+        let new = self.reports.iter().rev().filter_map(|vote| vote.pull_bps);
+        let old = self.before.pulls.iter().map(|pull| pull.bps);
+        let rates: Vec<_> =
+            new.chain(old).take(Track::PULLS).map(|rate| rate.to_string()).collect();
+        if rates.is_empty() {
+            return "No prober has made a long download yet.".to_owned();
+        }
+        let (rates, median) = (rates.join(", "), self.sustained_bps);
+        format!("The last long downloads ran at {rates}, newest first; most reached {median}.")
+    }
+
     /// What the operator can do about it.
     pub fn remedy(&self) -> &'static str {
         match self.reason {
-            Reason::Majority => "If you expected more, check your upload speed and rate limit.",
-            Reason::Claim => "If your link is faster, raise your claim.",
-            Reason::Uneven => Finding::Stalled.remedy(),
+            Reason::Sustained => "If you expected more, check your upload speed and rate limit.",
+            Reason::Burst => {
+                "Nothing: many providers allow bursts. If the link has been upgraded, the score follows."
+            }
+            Reason::Claim => "If your link is faster, raise your claim, or your monthly quota.",
+            Reason::Majority | Reason::Unreliable => Finding::Stalled.remedy(),
             Reason::SharedLink => "Run one relay on each link: more of them earn no more.",
-            Reason::Starter | Reason::Unconfirmed => "Nothing: it rises in the next epoch.",
-            Reason::Audited => "Claim what your link keeps up, not what it bursts to.",
-            Reason::NoCommittee | Reason::NoQuorum => {
+            Reason::NoCommittee | Reason::NoQuorum | Reason::NoPulls => {
                 "Nothing: your pay is held, not lost, until the next score."
             }
             Reason::Unclosed => {
@@ -233,7 +277,7 @@ impl Measurement {
 }
 
 impl Statement for Reports {
-    const DOMAIN: &'static str = "tollgate/reports/3";
+    const DOMAIN: &'static str = "tollgate/reports/4";
 }
 
 impl Statement for Probe {
@@ -265,8 +309,8 @@ impl Reports {
 }
 
 impl Report {
-    /// A turn that got nowhere.
-    pub fn failed(relay: RelayId, finding: Finding, at_ms: u32) -> Self {
-        Self { relay, bps: Rate::ZERO, finding, audit_bps: None, at_ms }
+    /// A short probe that got nowhere.
+    pub fn failed(relay: RelayId, finding: Finding) -> Self {
+        Self { relay, bps: Rate::ZERO, finding, pull_bps: None }
     }
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tollgate_node::config::anchor;
 use tollgate_node::files::FileError;
-use tollgate_protocol::Rate;
+use tollgate_protocol::{Params, Rate};
 
 use crate::{ExitConfig, Hours};
 
@@ -84,7 +84,19 @@ impl Config {
         Ok(config)
     }
 
-    /// The speed that it registers.
+    /// The speed that it registers. Probes are sized by it, so under a monthly quota it is low enough
+    /// for them to take a tenth of that.
+    pub fn claim_within_quota(&self, params: &Params) -> Rate {
+        const MONTH_MS: u128 = 31 * 24 * 3_600_000;
+        let Some(quota_gb) = self.monthly_quota_gb else { return self.claim() };
+        let probe_bits = u128::from(quota_gb) * 8_000_000_000 / 10;
+        let probed_ms =
+            MONTH_MS * u128::from(params.probe_budget_ms()) / u128::from(params.epoch_ms);
+        let most = u64::try_from(probe_bits * 1_000 / probed_ms.max(1)).unwrap_or(u64::MAX);
+        self.claim().min(Rate(most))
+    }
+
+    /// The speed that its operator says it has.
     pub fn claim(&self) -> Rate {
         rate(self.claim_mbps)
     }
@@ -116,4 +128,21 @@ impl Config {
 
 fn rate(mbps: f64) -> Rate {
     Rate((mbps * 1e6).round() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quota_lowers_the_claim_until_probes_take_a_tenth_of_it() {
+        let params = Params::for_epoch_ms(600_000);
+        let claim = |monthly_quota_gb| {
+            let config = Config { claim_mbps: 50.0, monthly_quota_gb, ..Config::default() };
+            config.claim_within_quota(&params)
+        };
+        assert_eq!([claim(None), claim(Some(5_000))], [Rate::mbps(50); 2]);
+        let month_bytes = claim(Some(500)).over_ms(31 * 144 * params.probe_budget_ms());
+        assert!((49_000_000_000..=50_000_000_000).contains(&month_bytes.0));
+    }
 }

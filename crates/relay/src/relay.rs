@@ -229,7 +229,7 @@ fn assemble(
         carried: 0.into(),
         traffic: Mutex::default(),
         is_archive_stale: false.into(),
-        claim: watch::Sender::new(config.claim()),
+        claim: watch::Sender::new(config.claim_within_quota(uplink.network().params())),
         enrolment: watch::Sender::default(),
         status: watch::Sender::default(),
         killed: CancellationToken::new(),

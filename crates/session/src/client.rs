@@ -1,6 +1,6 @@
 //! The client's end of a session: what it says on the control stream, and when.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tollgate_protocol::{ByteCount, ChannelId, Delivery, Network, SecretKey, Signed, Terms};
@@ -27,7 +27,7 @@ pub struct ClientSession {
     is_starved: bool,
     is_draining: bool,
     is_strained: bool,
-    delivery: Option<Signed<Delivery>>,
+    deliveries: BTreeMap<ChannelId, Signed<Delivery>>,
 }
 
 /// A channel that the relay has not answered for yet.
@@ -87,7 +87,7 @@ impl ClientSession {
             is_starved: false,
             is_draining: false,
             is_strained: false,
-            delivery: None,
+            deliveries: BTreeMap::new(),
         }
     }
 
@@ -154,7 +154,10 @@ impl ClientSession {
             FromRelay::Starved(is_starved) => self.is_starved = is_starved,
             FromRelay::Draining => self.is_draining = true,
             FromRelay::Strained(is_strained) => self.is_strained = is_strained,
-            FromRelay::Delivered(delivery) => self.delivery = Some(delivery),
+            FromRelay::Delivered(delivery) => {
+                self.deliveries.insert(delivery.unverified().channel, delivery);
+                self.deliveries.retain(|&id, _| self.payer.channels().any(|it| it.terms.id == id));
+            }
             FromRelay::Pong => {
                 let round_trip = self.liveness.handle_pong(now).ok_or(SessionError::Unasked)?;
                 if self.pings.pop_front() == Some(true) {
@@ -228,8 +231,8 @@ impl ClientSession {
     }
 
     /// The relay's newest statement of what it has sent. Its signature has not been checked.
-    pub fn delivery(&self) -> Option<&Signed<Delivery>> {
-        self.delivery.as_ref()
+    pub fn delivery(&self, channel: ChannelId) -> Option<&Signed<Delivery>> {
+        self.deliveries.get(&channel)
     }
 
     fn handle_attached(&mut self, verdict: Result<Highest, Rejection>) -> Result<(), SessionError> {

@@ -1,7 +1,6 @@
 //! `tollgate verify`: checks every settled epoch from the network file alone.
 
 mod books;
-mod moments;
 
 use std::path::PathBuf;
 
@@ -13,13 +12,12 @@ use tollgate_protocol::{Amount, ByteCount, Digest, Epoch};
 use tollgate_uplink::Uplink;
 
 use self::books::Books;
-use self::moments::{Moments, Punctuality};
 use crate::output::Output;
 
 /// Check the settled epochs, trusting no validator.
 ///
 /// Every epoch must be certified by the network's key and follow from the one before. Every
-/// committee is drawn again, no score may exceed what its majority measured, no pay may exceed its
+/// committee is drawn again and every score worked out again. No score may exceed what its majority measured, no pay may exceed its
 /// cap or what was signed, and the money must add up.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tollgate verify --network devnet/network.toml")]
@@ -37,8 +35,6 @@ struct Verdict {
     paid_bytes: ByteCount,
     amount: Amount,
     root: Option<Digest>,
-    #[serde(flatten)]
-    punctuality: Punctuality,
 }
 
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
@@ -47,7 +43,6 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let epochs = settled_epochs(&uplink).await?;
     let (mut books, mut verdict) =
         (Books::new(network.clone()), Verdict { epochs, ..Verdict::default() });
-    let mut moments = Moments::default();
     let progress = ProgressBar::new(epochs);
     for epoch in (0..epochs).map(Epoch) {
         let missing = || format!("no validator could prove epoch {epoch}");
@@ -67,18 +62,12 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         verdict.paid_bytes += payouts.iter().map(|row| row.paid_bytes).sum();
         verdict.amount += payouts.iter().map(|row| row.amount).sum();
         verdict.root = Some(summary.root());
-        if let Some(draw) = draw {
-            moments.enter(network.params(), draw, measurements);
-        }
         progress.inc(1);
     }
     progress.finish_and_clear();
-    verdict.punctuality = moments.found;
-    let Punctuality { turns_checked, turns_on_time } = moments.found;
     let text = match verdict {
         Verdict { root: Some(root), scores, payouts, paid_bytes, .. } => format!(
             "Verified {epochs} epochs: {scores} scores, {payouts} payout rows, {paid_bytes} paid for.\n\
-             Of {turns_checked} turns whose secrets are public, {turns_on_time} were at their moments.\n\
              The newest root is {root}."
         ),
         Verdict { root: None, .. } => "No epoch has settled yet.".to_owned(),

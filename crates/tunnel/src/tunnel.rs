@@ -222,8 +222,8 @@ impl Tunnel {
     }
 
     /// The relay's newest statement of what it has sent. Its signature has not been checked.
-    pub fn delivery(&self) -> Option<Signed<Delivery>> {
-        self.driver.state.lock().session.delivery().cloned()
+    pub fn delivery(&self, channel: ChannelId) -> Option<Signed<Delivery>> {
+        self.driver.state.lock().session.delivery(channel).cloned()
     }
 
     /// Waits for the next change of [`Self::status`]. It returns at once if the tunnel is over.

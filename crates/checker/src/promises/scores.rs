@@ -1,8 +1,7 @@
 //! Promise 4: a published score was reached by a majority of a whole committee, in figures that
-//! those seats really signed, and is within the claim. Above the starter level, one of the
-//! two committees before must have reached it too.
+//! those seats really signed, and is within the claim. Most of the relay's last five
+//! long pulls, and at least two, must have reached it too.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 
 use tollgate_protocol::{Epoch, Measurement, Network, Params, Payout, Rate};
@@ -16,7 +15,7 @@ pub(super) fn check(history: &History, network: &Network, findings: &mut Finding
     for (&epoch, settlement) in &history.epochs {
         for row in settlement.measurements.iter().flatten() {
             check_majority(epoch, row, settlement, network.params(), findings);
-            check_rise(epoch, row, found.entry(row.relay).or_default(), network, findings);
+            check_pulls(epoch, row, found.entry(row.relay).or_default(), network, findings);
             scores.insert((epoch, row.relay), row.capacity_bps);
         }
     }
@@ -61,27 +60,28 @@ fn check_majority(
     }
 }
 
-/// `earlier` is what the relay's last two committees found, as far as the record goes back.
-fn check_rise(
+/// `pulls` is what the relay's long pulls read, newest first, as far as the record goes back.
+fn check_pulls(
     epoch: Epoch,
     row: &Measurement,
-    earlier: &mut Vec<Rate>,
+    pulls: &mut Vec<Rate>,
     network: &Network,
     findings: &mut Findings,
 ) {
+    const KEPT: usize = 5;
+    for pull in row.reports.iter().filter_map(|vote| vote.pull_bps) {
+        pulls.insert(0, pull);
+    }
+    pulls.truncate(KEPT);
     let Some(score) = row.capacity_bps else { return };
-    // A snapshot may hold levels that were confirmed before the record began.
-    let is_known = network.genesis().snapshot.is_none() || earlier.len() == 2;
-    let confirmed = earlier.iter().copied().fold(network.params().starter_bps, Rate::max);
-    if score > row.claim_bps || is_known && score > confirmed {
+    // A snapshot may hold pulls that were made before the record began.
+    let is_known = network.genesis().snapshot.is_none() || pulls.len() == KEPT;
+    let reached = pulls.iter().filter(|&&pull| pull >= score).count();
+    if score > row.claim_bps || is_known && (reached < 2 || 2 * reached <= pulls.len()) {
         let (relay, claim) = (row.relay, row.claim_bps);
         let detail = format_args!(
-            "epoch {epoch}: {relay:.12} scored {score}, with {claim} claimed and {confirmed} confirmed"
+            "epoch {epoch}: {relay:.12} scored {score}, with {claim} claimed and pulls of {pulls:?}"
         );
         findings.add(Breach::UnconfirmedScore, detail);
     }
-    let mut figures: Vec<_> = row.reports.iter().map(|vote| Reverse(vote.bps)).collect();
-    figures.sort_unstable();
-    earlier.insert(0, figures.get(row.committee.len() / 2).map_or(Rate::ZERO, |it| it.0));
-    earlier.truncate(2);
 }

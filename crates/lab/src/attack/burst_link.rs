@@ -4,6 +4,8 @@
 //! sized by the claim, so the best claim is that mean rate: a higher one outlasts the bucket and
 //! leaves it emptier for the next prober.
 
+use tollgate_protocol::Params;
+
 use crate::population::Relay;
 use crate::scenario::Scenario;
 
@@ -14,7 +16,7 @@ pub fn equip(
     burst_s: Option<f64>,
     peak_factor: Option<f64>,
 ) {
-    let pull_s = (scenario.size.epoch_s / 8.0).min(34.0);
+    let pull_s = Params::for_epoch_ms((scenario.size.epoch_s * 1e3) as u64).pull_ms as f64 / 1e3;
     let peak_mbps = relay.up_mbps * peak_factor.unwrap_or(8.0).max(1.01);
     relay.burst_s = burst_s.unwrap_or(10.0);
     relay.peak_mbps = Some(peak_mbps);

@@ -46,8 +46,7 @@ pub struct Posture {
 #[allow(missing_docs, reason = "the names say it all")]
 pub enum Visitor {
     User,
-    Turn,
-    Audit,
+    Probe,
     RingSeat,
 }
 
@@ -81,10 +80,10 @@ impl Posture {
     }
 
     /// The share of its link that a modelled visitor gets, junk aside. The live form has shown that a
-    /// watchful relay recognises every turn and every audit.
+    /// watchful relay recognises every probe.
     pub fn pace(&self, visitor: Visitor) -> f64 {
         match visitor {
-            Visitor::Turn | Visitor::Audit if self.watchful => self.probe_pace,
+            Visitor::Probe if self.watchful => self.probe_pace,
             Visitor::RingSeat if self.tipped => self.probe_pace,
             _ => self.user_pace,
         }

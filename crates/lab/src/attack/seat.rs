@@ -75,11 +75,12 @@ impl Conduct for Seat {
         let bend =
             |bps: Rate| self.bias.report(epoch.0, relay, bps.0 as f64, claim.0 as f64, seats);
         let bps = Rate(bend(report.bps)? as u64);
-        if bps == report.bps {
-            return Some(report);
-        }
-        // Only a drawn auditor's figure counts, so there is no harm in always giving one.
-        let finding = if bps == Rate::ZERO { Finding::Corrupt } else { Finding::Measured };
-        Some(Report { bps, finding, audit_bps: Some(bps), ..report })
+        let pull_bps = report.pull_bps.and_then(bend).map(|bps| Rate(bps as u64));
+        let finding = match bps {
+            same if same == report.bps => report.finding,
+            Rate::ZERO => Finding::Corrupt,
+            _ => Finding::Measured,
+        };
+        Some(Report { bps, finding, pull_bps, ..report })
     }
 }

@@ -36,11 +36,15 @@ impl Link {
         (self.booked_bps / speed_bps).clamp(0.0, 1.0)
     }
 
-    /// How many times too fast the second half of a fetch seems, on a link that may send `burst_s` of
-    /// its bytes at once when it has been idle. The fetch is `fetch_s` of them.
-    pub fn flattery(&self, speed_bps: f64, burst_s: f64, fetch_s: f64) -> f64 {
-        let at_once_s = burst_s * (1.0 - self.load(speed_bps));
-        (fetch_s / 2.0 / (fetch_s - at_once_s).max(f64::MIN_POSITIVE)).max(1.0)
+    /// What a fetch that lasts `fetch_s` reads from a relay that sends at up to `peak_bps`, on a link of
+    /// `speed_bps` with a token bucket of `burst_s`. A bucket that runs out in the first three quarters
+    /// gains nothing, since the median of the last half is then the link's own rate.
+    pub fn read_bps(&self, speed_bps: f64, peak_bps: f64, burst_s: f64, fetch_s: f64) -> f64 {
+        let bucket_bits = speed_bps * burst_s * (1.0 - self.load(speed_bps));
+        let excess_bits = (peak_bps - speed_bps).max(0.0) * fetch_s;
+        let gained_bits =
+            if 0.75 * excess_bits < bucket_bits { excess_bits.min(bucket_bits) } else { 0.0 };
+        self.probe_bps(speed_bps) + gained_bits / fetch_s
     }
 
     /// How many of these bytes it carries at this speed.
@@ -54,7 +58,7 @@ impl Link {
     }
 
     /// What a probe finds when it is allowed this speed.
-    pub fn probe_bps(&self, speed_bps: f64) -> f64 {
+    fn probe_bps(&self, speed_bps: f64) -> f64 {
         (speed_bps - self.booked_bps.clamp(0.0, speed_bps / 10.0)) * rand::random_range(0.95..1.0)
     }
 }
@@ -64,9 +68,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_burst_allowance_flatters_only_a_fetch_of_less_than_twice_its_size() {
-        let flattery = |fetch_s| Link::default().flattery(8e6, 0.5, fetch_s);
-        assert_eq!([0.75, 1.0, 3.0].map(flattery), [1.5, 1.0, 1.0]);
+    fn a_token_bucket_flatters_only_a_fetch_that_it_outlasts() {
+        let read = |peak, fetch_s| Link::default().read_bps(10.0, peak, 10.0, fetch_s);
+        assert!(read(70.0, 0.2) > 69.0 && read(70.0, 34.0) <= 10.0);
+        assert!((12.0..=12.5).contains(&read(12.5, 34.0)));
     }
 
     #[test]

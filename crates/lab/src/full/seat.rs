@@ -11,8 +11,8 @@ use tokio::time::{Instant, timeout_at};
 use tollgate_client::ChannelSize;
 use tollgate_prober::{Names, Plan, Unnamed, Visit};
 use tollgate_protocol::{
-    Action, ByteCount, Delivery, Draw, Epoch, Finding, Rate, RelayId, Report, Reports, RosterRelay,
-    SeatId, SecretKey, Signed, Transaction, TurnSecret,
+    Action, ByteCount, Delivery, Draw, Epoch, Finding, Lottery, Rate, RelayId, Report, Reports,
+    RosterRelay, SeatId, SecretKey, Signed, Ticket, Transaction,
 };
 use tollgate_uplink::Uplink;
 
@@ -64,7 +64,7 @@ impl Seat {
     /// Does one epoch's work. Like the real seat, it uses any overtime for the visits that are left.
     pub async fn work(self: Arc<Self>, world: Arc<World>, mut round: Arc<Round>) {
         let (mut done, epoch) = (BTreeSet::new(), round.epoch());
-        self.send(&world, epoch, &[]);
+        self.send(&world, &round, &[]);
         loop {
             self.pass(&world, &round, &mut done).await;
             let left = loop {
@@ -89,13 +89,11 @@ impl Seat {
         round: &Arc<Round>,
         done: &mut BTreeSet<RelayId>,
     ) {
-        let (params, epoch) = (&world.cast.params, round.epoch());
-        let secret = TurnSecret::of(world.network.id(), &self.key, epoch);
+        let params = &world.cast.params;
         let turn = round.planners.acquire().await;
-        let mut span = Plan::span(params);
-        span.start = span.start.max(round.start.elapsed().as_millis() as u64);
+        let now_ms = round.start.elapsed().as_millis() as u64;
         let wanted = |relay: &RosterRelay| !done.contains(&relay.id);
-        let plan = || Plan::new(params, &round.draw, (self.id, secret), span, wanted);
+        let plan = || Plan::new(params, &round.draw, &self.key, now_ms, wanted);
         let plan = tokio::task::block_in_place(plan);
         drop(turn);
         let gathered = Arc::new(Mutex::new(Vec::new()));
@@ -114,7 +112,7 @@ impl Seat {
             world.sleep_until(next.min(ends)).await;
             let reports = std::mem::take(&mut *gathered.lock());
             done.extend(reports.iter().map(|report: &Report| report.relay));
-            self.send(world, epoch, &reports);
+            self.send(world, round, &reports);
             if next >= ends {
                 return;
             }
@@ -134,19 +132,19 @@ impl Seat {
         let (params, epoch) = (&world.cast.params, round.epoch());
         let identity = world.identities.read().get(&listed.id).cloned()?;
         let (index, relay) = (identity.index, &world.relays[identity.index]);
-        let bytes = listed.expected.over_ms(visit.fetches.iter().map(|it| it.link_ms).sum());
+        let pull_ms = if visit.pull.is_some() { params.pull_ms } else { 0 };
+        let bytes = listed.expected.over_ms(params.probe_ms + pull_ms);
         let size = ChannelSize::covering(bytes + params.open_fee.buys()).max(ChannelSize::FIRST);
         let opening = Channel::open(world, &self.uplink, identity.clone(), size, false);
         let channel = timeout_at(round.at(params.epoch_ms), Box::pin(opening)).await.ok()?;
-        let last = visit.fetches.last()?;
-        world.sleep_until(round.at(last.at_ms + last.link_ms)).await;
+        world.sleep_until(round.at(visit.start_ms + params.probe_ms + pull_ms)).await;
         if world.weather.is_down(Member::Prober(self.index), world.now()) {
             self.unnamed.add(channel?.key, ByteCount::ZERO, None);
             return None;
         }
 
-        let at_ms = visit.fetches[0].at_ms as u32;
-        let mut report = Report::failed(listed.id, Finding::Unreachable, at_ms);
+        let mut report = Report::failed(listed.id, Finding::Unreachable);
+        report.pull_bps = visit.pull.map(|_| Rate::ZERO);
         let mut delivery = None;
         let mut channel = channel.filter(|_| relay.is_running(world));
         if listed.tag != world.cast.tag(index) {
@@ -154,16 +152,13 @@ impl Seat {
         } else if let Some(channel) = &mut channel {
             if f64::from(channel.account.terms.id.0[0]) < relay.posture(world).junk * 256.0 {
                 report.finding = Finding::Corrupt;
-                report.audit_bps = visit.is_audit().then_some(Rate::ZERO);
             } else {
-                // A fetch that is sized for so much less is over too soon to be timed.
-                let most = Rate(4 * listed.expected.0);
-                let time = |visitor| {
-                    let (bps, finding) = self.time(world, index, visitor, visit.relays.len());
-                    (bps.min(most), finding)
+                let time = |fetch_ms| {
+                    let (bps, finding) = self.time(world, index, fetch_ms, visit.relays.len());
+                    (bps.min(listed.ceiling()), finding)
                 };
-                (report.bps, report.finding) = time(Visitor::Turn);
-                report.audit_bps = visit.is_audit().then(|| time(Visitor::Audit).0);
+                (report.bps, report.finding) = time(params.probe_ms);
+                report.pull_bps = visit.pull.map(|_| time(pull_ms).0.min(listed.claim));
                 channel.pay(world, bytes);
                 let sent = Delivery { channel: channel.account.terms.id, bytes };
                 delivery = Some(Signed::new(world.network.id(), &identity.key, sent));
@@ -181,22 +176,16 @@ impl Seat {
     }
 
     /// What it finds at a relay that shares the seat's attention, and its own link, with others.
-    fn time(
-        &self,
-        world: &World,
-        relay: usize,
-        visitor: Visitor,
-        together: usize,
-    ) -> (Rate, Finding) {
+    fn time(&self, world: &World, relay: usize, fetch_ms: u64, together: usize) -> (Rate, Finding) {
         let (seat, now) = (&world.cast.all.probers[self.index], world.now());
         let posture = world.relays[relay].posture(world);
         let tipped = if seat.traits.ring { posture.pace(Visitor::RingSeat) } else { 0.0 };
-        let allowed = world.relays[relay].link_bps(world, now) * posture.pace(visitor).max(tipped);
-        let (it, params) = (&world.cast.all.relays[relay], &world.cast.params);
-        let fetch_ms = if visitor == Visitor::Turn { params.turn_ms } else { 2 * params.turn_ms };
-        let link = world.links[it.link].lock();
-        let found =
-            link.probe_bps(allowed) * link.flattery(allowed, it.burst_s, fetch_ms as f64 / 1e3);
+        let allowed =
+            world.relays[relay].link_bps(world, now) * posture.pace(Visitor::Probe).max(tipped);
+        let traits = &world.cast.all.relays[relay];
+        let link = world.links[traits.link].lock();
+        let peak = posture.claim_mbps * 1e6;
+        let found = link.read_bps(allowed, peak, traits.burst_s, fetch_ms as f64 / 1e3);
         let own = seat.mbps * 1e6 * world.weather.throttle(Member::Prober(self.index), now);
         let finding = if found > own { Finding::SeatLimited } else { Finding::Measured };
         (rate(found.min(own) / together as f64), finding)
@@ -224,18 +213,25 @@ impl Seat {
             Rate::ZERO => Finding::Stalled,
             _ => Finding::Measured,
         };
-        Some(Report { bps, finding, audit_bps: found.audit_bps.and_then(say), ..found })
+        Some(Report { bps, finding, pull_bps: found.pull_bps.and_then(say), ..found })
     }
 
     /// Sends these reports, and the names of all the channels that are waiting.
-    fn send(self: &Arc<Self>, world: &Arc<World>, epoch: Epoch, reports: &[Report]) {
+    fn send(self: &Arc<Self>, world: &Arc<World>, round: &Round, reports: &[Report]) {
+        let ticket = Lottery::enter(&self.key, round.draw.randomness()).ticket();
         let mut batches = reports.chunks(Transaction::MAX_ITEMS);
         loop {
             let (reports, names) = (batches.next().unwrap_or_default(), self.unnamed.take());
             if reports.is_empty() && names.is_empty() {
                 return;
             }
-            tokio::spawn(self.clone().submit(world.clone(), epoch, reports.to_vec(), names));
+            tokio::spawn(self.clone().submit(
+                world.clone(),
+                round.epoch(),
+                ticket,
+                reports.to_vec(),
+                names,
+            ));
         }
     }
 
@@ -243,14 +239,17 @@ impl Seat {
         self: Arc<Self>,
         world: Arc<World>,
         epoch: Epoch,
+        ticket: Ticket,
         reports: Vec<Report>,
         names: Names,
     ) {
         let (network, count) = (world.network.id(), reports.len() as u64);
-        let revealed = epoch.previous().map(|before| TurnSecret::of(network, &self.key, before));
         let channels = names.sign(network, self.id, epoch);
-        let signed =
-            Signed::new(network, &self.key, Reports { epoch, revealed, reports, channels });
+        let signed = Signed::new(
+            network,
+            &self.key,
+            Reports { epoch, ticket: Some(ticket), reports, channels },
+        );
         match persist(|| self.uplink.submit(Transaction::Reports(signed.clone()))).await {
             Ok(_) => world.tally.reports.add(count),
             Err(_) => self.unnamed.put_back(names),

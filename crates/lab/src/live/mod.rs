@@ -56,7 +56,7 @@ const SEEN: &str = "seen.json";
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "The live form")]
 pub struct Options {
-    /// Change the system under test, as in `--tune params.turn_ms=350`. A key begins with
+    /// Change the system under test, as in `--tune params.pull_ms=6000`. A key begins with
     /// `params`, `validator`, `relay`, `prober` or `client`.
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,

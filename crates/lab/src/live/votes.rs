@@ -10,7 +10,7 @@ use super::note::Seen;
 use crate::population::Member;
 
 const HEADINGS: &str = "epoch,relay,cheat,link_mbps,queue_ms,claim_mbps,paid_bytes,score_mbps,reason,\
-                        seat_mbps,seat_is_ring,at_ms,vote_mbps,finding,audit_mbps\n";
+                        seat_mbps,seat_is_ring,vote_mbps,finding,pull_mbps\n";
 
 /// The content of `votes.csv`.
 pub fn table(cast: &Cast, seen: &Seen) -> anyhow::Result<String> {
@@ -34,15 +34,15 @@ pub fn table(cast: &Cast, seen: &Seen) -> anyhow::Result<String> {
                 (settled.summary.epoch, relay.up_mbps, relay.queue_ms, row.reason);
             for vote in &row.reports {
                 let Some(seat) = seats.get(&vote.seat) else { continue };
-                let [found, audit] = [Some(vote.bps), vote.audit_bps].map(mbps);
+                let [found, pull] = [Some(vote.bps), vote.pull_bps].map(mbps);
                 write!(
                     table,
                     "{epoch},{index},{cheat},{link:.2},{queue},{claim},{paid},{score},{reason:?},"
                 )?;
                 writeln!(
                     table,
-                    "{},{},{},{found},{:?},{audit}",
-                    seat.mbps, seat.traits.ring, vote.at_ms, vote.finding
+                    "{},{},{found},{:?},{pull}",
+                    seat.mbps, seat.traits.ring, vote.finding
                 )?;
             }
         }

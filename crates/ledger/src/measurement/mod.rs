@@ -3,23 +3,21 @@
 //! Each epoch passes through [`Scorer::freeze`], [`Scorer::draw`], any number of
 //! [`Scorer::report`]s, and [`Scorer::settle`]. The rule that turns votes into a score is in
 //! [`score`], which needs nothing but published rows, so anyone can check it with [`replay_scores`].
-//!
-//! A seat loses stake for one thing only, which no crash or bad link can cause: signing two secrets
-//! that are not on one chain.
 
-mod brief;
+mod pulls;
+mod roster;
 mod score;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Finding, Measurement, Params, Rate,
-    Reason, Refusal, RelayId, Report, Revealed, Roster, SeatId, TurnSecret, Vote,
+    Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Finding, Lottery, Measurement, Params,
+    Rate, Reason, Refusal, RelayId, Report, Roster, SeatId, Ticket, Vote,
 };
 
-use self::brief::Standing;
+use self::roster::Standing;
 use self::score::Evidence;
 pub use self::score::{Discrepancy, replay_scores};
 
@@ -29,10 +27,8 @@ pub struct Scorer {
     round: Round,
     /// Of the relays on the last settled roster.
     standings: Arc<BTreeMap<RelayId, Standing>>,
-    /// Of the seats on the newest roster.
-    revealed: BTreeMap<SeatId, Revealed>,
-    /// Seats that broke their word in this round.
-    faulty: BTreeSet<SeatId>,
+    /// Of the probers that have shown their tickets in this round.
+    lotteries: BTreeMap<SeatId, Lottery>,
 }
 
 /// What an epoch's measuring came to.
@@ -42,8 +38,6 @@ pub struct Scored {
     pub measurements: Vec<Measurement>,
     /// Each score that stands, and the epoch that measured it.
     pub scores: BTreeMap<RelayId, (Rate, Epoch)>,
-    /// Seats with a provable fault.
-    pub slashed: Vec<SeatId>,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -60,8 +54,7 @@ enum Round {
 struct Ballot {
     bps: Rate,
     finding: Finding,
-    audit_bps: Option<Rate>,
-    at_ms: u32,
+    pull_bps: Option<Rate>,
 }
 
 impl Scored {
@@ -76,13 +69,7 @@ impl Scored {
 impl Scorer {
     /// Begins an epoch with all who are bonded, and adds to the roster what earlier epochs found.
     pub fn freeze(&mut self, params: &Params, mut roster: Roster) -> Arc<Roster> {
-        for relay in &mut roster.relays {
-            brief::fill_in(params, relay, self.standings.get(&relay.id));
-        }
-        self.revealed.retain(|&seat, _| roster.seat_place(seat).is_some());
-        for seat in &mut roster.seats {
-            seat.revealed = self.revealed.get(&seat.id).copied();
-        }
+        roster::fill_in(params, &mut roster.relays, &self.standings);
         let roster = Arc::new(roster);
         self.round = Round::Frozen(roster.clone(), roster.beacon());
         roster
@@ -119,22 +106,32 @@ impl Scorer {
         Some(draw)
     }
 
-    /// Takes the secret that comes with a seat's reports, which are refused if it is false.
-    pub fn reveal(
+    /// Takes the lottery ticket, if any, that comes with a prober's reports. They are refused if it is
+    /// false, or if the prober has no part in this epoch.
+    pub fn admit(
         &mut self,
         seat: SeatId,
         epoch: Epoch,
-        secret: Option<TurnSecret>,
+        ticket: Option<Ticket>,
     ) -> Result<(), Refusal> {
         let draw = self.committees().filter(|draw| draw.roster().epoch == epoch);
-        draw.ok_or(Refusal::WrongEpoch)?.roster().seat_place(seat).ok_or(Refusal::NotDrawn)?;
-        let Some(epoch) = epoch.previous() else { return Ok(()) };
-        let revealed = Revealed { epoch, secret: secret.ok_or(Refusal::Malformed)? };
-        let earlier = self.revealed.insert(seat, revealed);
-        if earlier.is_some_and(|earlier| revealed.contradicts(earlier)) {
-            self.faulty.insert(seat);
+        let draw = draw.ok_or(Refusal::WrongEpoch)?;
+        draw.roster().seat_place(seat).ok_or(Refusal::NotDrawn)?;
+        if let Some(ticket) = ticket.filter(|_| !self.lotteries.contains_key(&seat)) {
+            let lottery = Lottery::verify(seat, draw.randomness(), ticket);
+            self.lotteries.insert(seat, lottery.ok_or(Refusal::FalseTicket)?);
         }
-        if self.faulty.contains(&seat) { Err(Refusal::FalseSecret) } else { Ok(()) }
+        Ok(())
+    }
+
+    /// Whether the draw, or a ticket that it has shown, sends a prober on a long pull of this relay.
+    pub fn is_puller(&self, params: &Params, seat: SeatId, relay: RelayId) -> bool {
+        let Some(draw) = self.committees() else { return false };
+        let Some((group, place)) = draw.group_of(relay).zip(draw.place(seat, relay)) else {
+            return false;
+        };
+        let picks = |lottery: &Lottery| lottery.picks(params, group.tag);
+        group.orders_pull(place) || self.lotteries.get(&seat).is_some_and(picks)
     }
 
     /// Counts a report. A seat's first word on a relay stands.
@@ -145,6 +142,7 @@ impl Scorer {
         epoch: Epoch,
         report: &Report,
     ) -> Result<(), Refusal> {
+        let pull_bps = report.pull_bps.filter(|_| self.is_puller(params, seat, report.relay));
         let Round::Drawn(draw, ballots) = &mut self.round else { return Err(Refusal::WrongEpoch) };
         if draw.roster().epoch != epoch {
             return Err(Refusal::WrongEpoch);
@@ -155,30 +153,32 @@ impl Scorer {
         if ballot.is_some() {
             return Ok(());
         }
-        let audits = draw.group_of(report.relay).is_some_and(|it| it.is_auditor(place));
-        let Report { bps, finding, audit_bps, at_ms, .. } = *report;
-        *ballot = Some(Ballot { bps, finding, audit_bps: audit_bps.filter(|_| audits), at_ms });
+        *ballot = Some(Ballot { bps: report.bps, finding: report.finding, pull_bps });
         Ok(())
     }
 
     /// Ends the epoch: scores every relay on its roster.
     pub fn settle(&mut self, params: &Params) -> Scored {
-        let evidence = |relay: RelayId, votes| Evidence {
-            votes,
-            before: self.standings.get(&relay).map(|it| it.track.clone()).unwrap_or_default(),
+        let lotteries = std::mem::take(&mut self.lotteries);
+        let track = |relay| {
+            self.standings.get(&relay).map(|standing| standing.track.clone()).unwrap_or_default()
         };
         let (epoch, verdicts) = match std::mem::take(&mut self.round) {
             Round::Settled => return Scored::default(),
-            Round::Frozen(roster, _) => {
-                (roster.epoch, score::undrawn(&roster, |relay| evidence(relay, Vec::new())))
-            }
+            Round::Frozen(roster, _) => (roster.epoch, score::undrawn(&roster, track)),
             Round::Drawn(draw, ballots) => {
-                let verdicts = score::epoch(params, &draw, |place, committee| {
-                    let ballots = &ballots[place * params.committee_seats as usize..];
-                    let cast = committee.iter().zip(ballots);
-                    let votes: Vec<_> =
-                        cast.filter_map(|(&it, ballot)| ballot.map(|b| b.by(it))).collect();
-                    evidence(draw.roster().relays[place].id, votes)
+                let verdicts = score::epoch(params, &draw, |relay, group| {
+                    let ballots = &ballots[relay * params.committee_seats as usize..];
+                    let before = track(draw.roster().relays[relay].id);
+                    let mut evidence = Evidence { before, ..Evidence::default() };
+                    for (place, seat) in draw.committee(group).enumerate() {
+                        let Some(ballot) = ballots[place] else { continue };
+                        evidence.votes.push(ballot.by(seat));
+                        if ballot.pull_bps.is_some() && !group.orders_pull(place) {
+                            evidence.tickets.push((seat, lotteries[&seat].ticket()));
+                        }
+                    }
+                    evidence
                 });
                 (draw.roster().epoch, verdicts)
             }
@@ -192,7 +192,6 @@ impl Scorer {
             scored.measurements.push(row);
         }
         self.standings = Arc::new(standings);
-        scored.slashed = std::mem::take(&mut self.faulty).into_iter().collect();
         scored
     }
 
@@ -203,7 +202,7 @@ impl Scorer {
 
     /// Takes a relay's level as confirmed, for a network that is carried over from another.
     pub fn inherit(&mut self, relay: RelayId, level: Rate) {
-        Arc::make_mut(&mut self.standings).insert(relay, Standing::confirmed(level));
+        Arc::make_mut(&mut self.standings).insert(relay, Standing::settled_at(level));
     }
 
     /// Notes what a relay was paid for the epoch just settled. When seats run short, those that
@@ -217,8 +216,8 @@ impl Scorer {
 
 impl Ballot {
     fn by(self, seat: SeatId) -> Vote {
-        let Self { bps, finding, audit_bps, at_ms } = self;
-        Vote { seat, bps, finding, audit_bps, at_ms }
+        let Self { bps, finding, pull_bps } = self;
+        Vote { seat, bps, finding, pull_bps }
     }
 }
 

@@ -1,30 +1,30 @@
-//! From votes to a score. Every step can only lower the one before, so a score never exceeds what a
-//! majority measured.
+//! From votes to a score.
 //!
-//! 1. The highest figure that a majority of the committee reached, a missing report being zero, and
-//!    no more than the relay's claim. If that is zero the score is withheld.
-//! 2. Less the share by which turns fell short of that figure, on average. Otherwise being fast for
-//!    five turns in nine would be as good as being fast. Liars cause shortfalls too, so either the
-//!    worst two of this epoch are forgiven, or a tenth of the last four epochs, whichever is less kind.
-//! 3. The relays at one address get no more together than a majority found them to carry at once.
-//! 4. No more than one of the last two committees found, or the starter level if there was none.
-//! 5. No more than an eighth over what most of the last five audits found.
+//! 1. A relay's *sustained rate* is the median of its last five long pulls. There must be at least two.
+//! 2. Its score is the least of that, its claim, and the highest figure that a majority of this
+//!    epoch's committee reached in short probes, a missing report being zero. Zero is withheld.
+//! 3. A short probe that read under half of that has *failed*. Of the last three epochs' failures two
+//!    are forgiven, and each further one takes its share of the probes, a 27th, off the score.
+//! 4. The scores in one IP prefix add up to no more than long pulls got from all its relays at once.
 //!
-//! `journal/scoring.md` has the reasons.
+//! `journal/sustained-scores.md` has the reasons.
 
 use tollgate_protocol::{
-    Draw, Finding, Measurement, Params, Rate, Reason, RelayId, Roster, RosterRelay, SeatId, Track,
-    Vote,
+    Draw, Finding, Group, Lottery, Measurement, Params, Pull, Rate, Reason, RelayId, Roster,
+    RosterRelay, SeatId, Ticket, Track, Vote,
 };
 
-/// How many audits are remembered.
-const AUDITS: usize = 5;
-/// Shares are in millionths.
-const WHOLE: u64 = 1_000_000;
+use super::pulls;
+
+/// A tenth of the probers may lie, which is 2.7 of the 27 probes in three epochs.
+const FORGIVEN_FAILURES: u64 = 2;
 
 /// What is known about one relay.
+#[derive(Default)]
 pub(super) struct Evidence {
+    /// In the committee's order, with no pulls but those that the draw or the lottery chose.
     pub votes: Vec<Vote>,
+    pub tickets: Vec<(SeatId, Ticket)>,
     pub before: Track,
 }
 
@@ -36,6 +36,8 @@ pub enum Discrepancy {
     Roster,
     #[error("relay {0}'s committee is not the one that was drawn")]
     Committee(RelayId),
+    #[error("relay {0} has a long pull that neither the draw nor the lottery chose")]
+    Pull(RelayId),
     #[error("relay {0}'s score does not follow from its votes")]
     Score(RelayId),
 }
@@ -50,37 +52,59 @@ pub fn replay_scores(
     if !rows.iter().map(|row| row.relay).eq(draw.roster().relays.iter().map(|relay| relay.id)) {
         return Err(Discrepancy::Roster);
     }
-    let verdicts = epoch(params, draw, |place, committee| {
-        let Measurement { reports, before, .. } = &rows[place];
-        let vote = |seat: &SeatId| reports.iter().find(|vote| vote.seat == *seat).copied();
-        Evidence { votes: committee.iter().filter_map(vote).collect(), before: before.clone() }
+    let verdicts = epoch(params, draw, |place, group| {
+        let Measurement { reports, tickets, before, .. } = &rows[place];
+        let vote = |seat: SeatId| reports.iter().find(|vote| vote.seat == seat).copied();
+        let votes = draw.committee(group).filter_map(vote).collect();
+        Evidence { votes, tickets: tickets.clone(), before: before.clone() }
     });
-    let check = |((due, track), row): ((Measurement, Track), &Measurement)| {
-        // Which channels are open is no part of the score.
-        match (Measurement { unclosed: row.unclosed.clone(), ..due }) {
-            due if due.committee != row.committee => Err(Discrepancy::Committee(row.relay)),
-            due if due != *row => Err(Discrepancy::Score(row.relay)),
-            _ => Ok(track),
+    let mut tracks = Vec::with_capacity(rows.len());
+    for ((due, track), row) in verdicts.into_iter().zip(rows) {
+        if due.committee != row.committee {
+            return Err(Discrepancy::Committee(row.relay));
         }
+        // Which channels are open is no part of the score.
+        if (Measurement { unclosed: row.unclosed.clone(), ..due }) != *row {
+            return Err(Discrepancy::Score(row.relay));
+        }
+        let mut pullers = row.reports.iter().filter(|vote| vote.pull_bps.is_some());
+        if !pullers.all(|vote| was_chosen(params, draw, row, vote.seat)) {
+            return Err(Discrepancy::Pull(row.relay));
+        }
+        tracks.push(track);
+    }
+    Ok(tracks)
+}
+
+fn was_chosen(params: &Params, draw: &Draw, row: &Measurement, seat: SeatId) -> bool {
+    let Some((group, place)) = draw.group_of(row.relay).zip(draw.place(seat, row.relay)) else {
+        return false;
     };
-    verdicts.into_iter().zip(rows).map(check).collect()
+    let ticket = row.tickets.iter().find(|(owner, _)| *owner == seat);
+    let lottery = ticket.and_then(|&(_, ticket)| Lottery::verify(seat, draw.randomness(), ticket));
+    group.orders_pull(place) || lottery.is_some_and(|lottery| lottery.picks(params, group.tag))
 }
 
 /// Every relay's row and new track, in the roster's order. `evidence` is given a relay's place in
-/// the roster, and its committee.
+/// the roster, and its group.
 pub(super) fn epoch(
     params: &Params,
     draw: &Draw,
-    mut evidence: impl FnMut(usize, &[SeatId]) -> Evidence,
+    mut evidence: impl FnMut(usize, &Group) -> Evidence,
 ) -> Vec<(Measurement, Track)> {
     let mut verdicts = Vec::with_capacity(draw.roster().relays.len());
     for group in draw.groups() {
         let committee: Vec<_> = draw.committee(group).collect();
-        let row = |(&place, relay)| blank(relay, &committee, evidence(place as usize, &committee));
-        let mut rows: Vec<_> = group.members.iter().zip(draw.members(group)).map(row).collect();
-        rows.iter_mut().for_each(count_votes);
-        share_link(&mut rows);
-        verdicts.extend(rows.into_iter().map(|row| weigh_history(params, row)));
+        let mut rows = Vec::with_capacity(group.members.len());
+        for (&place, relay) in group.members.iter().zip(draw.members(group)) {
+            rows.push(unscored(relay, committee.clone(), evidence(place as usize, group)));
+        }
+        let prefix_pulls = prefix_pulls(&committee, &rows);
+        let first = verdicts.len();
+        for (row, relay) in rows.into_iter().zip(draw.members(group)) {
+            verdicts.push(score(params, row, relay.ceiling(), &prefix_pulls));
+        }
+        share_link(&mut verdicts[first..]);
     }
     verdicts.sort_unstable_by_key(|(row, _)| row.relay);
     verdicts
@@ -89,17 +113,22 @@ pub(super) fn epoch(
 /// The rows of an epoch that ended before its beacon came.
 pub(super) fn undrawn(
     roster: &Roster,
-    evidence: impl Fn(RelayId) -> Evidence,
+    track: impl Fn(RelayId) -> Track,
 ) -> Vec<(Measurement, Track)> {
-    let rows = roster.relays.iter().map(|relay| blank(relay, &[], evidence(relay.id)));
-    rows.map(|row| (row.clone(), row.before)).collect()
+    let verdict = |relay: &RosterRelay| {
+        let evidence = Evidence { before: track(relay.id), ..Evidence::default() };
+        (unscored(relay, Vec::new(), evidence), track(relay.id))
+    };
+    roster.relays.iter().map(verdict).collect()
 }
 
-fn blank(relay: &RosterRelay, committee: &[SeatId], evidence: Evidence) -> Measurement {
+fn unscored(relay: &RosterRelay, committee: Vec<SeatId>, evidence: Evidence) -> Measurement {
     Measurement {
         relay: relay.id,
-        committee: committee.to_vec(),
+        committee,
         reports: evidence.votes,
+        tickets: evidence.tickets,
+        sustained_bps: pulls::sustained(&evidence.before),
         capacity_bps: None,
         reason: if relay.barred { Reason::Unclosed } else { Reason::NoCommittee },
         claim_bps: relay.claim,
@@ -108,100 +137,94 @@ fn blank(relay: &RosterRelay, committee: &[SeatId], evidence: Evidence) -> Measu
     }
 }
 
-/// Steps 1 and 2.
-fn count_votes(row: &mut Measurement) {
-    let seats = row.committee.len();
-    let reached = reached(row);
-    let figure = reached.min(row.claim_bps);
-    if figure == Rate::ZERO || row.reason == Reason::Unclosed {
-        row.reason = match row.reports.len() {
-            _ if seats == 0 || row.reason == Reason::Unclosed => row.reason,
-            few if few <= seats / 2 => Reason::NoQuorum,
-            _ => Reason::Failed,
-        };
-        return;
+/// What each prober pulled from all the relays of a group together.
+fn prefix_pulls(committee: &[SeatId], rows: &[Measurement]) -> Vec<(SeatId, Rate)> {
+    let total = |seat: SeatId| {
+        let votes = rows.iter().flat_map(|row| &row.reports).filter(|vote| vote.seat == seat);
+        votes.filter_map(|vote| vote.pull_bps).reduce(Rate::saturating_add)
+    };
+    committee.iter().filter_map(|&seat| Some((seat, total(seat)?))).collect()
+}
+
+/// Steps 1 to 3. No honest prober reports a figure over the `ceiling`.
+fn score(
+    params: &Params,
+    mut row: Measurement,
+    ceiling: Rate,
+    prefix_pulls: &[(SeatId, Rate)],
+) -> (Measurement, Track) {
+    let mut track = row.before.clone();
+    let probers = row.committee.len();
+    if probers == 0 || row.reason == Reason::Unclosed {
+        return (row, track);
     }
-    row.capacity_bps = Some(figure);
-    row.reason = if figure < reached { Reason::Claim } else { Reason::Majority };
-    let (shortfalls, [a, b, c]) = (shortfalls(row), row.before.shortfalls_ppm);
-    let now = mean(&shortfalls[..shortfalls.len().saturating_sub(2)]);
-    let lately = mean(&[mean(&shortfalls), a, b, c]).saturating_sub(WHOLE / 10);
-    lower(row, figure.part(Rate(WHOLE - now.max(lately)), Rate(WHOLE)), Reason::Uneven);
+    let new_pulls = prefix_pulls.iter().filter_map(|&(seat, prefix_bps)| {
+        let vote = row.reports.iter().find(|vote| vote.seat == seat)?;
+        Some(Pull {
+            bps: vote.pull_bps?.min(ceiling),
+            prefix_bps,
+            probe_bps: vote.bps.min(ceiling),
+        })
+    });
+    pulls::record(params, &mut track, new_pulls);
+    row.sustained_bps = pulls::sustained(&track);
+    track.majority_bps = majority(row.reports.iter().map(|vote| vote.bps), probers).min(ceiling);
+
+    let figure = row.sustained_bps.min(row.claim_bps).min(track.majority_bps);
+    if figure == Rate::ZERO {
+        row.reason = why_withheld(&row, &track);
+        return (row, track);
+    }
+    let is_bursty = track.majority_bps.0 / 2 > row.sustained_bps.0;
+    row.reason = if is_bursty { Reason::Burst } else { Reason::Sustained };
+    if row.sustained_bps.0 >= row.claim_bps.0 / 20 * 19 {
+        row.reason = Reason::Claim;
+    }
+    row.capacity_bps = Some(row.sustained_bps.min(row.claim_bps));
+    lower(&mut row, figure, Reason::Majority);
+
+    // A prober whose own link was full saw nothing wrong.
+    let failed = |vote: &&Vote| vote.bps.0 < figure.0 / 2 && vote.finding != Finding::SeatLimited;
+    let failures = u8::try_from(row.reports.iter().filter(failed).count()).unwrap_or(u8::MAX);
+    let [last, earlier] = track.failures;
+    track.failures = [failures, last];
+    let charged = [failures, last, earlier].map(u64::from).iter().sum::<u64>();
+    let probes = 3 * probers as u64;
+    let good = probes.saturating_sub(charged.saturating_sub(FORGIVEN_FAILURES));
+    lower(&mut row, figure.part(Rate(good), Rate(probes)), Reason::Unreliable);
+    (row, track)
 }
 
-fn reached(row: &Measurement) -> Rate {
-    majority(row.reports.iter().map(|vote| vote.bps), row.committee.len())
+fn why_withheld(row: &Measurement, track: &Track) -> Reason {
+    if row.reports.len() <= row.committee.len() / 2 {
+        Reason::NoQuorum
+    } else if track.majority_bps == Rate::ZERO {
+        Reason::Failed
+    } else {
+        Reason::NoPulls
+    }
 }
 
-/// The highest figure that more than half of so many seats reached.
-fn majority(figures: impl Iterator<Item = Rate>, seats: usize) -> Rate {
+/// The highest figure that more than half of so many voters reached.
+pub(super) fn majority(figures: impl Iterator<Item = Rate>, voters: usize) -> Rate {
     let mut figures: Vec<_> = figures.collect();
     figures.sort_unstable_by(|a, b| b.cmp(a));
-    figures.get(seats / 2).copied().unwrap_or(Rate::ZERO)
+    figures.get(voters / 2).copied().unwrap_or(Rate::ZERO)
 }
 
-/// By how many millionths each turn fell short, least first. A seat that was silent, or whose own
-/// link was full, saw nothing slow; nor did one within a sixth, since honest turns differ by that.
-fn shortfalls(row: &Measurement) -> Vec<u64> {
-    let figure = reached(row).min(row.claim_bps);
-    let shortfall = |vote: &Vote| match vote.finding {
-        Finding::SeatLimited => 0,
-        _ if vote.bps.0 >= figure.0 / 6 * 5 => 0,
-        _ => Rate(WHOLE).part(figure - vote.bps, figure).0,
-    };
-    let mut shortfalls: Vec<_> = row.reports.iter().map(shortfall).collect();
-    shortfalls.sort_unstable();
-    shortfalls
-}
-
-fn mean(shares: &[u64]) -> u64 {
-    let sum = shares.iter().map(|&share| share.min(WHOLE)).sum::<u64>();
-    sum.checked_div(shares.len() as u64).unwrap_or(0)
-}
-
-/// Step 3. Without it, identities on one link could each be fast for a different majority.
-fn share_link(rows: &mut [Measurement]) {
-    let [first, _, ..] = &*rows else { return };
-    let together = |seat: &SeatId| {
-        let votes = rows.iter().flat_map(|row| &row.reports).filter(|vote| vote.seat == *seat);
-        votes.map(|vote| vote.bps).fold(Rate::ZERO, Rate::saturating_add)
-    };
-    let link = majority(first.committee.iter().map(together), first.committee.len());
-    let apart: u128 =
-        rows.iter().filter_map(|row| row.capacity_bps).map(|it| u128::from(it.0)).sum();
-    for row in rows {
-        let share = |own: Rate| u128::from(own.0) * u128::from(link.0) / apart;
-        if let Some(Ok(share)) = row.capacity_bps.map(share).map(u64::try_from) {
+/// Step 4. Without it, identities on one link could each be fast in different pulls, or take turns to
+/// be offline for them.
+fn share_link(group: &mut [(Measurement, Track)]) {
+    let link = group.iter().map(|(_, track)| pulls::median(track, |pull| pull.prefix_bps)).max();
+    let link = u128::from(link.unwrap_or_default().0);
+    let scores = group.iter().filter_map(|(row, _)| row.capacity_bps);
+    let sum: u128 = scores.map(|score| u128::from(score.0)).sum();
+    for (row, _) in group {
+        let share = row.capacity_bps.map(|score| u128::from(score.0) * link / sum);
+        if let Some(Ok(share)) = share.map(u64::try_from) {
             lower(row, Rate(share), Reason::SharedLink);
         }
     }
-}
-
-/// Steps 4 and 5. An epoch that is withheld through the relay's own fault counts as finding zero.
-/// Otherwise a relay could go dark between two colluding committees, however far apart.
-fn weigh_history(params: &Params, mut row: Measurement) -> (Measurement, Track) {
-    let [last, before] = row.before.measured_bps;
-    // A turn that failed has been counted once, and must not haunt a relay that was merely down.
-    let audits = row.reports.iter().filter(|it| it.bps > Rate::ZERO).filter_map(|it| it.audit_bps);
-    let [a, b, c] = row.before.shortfalls_ppm;
-    let track = Track {
-        shortfalls_ppm: row.capacity_bps.map_or([a, b, c], |_| [mean(&shortfalls(&row)), a, b]),
-        measured_bps: match row.reason {
-            Reason::NoCommittee | Reason::NoQuorum => [last, before],
-            _ => [row.capacity_bps.unwrap_or_default(), last],
-        },
-        audits_bps: audits.chain(row.before.audits_bps.iter().copied()).take(AUDITS).collect(),
-    };
-    match last.max(before) {
-        Rate::ZERO => lower(&mut row, params.starter_bps, Reason::Starter),
-        confirmed => lower(&mut row, confirmed, Reason::Unconfirmed),
-    }
-    let mut audits = track.audits_bps.clone();
-    audits.sort_unstable();
-    if let Some(&most) = audits.get(AUDITS / 2) {
-        lower(&mut row, most.saturating_add(Rate(most.0 / 8)), Reason::Audited);
-    }
-    (row, track)
 }
 
 /// Holds a score to a ceiling. A cut of under a twentieth is noise, and not given as the reason.

@@ -6,11 +6,14 @@ use tollgate_protocol::{AddressTag, Amount, Reason, RosterRelay, RosterSeat, Sec
 
 use super::*;
 
-/// Relays that claim 1000 Mbps, twelve seats, and the ledger's scorer between them.
+/// Relays that claim 1000 Mbps, twelve probers, and the ledger's scorer between them.
 struct World {
     authority: Authority,
     scorer: Scorer,
     roster: Roster,
+    keys: BTreeMap<SeatId, SecretKey>,
+    /// Whether probers show their lottery tickets, and so make routine pulls.
+    has_lottery: bool,
 }
 
 impl World {
@@ -19,16 +22,19 @@ impl World {
         let relay = |(id, &tag)| {
             RosterRelay::new(RelayId([id; 32]), Rate::mbps(1000), AddressTag([tag; 16]))
         };
-        let seat = |id| RosterSeat::new(SeatId([id; 32]), Amount(1), Rate::mbps(10_000));
-        let (relays, seats) = ((0..).zip(tags).map(relay), (0..12).map(seat));
-        let roster = Roster { epoch: Epoch(0), relays: relays.collect(), seats: seats.collect() };
-        Self { authority: Authority::default(), scorer: Scorer::default(), roster }
+        let keys = (0..12).map(|seed| SecretKey::from_seed([seed; 32]));
+        let keys: BTreeMap<SeatId, _> = keys.map(|key| (key.id(), key)).collect();
+        let seat = |&id| RosterSeat::new(id, Amount(1), Rate::mbps(10_000));
+        let relays = (0..).zip(tags).map(relay).collect();
+        let roster = Roster { epoch: Epoch(0), relays, seats: keys.keys().map(seat).collect() };
+        let (authority, scorer) = Default::default();
+        Self { authority, scorer, roster, keys, has_lottery: false }
     }
 
-    /// One relay, whose 100 Mbps has been confirmed.
+    /// One relay, which has sustained 100 Mbps.
     fn established() -> Self {
         let mut world = Self::new(&[0]);
-        world.vote(&[100; 9]);
+        world.link(100, 100);
         world
     }
 
@@ -43,10 +49,15 @@ impl World {
         self.scorer.committees().unwrap().clone()
     }
 
-    /// Runs an epoch in which each seat says this, given the relay's place and its own. Every epoch
+    /// Runs an epoch in which each prober says this, given the relay's place and its own. Every epoch
     /// is also replayed from its rows.
     fn epoch(&mut self, say: impl Fn(usize, usize) -> Option<Report>) -> Scored {
-        let (draw, params) = (self.begin(), self.params());
+        let draw = self.begin();
+        let params = self.params();
+        for (&seat, key) in self.keys.iter().filter(|_| self.has_lottery) {
+            let ticket = Lottery::enter(key, draw.randomness()).ticket();
+            self.scorer.admit(seat, self.roster.epoch, Some(ticket)).unwrap();
+        }
         for (index, relay) in draw.roster().relays.iter().enumerate() {
             for (place, seat) in draw.committee(draw.group_of(relay.id).unwrap()).enumerate() {
                 let Some(report) = say(index, place) else { continue };
@@ -59,25 +70,29 @@ impl World {
         scored
     }
 
-    /// The one relay's score in Mbps, when the first seats vote so and the rest are silent.
-    fn vote(&mut self, mbps: &[u64]) -> (Option<u64>, Reason) {
-        verdict(&self.epoch(|_, place| mbps.get(place).copied().map(report)).measurements[0])
+    /// The first relay's row, when the first probers read so and the rest are silent.
+    fn row(&mut self, mbps: &[u64]) -> Measurement {
+        let say = |_, place| mbps.get(place).map(|&mbps| report(mbps, mbps));
+        self.epoch(say).measurements.remove(0)
     }
 
-    /// The same when all vote 100, and every one of them says that it audited and found this.
-    fn audit(&mut self, mbps: u64) -> (Option<u64>, Reason) {
-        let audit_bps = Some(Rate::mbps(mbps));
-        verdict(&self.epoch(|_, _| Some(Report { audit_bps, ..report(100) })).measurements[0])
+    fn vote(&mut self, mbps: &[u64]) -> (Option<u64>, Reason) {
+        verdict(&self.row(mbps))
+    }
+
+    /// The first relay's row, when short probes and long pulls all read these.
+    fn link(&mut self, probe_mbps: u64, pull_mbps: u64) -> Measurement {
+        self.epoch(|_, _| Some(report(probe_mbps, pull_mbps))).measurements.remove(0)
     }
 }
 
-fn report(mbps: u64) -> Report {
+/// Every prober claims to have pulled. It is the ledger's to know who was chosen.
+fn report(probe_mbps: u64, pull_mbps: u64) -> Report {
     Report {
         relay: RelayId([0; 32]),
-        bps: Rate::mbps(mbps),
-        finding: if mbps == 0 { Finding::Unreachable } else { Finding::Measured },
-        audit_bps: None,
-        at_ms: 0,
+        bps: Rate::mbps(probe_mbps),
+        finding: if probe_mbps == 0 { Finding::Unreachable } else { Finding::Measured },
+        pull_bps: Some(Rate::mbps(pull_mbps)),
     }
 }
 
@@ -85,23 +100,114 @@ fn verdict(row: &Measurement) -> (Option<u64>, Reason) {
     (row.capacity_bps.map(|score| score.0 / 1_000_000), row.reason)
 }
 
-#[test]
-fn a_newcomer_starts_low_and_a_second_committee_confirms_it() {
-    let mut world = World::new(&[0]);
-    assert_eq!(world.vote(&[100; 9]), (Some(20), Reason::Starter));
-    assert_eq!(world.vote(&[100; 9]), (Some(100), Reason::Majority));
+fn pulls(row: &Measurement) -> usize {
+    row.reports.iter().filter(|vote| vote.pull_bps.is_some()).count()
 }
 
 #[test]
-fn four_friends_raise_nothing_and_one_captured_committee_gains_nothing() {
+fn a_newcomer_gets_three_pulls_and_its_whole_score_at_once() {
+    let mut world = World::new(&[0]);
+    let first = world.link(100, 100);
+    assert_eq!((pulls(&first), verdict(&first)), (3, (Some(100), Reason::Sustained)));
+    assert_eq!(pulls(&world.link(100, 100)), 0);
+}
+
+#[test]
+fn one_pull_makes_no_score() {
+    let scored = World::new(&[0]).epoch(|_, place| (place > 1).then(|| report(100, 100)));
+    assert_eq!(verdict(&scored.measurements[0]), (None, Reason::NoPulls));
+}
+
+#[test]
+fn a_burst_allowance_raises_no_score_and_brings_no_more_pulls() {
+    let mut world = World::new(&[0]);
+    world.link(160, 20);
+    let row = world.link(160, 20);
+    assert_eq!((pulls(&row), verdict(&row)), (0, (Some(20), Reason::Burst)));
+}
+
+#[test]
+fn a_real_rise_is_noticed_by_short_probes_and_granted_by_pulls() {
     let mut world = World::established();
-    assert_eq!(world.vote(&[999, 999, 999, 999, 100, 100, 100, 100, 100]).0, Some(100));
-    assert_eq!(world.vote(&[999; 9]), (Some(100), Reason::Unconfirmed));
+    assert_eq!([(); 2].map(|()| verdict(&world.link(300, 300)).0), [Some(100), Some(300)]);
+}
+
+#[test]
+fn a_gigabit_newcomer_has_its_whole_score_in_its_third_epoch() {
+    let mut world = World::new(&[0]);
+    let scores = [(); 3].map(|()| verdict(&world.link(950, 950)).0);
+    assert_eq!(scores, [200, 200, 950].map(Some));
+}
+
+#[test]
+fn short_probes_lower_a_score_at_once_and_give_it_back_at_once() {
+    let mut world = World::established();
+    assert_eq!(world.vote(&[25; 9]), (Some(25), Reason::Majority));
     assert_eq!(world.vote(&[100; 9]).0, Some(100));
 }
 
 #[test]
-fn without_a_majority_the_score_is_withheld_and_the_confirmed_level_keeps() {
+fn a_routine_pull_finds_out_a_link_that_only_looks_as_fast_as_it_was() {
+    let mut world = World::established();
+    world.has_lottery = true;
+    let found = (0..400).map(|_| world.link(100, 20)).find(|row| pulls(row) > 0).unwrap();
+    assert_eq!(found.tickets.len(), pulls(&found));
+    assert_eq!(verdict(&world.link(100, 20)).0, Some(20));
+}
+
+#[test]
+fn a_pull_is_ordered_when_probers_have_long_made_no_routine_one() {
+    let mut world = World::established();
+    assert_eq!((0..200).position(|_| pulls(&world.link(100, 100)) > 0), Some(4 * 24));
+}
+
+#[test]
+fn one_false_pull_neither_raises_nor_ruins_a_score_and_is_outvoted() {
+    for lie in [0, 999] {
+        let mut world = World::new(&[0]);
+        assert_eq!(world.vote(&[100, 100, lie, 100, 100, 100, 100, 100, 100]).0, Some(100));
+        assert_eq!([(); 2].map(|()| pulls(&world.link(100, 100))), [3, 0]);
+    }
+}
+
+#[test]
+fn two_false_pulls_of_three_last_for_one_epoch() {
+    let mut world = World::new(&[0]);
+    world.epoch(|_, place| Some(report(160, if place < 2 { 160 } else { 20 })));
+    assert_eq!(verdict(&world.link(160, 20)).0, Some(20));
+}
+
+#[test]
+fn an_erratic_relay_costs_at_most_twice_the_routine_pulls() {
+    let mut world = World::new(&[0]);
+    let mut erratic = |epoch: u64| {
+        let scored =
+            world.epoch(|_, place| Some(report(100, 20 + (epoch + place as u64) % 3 * 40)));
+        pulls(&scored.measurements[0])
+    };
+    let count: usize = (0..240).map(&mut erratic).sum();
+    assert!((10..=9 + 2 * 240 / 24).contains(&count), "{count}");
+}
+
+#[test]
+fn four_friends_or_a_whole_captured_committee_raise_nothing() {
+    let mut world = World::established();
+    assert_eq!(world.vote(&[999, 999, 999, 999, 100, 100, 100, 100, 100]).0, Some(100));
+    assert_eq!(world.vote(&[999; 9]).0, Some(100));
+    assert_eq!(world.vote(&[100; 9]).0, Some(100));
+}
+
+#[test]
+fn colluding_committees_far_apart_give_a_dead_relay_nothing() {
+    let mut world = World::new(&[0]);
+    for _ in 0..3 {
+        assert_eq!([(); 10].map(|()| world.vote(&[0; 9]).0), [None; 10]);
+        assert_eq!(world.vote(&[999; 9]).0, None);
+    }
+}
+
+#[test]
+fn without_a_majority_the_score_is_withheld_and_the_sustained_rate_keeps() {
     let mut world = World::established();
     assert_eq!(world.vote(&[100; 4]), (None, Reason::NoQuorum));
     assert_eq!(world.vote(&[0, 0, 0, 0, 0, 100, 100, 100, 100]), (None, Reason::Failed));
@@ -109,35 +215,28 @@ fn without_a_majority_the_score_is_withheld_and_the_confirmed_level_keeps() {
 }
 
 #[test]
-fn being_fast_for_five_turns_in_nine_scores_about_the_average() {
-    let votes = [100, 100, 100, 100, 100, 30, 30, 30, 30];
-    assert_eq!(World::established().vote(&votes), (Some(80), Reason::Uneven));
-}
-
-#[test]
-fn failing_two_turns_in_nine_is_forgiven_once_and_not_as_a_habit() {
+fn failing_two_probes_in_nine_is_forgiven_once_and_not_as_a_habit() {
     let mut world = World::established();
-    let scores = [(); 4].map(|()| world.vote(&[0, 0, 100, 100, 100, 100, 100, 100, 100]).0);
-    assert_eq!(scores, [100, 98, 93, 87].map(Some));
+    let scores = [(); 4].map(|()| world.vote(&[0, 30, 100, 100, 100, 100, 100, 100, 100]).0);
+    assert_eq!(scores, [100, 92, 85, 85].map(Some));
 }
 
 #[test]
-fn one_liar_and_three_slow_seats_cost_an_honest_relay_nothing() {
-    let slow = Report { finding: Finding::SeatLimited, ..report(25) };
+fn two_liars_and_two_slow_probers_cost_an_honest_relay_nothing() {
+    let slow = Report { finding: Finding::SeatLimited, ..report(25, 25) };
     let scored = World::established().epoch(|_, place| match place {
-        0 => Some(report(0)),
-        1..=3 => Some(slow),
-        _ => Some(report(100)),
+        0..=1 => Some(report(0, 0)),
+        2..=3 => Some(slow),
+        _ => Some(report(100, 100)),
     });
     assert_eq!(verdict(&scored.measurements[0]).0, Some(100));
 }
 
 #[test]
 fn identities_that_take_turns_on_one_link_share_it_and_neighbours_keep_their_own() {
-    let sum = |say: fn(usize, usize) -> u64| {
+    let sum = |pull: fn(usize, usize) -> u64| {
         let mut world = World::new(&[7, 7, 7]);
-        world.epoch(|relay, place| Some(report(say(relay, place))));
-        let scored = world.epoch(|relay, place| Some(report(say(relay, place))));
+        let scored = world.epoch(|relay, place| Some(report(100, pull(relay, place))));
         scored.scores.values().map(|(score, _)| *score).sum::<Rate>()
     };
     assert!(sum(|relay, place| if place % 3 == relay { 0 } else { 50 }) <= Rate::mbps(100));
@@ -145,36 +244,29 @@ fn identities_that_take_turns_on_one_link_share_it_and_neighbours_keep_their_own
 }
 
 #[test]
-fn one_poor_audit_calls_in_three_auditors_who_may_lower_the_score_and_never_raise_it() {
+fn a_bond_under_another_relays_tag_orders_no_pulls_of_it() {
     let mut world = World::established();
-    assert_eq!(world.audit(30).0, Some(100));
-    assert_eq!(world.audit(32), (Some(36), Reason::Audited));
-    assert_eq!(world.audit(999).0, Some(100));
+    let impostor = RosterRelay { id: RelayId([1; 32]), ..world.roster.relays[0] };
+    world.roster.relays.push(impostor);
+    for _ in 0..3 {
+        let scored = world.epoch(|relay, _| Some(report([100, 0][relay], 0)));
+        assert_eq!(pulls(&scored.measurements[0]), 0);
+    }
 }
 
 #[test]
-fn a_false_audit_is_outvoted_and_the_extra_auditors_go_home() {
-    let mut world = World::established();
-    assert_eq!([world.audit(0).0, world.audit(100).0], [Some(100); 2]);
-    assert_eq!(world.begin().groups()[0].auditors, 1);
-}
-
-#[test]
-fn turns_are_sized_by_what_was_found_and_not_by_the_claim() {
-    assert_eq!(World::new(&[0]).begin().roster().relays[0].expected, Rate::mbps(80));
+fn probes_are_sized_by_what_was_found_and_not_by_the_claim() {
+    assert_eq!(World::new(&[0]).begin().roster().relays[0].expected, Rate::mbps(50));
     let mut world = World::new(&[0]);
-    world.vote(&[10; 9]);
+    world.link(80, 10);
     assert_eq!(world.begin().roster().relays[0].expected, Rate::mbps(10));
 }
 
 #[test]
-fn raised_claims_come_before_big_earners_and_those_before_the_rest() {
+fn big_earners_come_before_the_rest_and_bonds_that_answer_nobody_last() {
     let mut world = World::new(&[0, 1, 2]);
-    for _ in 0..2 {
-        world.epoch(|_, _| Some(report(100)));
-    }
-    world.scorer.earned(RelayId([1; 32]), ByteCount(1 << 30));
-    world.roster.relays[2].claim = Rate::mbps(2000);
+    world.epoch(|relay, _| Some(report([0, 100, 100][relay], 100)));
+    world.scorer.earned(RelayId([2; 32]), ByteCount(1 << 30));
     assert!(world.begin().roster().relays.is_sorted_by(|a, b| a.priority < b.priority));
 }
 
@@ -185,7 +277,7 @@ fn only_a_drawn_seat_s_first_word_in_the_right_epoch_counts() {
     let drawn = |seat: &&RosterSeat| draw.place(seat.id, RelayId([0; 32])).is_some();
     let (inside, outside): (Vec<_>, Vec<_>) = draw.roster().seats.iter().partition(drawn);
     let mut say = |seat: &RosterSeat, epoch, mbps| {
-        world.scorer.report(&params, seat.id, Epoch(epoch), &report(mbps))
+        world.scorer.report(&params, seat.id, Epoch(epoch), &report(mbps, mbps))
     };
     assert_eq!(say(outside[0], 1, 5), Err(Refusal::NotDrawn));
     assert_eq!(say(inside[0], 2, 5), Err(Refusal::WrongEpoch));
@@ -196,21 +288,26 @@ fn only_a_drawn_seat_s_first_word_in_the_right_epoch_counts() {
 }
 
 #[test]
-fn a_seat_that_swaps_its_secret_is_slashed_and_one_that_repeats_itself_is_not() {
+fn another_probers_ticket_is_refused() {
     let mut world = World::new(&[0]);
-    let (network, params) = (world.authority.network().id(), world.params());
-    let (key, other) = (SecretKey::from_seed([1; 32]), SecretKey::from_seed([2; 32]));
-    let (honest, liar) = (SeatId([0; 32]), SeatId([1; 32]));
-    for (liars_key, slashed) in [(&key, vec![]), (&other, vec![liar])] {
-        let epoch = world.begin().roster().epoch;
-        let secret = |key| Some(TurnSecret::of(network, key, epoch.previous().unwrap()));
-        for _ in 0..2 {
-            assert_eq!(world.scorer.reveal(honest, epoch, secret(&key)), Ok(()));
-            let answer = world.scorer.reveal(liar, epoch, secret(liars_key));
-            assert_eq!(answer.is_ok(), slashed.is_empty());
-        }
-        assert_eq!(world.scorer.settle(&params).slashed, slashed);
+    let draw = world.begin();
+    let (_, key) = world.keys.first_key_value().unwrap();
+    let (&other, _) = world.keys.last_key_value().unwrap();
+    let ticket = Lottery::enter(key, draw.randomness()).ticket();
+    assert_eq!(world.scorer.admit(other, Epoch(1), Some(ticket)), Err(Refusal::FalseTicket));
+}
+
+#[test]
+fn a_replay_catches_a_pull_that_nobody_was_chosen_for() {
+    let mut world = World::established();
+    let draw = world.begin();
+    let params = world.params();
+    for seat in draw.committee(&draw.groups()[0]) {
+        world.scorer.report(&params, seat, Epoch(2), &report(100, 100)).unwrap();
     }
+    let mut rows = world.scorer.settle(&params).measurements;
+    rows[0].reports[0].pull_bps = Some(Rate::mbps(100));
+    assert_eq!(replay_scores(&params, &draw, &rows), Err(Discrepancy::Pull(rows[0].relay)));
 }
 
 #[test]
@@ -238,7 +335,7 @@ proptest! {
         let mut world = World::new(&[0, 1, 1]);
         world.roster.relays.iter_mut().for_each(|relay| relay.claim = Rate(claim));
         for votes in epochs {
-            let say = |bps| Report { bps: Rate(bps), audit_bps: Some(Rate(bps)), ..report(1) };
+            let say = |bps| Report { bps: Rate(bps), pull_bps: Some(Rate(bps)), ..report(1, 1) };
             let scored = world.epoch(|relay, place| votes[9 * relay + place].map(say));
             for row in scored.measurements {
                 let Some(score) = row.capacity_bps else { continue };

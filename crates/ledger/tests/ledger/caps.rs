@@ -90,13 +90,15 @@ fn a_partitions_whole_backlog_is_paid_at_once_when_the_queued_reports_arrive() {
 fn a_relay_that_is_always_full_loses_none_of_a_backlog_whose_epoch_was_withheld() {
     let mut world = World::new();
     let (key, _) = world.open();
+    world.claim(&key, CAP).unwrap();
+    assert_eq!(paid_held_burned(world.row(true)), [CAP, 0, 0]);
     world.time = world.time.plus_ms(2 * EPOCH_MS);
-    world.claim(&key, 3 * CAP).unwrap();
+    world.claim(&key, 4 * CAP).unwrap();
     // Only its own score is withheld, so the outage's hours go no further.
     world.measure_at(Rate::ZERO);
     assert_eq!(paid_held_burned(world.row(false)), [0, 3 * CAP, 0]);
     for epoch in 1..=3 * params().hold_epochs {
-        world.claim(&key, (3 + epoch) * CAP).unwrap();
+        world.claim(&key, (4 + epoch) * CAP).unwrap();
         assert_eq!(paid_held_burned(world.row(true)), [CAP, 3 * CAP, 0]);
     }
 }

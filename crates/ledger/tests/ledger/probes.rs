@@ -139,8 +139,8 @@ fn allowances_of_other_epochs_take_back_nothing_from_ordinary_traffic() {
     world.draw();
     let roster = world.ledger.draw().unwrap().roster();
     let listed = roster.relays[roster.relay_place(relay(0).id()).unwrap()];
-    let one_probe = listed.allowance(world.params(), true);
-    assert!(one_probe.0 < 6 * EACH);
+    let one_probe = listed.allowance(world.params(), false);
+    assert!(one_probe.0 < 3 * EACH);
     world.row(true);
 
     let mut taken_back = ByteCount::ZERO;

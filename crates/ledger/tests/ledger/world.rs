@@ -248,9 +248,8 @@ impl World {
         let epoch = Epoch(self.settled.len() as u64);
         let relay = relay(on).id();
         let finding = Finding::Measured;
-        let report = Report { relay, bps, finding, audit_bps: None, at_ms: 0 };
-        let revealed = epoch.previous().map(|epoch| TurnSecret::of(self.id(), &seat(by), epoch));
-        let reports = Reports { epoch, revealed, reports: vec![report], channels };
+        let report = Report { relay, bps, finding, pull_bps: Some(bps) };
+        let reports = Reports { epoch, ticket: None, reports: vec![report], channels };
         Transaction::Reports(Signed::new(self.id(), &seat(by), reports))
     }
 

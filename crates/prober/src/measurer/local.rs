@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use rand::seq::SliceRandom;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use tollgate_protocol::{ByteCount, Contact, Finding, Network, SecretKey};
 use tollgate_tunnel::{Funding, Observer, Options, Target, Tunnel, TunnelError};
 
-use super::{Errand, Fare, Fetched, Leg, Limits, Lost, Measurer, patience};
+use super::{Errand, Fare, Fetched, Leg, Limits, Lost, Measurer, Spent};
 use crate::origin::{OwnHosts, WebFiles};
-use crate::{MeasurerConfig, Origin, StartError, Trace};
+use crate::{Download, MeasurerConfig, Origin, StartError, Trace};
+
+/// For a connection and its first round trip. A user would have gone elsewhere by then.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Makes legs from this machine.
 pub struct Local {
@@ -71,6 +73,7 @@ impl Measurer for Local {
         Ok(Box::new(LocalLeg {
             network: self.network.clone(),
             relay: relay.into(),
+            download: None,
             first_hop: first_hop.map(Hop::from),
             options: Options { source, observer: self.observer.clone() },
             origin: if exit { &self.through_exits } else { &self.through_others }.clone(),
@@ -84,51 +87,64 @@ struct LocalLeg {
     origin: Arc<dyn Origin>,
     relay: Hop,
     first_hop: Option<Hop>,
+    /// The stream of the last fetch, if that came whole.
+    download: Option<Box<dyn Download>>,
 }
 
 struct Hop {
     contact: Contact,
-    funding: Funding,
-    tunnel: Option<Tunnel>,
+    channels: Vec<Funding>,
+    /// With how many of the channels are attached to it.
+    tunnel: Option<(Tunnel, usize)>,
 }
 
 impl From<Fare> for Hop {
-    fn from(Fare { contact, key, proof }: Fare) -> Self {
-        Self { contact, funding: Funding { key, proof, signed: ByteCount::ZERO }, tunnel: None }
+    fn from(fare: Fare) -> Self {
+        let mut hop = Self { contact: fare.contact.clone(), channels: Vec::new(), tunnel: None };
+        hop.add(fare);
+        hop
     }
 }
 
 impl Hop {
-    /// Times a round trip, after connecting if the last connection is gone.
+    fn add(&mut self, Fare { key, proof, .. }: Fare) {
+        // Nothing is fetched before the last connection is made, so no total has to be carried over.
+        self.channels.push(Funding { key, proof, signed: ByteCount::ZERO });
+    }
+
+    fn tunnel(&self) -> Option<&Tunnel> {
+        self.tunnel.as_ref().map(|(tunnel, _)| tunnel)
+    }
+
+    /// Times a round trip, after connecting if the last connection is gone and attaching what is new.
     async fn ping(
         &mut self,
         network: &Network,
         options: &Options,
         through: Option<&Tunnel>,
     ) -> Result<Duration, TunnelError> {
-        if let Some(tunnel) = &self.tunnel {
-            if let Ok(round_trip) = tunnel.ping().await {
-                return Ok(round_trip);
-            }
-            let receipt = tunnel.receipt(self.funding.key.id());
-            self.funding.signed = receipt.map_or(self.funding.signed, |receipt| receipt.total);
-        }
-        self.tunnel = None;
-        let tunnel = match through {
-            None => Tunnel::connect(&self.contact, options).await?,
-            Some(first) => {
+        self.tunnel.take_if(|(tunnel, _)| tunnel.status().ended.is_some());
+        let (tunnel, attached) = match (&mut self.tunnel, through) {
+            (Some(connected), _) => connected,
+            (none, None) => none.insert((Tunnel::connect(&self.contact, options).await?, 0)),
+            (none, Some(first)) => {
                 let stream = first.open(&Target::Relay(self.contact.clone())).await?;
-                Tunnel::over(stream, &self.contact, options).await?
+                none.insert((Tunnel::over(stream, &self.contact, options).await?, 0))
             }
         };
-        tunnel.attach(network, self.funding.clone()).await?;
-        self.tunnel.insert(tunnel).ping().await
+        for funding in &self.channels[*attached..] {
+            *attached += 1;
+            tunnel.attach(network, funding.clone()).await?;
+        }
+        tunnel.ping().await
     }
 
     async fn leave(&mut self) {
-        if let Some(tunnel) = self.tunnel.take() {
-            // A relay that does not hear this keeps the change locked up until the channel expires.
-            let _ = tunnel.release(self.funding.key.id()).await;
+        if let Some((tunnel, _)) = self.tunnel.take() {
+            for funding in &self.channels {
+                // A relay that does not hear this keeps the change locked up until its row lists it.
+                let _ = tunnel.release(funding.key.id()).await;
+            }
             tunnel.close().await;
         }
     }
@@ -136,17 +152,18 @@ impl Hop {
 
 #[async_trait]
 impl Leg for LocalLeg {
-    async fn connect(&mut self) -> Result<Result<Duration, Finding>, Lost> {
+    async fn connect(&mut self, top_up: Option<Fare>) -> Result<Result<Duration, Finding>, Lost> {
         let Self { network, options, relay, first_hop, .. } = self;
-        if let Some(hop) = first_hop {
-            // The seat chose this hop, so its failure is the seat's.
-            timeout(patience::FIRST_BYTE, hop.ping(network, options, None))
-                .await
-                .or(Err(Lost))?
-                .or(Err(Lost))?;
+        if let Some(fare) = top_up {
+            relay.add(fare);
         }
-        let through = first_hop.as_ref().and_then(|hop| hop.tunnel.as_ref());
-        Ok(match timeout(patience::FIRST_BYTE, relay.ping(network, options, through)).await {
+        if let Some(hop) = first_hop {
+            // The prober chose this hop, so its failure is the prober's.
+            let pinged = timeout(CONNECT_TIMEOUT, hop.ping(network, options, None)).await;
+            pinged.or(Err(Lost))?.or(Err(Lost))?;
+        }
+        let through = first_hop.as_ref().and_then(Hop::tunnel);
+        Ok(match timeout(CONNECT_TIMEOUT, relay.ping(network, options, through)).await {
             Ok(Ok(round_trip)) => Ok(round_trip),
             Ok(Err(TunnelError::Rejected(_) | TunnelError::Ended(_))) => Err(Finding::Refused),
             _ => Err(Finding::Unreachable),
@@ -154,26 +171,43 @@ impl Leg for LocalLeg {
     }
 
     async fn fetch(&mut self, limits: Limits) -> Result<Fetched, Lost> {
-        let Some(tunnel) = &self.relay.tunnel else {
+        let Some(tunnel) = self.relay.tunnel() else {
             return Ok(Fetched::nothing(Finding::Unreachable));
         };
-        let (began, mut trace, count) = (Instant::now(), Trace::default(), watch::Sender::new(0));
-        let mut arrived = |bytes| {
-            trace.push(began.elapsed(), bytes);
-            count.send_modify(|count| *count += bytes as u64);
+        let began = Instant::now();
+        let mut trace = Trace::default();
+        let fetching = async {
+            let mut download = match self.download.take() {
+                Some(download) => download,
+                None => self.origin.connect(tunnel, limits.largest).await?,
+            };
+            if limits.size > ByteCount::ZERO {
+                download
+                    .fetch(limits.size, &mut |bytes| trace.push(began.elapsed(), bytes))
+                    .await?;
+            }
+            self.download = Some(download);
+            Ok(())
         };
-        let out_of_patience = patience::run_out(limits, count.subscribe());
-        let (ending, whole) = tokio::select! {
-            ending = self.origin.fetch(tunnel, limits.size, &mut arrived) => (ending, true),
-            ending = out_of_patience => (ending, false),
-            () = sleep(Duration::from_millis(limits.deadline_ms)) => (Err(Finding::SeatLimited), false),
+        let finding = match timeout(Duration::from_millis(limits.timeout_ms), fetching).await {
+            Ok(Err(finding)) => finding,
+            Err(_) if trace.bytes() == ByteCount::ZERO => Finding::Stalled,
+            Ok(Ok(())) | Err(_) => Finding::Measured,
         };
-        if !whole {
-            trace = patience::salvage(trace, limits, began.elapsed(), ending);
-        }
-        let receipt = tunnel.receipt(self.relay.funding.key.id());
-        let delivery = tunnel.delivery().filter(|signed| signed.verify(self.network.id()).is_ok());
-        Ok(Fetched { trace, finding: ending.err().unwrap_or(Finding::Measured), receipt, delivery })
+        Ok(Fetched { trace, finding, is_whole: self.download.is_some() })
+    }
+
+    async fn finish(&mut self) -> Result<Vec<Spent>, Lost> {
+        self.download = None;
+        let Some(tunnel) = self.relay.tunnel() else { return Ok(Vec::new()) };
+        let spent = |Funding { key, .. }: &Funding| Spent {
+            key: key.clone(),
+            signed: tunnel.receipt(key.id()).map_or(ByteCount::ZERO, |receipt| receipt.total),
+            delivery: tunnel
+                .delivery(key.id())
+                .filter(|signed| signed.verify(self.network.id()).is_ok()),
+        };
+        Ok(self.relay.channels.iter().map(spent).collect())
     }
 
     async fn leave(&mut self) {

@@ -1,17 +1,16 @@
 //! One machine's part in a visit to one relay: a *leg*, with a channel of its own.
 
 mod local;
-mod patience;
 pub mod remote;
 
 use std::time::Duration;
 
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{ByteCount, Contact, Delivery, Finding, Proof, Receipt, SecretKey, Signed};
+use tollgate_protocol::{ByteCount, Contact, Delivery, Finding, Proof, SecretKey, Signed};
 
 pub use self::local::Local;
-use crate::Trace;
+use crate::{Trace, Unnamed};
 
 /// A machine that can be sent to a relay.
 #[async_trait]
@@ -23,13 +22,16 @@ pub trait Measurer: Send + Sync {
 /// A measurer's dealings with one relay.
 #[async_trait]
 pub trait Leg: Send {
-    /// Connects, unless it is connected, and times a round trip.
-    async fn connect(&mut self) -> Result<Result<Duration, Finding>, Lost>;
+    /// Connects, unless it is connected, attaches a further channel if given one, and times a round trip.
+    async fn connect(&mut self, top_up: Option<Fare>) -> Result<Result<Duration, Finding>, Lost>;
 
-    /// Downloads, as far as the relay and the limits allow.
+    /// Downloads, on the same stream as the last time if that fetch came whole.
     async fn fetch(&mut self, limits: Limits) -> Result<Fetched, Lost>;
 
-    /// Has the relay close the channel, and hangs up.
+    /// Closes the stream, signs for all that came, and says how far each channel to the relay is used.
+    async fn finish(&mut self) -> Result<Vec<Spent>, Lost>;
+
+    /// Has the relay close the channels, and hangs up.
     async fn leave(&mut self);
 }
 
@@ -56,28 +58,52 @@ pub struct Fare {
 /// Where a fetch stops.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Limits {
+    /// Zero only opens the stream.
     pub size: ByteCount,
-    /// From when bytes flow. It bounds what a relay that is slower than expected costs.
-    pub patience_ms: u64,
-    /// From now until the epoch is over.
-    pub deadline_ms: u64,
+    /// The largest fetch that may follow, which decides what can serve as the origin.
+    pub largest: ByteCount,
+    pub timeout_ms: u64,
 }
 
 /// What came of a fetch.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Fetched {
     pub trace: Trace,
-    /// [`Finding::SeatLimited`] if the deadline cut it short.
+    /// [`Finding::Measured`] if the bytes were right, however few.
     pub finding: Finding,
-    /// The channel's newest.
-    pub receipt: Option<Receipt>,
+    /// Whether all came in time.
+    pub is_whole: bool,
+}
+
+/// How far a channel has been used.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Spent {
+    pub key: SecretKey,
+    signed: ByteCount,
     /// The relay's newest statement of what it sent, if its signature is good.
-    pub delivery: Option<Signed<Delivery>>,
+    delivery: Option<Signed<Delivery>>,
 }
 
 impl Fetched {
     /// A fetch that could not begin.
     pub fn nothing(finding: Finding) -> Self {
-        Self { trace: Trace::default(), finding, receipt: None, delivery: None }
+        Self { trace: Trace::default(), finding, is_whole: false }
+    }
+}
+
+impl Spent {
+    /// A channel that has not been used.
+    pub fn new(key: SecretKey) -> Self {
+        Self { key, signed: ByteCount::ZERO, delivery: None }
+    }
+
+    /// Its highest receipt.
+    pub fn total(&self) -> ByteCount {
+        self.signed
+    }
+
+    /// Hands it over to be named as a probe's.
+    pub fn name(&self, unnamed: &Unnamed) {
+        unnamed.add(self.key.clone(), self.signed, self.delivery.clone());
     }
 }

@@ -14,7 +14,7 @@ use tollgate_protocol::Finding;
 use tollgate_runtime::net::TcpStream;
 use tollgate_tunnel::{Transport, tls};
 
-use super::{Errand, Fetched, Leg, Limits, Local, Lost, Measurer};
+use super::{Errand, Fare, Fetched, Leg, Limits, Local, Lost, Measurer, Spent};
 use crate::wire::{Badge, Purpose, greet, receive, send};
 
 /// Another of the seat's hosts.
@@ -33,8 +33,8 @@ pub async fn obey(mut seat: impl Transport, local: &Local) -> io::Result<()> {
     let mut leg = local.begin(errand).await.map_err(lost)?;
     loop {
         match timeout(ABANDONED, receive(&mut seat, MAX_BYTES)).await {
-            Ok(Ok(Order::Connect)) => {
-                let round_trip = leg.connect().await.map_err(lost)?;
+            Ok(Ok(Order::Connect(top_up))) => {
+                let round_trip = leg.connect(top_up.map(|fare| *fare)).await.map_err(lost)?;
                 send(&mut seat, &round_trip.map(|time| time.as_micros() as u64)).await?;
             }
             Ok(Ok(Order::Fetch(limits))) => {
@@ -42,6 +42,7 @@ pub async fn obey(mut seat: impl Transport, local: &Local) -> io::Result<()> {
                 let fetched = leg.fetch(limits).await.map_err(lost)?;
                 send(&mut seat, &(fetched, began.elapsed().as_micros() as u64)).await?;
             }
+            Ok(Ok(Order::Finish)) => send(&mut seat, &leg.finish().await.map_err(lost)?).await?,
             Ok(Err(_)) | Err(_) => {
                 leg.leave().await;
                 return Ok(());
@@ -53,8 +54,9 @@ pub async fn obey(mut seat: impl Transport, local: &Local) -> io::Result<()> {
 /// Hanging up is the order to leave.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Order {
-    Connect,
+    Connect(Option<Box<Fare>>),
     Fetch(Limits),
+    Finish,
 }
 
 /// A trace of a minute.
@@ -98,17 +100,21 @@ impl<T: Transport> RemoteLeg<T> {
 
 #[async_trait]
 impl<T: Transport> Leg for RemoteLeg<T> {
-    async fn connect(&mut self) -> Result<Result<Duration, Finding>, Lost> {
-        let round_trip: Result<u64, Finding> = self.ask(Order::Connect, PATIENCE).await?;
+    async fn connect(&mut self, top_up: Option<Fare>) -> Result<Result<Duration, Finding>, Lost> {
+        let round_trip: Result<u64, Finding> =
+            self.ask(Order::Connect(top_up.map(Box::new)), PATIENCE).await?;
         Ok(round_trip.map(Duration::from_micros))
     }
 
     async fn fetch(&mut self, limits: Limits) -> Result<Fetched, Lost> {
-        let (began, within) =
-            (Instant::now(), Duration::from_millis(limits.patience_ms) + PATIENCE);
+        let (began, within) = (Instant::now(), Duration::from_millis(limits.timeout_ms) + PATIENCE);
         let (fetched, there_us): (Fetched, u64) = self.ask(Order::Fetch(limits), within).await?;
         let on_the_way = began.elapsed().saturating_sub(Duration::from_micros(there_us));
         Ok(Fetched { trace: fetched.trace.delayed(on_the_way / 2), ..fetched })
+    }
+
+    async fn finish(&mut self) -> Result<Vec<Spent>, Lost> {
+        self.ask(Order::Finish, PATIENCE / 5).await
     }
 
     async fn leave(&mut self) {

@@ -19,16 +19,26 @@ use tollgate_tunnel::tls::{self, Identity};
 use tollgate_tunnel::{Stream, Target, Transport, Tunnel};
 
 pub(crate) use self::web::WebFiles;
-use crate::wire::{Badge, Purpose, greet};
+use crate::wire::{Badge, Purpose, greet, send};
 
 /// Something to download through a relay.
 #[async_trait]
 pub trait Origin: Send + Sync + 'static {
-    /// Fetches `size` bytes that the relay could not have made up. `arrived` is told of each piece as
-    /// soon as it has been checked. The call may be dropped at any point.
-    async fn fetch(
+    /// Opens a stream to a server that can answer fetches of up to `largest` bytes.
+    async fn connect(
         &self,
         tunnel: &Tunnel,
+        largest: ByteCount,
+    ) -> Result<Box<dyn Download>, Finding>;
+}
+
+/// An open stream to an origin, for one fetch after another.
+#[async_trait]
+pub trait Download: Send {
+    /// Fetches `size` bytes that the relay could neither make up nor have got before this call. `arrived`
+    /// is told of each piece as soon as it has been checked. If the call is dropped, so is the stream.
+    async fn fetch(
+        &mut self,
         size: ByteCount,
         arrived: &mut (dyn FnMut(usize) + Send),
     ) -> Result<(), Finding>;
@@ -63,23 +73,37 @@ impl OwnHosts {
 
 #[async_trait]
 impl Origin for OwnHosts {
-    async fn fetch(
+    async fn connect(
         &self,
         tunnel: &Tunnel,
-        size: ByteCount,
-        arrived: &mut (dyn FnMut(usize) + Send),
-    ) -> Result<(), Finding> {
+        largest: ByteCount,
+    ) -> Result<Box<dyn Download>, Finding> {
         let target = self.target().ok_or(Finding::Refused)?;
         let stream = match open(tunnel, &target).await {
             // An exit whose policy forbids this host still forwards to it as a second hop.
-            Err(_) if !self.as_relay => return self.as_relays().fetch(tunnel, size, arrived).await,
+            Err(_) if !self.as_relay => return self.as_relays().connect(tunnel, largest).await,
             opened => opened?,
         };
         let (mut stream, _) =
             tls::connect(stream, self.badge.identity.pin).await.or(Err(Finding::Corrupt))?;
-        let asked = greet(&mut stream, self.badge.password, Purpose::Download(size)).await;
-        asked.or(Err(Finding::Stalled))?;
-        download(stream, size, arrived).await
+        greet(&mut stream, self.badge.password, Purpose::Download)
+            .await
+            .or(Err(Finding::Stalled))?;
+        Ok(Box::new(HostDownload(stream)))
+    }
+}
+
+struct HostDownload<T>(T);
+
+#[async_trait]
+impl<T: Transport> Download for HostDownload<T> {
+    async fn fetch(
+        &mut self,
+        size: ByteCount,
+        arrived: &mut (dyn FnMut(usize) + Send),
+    ) -> Result<(), Finding> {
+        send(&mut self.0, &size).await.or(Err(Finding::Stalled))?;
+        download(&mut self.0, size, arrived).await
     }
 }
 
@@ -92,7 +116,7 @@ async fn open(tunnel: &Tunnel, target: &Target) -> Result<Stream, Finding> {
 
 /// Reads so much from inside TLS, which does the checking.
 async fn download(
-    mut body: impl Transport,
+    body: &mut impl Transport,
     ByteCount(mut left): ByteCount,
     arrived: &mut (dyn FnMut(usize) + Send),
 ) -> Result<(), Finding> {

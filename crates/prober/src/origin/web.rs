@@ -4,6 +4,7 @@
 //! relay, and a range request makes it any size. A slow server would be blamed on the relays, so the
 //! choice of files is a responsibility.
 
+use std::ops::Range;
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -14,10 +15,11 @@ use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, RootCertStore};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tollgate_protocol::{ByteCount, Finding};
 use tollgate_tunnel::{Target, Transport, Tunnel};
 
-use super::{Origin, OwnHosts, download, open};
+use super::{Download, Origin, OwnHosts, download, open};
 use crate::StartError;
 
 /// Files on the web, with the seat's own hosts behind them for relays that will not go there.
@@ -27,6 +29,7 @@ pub(crate) struct WebFiles {
     otherwise: OwnHosts,
 }
 
+#[derive(Clone)]
 struct File {
     name: ServerName<'static>,
     uri: Uri,
@@ -39,54 +42,84 @@ impl WebFiles {
         Ok(Self { files, connector: connector(roots), otherwise })
     }
 
-    async fn ask(&self, tunnel: &Tunnel, size: ByteCount) -> Option<impl Transport + use<>> {
+    async fn reach(&self, tunnel: &Tunnel, largest: ByteCount) -> Option<impl Download + use<>> {
         let file = self.files.choose(&mut tollgate_runtime::rng())?;
         let (host, port) = (file.name.to_str().into(), file.uri.port_u16().unwrap_or(443));
         let stream = open(tunnel, &Target::Host { host, port }).await.ok()?;
-        file.ask(&self.connector, stream, size).await
+        file.connect(&self.connector, stream, largest).await
     }
 }
 
 #[async_trait]
 impl Origin for WebFiles {
-    async fn fetch(
+    async fn connect(
         &self,
         tunnel: &Tunnel,
-        size: ByteCount,
-        arrived: &mut (dyn FnMut(usize) + Send),
-    ) -> Result<(), Finding> {
+        largest: ByteCount,
+    ) -> Result<Box<dyn Download>, Finding> {
         // An exit may forbid a site, and a site may be down or shun the exit. Neither is slowness.
-        match self.ask(tunnel, size).await {
-            Some(body) => download(body, size, arrived).await,
-            None => self.otherwise.fetch(tunnel, size, arrived).await,
+        match self.reach(tunnel, largest).await {
+            Some(download) => Ok(Box::new(download)),
+            None => self.otherwise.connect(tunnel, largest).await,
         }
     }
 }
 
 impl File {
-    const LONGEST_HEAD: u64 = 16 << 10;
-
-    /// The body, if the server will send exactly that much of the file.
-    async fn ask<T: Transport>(
+    /// Asks for the last byte that may be needed, to see that the server has it and serves ranges.
+    async fn connect<T: Transport>(
         &self,
         connector: &TlsConnector,
         stream: T,
-        ByteCount(size): ByteCount,
-    ) -> Option<impl Transport + use<T>> {
-        let mut stream = BufReader::new(connector.connect(self.name.clone(), stream).await.ok()?);
-        let (path, host, last) =
-            (self.uri.path_and_query()?, self.uri.authority()?, size.checked_sub(1)?);
+        ByteCount(largest): ByteCount,
+    ) -> Option<FileDownload<T>> {
+        let stream = BufReader::new(connector.connect(self.name.clone(), stream).await.ok()?);
+        let mut download = FileDownload { file: self.clone(), stream };
+        download.request(largest.checked_sub(1)?..largest).await?;
+        download.stream.read_u8().await.ok()?;
+        Some(download)
+    }
+}
+
+/// A kept-alive HTTP/1.1 connection.
+struct FileDownload<T> {
+    file: File,
+    stream: BufReader<TlsStream<T>>,
+}
+
+impl<T: Transport> FileDownload<T> {
+    const LONGEST_HEAD: u64 = 16 << 10;
+
+    /// Reads up to the body, if the server will send exactly this range and stay connected.
+    async fn request(&mut self, range: Range<u64>) -> Option<()> {
+        let path = self.file.uri.path_and_query()?;
+        let host = self.file.uri.authority()?;
+        let (first, last) = (range.start, range.end.checked_sub(1)?);
         let request =
-            format!("GET {path} HTTP/1.1\r\nHost: {host}\r\nRange: bytes=0-{last}\r\n\r\n");
-        stream.write_all(request.as_bytes()).await.ok()?;
-        stream.flush().await.ok()?;
-        let (mut head, mut lines) = (String::new(), (&mut stream).take(Self::LONGEST_HEAD));
+            format!("GET {path} HTTP/1.1\r\nHost: {host}\r\nRange: bytes={first}-{last}\r\n\r\n");
+        self.stream.write_all(request.as_bytes()).await.ok()?;
+        self.stream.flush().await.ok()?;
+        let mut head = String::new();
+        let mut lines = (&mut self.stream).take(Self::LONGEST_HEAD);
         while !head.ends_with("\r\n\r\n") {
             lines.read_line(&mut head).await.ok().filter(|&read| read > 0)?;
         }
-        let length = format!("\r\ncontent-length: {size}\r\n");
-        (head.starts_with("HTTP/1.1 206") && head.to_lowercase().contains(&length))
-            .then_some(stream)
+        let head = head.to_lowercase();
+        let length = format!("\r\ncontent-length: {}\r\n", range.end - range.start);
+        let is_exact = head.starts_with("http/1.1 206") && head.contains(&length);
+        (is_exact && !head.contains("\r\nconnection: close\r\n")).then_some(())
+    }
+}
+
+#[async_trait]
+impl<T: Transport> Download for FileDownload<T> {
+    async fn fetch(
+        &mut self,
+        size: ByteCount,
+        arrived: &mut (dyn FnMut(usize) + Send),
+    ) -> Result<(), Finding> {
+        self.request(0..size.0).await.ok_or(Finding::Stalled)?;
+        download(&mut self.stream, size, arrived).await
     }
 }
 
@@ -131,18 +164,24 @@ mod tests {
         let (near, far) = tokio::io::duplex(1 << 16);
         tokio::spawn(async move {
             let mut stream = TlsAcceptor::from(Arc::new(config)).accept(far).await?;
-            let asked = b"GET /big?x HTTP/1.1\r\nHost: files.test\r\nRange: bytes=0-4999\r\n\r\n";
-            let mut request = asked.map(|_| 0);
-            stream.read_exact(&mut request).await?;
-            assert_eq!(&request, asked);
-            stream.write_all(&[head.as_bytes(), &[0; 5000]].concat()).await?;
+            let first = "HTTP/1.1 206 Partial Content\r\nContent-Length: 1\r\n\r\n";
+            for (range, head, size) in [("8999-8999", first, 1), ("0-4999", head, 5000)] {
+                let asked = format!(
+                    "GET /big?x HTTP/1.1\r\nHost: files.test\r\nRange: bytes={range}\r\n\r\n"
+                );
+                let mut request = vec![0; asked.len()];
+                stream.read_exact(&mut request).await?;
+                assert_eq!(request, asked.as_bytes());
+                stream.write_all(&[head.as_bytes(), &vec![0; size]].concat()).await?;
+            }
             stream.shutdown().await
         });
         let mut roots = RootCertStore::empty();
         roots.add(made.cert.der().clone()).unwrap();
         let file: File = "https://files.test/big?x".parse().unwrap();
-        let (body, mut sum) = (file.ask(&connector(roots), near, ByteCount(5000)).await?, 0);
-        download(body, ByteCount(5000), &mut |bytes| sum += bytes).await.ok()?;
+        let mut download = file.connect(&connector(roots), near, ByteCount(9000)).await?;
+        let mut sum = 0;
+        download.fetch(ByteCount(5000), &mut |bytes| sum += bytes).await.ok()?;
         Some(sum)
     }
 

@@ -39,7 +39,7 @@ pub(super) fn render(relay: &Shared) -> Html<String> {
         (page::section("Earnings", "What was paid in each epoch, before the network's fee. Probes earn nothing.", earnings(&epochs)))
         (page::section("Claim and score", "The score caps the pay. It is what a committee of probers measured, and never more than the claim.", scores(&epochs)))
         @if let Some((epoch, measurement)) = measured {
-            @let explanation = format!("{} {}", measurement.explanation(), measurement.remedy());
+            @let explanation = format!("{} {} {}", measurement.explanation(), measurement.remedy(), measurement.pull_summary());
             (page::section(&format!("The committee of epoch {epoch}"), &explanation, votes(measurement)))
         }
         (page::section("Statement", "Where every byte has got to. One unit of money buys one byte.", statement(&overview.statement)))
@@ -110,10 +110,10 @@ fn votes(measurement: &Measurement) -> Markup {
             Finding::Measured | Finding::SeatLimited => page::text(vote.finding.explanation()),
             failure => page::badge(Tone::Bad, failure.explanation()),
         };
-        let audit = html! { @if let Some(audit) = vote.audit_bps { (audit) } };
-        [page::id(seat), page::figure("vote_bps", vote.bps, vote.bps.0), audit, finding]
+        let pull = html! { @if let Some(pull) = vote.pull_bps { (pull) } };
+        [page::id(seat), page::figure("vote_bps", vote.bps, vote.bps.0), pull, finding]
     });
-    page::table(["Seat", "Speed", "Audit", "Finding"], rows, "No committee was drawn.")
+    page::table(["Prober", "Short probe", "Long pull", "Finding"], rows, "No committee was drawn.")
 }
 
 fn statement(statement: &Statement) -> Markup {

@@ -83,18 +83,19 @@ pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> any
         score(measurement.capacity_bps),
         measurement.claim_bps,
     );
+    writeln!(text, "{}", measurement.pull_summary())?;
     for seat in &measurement.committee {
         match measurement.reports.iter().find(|vote| vote.seat == *seat) {
-            None => write!(text, "\n  seat {seat:.8} {:>12}  no report", "")?,
+            None => write!(text, "\n  prober {seat:.8} {:>12}  no report", "")?,
             Some(vote) => {
                 write!(
                     text,
-                    "\n  seat {seat:.8} {:>12}  {}",
+                    "\n  prober {seat:.8} {:>12}  {}",
                     vote.bps,
                     vote.finding.explanation()
                 )?;
-                if let Some(audit) = vote.audit_bps {
-                    write!(text, "; {audit} in its audit")?;
+                if let Some(pull) = vote.pull_bps {
+                    write!(text, "; {pull} in its long download")?;
                 }
             }
         }

@@ -150,16 +150,17 @@ fn committee(it: &Measurement) -> Markup {
         Some(vote) => [
             page::id(seat),
             speed("bps", vote.bps),
-            html! { @if let Some(audit) = vote.audit_bps { (speed("audit_bps", audit)) } },
+            html! { @if let Some(pull) = vote.pull_bps { (speed("pull_bps", pull)) } },
             text(if vote.finding == Finding::Measured { "" } else { vote.finding.explanation() }),
         ],
     };
     let tone = if it.capacity_bps.is_some() { Tone::Good } else { Tone::Warning };
     let body = html! {
         p { "Score " (score(it.capacity_bps)) ", of a claim of " (speed("claim_bps", it.claim_bps)) "." }
+        p { "Its last long pulls sustained " (speed("sustained_bps", it.sustained_bps)) "." }
         (page::notice(tone, it.explanation(), it.remedy()))
         (chart(&labels, &series, |rate| Rate(rate).to_string()))
-        (table(["Seat", "Vote", "Audit", "Remark"], it.committee.iter().map(row), "No seat was drawn."))
+        (table(["Prober", "Short probe", "Long pull", "Remark"], it.committee.iter().map(row), "No seat was drawn."))
     };
-    section("Committee", "Each seat measured the whole link, at a moment that only it knew.", body)
+    section("Committee", "Each prober measured the whole link, at a time that only it knew.", body)
 }

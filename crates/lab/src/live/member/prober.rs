@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tollgate_prober::{Config, Hooks, MeasurerConfig, Origin};
+use tollgate_prober::{Config, Download, Hooks, MeasurerConfig, Origin};
 use tollgate_protocol::{Amount, ByteCount, Finding, Rate, Terms};
-use tollgate_tunnel::{Observer, Tunnel};
+use tollgate_tunnel::{Observer, Stream, Tunnel};
 
 use super::Part;
 use crate::attack::{self, Rogue};
@@ -42,17 +42,24 @@ struct UsersOrigins(Vec<SocketAddr>);
 
 #[async_trait::async_trait]
 impl Origin for UsersOrigins {
+    async fn connect(&self, tunnel: &Tunnel, _: ByteCount) -> Result<Box<dyn Download>, Finding> {
+        let target = self.0[rand::random_range(0..self.0.len())].into();
+        Ok(Box::new(OriginStream(tunnel.open(&target).await.or(Err(Finding::Refused))?)))
+    }
+}
+
+struct OriginStream(Stream);
+
+#[async_trait::async_trait]
+impl Download for OriginStream {
     async fn fetch(
-        &self,
-        tunnel: &Tunnel,
+        &mut self,
         size: ByteCount,
         arrived: &mut (dyn FnMut(usize) + Send),
     ) -> Result<(), Finding> {
-        let target = self.0[rand::random_range(0..self.0.len())].into();
-        let mut stream = tunnel.open(&target).await.or(Err(Finding::Refused))?;
         let down = size.0.try_into().unwrap_or(u32::MAX);
         let transfer = Transfer { seed: rand::random(), up: SMALL_BYTES, down, route: None };
-        transfer.ask(&mut stream, arrived).await.map_err(|error| match error {
+        transfer.ask(&mut self.0, arrived).await.map_err(|error| match error {
             error if origin::is_wrong_bytes(&error) => Finding::Corrupt,
             _ => Finding::Stalled,
         })

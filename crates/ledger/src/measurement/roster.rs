@@ -1,0 +1,86 @@
+//! What the roster tells probers about each relay: how fast to expect it, how many long pulls to make,
+//! and whom to leave out when they cannot fit everyone in.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{
+    ByteCount, Measurement, Params, Rate, Reason, RelayId, RosterRelay, Track,
+};
+
+use super::pulls;
+
+/// Below this a short probe is too few packets to time. Only a relay's own claim takes it lower.
+const SLOWEST: Rate = Rate::mbps(2);
+/// What a newcomer's claim is believed to be, at most.
+const FASTEST_NEWCOMER: Rate = Rate::mbps(50);
+
+/// No claim counts for more, and so no score.
+const FASTEST: Rate = Rate::mbps(10_000);
+
+/// A relay between two epochs.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Standing {
+    pub track: Track,
+    pub earned: ByteCount,
+    /// For how many epochs running too few probers have reported on it.
+    left_out: u8,
+    /// Whether the last committee with a quorum got anything through it, if there has been one.
+    answered: Option<bool>,
+}
+
+impl Standing {
+    pub fn settled_at(rate: Rate) -> Self {
+        Self { track: pulls::settled_at(rate), answered: Some(true), ..Self::default() }
+    }
+
+    pub fn after(row: &Measurement, track: Track, before: Option<&Self>) -> Self {
+        let left_out = match row.reason {
+            Reason::NoQuorum => before.map_or(0, |standing| standing.left_out).saturating_add(1),
+            _ => 0,
+        };
+        let answered = match row.reason {
+            Reason::NoQuorum | Reason::NoCommittee => before.and_then(|standing| standing.answered),
+            Reason::Failed | Reason::Unclosed => Some(false),
+            _ => Some(true),
+        };
+        Self { track, earned: ByteCount::ZERO, left_out, answered }
+    }
+}
+
+pub(super) fn fill_in(
+    params: &Params,
+    relays: &mut [RosterRelay],
+    standings: &BTreeMap<RelayId, Standing>,
+) {
+    let unknown = Standing::default();
+    let standing = |relay: &RosterRelay| standings.get(&relay.id).unwrap_or(&unknown);
+    let working = relays.iter().filter(|relay| standing(relay).answered == Some(true));
+    let occupied: BTreeSet<_> = working.map(|relay| relay.tag).collect();
+    for relay in relays {
+        let standing = standing(relay);
+        relay.claim = relay.claim.min(FASTEST);
+        // A pull takes the links of a whole prefix, and anyone can register under any tag. So only
+        // a relay that has answered orders one, or a newcomer that has its prefix to itself.
+        let may_order = standing.answered.unwrap_or(!occupied.contains(&relay.tag));
+        let track = &standing.track;
+        relay.pulls = if may_order { pulls::wanted(params, track, relay.claim) } else { 0 };
+
+        let mut found = pulls::sustained(track);
+        if found == Rate::ZERO || relay.pulls > 0 {
+            found = found.max(track.majority_bps);
+        }
+        relay.newcomer = found == Rate::ZERO;
+        let expected = if relay.newcomer { FASTEST_NEWCOMER } else { found };
+        relay.expected = expected.max(SLOWEST).min(relay.claim);
+        relay.priority = priority(standing);
+    }
+}
+
+/// Big earners come first, and bonds that answer nobody last. Each epoch of being left out counts as
+/// much as earning twice as much, so nobody is left out for ever.
+fn priority(standing: &Standing) -> u32 {
+    // Having answered counts as having earned a mebibyte.
+    let earned = standing.earned.0.max(u64::from(standing.answered == Some(true)) << 20);
+    earned.checked_ilog2().unwrap_or(0) + u32::from(standing.left_out)
+}

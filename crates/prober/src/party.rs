@@ -1,0 +1,295 @@
+//! One relay's part in a visit: the channels to it, and the fetches through it.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::seq::IteratorRandom;
+use tokio::time::Instant;
+use tollgate_client::{Change, ChannelSize};
+use tollgate_protocol::{
+    ByteCount, ChannelId, Contact, Descriptor, Finding, Params, Rate, Report, RosterRelay,
+};
+use tollgate_tunnel::Funding;
+
+use crate::fleet::{Crew, Machine};
+use crate::measurer::{Errand, Fare, Fetched, Leg, Limits, Lost, Spent};
+use crate::probe::ShortProbe;
+use crate::round::Round;
+use crate::trace::pull_window;
+use crate::{Notice, Trace, Visit};
+
+/// For opening a stream, or one try of a short probe. A user would have gone elsewhere by then.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// A relay, and a leg to it from each machine of the crew.
+pub struct Party<'a> {
+    pub relay: RosterRelay,
+    legs: Vec<PaidLeg<'a>>,
+    /// What all the crew's machines can take in.
+    crew_link: Rate,
+    /// The largest fetch of the visit, for one leg to take its share of.
+    largest: ByteCount,
+    /// A channel for the pull could not be opened.
+    lacks_money: bool,
+}
+
+struct PaidLeg<'a> {
+    leg: Box<dyn Leg>,
+    machine: &'a Machine,
+    contact: Contact,
+    /// The first channel, and any that was added for a pull.
+    channels: Vec<Spent>,
+    hop_channel: Option<ChannelId>,
+    /// What its channels can pay for.
+    funds: ByteCount,
+    /// The channel for a pull, until the relay is shown it.
+    top_up: Option<Fare>,
+    /// The shortest round trip so far, or why it is not connected.
+    round_trip: Result<Duration, Finding>,
+}
+
+impl<'a> Party<'a> {
+    /// Opens the first channels, and gives each machine its errand.
+    pub async fn open(
+        round: &Round,
+        visit: &Visit,
+        crew: &Crew<'a>,
+        relay: RosterRelay,
+        descriptor: Descriptor,
+    ) -> Self {
+        let largest = match visit.pull {
+            Some(_) => relay.pull_bytes(round.params()).max(relay.probe_bytes()),
+            None => relay.probe_bytes(),
+        };
+        let crew_link = crew.link();
+        let open = |&machine| Self::open_leg(round, visit, &relay, &descriptor, machine, crew_link);
+        let legs = join_all(crew.0.iter().map(open)).await.into_iter().flatten().collect();
+        Self { relay, legs, crew_link, largest, lacks_money: false }
+    }
+
+    async fn open_leg(
+        round: &Round,
+        visit: &Visit,
+        relay: &RosterRelay,
+        descriptor: &Descriptor,
+        machine: &'a Machine,
+        crew_link: Rate,
+    ) -> Option<PaidLeg<'a>> {
+        let seat = &round.seat;
+        let need =
+            |with_pull| share(relay.allowance(round.params(), with_pull), machine.link, crew_link);
+        // The first channel is the same with a pull as without, so it tells the relay nothing.
+        let (fare, funds) = pay(round, &descriptor.contact, need(false)).await?;
+        let channel = Spent::new(fare.key.clone());
+        let hops = seat.first_hops.iter().filter(|hop| hop.relay != relay.id);
+        let mut first_hop = None;
+        if let Some(hop) = hops.choose(&mut tollgate_runtime::rng()) {
+            first_hop = pay(round, hop, need(visit.pull.is_some())).await.map(|(fare, _)| fare);
+        }
+        let hop_channel = first_hop.as_ref().map(|fare| fare.key.id());
+        seat.conduct.before_visit(&Notice {
+            epoch: round.epoch(),
+            relay: relay.id,
+            channel: channel.key.id(),
+        });
+        let errand = Errand { relay: fare, exit: descriptor.exit.is_some(), first_hop };
+        let Ok(leg) = machine.measurer.begin(errand).await else {
+            machine.note_lost();
+            hop_channel.inspect(|&id| seat.wallet.give_back(id, Change::Notes));
+            channel.name(&seat.unnamed);
+            return None;
+        };
+        Some(PaidLeg {
+            leg,
+            machine,
+            contact: descriptor.contact.clone(),
+            channels: vec![channel],
+            hop_channel,
+            funds,
+            top_up: None,
+            round_trip: Err(Finding::Unreachable),
+        })
+    }
+
+    /// Opens the second channels that a pull needs. They are attached at the next [`Self::connect`].
+    pub async fn fund_pull(&mut self, round: &Round) {
+        let allowance = self.relay.allowance(round.params(), true);
+        for paid in self.legs.iter_mut().filter(|paid| paid.round_trip.is_ok()) {
+            let missing =
+                share(allowance, paid.machine.link, self.crew_link).saturating_sub(paid.funds);
+            if missing == ByteCount::ZERO {
+                continue;
+            }
+            let Some((fare, funds)) = pay(round, &paid.contact, missing).await else {
+                self.lacks_money = true;
+                return;
+            };
+            let (epoch, channel) = (round.epoch(), fare.key.id());
+            round.seat.conduct.before_visit(&Notice { epoch, relay: self.relay.id, channel });
+            paid.channels.push(Spent::new(fare.key.clone()));
+            paid.funds += funds;
+            paid.top_up = Some(fare);
+        }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.legs.iter().any(|paid| paid.round_trip.is_ok())
+    }
+
+    /// Connects each leg, unless it is connected, and times its round trip.
+    pub async fn connect(&mut self) {
+        join_all(self.legs.iter_mut().map(PaidLeg::connect)).await;
+    }
+
+    /// Opens each leg's stream to its origin. A leg that cannot counts as not connected.
+    pub async fn open_stream(&mut self) {
+        let opening = self.legs.iter_mut().map(async |paid| {
+            let largest = share(self.largest, paid.machine.link, self.crew_link);
+            let timeout_ms = PROBE_TIMEOUT.as_millis() as u64;
+            let opened = paid.fetch(Limits { size: ByteCount::ZERO, largest, timeout_ms }).await;
+            if !opened.is_whole {
+                paid.round_trip = Err(opened.finding);
+            }
+        });
+        join_all(opening).await;
+    }
+
+    /// Makes a short probe. It gives no report if the fault for getting nothing is the prober's.
+    pub async fn probe(&mut self, round: &Round) -> Option<Report> {
+        let round_trip = self.legs.iter().filter_map(|paid| paid.round_trip.ok()).max();
+        let link = self.legs.iter().map(|paid| paid.machine.link).sum();
+        let mut probe =
+            ShortProbe::new(round.params(), &self.relay, link, round_trip.unwrap_or_default());
+        let mut finding = Finding::Measured;
+        while let Some(size) = probe.next_size().filter(|_| finding == Finding::Measured) {
+            let timeout = PROBE_TIMEOUT.min(round.ends.saturating_duration_since(Instant::now()));
+            let fetched = self.fetch(round, size, timeout).await;
+            finding = fetched.finding;
+            if fetched.is_whole {
+                probe.record(size, fetched.trace.peak_rate());
+            } else if Instant::now() >= round.ends {
+                // The epoch ended. A score is better withheld than made of such figures.
+                finding = Finding::SeatLimited;
+            } else {
+                probe.record(size, fetched.trace.mean_rate(timeout));
+                break;
+            }
+        }
+        match (finding, probe.reading().min(self.relay.ceiling())) {
+            (Finding::SeatLimited, Rate::ZERO) => None,
+            (Finding::Measured | Finding::SeatLimited, bps) => {
+                Some(Report { relay: self.relay.id, bps, finding, pull_bps: None })
+            }
+            (failure, _) => Some(Report::failed(self.relay.id, failure)),
+        }
+    }
+
+    /// Makes a long pull. It gives no figure if the prober lost a measurer or had no money.
+    pub async fn pull(&mut self, round: &Round) -> Option<Rate> {
+        let params = round.params();
+        if self.lacks_money {
+            return None;
+        }
+        let size = self.relay.pull_bytes(params).min(self.affordable());
+        let fetched = self.fetch(round, size, pull_window(params)).await;
+        match fetched.finding {
+            Finding::SeatLimited => None,
+            Finding::Measured => Some(fetched.trace.sustained_rate(params, size)),
+            _ => Some(Rate::ZERO),
+        }
+    }
+
+    /// The largest pull whose every share its leg can pay for, after a short probe and the origin's framing.
+    fn affordable(&self) -> ByteCount {
+        let whole = |paid: &PaidLeg| share(paid.funds, self.crew_link, paid.machine.link);
+        let funds = self.legs.iter().map(whole).min().unwrap_or_default();
+        ByteCount(funds.0 - funds.0 / 128).saturating_sub(self.relay.probe_bytes())
+    }
+
+    /// Fetches on every leg at once, each taking its machine's share.
+    async fn fetch(&mut self, round: &Round, size: ByteCount, timeout: Duration) -> Fetched {
+        let fetches = self.legs.iter_mut().map(|paid| {
+            let limits = Limits {
+                size: share(size, paid.machine.link, self.crew_link),
+                largest: share(self.largest, paid.machine.link, self.crew_link),
+                timeout_ms: timeout.as_millis() as u64,
+            };
+            paid.fetch(limits)
+        });
+        let legs = join_all(fetches).await;
+        let trace = Trace::sum(legs.iter().map(|leg| &leg.trace));
+        round.seat.status.fetched(round.epoch(), trace.bytes());
+        let finding = legs.iter().map(|leg| leg.finding).max().unwrap_or(Finding::SeatLimited);
+        tracing::trace!(target: "traces", relay = %self.relay.id, size = size.0, ?finding, ?trace);
+        let is_whole = !legs.is_empty() && legs.iter().all(|leg| leg.is_whole);
+        Fetched { trace, finding, is_whole }
+    }
+
+    /// Ends the fetching, and notes how far its channels are used.
+    pub async fn finish(&mut self, round: &Round) {
+        join_all(self.legs.iter_mut().map(|paid| paid.finish(round))).await;
+    }
+
+    /// Hands its channels over to be named as probes, and gives back those to a first hop.
+    pub fn name_channels(&self, round: &Round) {
+        for paid in &self.legs {
+            for channel in &paid.channels {
+                channel.name(&round.seat.unnamed);
+            }
+            paid.hop_channel.inspect(|&id| round.seat.wallet.give_back(id, Change::Notes));
+        }
+    }
+
+    pub async fn leave(&mut self) {
+        join_all(self.legs.iter_mut().map(|paid| paid.leg.leave())).await;
+    }
+}
+
+impl PaidLeg<'_> {
+    async fn connect(&mut self) {
+        self.round_trip = match self.leg.connect(self.top_up.take()).await {
+            Ok(now) => now.map(|now| self.round_trip.unwrap_or(now).min(now)),
+            Err(Lost) => Err(self.lose()),
+        };
+    }
+
+    async fn fetch(&mut self, limits: Limits) -> Fetched {
+        if let Err(finding) = self.round_trip {
+            return Fetched::nothing(finding);
+        }
+        self.leg.fetch(limits).await.unwrap_or_else(|Lost| {
+            self.round_trip = Err(self.lose());
+            Fetched::nothing(Finding::SeatLimited)
+        })
+    }
+
+    async fn finish(&mut self, round: &Round) {
+        for (known, now) in
+            self.channels.iter_mut().zip(self.leg.finish().await.unwrap_or_default())
+        {
+            round.seat.wallet.resume(now.key.id(), now.total());
+            *known = now;
+        }
+    }
+
+    fn lose(&self) -> Finding {
+        self.machine.note_lost();
+        Finding::SeatLimited
+    }
+}
+
+/// Opens a channel of a usual size for so many bytes, or the largest, and says what it can pay for.
+async fn pay(round: &Round, contact: &Contact, bytes: ByteCount) -> Option<(Fare, ByteCount)> {
+    let Params { open_fee, .. } = *round.params();
+    let size = ChannelSize::covering(bytes + open_fee.buys()).max(ChannelSize::FIRST);
+    let Funding { key, proof, .. } = round.open_channel(contact.relay, size).await?;
+    Some((
+        Fare { contact: contact.clone(), key, proof },
+        size.value().saturating_sub(open_fee).buys(),
+    ))
+}
+
+fn share(bytes: ByteCount, part: Rate, whole: Rate) -> ByteCount {
+    let share = u128::from(bytes.0) * u128::from(part.0) / u128::from(whole.0.max(1));
+    ByteCount(u64::try_from(share).unwrap_or(u64::MAX))
+}

@@ -1,0 +1,87 @@
+//! The secret lottery that sends probers on routine long pulls.
+//!
+//! Each prober evaluates a VRF (RFC 9381, ECVRF-EDWARDS25519-SHA512-TAI, under its own key) on the
+//! epoch's beacon. The output says which of its IP prefixes it pulls from. Nobody else can compute it,
+//! so a relay cannot foresee a pull. There is only one output, so a colluder cannot pull more often
+//! than its share and crowd honest figures out of a relay's history.
+
+use vrf_rfc9381::ec::edwards25519::EdVrfProof;
+use vrf_rfc9381::ec::edwards25519::tai::{
+    EdVrfEdwards25519TaiPublicKey, EdVrfEdwards25519TaiSecretKey,
+};
+use vrf_rfc9381::{Proof, Prover, Verifier};
+
+use crate::{AddressTag, Digest, Params, SeatId, SecretKey};
+
+byte_string! {
+    /// A prober's VRF proof for one epoch. Whoever sees it can tell all of that prober's routine pulls.
+    Ticket, 80
+}
+
+/// One prober's VRF output for one epoch, from a [`Ticket`] that has been checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct Lottery {
+    ticket: Ticket,
+    output: Digest,
+}
+
+impl Lottery {
+    /// A prober's own lottery, for the draw with this randomness.
+    pub fn enter(prober: &SecretKey, randomness: Digest) -> Self {
+        let key = EdVrfEdwards25519TaiSecretKey::from_slice(&prober.seed());
+        let proof = key.and_then(|key| key.prove(&input(randomness)));
+        let proof = proof.expect("hashing to the curve fails with probability 2^-256");
+        let ticket = Ticket(proof.encode_to_pi().try_into().expect("a proof is 80 bytes"));
+        Self::verify(prober.id(), randomness, ticket).expect("the VRF key is the signing key")
+    }
+
+    /// The lottery that a ticket proves, if it is this prober's for this draw.
+    pub fn verify(prober: SeatId, randomness: Digest, ticket: Ticket) -> Option<Self> {
+        let key = EdVrfEdwards25519TaiPublicKey::from_slice(&prober.0).ok()?;
+        let proof = EdVrfProof::decode_pi(&ticket.0).ok()?;
+        let output = key.verify(&input(randomness), proof).ok()?;
+        Some(Self { ticket, output: Digest::of("tollgate/lottery-output/1", &output[..]) })
+    }
+
+    /// What proves it to others.
+    pub fn ticket(&self) -> Ticket {
+        self.ticket
+    }
+
+    /// Whether the prober pulls from this prefix. Over a whole committee, that comes to one pull in
+    /// [`Params::pull_epochs`].
+    pub fn picks(&self, params: &Params, tag: AddressTag) -> bool {
+        let odds = params.pull_epochs.saturating_mul(params.committee_seats.into());
+        let digest = Digest::of("tollgate/lottery-pick/1", &(self.output, tag));
+        u64::from_le_bytes(digest.prefix()).is_multiple_of(odds)
+    }
+}
+
+fn input(randomness: Digest) -> [u8; 32] {
+    Digest::of("tollgate/lottery/1", &randomness).0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ticket_holds_only_for_its_own_prober_and_draw() {
+        let (prober, other) = (SecretKey::generate(), SecretKey::generate());
+        let lottery = Lottery::enter(&prober, Digest([1; 32]));
+        let ticket = lottery.ticket();
+        assert_eq!(Lottery::verify(prober.id(), Digest([1; 32]), ticket), Some(lottery));
+        assert_eq!(Lottery::verify(other.id(), Digest([1; 32]), ticket), None);
+        assert_eq!(Lottery::verify(prober.id(), Digest([2; 32]), ticket), None);
+        assert_eq!(Lottery::verify(prober.id(), Digest([1; 32]), Ticket([0xff; 80])), None);
+    }
+
+    #[test]
+    fn a_prober_picks_one_prefix_in_nine_times_twenty_four() {
+        let params = Params::for_epoch_ms(600_000);
+        let lottery = Lottery::enter(&SecretKey::from_seed([1; 32]), Digest([1; 32]));
+        let tags = (0..216_000u128).map(|index| AddressTag(index.to_le_bytes()));
+        let picked = tags.filter(|&tag| lottery.picks(&params, tag)).count();
+        assert!((900..1100).contains(&picked), "{picked}");
+    }
+}
