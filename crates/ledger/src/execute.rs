@@ -130,7 +130,7 @@ impl Run<'_> {
     }
 
     /// Takes a fee that the running transaction pays.
-    pub fn collect(&mut self, fee: Amount) {
+    fn collect(&mut self, fee: Amount) {
         self.state.fees += fee;
         self.paid += fee;
     }

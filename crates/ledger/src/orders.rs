@@ -26,8 +26,9 @@ impl Run<'_> {
             Action::Transfer { amount: Amount::ZERO, .. } => Err(Refusal::Malformed),
             Action::Withdraw(ref requests) if requests.is_empty() => Err(Refusal::Malformed),
             Action::Transfer { to, amount } => {
-                let fee = state.accounts.transfer(now, id, to, amount)?;
-                self.collect(fee);
+                state.fees += state.accounts.transfer(now, id, to, amount)?;
+                // A free one was paid for when the account was funded.
+                self.paid += now.params.transfer_fee();
                 Ok(())
             }
             Action::Withdraw(ref requests) => {

@@ -6,14 +6,14 @@
 //!
 //! - **For a request**, in [`RpcError::WorkRequired`](crate::rpc::RpcError::WorkRequired). The sender
 //!   repeats the request with the proof appended. Relays forward both unread, so the user pays.
-//! - **For a connection** from an IP prefix that has used up its CPU time, since a validator closes
+//! - **For a connection** from an address that has used up its CPU time, since a validator closes
 //!   those unread. The caller's first byte is [`Challenge::ASK`], the validator sends a challenge, and
 //!   the caller sends the nonce. The connection then has [`Challenge::CONNECTION_TIME`] to itself.
 
 use std::time::Duration;
 
 use crate::rpc::Request;
-use crate::{Action, Body, Digest, Purpose, Query, Reports, Transaction};
+use crate::{Action, Body, Digest, Note, Purpose, Query, Reports, Transaction};
 
 message! {
     /// A validator's demand for work.
@@ -47,7 +47,7 @@ impl Challenge {
     /// The price of a microsecond of [`Request::cost_us`]. A hash takes about 30 ns, so the sender
     /// works about as long as the largest committee does in all.
     pub const HASHES_PER_US: u64 = 1024;
-    /// The price's multiple at an IP prefix that has lately sent forgeries. Its signatures are
+    /// The price's multiple at an address that has lately sent forgeries. Its signatures are
     /// checked in small batches, and a note checked alone takes six times as long.
     pub const FORGERY_SURCHARGE: u64 = 8;
 
@@ -77,16 +77,27 @@ const LOOKUP_ON_DISK: usize = 30;
 const SIGNATURE: usize = 7;
 const NOTE: usize = 220;
 const PAIRING: usize = 1200;
+/// As much as a transfer's fee pays for, so one that succeeds costs nothing more, and one that is
+/// refused costs as much as it can.
+const TRANSFER: usize = 960;
 /// Charged for memory, to what leaves records in the ledger and pays no fee. It holds such records to
 /// 100 a second for each validator's whole allowance, where their CPU time would allow 15,000.
 const RECORD: usize = 10_000;
 
+impl Note {
+    /// The price of looking for one in the files of notes issued.
+    pub const LOOKUP_US: u64 = LOOKUP_ON_DISK as u64;
+    /// The price of signing one.
+    pub const SIGNING_US: u64 = NOTE as u64;
+}
+
 impl Request {
-    /// Its price, in microseconds of a validator's time. Requests with none are only rate-limited.
+    /// Its highest price, in microseconds of a validator's time. Requests with none are only rate-limited.
     pub fn cost_us(&self) -> u64 {
         match self {
             Self::Submit(transaction) => transaction.cost_us(),
             Self::Discover(_) => PAIRING as u64,
+            Self::Mint(notes) => Note::LOOKUP_US * notes.len() as u64,
             _ => 0,
         }
     }
@@ -118,7 +129,7 @@ impl Transaction {
             },
             Self::Order(order) => match &order.unverified().action {
                 Action::Withdraw(notes) => SIGNATURE + NOTE * notes.len(),
-                Action::Transfer { .. } => SIGNATURE,
+                Action::Transfer { .. } => TRANSFER,
                 _ => RECORD,
             },
             Self::Reports(reports) => reports_us(reports.unverified()),
@@ -130,13 +141,10 @@ impl Transaction {
         (REQUEST + own) as u64
     }
 
-    /// The multiple of its price that is asked of an IP prefix that has lately sent forgeries.
+    /// The multiple of its price that is asked of an address that has lately sent forgeries.
     pub fn forgery_surcharge(&self) -> u64 {
         match self {
             Self::Spend(spend) if !matches!(spend.purpose, Purpose::Deposit(_)) => {
-                Challenge::FORGERY_SURCHARGE
-            }
-            Self::Order(order) if matches!(order.unverified().action, Action::Transfer { .. }) => {
                 Challenge::FORGERY_SURCHARGE
             }
             _ => 1,

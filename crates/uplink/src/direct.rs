@@ -189,7 +189,7 @@ impl AsyncWrite for Encrypted {
     }
 }
 
-/// The validator asks for one hash if this node's IP prefix still has CPU time.
+/// The validator asks for one hash if this node's address still has CPU time.
 async fn offer_work(stream: &mut TcpStream) -> Result<(), Failure> {
     let mut challenge = [0; Challenge::BYTES];
     stream.write_u8(Challenge::ASK).await?;

@@ -3,9 +3,10 @@
 //! 1. **A bond.** A bonded relay's claims and a bonded prober's reports are let in on credit. Once
 //!    they have run, what their fees did not cover comes out of an allowance that is proportional to
 //!    the stake. Every validator sees them run, so there is one allowance, not one at each.
-//! 2. **A fee.** A transaction that should pay one is charged to its IP prefix's allowance for
+//! 2. **A fee.** A transaction that should pay one is charged to its address's allowance for
 //!    [`Pool::Payments`], and the fee pays that back. So only failed payments use it up.
-//! 3. **A free allowance**, for each IP prefix out of a bounded total, and then a small reserve.
+//! 3. **A free allowance**, for each address, out of a larger one for its IP prefix, out of a bounded
+//!    total, and then a small reserve.
 //! 4. **Proof of work.** So nobody is shut out, whoever shares their address.
 //!
 //! [`Request::cost_us`]: tollgate_protocol::rpc::Request::cost_us
@@ -17,8 +18,8 @@ use tollgate_ledger::{Executed, Ledger};
 use tollgate_node::limit::{Bucket, Limit};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Action, Amount, Body, Challenge, Checked, Line, Params, ProofOfWork, PublicKey, Purpose, Role,
-    Timestamp, Transaction, Verified,
+    Action, Amount, Body, Challenge, Checked, Line, Params, Prefix, ProofOfWork, PublicKey,
+    Purpose, Role, Timestamp, Transaction, Verified,
 };
 
 use crate::Allowance;
@@ -31,8 +32,15 @@ const CREDIT_PER_US: u64 = 1024;
 /// relay claims 750. Twice that can be saved up.
 const BONDED_US_PER_EPOCH: u64 = 60_000;
 /// The reserve, as a part of one pool's total.
-const RESERVE_SHARE: f64 = 0.05;
-const RESERVE_BURST: Duration = Duration::from_secs(5);
+const RESERVE_SHARE: f64 = 0.01;
+/// It is there for bursts: a quarter of a second's work is 16 of a wallet's largest withdrawals.
+const RESERVE_BURST: Duration = Duration::from_secs(25);
+/// An IP prefix gets as much as this many of its addresses.
+const ADDRESSES_PER_PREFIX: u32 = 16;
+const BURST: Duration = Duration::from_secs(5);
+/// Restoring a wallet asks about 320 notes twice for each week of the last year, all at once:
+/// one second's work. This much of an address's allowance is three.
+const RESTORE_BURST: Duration = Duration::from_secs(600);
 
 /// Each has an allowance of its own, so that a flood of one kind takes nothing from the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,22 +51,24 @@ pub enum Pool {
     Feeless,
     /// Showing a pass to the directory.
     Directory,
+    /// Asking the mint about notes that were not bought lately, as a wallet does to restore itself.
+    OldNotes,
 }
 
 /// Where a request came from, and the work that came with it.
 #[derive(Clone, Copy, Debug)]
 pub struct Origin {
-    pub prefix: Line,
+    pub address: Line,
     pub proof: Option<ProofOfWork>,
 }
 
 /// How a request was paid for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Payment {
-    /// From this prefix's allowance in this pool.
+    /// From this address's allowance in this pool.
     Allowance {
         pool: Pool,
-        prefix: Line,
+        address: Line,
         cost_us: u64,
     },
     Reserve,
@@ -68,12 +78,44 @@ pub enum Payment {
 pub struct Charges {
     pub challenges: Challenges,
     /// One for each [`Pool`].
-    pools: [Limit<Line>; 3],
-    /// For prefixes that have used up their own allowance. Any flood soon empties it.
+    pools: [Allowances; 4],
+    /// For addresses that have used up their own allowance. Any flood soon empties it.
     reserve: Mutex<Bucket>,
     /// In microseconds for each relay's stake. It runs on the ledger's time, so replaying the log
     /// charges nobody more than following it did.
     bonded: Limit<PublicKey>,
+}
+
+/// One pool's limits. An IPv6 /48 is free to have and holds 256 addresses, so it has a limit too.
+struct Allowances {
+    addresses: Limit<Line>,
+    prefixes: Limit<Prefix>,
+}
+
+impl Allowances {
+    fn new(address_us_per_s: u32, total_us_per_s: u32, burst: Duration) -> Self {
+        let prefix_us_per_s = address_us_per_s.saturating_mul(ADDRESSES_PER_PREFIX);
+        Self {
+            addresses: Limit::with_burst(address_us_per_s, u32::MAX, burst),
+            prefixes: Limit::with_burst(prefix_us_per_s, total_us_per_s, burst),
+        }
+    }
+
+    fn is_open(&self, address: Line, now: Duration) -> bool {
+        self.addresses.is_open(address, now)
+            && self.prefixes.is_open(address.prefix(), now)
+            && !self.prefixes.is_saturated(now)
+    }
+
+    fn charge(&self, address: Line, cost_us: u64, now: Duration) {
+        self.addresses.charge(address, cost_us as usize, now);
+        self.prefixes.charge(address.prefix(), cost_us as usize, now);
+    }
+
+    fn refund(&self, address: Line, paid_us: u64) {
+        self.addresses.refund(address, paid_us as usize);
+        self.prefixes.refund(address.prefix(), paid_us as usize);
+    }
 }
 
 impl Pool {
@@ -96,7 +138,8 @@ impl Charges {
         let two_epochs = 2 * Duration::from_millis(params.epoch_ms);
         Self {
             challenges: Challenges::new(secret),
-            pools: std::array::from_fn(|_| Limit::new(allowance.work_us_per_s.get(), total)),
+            pools: [BURST, BURST, BURST, RESTORE_BURST]
+                .map(|burst| Allowances::new(allowance.work_us_per_s.get(), total, burst)),
             reserve: Mutex::new(reserve),
             bonded: Limit::with_burst(bonded_us_per_s, u32::MAX, two_epochs),
         }
@@ -114,9 +157,9 @@ impl Charges {
         if from.proof.is_some_and(|proof| self.challenges.redeem(proof, hashes, now)) {
             return Ok(Payment::Work);
         }
-        let limit = &self.pools[pool as usize];
-        if !limit.is_saturated(now) && limit.allows(from.prefix, cost_us as usize, now) {
-            return Ok(Payment::Allowance { pool, prefix: from.prefix, cost_us });
+        if self.pools[pool as usize].is_open(from.address, now) {
+            self.charge(pool, from.address, cost_us, now);
+            return Ok(Payment::Allowance { pool, address: from.address, cost_us });
         }
         let mut reserve = self.reserve.lock();
         if !reserve.is_open(now) {
@@ -126,10 +169,15 @@ impl Charges {
         Ok(Payment::Reserve)
     }
 
+    /// Charges an allowance, for a cost that may have become known only later.
+    pub fn charge(&self, pool: Pool, address: Line, cost_us: u64, now: Duration) {
+        self.pools[pool as usize].charge(address, cost_us, now);
+    }
+
     /// Gives back as much of an allowance as a transaction turned out to pay for.
     pub fn refund(&self, payment: Payment, paid: Amount) {
-        if let Payment::Allowance { pool, prefix, cost_us } = payment {
-            self.pools[pool as usize].refund(prefix, cost_us.min(paid.0 / CREDIT_PER_US) as usize);
+        if let Payment::Allowance { pool, address, cost_us } = payment {
+            self.pools[pool as usize].refund(address, cost_us.min(paid.0 / CREDIT_PER_US));
         }
     }
 
@@ -182,20 +230,20 @@ mod tests {
     }
 
     fn origin(number: u32) -> Origin {
-        Origin { prefix: Line::of(std::net::Ipv4Addr::from_bits(number).into()), proof: None }
+        Origin { address: Line::of(std::net::Ipv4Addr::from_bits(number << 8).into()), proof: None }
     }
 
-    /// The microseconds that so many prefixes get for nothing in each second of a minute's flood.
-    fn free_us_per_s(charges: &Charges, prefixes: u32) -> u32 {
+    /// The microseconds that so many addresses get for nothing in each second of a minute's flood.
+    fn free_us_per_s(charges: &Charges, addresses: u32) -> u32 {
         let is_free = |request: &u32| {
             let now = MINUTE * *request / 600_000;
-            charges.collect(Pool::Feeless, origin(request % prefixes), 1_000, now).is_ok()
+            charges.collect(Pool::Feeless, origin(request % addresses), 1_000, now).is_ok()
         };
         (0..600_000).filter(is_free).count() as u32 * 1_000 / 60
     }
 
     #[test]
-    fn a_flood_gets_a_bounded_amount_and_takes_nothing_from_other_prefixes_or_pools() {
+    fn a_flood_gets_a_bounded_amount_and_takes_nothing_from_other_addresses_or_pools() {
         let total = Allowance::default().all_work_us_per_s.get();
         let is_open = |charges: &Charges, pool, from| {
             (0..100).all(|_| charges.collect(pool, origin(from), 200, MINUTE).is_ok())
@@ -206,6 +254,19 @@ mod tests {
         let crowd = free_us_per_s(&many, 200_000);
         assert!((total..total * 6 / 5).contains(&crowd), "{crowd}");
         assert!(is_open(&many, Pool::Payments, 0));
+    }
+
+    #[test]
+    fn a_whole_ipv6_prefix_gets_a_tenth_of_the_total() {
+        let charges = charges();
+        let is_free = |request: &u16| {
+            let address = Line::of([0x2001, 0xdb8, 1, request << 8, 0, 0, 0, 1].into());
+            let now = MINUTE * u32::from(*request) / 60_000;
+            charges.collect(Pool::Feeless, Origin { address, proof: None }, 1_000, now).is_ok()
+        };
+        let free_ms_per_s = (0..60_000).filter(is_free).count() / 60;
+        assert!((90..=110).contains(&free_ms_per_s), "{free_ms_per_s}");
+        assert!(charges.collect(Pool::Feeless, origin(0), 1_000, MINUTE).is_ok());
     }
 
     #[test]

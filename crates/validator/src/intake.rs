@@ -119,7 +119,7 @@ impl Intake {
         let has_credit = |(key, _)| self.context.charges.has_credit(key, self.context.tip().time);
         let on_credit = staked.is_some_and(has_credit);
         let payment = if on_credit { None } else { Some(self.collect(&transaction, from)?) };
-        let stranger = Sender::Stranger(from.prefix, Kind::of(&transaction));
+        let stranger = Sender::Stranger(from.address, Kind::of(&transaction));
         let sender = staked.map_or(stranger, |(key, _)| Sender::Staked(key));
         let mut waiting = Waiting::new(&transaction, encoded, digest, sender);
         if staked.is_some() {
@@ -184,10 +184,10 @@ impl Intake {
         with(&mut self.state.lock().backlog)
     }
 
-    /// A relay cannot check what it forwards, so its users may share a prefix with a forger. The
+    /// A relay cannot check what it forwards, so its users may share an address with a forger. The
     /// surcharge keeps the forger from filling the slow lane, where they all have to wait.
     fn collect(&self, transaction: &Transaction, from: Origin) -> Result<Payment, RpcError> {
-        let sender = Sender::Stranger(from.prefix, Kind::of(transaction));
+        let sender = Sender::Stranger(from.address, Kind::of(transaction));
         let is_suspect = self.state.lock().is_suspect(sender, self.context.now());
         let surcharge = if is_suspect { transaction.forgery_surcharge() } else { 1 };
         self.context.charge(Pool::of(transaction), from, transaction.cost_us() * surcharge)

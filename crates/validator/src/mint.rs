@@ -53,6 +53,15 @@ impl Mint {
         notes.iter().zip(recent).map(paid).collect()
     }
 
+    /// How many of these notes [`Self::paid`] would look for on disk.
+    pub async fn not_in_memory(&self, notes: &[(Generation, Blinded)]) -> usize {
+        let ledger = self.context.ledger.read().await;
+        notes
+            .iter()
+            .filter(|(generation, note)| ledger.issued_note(*generation, note).is_none())
+            .count()
+    }
+
     /// How many of the notes that [`Self::paid`] found were issued before the last snapshot, and would
     /// have to be signed afresh.
     pub async fn old_and_uncached(

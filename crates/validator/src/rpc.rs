@@ -7,7 +7,7 @@ use std::time::Duration;
 use tollgate_node::limit::Limit;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
-    Blinded, DrawProof, Epoch, Generation, Line, Measurement, NetworkFile, Transaction,
+    Blinded, DrawProof, Epoch, Generation, Line, Measurement, NetworkFile, Note, Transaction,
 };
 
 use crate::budget::Budget;
@@ -18,18 +18,11 @@ use crate::{Allowance, Settled, Validator};
 /// A few seconds' work.
 const WAITING_NOTES: usize = 16 * Transaction::MAX_ITEMS;
 
-/// A twentieth of a core for each IP prefix, and 15,000 at once: years of one wallet's notes.
-const OLD_NOTES_PER_S: u32 = 250;
-const OLD_NOTES_BURST: Duration = Duration::from_secs(60);
-
 pub struct Limits {
     rows: Limit<Line>,
     lookups: Limit<Line>,
     /// Notes that wait for the mint, which will sign a paid one as often as it is asked.
     notes: Budget,
-    /// A withdrawal's price covers signing its notes once. Only a wallet that is being restored asks
-    /// for them later. It must hear from every validator in time, so it is not asked for work.
-    old_notes: Limit<Line>,
 }
 
 impl Limits {
@@ -39,7 +32,6 @@ impl Limits {
             rows: limit(allowance.rows_per_s),
             lookups: limit(allowance.lookups_per_s),
             notes: Budget::new(WAITING_NOTES),
-            old_notes: Limit::with_burst(OLD_NOTES_PER_S, 10 * OLD_NOTES_PER_S, OLD_NOTES_BURST),
         }
     }
 }
@@ -47,7 +39,7 @@ impl Limits {
 impl Validator {
     /// Answers a request that came from this line, within [`rpc::WAIT_MS`].
     pub async fn answer(&self, request: Request, from: Line) -> Reply {
-        self.answer_from(request, Origin { prefix: from, proof: None }).await
+        self.answer_from(request, Origin { address: from, proof: None }).await
     }
 
     /// The same, for a request that may have come with a proof of work.
@@ -82,7 +74,7 @@ impl Validator {
     }
 
     async fn dispatch(&self, request: Request, origin: Origin) -> Reply {
-        let from = origin.prefix;
+        let from = origin.address;
         if let Request::Discover(_) = request {
             self.context.charge(Pool::Directory, origin, request.cost_us())?;
         }
@@ -92,7 +84,7 @@ impl Validator {
             Request::Submit(sent) => Response::Proof(self.intake.submit(sent, origin).await?),
             Request::GatewayKey => Response::GatewayKey(self.gateway.current().await),
             Request::Sealed(_) => return Err(RpcError::Forbidden),
-            Request::Mint(notes) => self.mint(&notes, from).await?,
+            Request::Mint(notes) => self.mint(&notes, origin).await?,
             Request::Epoch(epoch) => {
                 Response::Epoch(self.archive.summary(self.near(epoch)?).await?)
             }
@@ -161,22 +153,26 @@ impl Validator {
         Ok(NetworkFile { genesis: genesis.clone(), endpoints: endpoints.collect() })
     }
 
-    async fn mint(&self, notes: &[(Generation, Blinded)], from: Line) -> Reply {
+    async fn mint(&self, notes: &[(Generation, Blinded)], origin: Origin) -> Reply {
+        let from = origin.address;
         if notes.len() > Transaction::MAX_ITEMS {
             return Err(RpcError::Malformed("too many notes at once".into()));
         }
         self.charge_rows(from, notes.len())?;
         let _waiting = self.limits.notes.take(from, notes.len()).ok_or(RpcError::Busy)?;
+        let on_disk = self.mint.not_in_memory(notes).await as u64;
+        if on_disk > 0 {
+            self.context.charge(Pool::OldNotes, origin, on_disk * Note::LOOKUP_US)?;
+        }
         let mut paid = self.mint.paid(notes).await;
         // A wallet that is wrongly told "never paid for" could give its money up for lost.
         if paid.contains(&None) {
             self.barrier.pass().await?;
             paid = self.mint.paid(notes).await;
         }
-        let old = self.mint.old_and_uncached(notes, &paid).await;
-        if old > 0 && !self.limits.old_notes.allows(from, old, self.context.now()) {
-            return Err(RpcError::Busy);
-        }
+        // A withdrawal's price covers signing its notes once, and soon.
+        let signing_us = self.mint.old_and_uncached(notes, &paid).await as u64 * Note::SIGNING_US;
+        self.context.charges.charge(Pool::OldNotes, from, signing_us, self.context.now());
         self.mint.sign(notes, &paid).await.map(Response::Minted)
     }
 

@@ -139,7 +139,7 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
     web::guard(pages.route(rpc::PATH, post(exchange).with_state(desk)), Audience::Public)
 }
 
-/// Lets a caller in on its prefix's allowance, or for a proof of work. [`Challenge`] has the protocol.
+/// Lets a caller in on its address's allowance, or for a proof of work. [`Challenge`] has the protocol.
 async fn admit(
     stream: &mut TcpStream,
     line: Line,
@@ -260,7 +260,7 @@ async fn exchange(
         let (request, proof) =
             request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))??;
         visit.charge(work_elsewhere(&request)).then_some(()).ok_or(RpcError::Busy)?;
-        desk.validator.answer_from(request, Origin { prefix: from, proof }).await
+        desk.validator.answer_from(request, Origin { address: from, proof }).await
     };
     let reply: Reply = reply.await;
     let malformed = matches!(reply, Err(RpcError::Malformed(_)));

@@ -5,7 +5,8 @@ use std::num::NonZeroU32;
 use futures::future::join_all;
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 use tollgate_protocol::{
-    Action, Amount, Order, ProofOfWork, Query, Receipt, SecretKey, Signed, Transaction,
+    Action, Amount, Blinded, Generation, Order, ProofOfWork, Query, Receipt, SecretKey, Signed,
+    Transaction,
 };
 use tollgate_uplink::{Direct, Route};
 use tollgate_validator::Allowance;
@@ -113,5 +114,19 @@ async fn a_bond_buys_only_so_many_receipts_that_pay_nothing_and_its_relay_is_nev
 
     rig.save(&channel, 6).await;
     assert_eq!(rig.saved(0, &channel).await, Some(6));
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn looking_for_notes_on_disk_is_paid_for() {
+    let (rig, _) = exhausted().await;
+    let search = Request::Mint(vec![(Generation(0), Blinded([1; 48])); 100]);
+    let route = route(&rig, 0);
+    let ask = async || {
+        rpc::decode_reply(&route.exchange(rpc::encode(&search).into()).await.unwrap()).unwrap()
+    };
+    ask().await.ok();
+    assert!(needs_work(&ask().await));
+    assert!(rig.through(0).ask(&search, Some).await.is_ok());
     rig.finish().await;
 }
