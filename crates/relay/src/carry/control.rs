@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use h2::{RecvStream, SendStream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tollgate_node::limit::Bucket;
 use tollgate_protocol::codec::DecodeError;
 use tollgate_protocol::{ByteCount, ChannelId, Query, Signed, Terms, Transaction};
 use tollgate_tunnel::wire::{self, Attach, Deframer, FromClient, FromRelay, Highest, Payment};
@@ -15,7 +16,6 @@ use tollgate_uplink::Backoff;
 
 use super::session::Session;
 use crate::Customer;
-use crate::bucket::Bucket;
 use crate::settle::Credentials;
 use crate::shared::Shared;
 
@@ -45,7 +45,7 @@ pub(super) async fn serve(session: &Session, receive: RecvStream, send: SendStre
     let mut control = Control {
         session,
         send,
-        checks: Bucket::full(CHECKS_A_SECOND, CHECKS_AT_ONCE, now),
+        checks: Bucket::full(CHECKS_A_SECOND, CHECKS_AT_ONCE, session.age()),
         heard: now,
         acknowledged: ByteCount::ZERO,
         acknowledge_at: None,
@@ -162,7 +162,7 @@ impl Control<'_> {
     }
 
     async fn handle(&mut self, message: FromClient) -> Result<(), Over> {
-        let pause = self.checks.wait(Instant::now());
+        let pause = self.checks.wait(self.session.age());
         if !pause.is_zero() {
             sleep_until(Instant::now() + pause).await;
         }

@@ -44,7 +44,7 @@ impl Session {
     /// Whether its own ration and its line's allow another ledger request.
     pub fn may_ask(&self) -> bool {
         let (ration, now) = self.ration();
-        self.requests.lock().is_open(Instant::now()) && ration.is_open(Line::of(self.address), now)
+        self.requests.lock().is_open(self.age()) && ration.is_open(Line::of(self.address), now)
     }
 
     pub fn charge_requests(&self, requests: f64) {

@@ -14,7 +14,7 @@ use h2::server::SendResponse;
 use http::Response;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tollgate_node::crowd::Crowd;
 use tollgate_protocol::{RelayId, Role, codec};
 use tollgate_runtime::net::{self, TcpStream};
@@ -148,7 +148,7 @@ impl Switchboard {
 }
 
 async fn admit<T: BorshDeserialize>(session: &Session, body: RecvStream) -> Result<T, Denial> {
-    if !session.requests.lock().is_open(Instant::now()) {
+    if !session.requests.lock().is_open(session.age()) {
         return Err(Denial::Busy);
     }
     session.requests.lock().charge(CALL_COST);

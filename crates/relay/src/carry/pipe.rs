@@ -71,7 +71,7 @@ async fn dial<'a>(
     }
     let _turn = session.open_dials.acquire().await;
     // Connections that fail carry nothing and so cost nothing, which a port scanner would love.
-    if !session.dials.lock().is_open(tokio::time::Instant::now()) {
+    if !session.dials.lock().is_open(session.age()) {
         return Err(Denial::Busy);
     }
     let customer = timeout(CHANNEL_PATIENCE, poll_fn(|cx| session.meter.poll_customer(cx))).await;

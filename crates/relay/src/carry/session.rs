@@ -19,6 +19,7 @@ use http::{Method, Request, Response, StatusCode, header};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
+use tollgate_node::limit::Bucket;
 use tollgate_node::turnstile::Visit;
 use tollgate_protocol::{Digest, Line};
 use tollgate_runtime::net::TcpListener;
@@ -29,7 +30,6 @@ use tollgate_tunnel::{Denial, Ending, Transport, tcp, tls};
 use super::lobby::Place;
 use super::prompt::Prompt;
 use super::{Meter, control, ledger, meeting, pipe};
-use crate::bucket::Bucket;
 use crate::schedule::queue_bytes;
 use crate::shared::Shared;
 
@@ -55,6 +55,7 @@ pub(super) struct Session {
     pub open_dials: Semaphore,
     pub open_requests: Semaphore,
     has_control: AtomicBool,
+    opened: Instant,
 }
 
 /// Accepts connections for ever.
@@ -138,7 +139,7 @@ async fn serve(
         return timeout(STRANGERS_STAY, Box::pin(relay.decoy.serve_http1(stream))).await.ok();
     }
     tls.set_buffer_limit(Some(queue_bytes));
-    let (binding, now) = (tls::binding(tls).ok()?, Instant::now());
+    let binding = tls::binding(tls).ok()?;
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(wire::MAX_STREAMS)
         .max_header_list_size(16 << 10)
@@ -152,17 +153,23 @@ async fn serve(
         binding,
         place,
         visit,
-        dials: Mutex::new(Bucket::full(10.0, 300.0, now)),
-        requests: Mutex::new(Bucket::full(20.0, 200.0, now)),
+        dials: Mutex::new(Bucket::full(10.0, 300.0, Duration::ZERO)),
+        requests: Mutex::new(Bucket::full(20.0, 200.0, Duration::ZERO)),
         open_dials: Semaphore::new(64),
         open_requests: Semaphore::new(32),
         has_control: AtomicBool::new(false),
+        opened: Instant::now(),
     };
     session.run(connection).await;
     Some(())
 }
 
 impl Session {
+    /// The clock of its rate limits.
+    pub fn age(&self) -> Duration {
+        self.opened.elapsed()
+    }
+
     async fn run<T: Transport>(&self, mut connection: Connection<T, Bytes>) {
         // Each task yields whether the session is over.
         let mut tasks = FuturesUnordered::<BoxFuture<'_, bool>>::new();
