@@ -29,10 +29,11 @@ impl Bucket {
         *self = Self { per_second, depth, level: self.level.min(depth), filled: self.filled };
     }
 
-    /// How long until it is out of debt.
+    /// How long until it is out of debt. It is rounded up, so that it is zero only if it [is](Self::is_open).
     pub fn wait(&mut self, now: Duration) -> Duration {
         let debt = (-self.fill(now)).max(0.0);
-        Duration::try_from_secs_f64(debt / self.per_second).unwrap_or_default()
+        let wait = Duration::try_from_secs_f64(debt / self.per_second).unwrap_or_default();
+        wait + Duration::from_nanos((debt > 0.0).into())
     }
 
     /// Whether it is out of debt.
@@ -168,6 +169,14 @@ impl<Source: Ord + Copy> Buckets<Source> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_debt_of_under_a_nanosecond_is_still_waited_for() {
+        let mut bucket = Bucket::full(1e6, 1.0, Duration::ZERO);
+        bucket.charge(1.0 + 1e-9);
+        let wait = bucket.wait(Duration::ZERO);
+        assert!(!bucket.is_open(Duration::ZERO) && bucket.is_open(wait));
+    }
 
     const SECOND: Duration = Duration::from_secs(1);
 
