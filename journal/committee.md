@@ -71,6 +71,10 @@ That makes an absent nominee block its round for ever. So each nominee is a chan
 clock. We first thought of a turn for each epoch, but a dealer waits 15 s for a dead member, and test networks have 5 s epochs: an
 eviction would never have finished.
 
+One mistake reached the main branch. Like any other role, a validator could call its leaving off by bonding again. A member with room
+to leave could so change the nominees in every block, and restart every dealing before it finished. Unbonding now gives up the
+approval, which also made the rule shorter.
+
 ## What a nominee could learn
 
 Listing only the engine's committee to relays closed the leak that the review found. Reading the signer showed two more:

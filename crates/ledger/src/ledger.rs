@@ -99,13 +99,13 @@ impl Ledger {
     /// Says who votes on the next block, and who has been dealt shares to take over from them, if
     /// anyone has. Every validator must say the same before the same block.
     pub fn follow_committee(&mut self, sitting: &[ValidatorId], incoming: &[ValidatorId]) {
-        self.state.validators.follow(&self.state.stakes, sitting, incoming);
+        self.state.validators.follow(sitting, incoming);
     }
 
     /// Who should be the committee, in order of id.
     pub fn nominees(&self) -> Vec<ValidatorId> {
         let now = self.state.checkpoint.map_or(Timestamp(0), |checkpoint| checkpoint.time);
-        self.state.validators.nominees(&self.state.stakes, now)
+        self.state.validators.nominees(now)
     }
 
     /// Whether this validator is in the committee.

@@ -46,10 +46,10 @@ impl Run<'_> {
             Action::Validator { stake, ref endpoint } => {
                 self.bond(id, Entry::Validator { endpoint: Some(endpoint.clone().into()) }, stake)
             }
-            Action::Unbond(Role::Validator)
-                if !state.validators.can_spare(&state.stakes, id.key().into()) =>
-            {
-                Err(Refusal::TooFewValidators)
+            Action::Unbond(Role::Validator) => {
+                state.stakes.bond(Role::Validator, id).ok_or(Refusal::NotBonded)?;
+                state.validators.resign(id.key().into())?;
+                state.stakes.leave(Role::Validator, id, returns)
             }
             Action::Unbond(role) => state.stakes.leave(role, id, returns),
             Action::Approve(subject) => {

@@ -29,6 +29,7 @@ state! {
         sitting: BTreeSet<ValidatorId>,
         /// Who has been dealt shares, and takes over when the era ends. Usually empty.
         incoming: BTreeSet<ValidatorId>,
+        /// Founders, and those whom a quorum has approved, until they unbond or are evicted.
         approved: BTreeSet<ValidatorId>,
         /// For each validator, the members who want to approve it or, if it is approved, to evict it.
         votes: BTreeMap<ValidatorId, BTreeSet<ValidatorId>>,
@@ -79,17 +80,13 @@ impl Validators {
     }
 
     /// Takes note of the engine's committee, and of the one that has been dealt shares to follow it.
-    pub fn follow(&mut self, stakes: &Stakes, sitting: &[ValidatorId], incoming: &[ValidatorId]) {
+    pub fn follow(&mut self, sitting: &[ValidatorId], incoming: &[ValidatorId]) {
         self.sitting = sitting.iter().copied().collect();
         self.incoming = incoming.iter().copied().collect();
-        // Whoever has left needs a new approval to come back, and its votes leave with it.
-        let has_part = |id: &ValidatorId| {
-            sitting.contains(id) || incoming.contains(id) || is_bonded(stakes, *id)
-        };
-        self.approved.retain(has_part);
-        self.votes.retain(|subject, voters| {
+        // A member's votes leave with it.
+        self.votes.retain(|_, voters| {
             voters.retain(|voter| sitting.contains(voter));
-            has_part(subject) && !voters.is_empty()
+            !voters.is_empty()
         });
     }
 
@@ -111,7 +108,7 @@ impl Validators {
         subject: ValidatorId,
     ) -> Result<(), Refusal> {
         self.check_voter(voter)?;
-        if !is_bonded(stakes, subject) {
+        if stakes.active(Role::Validator, subject.account()).is_none() {
             return Err(Refusal::NotBonded);
         }
         if self.approved.contains(&subject) {
@@ -151,10 +148,16 @@ impl Validators {
         Ok(is_evicted)
     }
 
-    /// Whether this validator may unbond without a quorum's consent.
-    pub fn can_spare(&self, stakes: &Stakes, id: ValidatorId) -> bool {
-        let staying: Vec<_> = self.kept().filter(|&member| is_bonded(stakes, member)).collect();
-        !staying.contains(&id) || staying.len() as u64 > self.least_size
+    /// Gives up a validator's approval, unless the committee cannot spare it. Bonding again does not
+    /// bring that back, or one member could keep restarting every dealing by changing its mind.
+    pub fn resign(&mut self, id: ValidatorId) -> Result<(), Refusal> {
+        let is_kept = self.kept().any(|member| member == id);
+        if is_kept && self.kept().count() as u64 <= self.least_size {
+            return Err(Refusal::TooFewValidators);
+        }
+        self.approved.remove(&id);
+        self.votes.remove(&id);
+        Ok(())
     }
 
     /// The committee that the engine should deal shares to, in order of id.
@@ -162,22 +165,15 @@ impl Validators {
     /// The engine completes no change until the newcomer in it has accepted its shares. So each
     /// newcomer is a change of its own, all departures together are another, and the changes take
     /// turns. A nominee that never starts then delays the rest, and cannot block them.
-    pub fn nominees(&self, stakes: &Stakes, now: Timestamp) -> Vec<ValidatorId> {
+    pub fn nominees(&self, now: Timestamp) -> Vec<ValidatorId> {
         let mut changes = Vec::new();
-        let mut remaining: BTreeSet<_> = self.kept().collect();
-        for member in self.kept() {
-            if !is_bonded(stakes, member) && remaining.len() as u64 > self.least_size {
-                remaining.remove(&member);
-            }
-        }
+        let remaining: BTreeSet<_> = self.kept().collect();
         if remaining != self.sitting {
             changes.push(remaining);
         }
         if self.sitting.len() < Genesis::MAX_VALIDATORS {
             for &newcomer in self.approved.difference(&self.sitting) {
-                if is_bonded(stakes, newcomer) {
-                    changes.push(self.sitting.iter().copied().chain([newcomer]).collect());
-                }
+                changes.push(self.sitting.iter().copied().chain([newcomer]).collect());
             }
         }
         let turn = (now.0 / NOMINATION_MS).checked_rem(changes.len() as u64);
@@ -191,8 +187,7 @@ impl Validators {
         let mut ids: BTreeSet<_> = self.needed().collect();
         ids.extend(self.approved.iter().chain(self.votes.keys()));
         let describe = |id: ValidatorId| {
-            let is_wanted = self.approved.contains(&id) && is_bonded(stakes, id);
-            let membership = match (self.sits(id), is_wanted) {
+            let membership = match (self.sits(id), self.approved.contains(&id)) {
                 (true, true) => Membership::Member,
                 (true, false) => Membership::Leaving,
                 (false, true) => Membership::Nominee,
@@ -211,7 +206,7 @@ impl Validators {
         ids.into_iter().map(describe).collect()
     }
 
-    /// The members who have not been evicted.
+    /// The members who have neither unbonded nor been evicted.
     fn kept(&self) -> impl Iterator<Item = ValidatorId> {
         self.sitting.intersection(&self.approved).copied()
     }
@@ -254,10 +249,6 @@ impl Membership {
             Self::Leaving => "leaving",
         }
     }
-}
-
-fn is_bonded(stakes: &Stakes, id: ValidatorId) -> bool {
-    stakes.active(Role::Validator, id.account()).is_some()
 }
 
 fn max_faults(members: usize) -> usize {

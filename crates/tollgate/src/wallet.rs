@@ -300,6 +300,13 @@ impl Owner {
             },
             Stake::Validator { bond, peers, api } => {
                 let endpoint = Endpoint { id: self.key.id(), peers, api };
+                if !self.output.json {
+                    crate::output::aside(format_args!(
+                        "To seat a newcomer, over two thirds of the sitting validators must each run:\n  \
+                         tollgate wallet approve validator {}",
+                        endpoint.id
+                    ));
+                }
                 Action::Validator { stake: bond.stake.unwrap_or(params.validator_stake), endpoint }
             }
         };

@@ -170,6 +170,18 @@ fn an_evicted_validator_gets_its_stake_back_and_cannot_buy_its_seat_again() {
 }
 
 #[test]
+fn a_member_cannot_keep_changing_the_nominees_by_unbonding_and_bonding_again() {
+    let mut chamber = Chamber::new(5);
+    chamber.vote(0..3, Action::Evict(id(4)));
+    chamber.leave(4).unwrap();
+    chamber.stake(4);
+    assert_eq!(chamber.ledger.nominees(), ids(0..4));
+    // Nor do the votes to evict it now count as votes to approve it.
+    chamber.vote([3], Action::Approve(id(4)));
+    assert_eq!(chamber.ledger.nominees(), ids(0..4));
+}
+
+#[test]
 fn the_last_validator_cannot_evict_itself() {
     assert_eq!(Chamber::new(1).act(0, Action::Evict(id(0))), Err(Refusal::TooFewValidators));
 }
