@@ -29,11 +29,11 @@ impl Bucket {
         *self = Self { per_second, depth, level: self.level.min(depth), filled: self.filled };
     }
 
-    /// How long until it is out of debt. It is rounded up, so that it is zero only if it [is](Self::is_open).
+    /// How long until it is out of debt. It is zero only if it [is](Self::is_open).
     pub fn wait(&mut self, now: Duration) -> Duration {
         let debt = (-self.fill(now)).max(0.0);
         let wait = Duration::try_from_secs_f64(debt / self.per_second).unwrap_or_default();
-        wait + Duration::from_nanos((debt > 0.0).into())
+        if debt > 0.0 { wait.max(Duration::from_nanos(1)) } else { wait }
     }
 
     /// Whether it is out of debt.
