@@ -22,6 +22,7 @@ With an hour to spare, read [scoring](scoring.md), [epochs and caps](epochs-and-
 
 | Entry | The question |
 | --- | --- |
+| [ed25519](ed25519.md) | Can validators on different processors disagree about a signature? |
 | [channel-ids](channel-ids.md) | How can a channel's id be a key, and still never be reused? |
 | [credit-window](credit-window.md) | How do strangers trade bytes for money with no referee? |
 | [epochs-and-caps](epochs-and-caps.md) | When does an epoch settle, and what becomes of a backlog? |
