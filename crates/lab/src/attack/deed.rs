@@ -22,6 +22,8 @@ pub enum Deed {
     Flooded { kind: String, receipts: usize },
     /// A validator lied.
     Lied { kind: String, lie: Lie },
+    /// For one epoch, a prober made so many reports without probing, and was paid so much.
+    Idled { reports: usize, earned: u64 },
     /// A validator has chosen a relay to ignore.
     Ignored(RelayId),
     /// A cheating user got so many bytes on one channel, and paid for so many, fees included.
@@ -155,6 +157,10 @@ impl<'a> Sums<'a> {
                 count("steer_draw", "places", places as f64);
                 count("steer_draw", "places_hoped", hoped as f64);
                 count("steer_draw", "places_got", got as f64);
+            }
+            &Deed::Idled { reports, earned } => {
+                count("idle_prober", "reports_sent", reports as f64);
+                count("idle_prober", "earned_and_staked", earned as f64);
             }
             Deed::Offered { .. } | Deed::Ignored(_) => {}
             Deed::Saw(more) => self.glimpses.extend_from_slice(more),

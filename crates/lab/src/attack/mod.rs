@@ -25,6 +25,7 @@ mod favor_probes;
 mod hoard;
 mod hold_back;
 mod identity_cycling;
+mod idle_prober;
 mod inflate_claim;
 mod lying_settlement_node;
 mod odd_receipts;

@@ -1,6 +1,6 @@
 //! What the scenario tells one rogue to go for.
 
-use tollgate_protocol::RelayId;
+use tollgate_protocol::{RelayId, SecretKey};
 
 use crate::population::{Member, Population};
 use crate::scenario::{Aim, Attack, Scenario, Target};
@@ -12,16 +12,20 @@ pub struct Quarry {
     pub(super) validators: Vec<usize>,
     /// What it may sign for in an epoch, of bytes that are never sent.
     pub(super) budget_bytes: f64,
+    /// The keys of the relays that will sign whatever it asks.
+    pub(super) friends: Vec<SecretKey>,
+    /// What it bonds as a prober, in least stakes.
+    pub(super) stakes: f64,
 }
 
 impl Quarry {
-    /// For a member of the adversary in this place, given the name of the relay in each place.
+    /// For a member of the adversary in this place, given the key of the relay in each place.
     pub fn of(
         scenario: &Scenario,
         all: &Population,
         member: Member,
         place: usize,
-        name: impl Fn(usize) -> RelayId,
+        key: impl Fn(usize) -> SecretKey,
     ) -> Self {
         let bytes = |mbps: f64| mbps * 1e6 / 8.0 * scenario.size.epoch_s;
         let (mut members, mut quarry) = (Vec::new(), Self::default());
@@ -35,11 +39,18 @@ impl Quarry {
             (Attack::FavorProbes { self_deal_share: Some(share), .. }, Member::Relay(relay)) => {
                 quarry.budget_bytes = share * bytes(all.relays[relay].mbps());
             }
+            (Attack::IdleProber, Member::Prober(prober)) => {
+                quarry.stakes = all.probers[prober].stake;
+                if all.probers[prober].traits.ring {
+                    let friends = all.pool(Target::RingRelays).into_iter();
+                    quarry.friends = friends.map(|relay| key(relay.index())).collect();
+                }
+            }
             _ => {}
         }
         for member in members {
             match member {
-                Member::Relay(index) => quarry.relays.push(name(index)),
+                Member::Relay(index) => quarry.relays.push(key(index).id()),
                 Member::Validator(index) => quarry.validators.push(index),
                 Member::Prober(_) | Member::User(_) => {}
             }

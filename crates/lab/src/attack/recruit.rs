@@ -71,7 +71,9 @@ impl Rogue {
         Some(Self {
             member,
             accomplices: if adversary.target == Target::Ring { 1 } else { all.groups[place].len() },
-            quarry: Quarry::of(scenario, all, member, place, |it| cast.key(Member::Relay(it)).id()),
+            quarry: Quarry::of(scenario, all, member, place, |relay| {
+                cast.key(Member::Relay(relay))
+            }),
             adversary,
             key: cast.key(member),
             until: scenario.epochs as f64,

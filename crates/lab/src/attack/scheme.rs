@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::{
-    Rogue, Stash, double_spend, dust_channels, early_refund, hoard, odd_receipts,
+    Rogue, Stash, double_spend, dust_channels, early_refund, hoard, idle_prober, odd_receipts,
     poison_submissions, replay, self_deal, steer_draw, take_and_run,
 };
 use crate::scenario::Attack;
@@ -19,6 +19,7 @@ impl Attack {
                 | FavorProbes { self_deal_share: Some(_), .. }
                 | SteerDraw { .. }
                 | DoubleSpend { .. }
+                | IdleProber
                 | EarlyRefund
                 | TakeAndRun
                 | DustChannels { .. }
@@ -58,6 +59,7 @@ impl Rogue {
                 double_spend::round(self, relays_at_once).await
             }
             Attack::SteerDraw { tries_per_epoch } => steer_draw::round(self, tries_per_epoch).await,
+            Attack::IdleProber => idle_prober::round(self).await,
             Attack::EarlyRefund => early_refund::round(self).await,
             Attack::TakeAndRun => take_and_run::round(self).await,
             Attack::DustChannels { channels_each_epoch, .. } => {

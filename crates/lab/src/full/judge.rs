@@ -202,6 +202,9 @@ impl Judge {
                 let ended = Timestamp(settled.summary.end_ms.0 - world.cast.all.lead_ms());
                 let wait_s = until.map(|until| until.ms_since(ended) as f64 / 1e3);
                 it.payout_wait_s = wait_s.filter(|_| it.up && connected);
+                let length_s =
+                    settled.summary.end_ms.ms_since(settled.summary.start_ms) as f64 / 1e3;
+                it.overtime_s = (length_s - world.cast.scenario.size.epoch_s).max(0.0);
             }
         }
         seen

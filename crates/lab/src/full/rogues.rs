@@ -25,7 +25,9 @@ pub fn start(world: &Arc<World>, ring_seats: &BTreeSet<SeatId>) {
         let rogue = Rogue {
             member,
             accomplices: if adversary.target == Target::Ring { 1 } else { all.groups[place].len() },
-            quarry: Quarry::of(scenario, all, member, place, |it| world.cast.relay_key(it, 0).id()),
+            quarry: Quarry::of(scenario, all, member, place, |relay| {
+                world.cast.relay_key(relay, 0)
+            }),
             adversary,
             key: world.cast.key(member),
             until: world.closing_time(),

@@ -22,6 +22,7 @@ use super::world::World;
 use crate::attack::{Bias, Visitor};
 use crate::population::Member;
 use crate::rig::persist;
+use crate::scenario::Attack;
 
 pub struct Seat {
     index: usize,
@@ -63,6 +64,12 @@ impl Seat {
 
     /// Does one epoch's work. Like the real seat, it uses any overtime for the visits that are left.
     pub async fn work(self: Arc<Self>, world: Arc<World>, mut round: Arc<Round>) {
+        if let Some(adversary) = world.cast.adversary(Member::Prober(self.index))
+            && matches!(adversary.kind, Attack::IdleProber)
+            && adversary.from <= world.now()
+        {
+            return;
+        }
         let (mut done, epoch) = (BTreeSet::new(), round.epoch());
         self.send(&world, &round, &[]);
         loop {

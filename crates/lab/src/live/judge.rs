@@ -113,10 +113,13 @@ impl<'a> Judge<'a> {
         for settled in &self.seen.settled {
             let epoch = self.epoch_of(settled.ended);
             let began = self.seen.timetable.epoch_at(settled.began);
+            let overtime_s =
+                settled.ended.ms_since(settled.began) as f64 / 1e3 - scenario.size.epoch_s;
             for (relay, history) in all.relays.iter().zip(&mut histories) {
                 let gone =
                     relay.departure.is_some_and(|it| (began..epoch as f64 + 1.0).contains(&it.at));
                 history.epochs[epoch].up = relay.present_at(began) && !gone;
+                history.epochs[epoch].overtime_s = overtime_s.max(history.epochs[epoch].overtime_s);
             }
             for (row, &index) in
                 settled.payouts.iter().filter_map(|row| Some((row, relays.get(&row.relay)?)))

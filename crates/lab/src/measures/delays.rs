@@ -23,13 +23,16 @@ impl Run<'_> {
         measures.set("score_follows_drop_epochs", quantile(&self.follow_times(), 0.95));
     }
 
-    /// Of the epochs that end in a `wait_exempt` span, or else of the others.
+    /// Of the epochs that end in a `wait_exempt` span, or else of the others. An exempt wait counts from
+    /// when the epoch was due to end, since an outage delays the end itself.
     fn payout_waits_s(&self, exempt: bool, counts: impl Fn(&RelayHistory) -> bool) -> Vec<f64> {
         let mut waits = Vec::new();
         for (_, history) in self.honest().filter(|(_, history)| counts(history)) {
             for epoch in self.scenario.judged() {
                 if self.scenario.targets.waits_for(epoch as u64) != exempt {
-                    waits.extend(history.epochs.get(epoch).and_then(|seen| seen.payout_wait_s));
+                    let Some(seen) = history.epochs.get(epoch) else { continue };
+                    let overtime_s = if exempt { seen.overtime_s } else { 0.0 };
+                    waits.extend(seen.payout_wait_s.map(|wait_s| wait_s + overtime_s));
                 }
             }
         }

@@ -61,6 +61,8 @@ pub struct RelayEpoch {
     pub paid_bytes: u64,
     /// From the epoch's end until it held a verified payout that covered the epoch's receipts.
     pub payout_wait_s: Option<f64>,
+    /// How long after it was due the ledger's epoch ended, if an outage stretched it.
+    pub overtime_s: f64,
 }
 
 /// Adds every measure that follows from the relays' histories.
@@ -231,6 +233,7 @@ mod tests {
             earned_bytes: 100,
             paid_bytes: 100,
             payout_wait_s: Some(2.0),
+            overtime_s: 0.0,
         };
         let epochs = vec![epoch; 6];
         let history = RelayHistory {
@@ -284,11 +287,12 @@ mod tests {
     fn only_epochs_that_end_in_an_exempt_span_may_be_paid_late() {
         let report = measure(&live("[targets]\nwait_exempt = [[2.5, 3.5]]"), |seen| {
             seen[0].epochs[2].payout_wait_s = Some(90.0);
+            seen[0].epochs[2].overtime_s = 30.0;
             seen[0].epochs[3].payout_wait_s = Some(7.0);
         });
         assert_eq!(report.measures.get("payout_wait_max_s"), Some(7.0));
         let epoch_s = live("").size.epoch_s;
-        assert_eq!(report.measures.get("exempt_wait_max_epochs"), Some(90.0 / epoch_s));
+        assert_eq!(report.measures.get("exempt_wait_max_epochs"), Some(120.0 / epoch_s));
         assert_eq!(report.measures.get("victim_wait_max_s"), None);
     }
 

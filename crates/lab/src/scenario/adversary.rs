@@ -73,6 +73,8 @@ pub enum Attack {
         victim_factor: Option<f64>,
         victim_share: Option<f64>,
     },
+    /// Reports without probing, and stakes all that it earns.
+    IdleProber,
     /// Grinds keys, join times and stake splits.
     SteerDraw { tries_per_epoch: Option<u64> },
     /// Drops this share of the payload, and sends junk.

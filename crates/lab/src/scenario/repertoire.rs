@@ -43,7 +43,7 @@ impl Attack {
             FavorProbes { .. } | SharedLink { .. } | BaitAndSwitch { .. } => role == Role::Relay,
             WaitForCommittee { .. } | DropAndPad { .. } => role == Role::Relay,
             BurstLink { .. } | HoldBack => role == Role::Relay,
-            BiasedReports { .. } => role == Role::Prober,
+            BiasedReports { .. } | IdleProber => role == Role::Prober,
             TakeAndRun => role == Role::User,
             LyingSettlementNode { .. } => role == Role::Validator,
             SteerDraw { .. } | DoubleSpend { .. } | EarlyRefund | DustChannels { .. } => true,

@@ -18,6 +18,7 @@ use crate::live::Note;
 use crate::live::habits::SMALL_BYTES;
 use crate::live::origin::{self, Transfer};
 use crate::quirks::true_time;
+use crate::scenario::Attack;
 
 /// Stands for the users' origins. With `--tune prober.measurer.files=[]` a seat has only its own hosts.
 const FILES: &str = "https://origins.invalid/";
@@ -33,6 +34,20 @@ pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> a
     };
     let prober = tollgate_prober::start(&config, part.key(), part.uplink(), hooks)?;
     part.answering();
+    if let Some(idler) =
+        part.adversary().filter(|adversary| matches!(adversary.kind, Attack::IdleProber))
+    {
+        let idle = async {
+            part.timetable().await.reach(idler.from).await;
+            prober.stop().await?;
+            Rogue::moonlight(part.clone()).await;
+            std::future::pending().await
+        };
+        return tokio::select! {
+            () = stop => Ok(()),
+            failure = idle => failure,
+        };
+    }
     tokio::spawn(Rogue::moonlight(part.clone()));
     stop.await;
     Ok(prober.stop().await?)
