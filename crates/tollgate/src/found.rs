@@ -51,7 +51,7 @@ const EXAMPLES: &str = r#"Examples:
 
 A plan:
   name = "driftway"
-  epoch_ms = 600000       # or a whole [params] table, as in a network file
+  epoch_ms = 600000       # or a [params] table, with this and any of a network file's
   founders = [
     { id = "3b6a…", peers = "v1.example.org:7000", api = "v1.example.org:7001" },
     …
@@ -68,8 +68,8 @@ pub struct Plan {
     pub name: String,
     /// For the usual rules, with epochs this long.
     pub epoch_ms: Option<u64>,
-    /// For other rules.
-    pub params: Option<Params>,
+    /// Any of [`Params`]' fields. The rest are as usual for its `epoch_ms`.
+    pub params: Option<toml::Table>,
     pub founders: Vec<Endpoint>,
     #[serde(default)]
     pub accounts: Vec<Allocation>,
@@ -133,6 +133,20 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     output.show(&Founded { network, network_file, founding_file }, text)
 }
 
+/// The usual rules with these changes. Plans written for earlier versions keep working.
+fn complete(mut given: toml::Table) -> anyhow::Result<Params> {
+    if let Some(length) = given.remove("turn_ms") {
+        given.entry("probe_ms").or_insert(length);
+    }
+    if given.remove("audit_ms").is_some() {
+        tracing::warn!("the plan's audit_ms is ignored: probers no longer make audits");
+    }
+    let epoch_ms = given.get("epoch_ms").context("it has no epoch_ms")?.clone().try_into()?;
+    let mut params = toml::Table::try_from(Params::for_epoch_ms(epoch_ms))?;
+    params.extend(given);
+    Ok(params.try_into()?)
+}
+
 impl Plan {
     fn load(path: &Path) -> anyhow::Result<Self> {
         let mut plan: Self = config::load(path)?;
@@ -164,7 +178,7 @@ impl Plan {
     fn fresh(&self) -> anyhow::Result<Genesis> {
         let params = match (self.epoch_ms, &self.params) {
             (Some(epoch_ms), None) => Params::for_epoch_ms(epoch_ms),
-            (None, Some(params)) => params.clone(),
+            (None, Some(given)) => complete(given.clone()).context("bad [params] in the plan")?,
             _ => anyhow::bail!("the plan must have either epoch_ms or [params]"),
         };
         Ok(Genesis {
@@ -181,5 +195,18 @@ impl Plan {
         let (host, port) = peers.and_then(|peers| peers.rsplit_once(':')).unwrap_or_default();
         let any = if host.starts_with('[') { "[::]" } else { "0.0.0.0" };
         format!("{any}:{port}").parse().context("this founder's `peers` must be host:port")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_plan_may_give_only_some_rules_and_use_their_old_names() {
+        let given = "epoch_ms = 10000\nfee_ppm = 5\nturn_ms = 250\naudit_ms = 500";
+        let expected = Params { fee_ppm: 5, probe_ms: 250, ..Params::for_epoch_ms(10_000) };
+        assert_eq!(complete(given.parse().unwrap()).unwrap(), expected);
+        assert!(complete("epoch_ms = 10000\nfee = 5".parse().unwrap()).is_err());
     }
 }
