@@ -145,6 +145,10 @@ impl Service<Uri> for Connector {
         let Self { api, source, tls, broken } = self.clone();
         Box::pin(async move {
             let mut stream = timeout(Direct::SILENCE, net::connect_to_host(&api, source)).await??;
+            // On an overloaded relay this shares the link with users' connections, which use BBR and
+            // ignore loss. Under CUBIC it would get a few packets a second, for claims and all users'
+            // requests together.
+            stream.set_congestion(&["bbr"]);
             if broken.lately() {
                 offer_work(&mut stream).await?;
             }
