@@ -6,7 +6,7 @@
 //! since the link is the only part of their paths that they share.
 //!
 //! - While it is congested the gain is [`DRAIN_GAIN`], which empties the modem's queue. If connections
-//!   are backlogged too, `capacity` falls towards what is being delivered.
+//!   are backlogged and take less than the pace, `capacity` falls towards what is being delivered.
 //! - Otherwise the gain grows: slowly while the vote is split, and else by squaring, so that a relay
 //!   with room to spare is not paced at all.
 //! - Users' own delay and loss can look like congestion. So the pace is raised now and then whatever
@@ -72,9 +72,9 @@ impl LinkEstimator {
         self.gain * self.payload_capacity()
     }
 
-    /// The same, for a link that is about to be filled.
-    pub fn cautious_pace(&self) -> f64 {
-        self.gain.min(PROBE_GAIN) * self.payload_capacity()
+    /// A rate at which the modem's queue empties.
+    pub fn draining_pace(&self) -> f64 {
+        DRAIN_GAIN * self.payload_capacity()
     }
 
     fn payload_capacity(&self) -> f64 {
@@ -117,7 +117,10 @@ impl LinkEstimator {
             std::mem::replace(&mut self.period, Period { began: now, ..Period::default() });
         let rate = period.delivered as f64 / length.as_secs_f64();
         self.delivery_rate = self.delivery_rate.midpoint(rate);
-        let overhead_rate = rate - period.granted / length.as_secs_f64();
+        let grant_rate = period.granted / length.as_secs_f64();
+        // If connections took all that was offered, they say nothing against the estimate.
+        let was_paced = PROBE_GAIN * grant_rate >= self.pace();
+        let overhead_rate = rate - grant_rate;
         self.overhead_rate += (overhead_rate - self.overhead_rate) / f64::from(CYCLE_PERIODS);
         let is_growing = self.delivery_rate > PROBE_GAIN * self.capacity;
         self.capacity = self.capacity.max(self.delivery_rate);
@@ -127,7 +130,9 @@ impl LinkEstimator {
         let congested =
             if period.congested > 1 && !is_growing { share(period.congested) } else { 0.0 };
         if congested >= QUORUM {
-            self.capacity -= share(period.backlogged) * (self.capacity - self.delivery_rate);
+            if !was_paced {
+                self.capacity -= share(period.backlogged) * (self.capacity - self.delivery_rate);
+            }
             let is_trying = self.congested_periods % CYCLE_PERIODS >= CYCLE_PERIODS * 3 / 4;
             self.gain = if is_trying { 1.0 / DRAIN_GAIN } else { DRAIN_GAIN };
             self.congested_periods += 1;

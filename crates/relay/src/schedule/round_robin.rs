@@ -172,6 +172,7 @@ impl RoundRobin {
             if granted >= NEW_BYTES && flow.rank >= PAUSE {
                 flow.phase = Phase::Bursting { until: now + LONGEST_BURST };
                 self.bursts.insert((flow.rank, id));
+                tracing::trace!(pause = ?flow.rank, bursts = self.bursts.len(), "a burst begins");
             } else if granted >= NEW_BYTES {
                 flow.phase = Phase::Regular;
             }
@@ -247,17 +248,18 @@ impl RoundRobin {
     fn rates(&mut self, now: Duration) -> Rates {
         let limit = bytes_per_second(self.limits.limit);
         let link = self.link.capacity().min(limit);
-        let cautious_pace = self.link.cautious_pace().min(limit);
-        let is_bursting = !self.bursts.is_empty();
-        // The winning burst already tries whether a congested link can carry more.
-        let pace = if is_bursting && self.link.is_congested() {
-            cautious_pace
-        } else {
-            self.link.pace().min(limit)
-        };
         let reserved = RESERVED_SHARE * link;
         let burst_rate = self.burst_rate(now);
-        let mut regular = if is_bursting { cautious_pace - burst_rate } else { pace };
+        let mut pace = self.link.pace().min(limit);
+        let mut regular = pace;
+        if !self.bursts.is_empty() && burst_rate > reserved {
+            // The others keep the modem's queue empty, and leave the bursts room to grow.
+            let draining_pace = self.link.draining_pace().min(DRAIN_GAIN * limit);
+            regular = draining_pace - burst_rate / DRAIN_GAIN;
+            if self.link.is_congested() {
+                pace = draining_pace;
+            }
+        }
         if let Some(score) = self.limits.score.filter(|_| self.limits.is_over_cap) {
             regular = regular.min(DRAIN_GAIN * bytes_per_second(score));
         }

@@ -98,7 +98,7 @@ fn a_minority_with_congested_paths_cannot_slow_the_rest() {
 }
 
 #[test]
-fn congestion_that_all_users_have_elsewhere_costs_under_a_quarter_of_the_link() {
+fn congestion_that_all_users_have_elsewhere_costs_little() {
     for user in [User { own_delay_ms: 100, ..USER }, User { loss: 0.2, ..USER }] {
         for seconds in [30.0, 32.0, 34.0] {
             let mut world = World::new(100, 50.0, 40);
@@ -109,9 +109,22 @@ fn congestion_that_all_users_have_elsewhere_costs_under_a_quarter_of_the_link() 
             }
             world.run(8.0);
             let outcome = world.run(20.0);
-            assert!(outcome.link_use > 0.75, "{outcome:?}");
+            assert!(outcome.link_use > 0.88, "{outcome:?}");
         }
     }
+}
+
+#[test]
+fn such_congestion_does_not_wear_the_estimate_down_over_time() {
+    let user = User { own_delay_ms: 100, ..USER };
+    let mut world = World::new(100, 20.0, 40);
+    world.add_regulars(8, user);
+    world.add_regulars(8, User { mbps: 0.3, ..user });
+    world.run(20.0);
+    probe(&mut world, User { mbps: 0.2, ..user }, 3.0);
+    world.run(40.0);
+    let outcome = world.run(20.0);
+    assert!(outcome.link_use > 0.8, "{outcome:?}");
 }
 
 #[test]
@@ -171,10 +184,10 @@ fn slow_probes_together_fill_a_link_that_has_never_been_full() {
 }
 
 #[test]
-fn a_slow_newcomer_leaves_the_link_full() {
+fn a_slow_burst_leaves_most_of_the_link_in_use() {
     let mut world = busy(200, 50.0, 40, 8);
     probe(&mut world, User { mbps: 10.0, ..USER }, 10.0);
-    assert!(world.run(10.0).link_use > 0.93);
+    assert!(world.run(10.0).link_use > 0.82);
 }
 
 #[test]
