@@ -1,51 +1,79 @@
 //! A tunnel's control stream in each direction, cut at odd places, into the meter that reads it.
 
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use tokio::time::Instant;
-use tollgate_protocol::{ByteCount, ChannelId, Rate, Receipt, Terms};
-use tollgate_tunnel::wire::{self, Attach, Deframer, FromClient, FromRelay, Highest, Payment};
-use tollgate_tunnel::{Account, CreditRule, Ending, Payer, Rejection, Tab};
+use tollgate_protocol::{ByteCount, ChannelId, Rate, Receipt};
+use tollgate_session::relay::{
+    ClaimBook, Conditions, Credentials, CreditRule, Direction, LedgerTime, Sessions,
+};
+use tollgate_tunnel::wire::{
+    self, Attach, Binding, Deframer, FromClient, FromRelay, Highest, Payment,
+};
+use tollgate_tunnel::{Ending, Payer, Rejection};
 
 use crate::world::*;
 
-/// A relay that always has more to send must never carry more than its channels hold.
+/// A relay that always has more to send must never carry more than its channels hold. The messages go
+/// to one of two sessions, which change places at each ping, so that channels move between them.
 pub fn from_client(bytes: &[u8]) {
-    let mut tab = Tab::new(CreditRule::new(network().params(), Rate::mbps(50)));
+    static CHANNELS: LazyLock<Vec<Credentials>> =
+        LazyLock::new(|| (1..=8).map(credentials).collect());
+    let params = network().params();
+    let book = ClaimBook::new(key(0).id(), params, Vec::new());
+    let mut sessions = Sessions::new(book, CreditRule::new(params, Rate::mbps(50)), Vec::new());
+    let time = LedgerTime::new(checkpoint().time, &checkpoint());
+    let mut now = Instant::now();
+    let mut ids = [sessions.open(now), sessions.open(now)];
     let owner = |channel: ChannelId| (1..=8).find(|&it| key(it).id::<ChannelId>() == channel);
-    let (mut attached, mut deposits, mut carried) = (Vec::new(), 0, 0);
+    let mut attached = BTreeSet::new();
+    let mut carried = ByteCount::ZERO;
     for message in messages(bytes) {
+        let id = ids[0];
         match message {
             FromClient::Attach(attach) => {
-                if let Some(owner) = owner(attach.channel).filter(|it| !attached.contains(it)) {
-                    let terms: Terms = terms(owner);
-                    attached.push(owner);
-                    deposits += terms.deposit.0;
-                    tab.attach(Account::new(terms, ByteCount::ZERO));
-                }
+                let owner = owner(attach.channel);
+                attached.extend(owner);
+                let offer = owner.map(|owner| &CHANNELS[usize::from(owner) - 1]);
+                sessions.handle_attach(id, offer.ok_or(Rejection::BadProof), time, now);
             }
             FromClient::Payment(Payment { receipts, taken }) => {
                 for Receipt { channel, total, .. } in receipts {
                     let signer = key(owner(channel).unwrap_or(0));
-                    _ = tab.handle_receipt(&Receipt::sign(network().id(), signer, total));
+                    _ = sessions.handle_receipt(
+                        id,
+                        &Receipt::sign(network().id(), signer, total),
+                        time,
+                    );
                 }
-                taken.into_iter().for_each(|(stream, bytes)| tab.handle_taken(stream, bytes));
+                sessions.handle_taken(id, &taken);
             }
-            FromClient::Release(channel) => _ = tab.release(channel),
-            FromClient::Ping => tab.settle().into_iter().for_each(|account| tab.attach(account)),
-            FromClient::Yield(id) => {
-                tab.recall(id);
-                tab.lend(id).into_iter().for_each(|account| tab.attach(account));
+            FromClient::Release(channel) => sessions.handle_release(id, channel, time),
+            FromClient::Yield(channel) => sessions.handle_yield(id, channel, time),
+            FromClient::Ping => ids.reverse(),
+        }
+        now += Duration::from_millis(300);
+        for id in ids {
+            sessions.handle_timeout(id, Conditions::default(), now);
+            for direction in [Direction::Down(1), Direction::Up] {
+                let room = sessions.room(id, direction);
+                sessions.handle_carried(id, direction, room);
+                carried += room;
             }
         }
-        let down = tab.room_to_send(1);
-        tab.handle_sent(1, down);
-        let up = tab.room_to_forward();
-        tab.handle_forwarded(up);
-        carried += down.0 + up.0;
-        assert!(carried <= deposits);
+        assert!(carried <= attached.iter().map(|&owner| terms(owner).deposit).sum());
     }
+}
+
+fn credentials(owner: u8) -> Credentials {
+    let binding = Binding([0; 32]);
+    let signature = key(owner).sign(network().id(), &binding);
+    let offer =
+        Attach { channel: key(owner).id(), proof: channel_proof(owner), signature, receipt: None };
+    Credentials::check(&offer, network(), key(0).id(), binding).expect("the channel is genuine")
 }
 
 /// Whatever a relay says, a client must never sign for more than it sent.

@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::watch;
 use tokio::time::sleep;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
@@ -13,8 +13,9 @@ use tollgate_protocol::{
 };
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
-use crate::reach::Door;
-use crate::shared::Shared;
+use crate::reach::{Door, Host};
+use crate::settle::ledger_time;
+use crate::status::Status;
 use crate::{Config, Reach};
 
 /// How far a relay has got with joining.
@@ -75,17 +76,26 @@ impl From<CallError> for Obstacle {
     }
 }
 
-pub(crate) async fn run(relay: &Arc<Shared>, listening: SocketAddr) {
+/// Joins the network, and stays listed.
+pub(crate) async fn run(
+    host: Host,
+    listening: SocketAddr,
+    mut claim: watch::Receiver<Rate>,
+    mut status: watch::Receiver<Status>,
+    enrolment: watch::Sender<Enrolment>,
+) {
     // A validator that has lost the directory gets it back within this time.
-    let epoch = Duration::from_millis(relay.network().params().epoch_ms);
+    let epoch = Duration::from_millis(host.uplink.network().params().epoch_ms);
     let pause = (epoch / 4).min(Duration::from_secs(120));
-    let mut enroller = Enroller { relay, listening, registered: None, recorded: None, door: None };
-    let (mut backoff, mut claim) = (Backoff::default(), relay.claim.subscribe());
+    let mut enroller =
+        Enroller { host, enrolment, listening, registered: None, recorded: None, door: None };
+    let mut backoff = Backoff::default();
     loop {
-        let _ = relay.status.subscribe().wait_for(|status| status.rest.is_none()).await;
-        let obstacle = enroller.renew().await.err();
+        let _ = status.wait_for(|status| status.rest.is_none()).await;
+        let claimed = *claim.borrow();
+        let obstacle = enroller.renew(claimed).await.err();
         let is_done = obstacle.is_none();
-        relay.enrolment.send_modify(|enrolment| {
+        enroller.enrolment.send_modify(|enrolment| {
             if let Some(new) = obstacle.as_ref().filter(|_| enrolment.obstacle != obstacle) {
                 tracing::warn!("{new} {}", new.remedy());
             }
@@ -122,8 +132,9 @@ pub(crate) async fn line(
     best.map(|(line, (_, certificate))| (line, certificate)).ok_or(CallError::Forged)
 }
 
-struct Enroller<'a> {
-    relay: &'a Arc<Shared>,
+struct Enroller {
+    host: Host,
+    enrolment: watch::Sender<Enrolment>,
     listening: SocketAddr,
     registered: Option<(Rate, AddressTag)>,
     /// The public address that is on disk.
@@ -131,9 +142,9 @@ struct Enroller<'a> {
     door: Option<Door>,
 }
 
-impl Enroller<'_> {
-    async fn renew(&mut self) -> Result<(), Obstacle> {
-        let Shared { uplink, config, key, .. } = &**self.relay;
+impl Enroller {
+    async fn renew(&mut self, claim: Rate) -> Result<(), Obstacle> {
+        let Host { uplink, config, key, .. } = &self.host;
         let (line, certificate) = line(uplink, config).await?;
         if self.recorded != Some(line) {
             match crate::carry::record_public_address(&config.data, line) {
@@ -141,23 +152,23 @@ impl Enroller<'_> {
                 Err(error) => tracing::warn!(%error, "the relay's public address was not saved"),
             }
         }
-        let entry = (*self.relay.claim.borrow(), certificate.tag());
+        let entry = (claim, certificate.tag());
         if self.registered != Some(entry) {
             self.register(entry.0, entry.1).await?;
             self.registered = Some(entry);
         }
         let door = match &mut self.door {
             Some(door) if door.still_serves(line) => door,
-            old => old.insert(Door::open(self.relay, self.listening, line).await?),
+            old => old.insert(Door::open(&self.host, self.listening, line).await?),
         };
         let (contact, reach) = (door.contact.clone(), door.reach);
-        self.relay.enrolment.send_modify(|enrolment| {
+        self.enrolment.send_modify(|enrolment| {
             if enrolment.reach.replace(reach) != Some(reach) {
                 tracing::info!("users reach the relay {reach}");
             }
             enrolment.contact = Some(contact.clone());
         });
-        let (exit, serial) = (config.exit.published(), self.relay.ledger_time().now.0);
+        let (exit, serial) = (config.exit.published(), ledger_time(uplink).now.0);
         let descriptor = Descriptor { contact, exit, prefix: certificate, serial };
         uplink.announce(Signed::new(uplink.network().id(), key, descriptor)).await?;
         Ok(())
@@ -165,19 +176,19 @@ impl Enroller<'_> {
 
     /// Repeating this does no harm: the order names the whole bond, not an addition to it.
     async fn register(&self, claim: Rate, tag: AddressTag) -> Result<(), CallError> {
-        let Shared { uplink, key, id, .. } = &**self.relay;
-        let account = uplink.account(id.account()).await?;
+        let Host { uplink, key, .. } = &self.host;
+        let account = uplink.account(key.id()).await?;
         let bonded = account.bonds.iter().find(|bond| bond.role == Role::Relay);
         let bonded = bonded.map_or(Amount::ZERO, |bond| bond.stake);
         let stake = bonded.max(uplink.network().params().relay_stake);
         let available = bonded + account.balance;
-        self.relay.enrolment.send_modify(|enrolment| enrolment.account = Some(account));
+        self.enrolment.send_modify(|enrolment| enrolment.account = Some(account));
         if available < stake {
             return Err(Refusal::InsufficientFunds { needed: stake, available }.into());
         }
         let order = uplink.sign_order(key, Action::Relay { stake, claim, tag }).await?;
         if let Fact::Accounts(mut accounts) = uplink.submit(order).await?.fact {
-            self.relay.enrolment.send_modify(|enrolment| enrolment.account = accounts.pop());
+            self.enrolment.send_modify(|enrolment| enrolment.account = accounts.pop());
         }
         tracing::info!(%claim, %stake, "registered");
         Ok(())

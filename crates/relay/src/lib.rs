@@ -1,8 +1,9 @@
 //! A Tollgate relay: it carries users' bytes on credit, and turns their receipts into pay.
 //!
 //! - `carry` serves connections: the decoy, the control stream, metered streams, and the exit.
+//! - `sessions` holds the state machine of `tollgate_session::relay`, which meters them and checks channels.
 //! - `schedule` shares the link among them, so that a busy relay is still measured fairly.
-//! - `settle` checks channels, keeps receipts until they are acknowledged, and verifies payouts.
+//! - `settle` keeps receipts until they are acknowledged, and verifies payouts.
 //! - `reach` finds a way in through NAT, `enrol` registers and announces it, and `upkeep` is its routine.
 //!
 //! `docs/relay.md` describes the whole. Nothing here logs or stores a user's address or destination.
@@ -18,8 +19,10 @@ mod policy;
 mod reach;
 mod relay;
 mod schedule;
+mod sessions;
 mod settle;
-mod shared;
+mod status;
+mod tasks;
 mod upkeep;
 mod web;
 

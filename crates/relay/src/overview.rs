@@ -1,9 +1,19 @@
 //! A relay at one moment: what its page, its metrics and `tollgate relay status` all show.
 
-use serde::{Deserialize, Serialize};
-use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, RelayId, Role};
+use std::sync::Arc;
 
-use crate::shared::Shared;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, RelayId, Role};
+use tollgate_uplink::Uplink;
+
+use crate::carry::{Lobby, Pipes};
+use crate::enrol::Enrolment;
+use crate::schedule::Scheduler;
+use crate::sessions::SessionTable;
+use crate::settle::{Earnings, ledger_time};
+use crate::status::Status;
+use crate::upkeep::Traffic;
 use crate::{EpochRecord, Reach, Statement};
 
 /// The answer to `GET /v1/status`.
@@ -58,23 +68,40 @@ pub struct Notice {
     pub advice: String,
 }
 
+/// What an [`Overview`] is read from.
+pub(crate) struct Sources {
+    pub id: RelayId,
+    pub is_exit: bool,
+    pub uplink: Uplink,
+    pub enrolment: watch::Receiver<Enrolment>,
+    pub status: watch::Receiver<Status>,
+    pub claim: watch::Receiver<Rate>,
+    pub sessions: SessionTable,
+    pub earnings: Arc<Earnings>,
+    pub scheduler: Scheduler,
+    pub traffic: Traffic,
+    pub lobby: Arc<Lobby>,
+    pub pipes: Arc<Pipes>,
+}
+
 impl Overview {
-    pub(crate) fn of(relay: &Shared) -> Self {
-        crate::upkeep::count_carried(relay);
-        let (enrolment, status) = (relay.enrolment.borrow().clone(), *relay.status.borrow());
-        let (statement, latest, month_bytes, unsaved_channels) = {
-            let (desk, accounts) = (relay.desk.lock(), relay.accounts.lock());
-            let statement = accounts.statement(desk.book.unsaved().map(|it| it.bytes).sum());
+    pub(crate) fn of(relay: &Sources) -> Self {
+        relay.earnings.count_carried();
+        let enrolment = relay.enrolment.borrow().clone();
+        let status = *relay.status.borrow();
+        let (statement, latest, month_bytes, unsaved_channels) = relay.sessions.with(|sessions| {
+            let accounts = relay.earnings.accounts.lock();
+            let statement = accounts.statement(sessions.book.unsaved().map(|it| it.bytes).sum());
             let latest = accounts.epochs().back().cloned();
-            (statement, latest, accounts.carried_this_month(), desk.book.unsaved().len())
-        };
+            (statement, latest, accounts.carried_this_month(), sessions.book.unsaved().len())
+        });
         let bonds = enrolment.account.iter().flat_map(|account| &account.bonds);
         let mut overview = Self {
             id: relay.id,
-            epoch: status.has_heard_ledger.then(|| relay.ledger_time().epoch),
+            epoch: status.has_heard_ledger.then(|| ledger_time(&relay.uplink).epoch),
             listed: enrolment.is_listed,
             reach: enrolment.reach,
-            exit: relay.config.exit.enabled,
+            exit: relay.is_exit,
             notices: Vec::new(),
             claim_bps: *relay.claim.borrow(),
             limit_bps: relay.scheduler.limit(),
@@ -82,7 +109,7 @@ impl Overview {
             traffic_bps: relay.traffic.lock().iter().copied().collect(),
             clients: relay.lobby.clients(),
             guests: relay.lobby.guests(),
-            streams: relay.open_streams(),
+            streams: relay.pipes.open_streams(),
             unsaved_channels,
             month_bytes,
             stake: bonds.filter(|bond| bond.role == Role::Relay).map(|bond| bond.stake).sum(),

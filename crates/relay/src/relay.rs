@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -14,14 +13,23 @@ use tollgate_node::files::{self, FileError};
 use tollgate_node::turnstile::Turnstile;
 use tollgate_node::web::{self, ListenError};
 use tollgate_protocol::{Contact, Rate, Receipt, RelayId, SecretKey};
-use tollgate_tunnel::{CreditRule, tls};
+use tollgate_session::relay::{CreditRule, Sessions};
+use tollgate_tunnel::tls;
 use tollgate_uplink::Uplink;
 
-use crate::carry::{self, Decoy, Lobby, Rations, Switchboard, session};
+use crate::carry::{
+    self, Control, Decoy, LedgerProxy, Lobby, Lookups, MeetingPoint, Pipes, Server, Services,
+};
+use crate::overview::Sources;
+use crate::reach::Host;
 use crate::schedule::Scheduler;
+use crate::sessions::SessionTable;
+use crate::settle::Earnings;
+use crate::settle::claims::Claimer;
+use crate::settle::payouts::Payouts;
 use crate::settle::store::Store;
-use crate::settle::{Desk, claims, payouts};
-use crate::shared::Shared;
+use crate::status::{self, Status};
+use crate::tasks::Tasks;
 use crate::{ClaimBook, Config, Dial, Internet, Overview, Paid, Rest, enrol, upkeep};
 
 /// Told of each settled epoch.
@@ -72,40 +80,107 @@ pub fn start_with(
     if let Some(flaw) = config.flaw() {
         return Err(StartError::Config(flaw));
     }
-    let (listener, api) = (web::listen(config.listen)?, config.api.map(web::listen).transpose()?);
+    let listener = web::listen(config.listen)?;
+    let api = config.api.map(web::listen).transpose()?;
     let address = listener.local_addr().map_err(|it| ListenError::Other(config.listen, it))?;
     let api_address = api.as_ref().and_then(|api| api.local_addr().ok());
-    let (shared, store) = assemble(config, key, uplink, parts)?;
-    shared.update_pace();
+    let (store, unsaved, archive) = Store::open(&config.data)?;
+    if let Some(checkpoint) = archive.checkpoint {
+        uplink.observe(checkpoint);
+    }
 
-    shared.spawn(|relay| relay.scheduler.clone().run());
-    shared.spawn(|relay| async move { session::listen(&relay, listener).await });
-    shared.spawn(|relay| async move { claims::run(&relay).await });
-    shared.spawn(|relay| async move { payouts::run(&relay).await });
-    shared.spawn(|relay| async move { upkeep::keep_hours(&relay).await });
-    shared.spawn(|relay| async move { upkeep::keep_in_touch(&relay).await });
-    shared.spawn(|relay| async move { enrol::run(&relay, address).await });
-    shared.spawn(|relay| async move { carry::reflect(&relay, address).await });
+    let id = key.id();
+    let config = Arc::new(config);
+    let params = uplink.network().params();
+    let credit = CreditRule::new(params, config.limit());
+    let book = ClaimBook::new(id, params, unsaved);
+    let sessions = SessionTable::new(Sessions::new(book, credit, archive.channels));
+    let earnings = Arc::new(Earnings::new(archive.accounts));
+    let status = watch::Sender::<Status>::default();
+    let enrolment = watch::Sender::default();
+    let claim = watch::Sender::new(config.claim_within_quota(params));
+    let server = assemble_server(&config, &key, &uplink, &parts, &sessions, &earnings, &status)?;
+    let Server { tasks, scheduler, identity, .. } = &*server;
+    let sources = Arc::new(Sources {
+        id,
+        is_exit: config.exit.enabled,
+        uplink: uplink.clone(),
+        enrolment: enrolment.subscribe(),
+        status: status.subscribe(),
+        claim: claim.subscribe(),
+        sessions: sessions.clone(),
+        earnings: earnings.clone(),
+        scheduler: scheduler.clone(),
+        traffic: Arc::default(),
+        lobby: server.lobby.clone(),
+        pipes: server.services.pipes.clone(),
+    });
+    let claimer = Claimer {
+        key: key.clone(),
+        uplink: uplink.clone(),
+        sessions: sessions.clone(),
+        earnings: earnings.clone(),
+    };
+    let payouts = Payouts {
+        id,
+        uplink: uplink.clone(),
+        sessions: sessions.clone(),
+        earnings: earnings.clone(),
+        status: status.subscribe(),
+        scheduler: scheduler.clone(),
+        on_paid: parts.on_paid,
+    };
+    let host = Host { config: config.clone(), key, uplink: uplink.clone(), server: server.clone() };
+
+    tasks.spawn(scheduler.clone().run());
+    tasks.spawn(server.clone().listen(listener));
+    tasks.spawn(claimer.run());
+    tasks.spawn(payouts.run());
+    let traffic = sources.traffic.clone();
+    tasks.spawn(upkeep::keep_hours(config.clone(), earnings.clone(), traffic, status.clone()));
+    tasks.spawn(upkeep::expire_channels(uplink.clone(), sessions.clone()));
+    tasks.spawn(upkeep::keep_in_touch(
+        id,
+        uplink.clone(),
+        sessions.clone(),
+        status.clone(),
+        enrolment.clone(),
+    ));
+    tasks.spawn(enrol::run(host, address, claim.subscribe(), status.subscribe(), enrolment));
+    tasks.spawn(carry::reflect(identity.knock, address));
     if let Some(api) = api {
-        tokio::spawn(web::serve(api, crate::web::routes(&shared), shared.killed.clone()));
+        tokio::spawn(web::serve(api, crate::web::routes(&sources), tasks.killed.clone()));
     }
     let disk_done = CancellationToken::new();
-    let disk = shared.spawn(|relay| {
-        let done = disk_done.clone();
-        async move {
-            let _failed = done.clone().drop_guard();
-            upkeep::keep_disk(&relay, &store, done.cancelled()).await
-        }
-    });
-    let _alive = shared.killed.clone().drop_guard();
-    Ok(Relay { shared, address, api_address, disk, disk_done, _alive })
+    let disk = tasks.spawn(upkeep::keep_disk(store, uplink, sessions, earnings, disk_done.clone()));
+    Ok(Relay {
+        sources,
+        status,
+        claim,
+        local_contact: Contact {
+            relay: id,
+            address,
+            pin: identity.pin,
+            knock: identity.knock,
+            via: None,
+        },
+        api_address,
+        drain: Duration::from_secs(config.drain_seconds),
+        disk,
+        disk_done,
+        _alive: tasks.killed.clone().drop_guard(),
+    })
 }
 
 /// A running relay. Dropping it is like killing its process.
 pub struct Relay {
-    shared: Arc<Shared>,
-    address: SocketAddr,
+    sources: Arc<Sources>,
+    status: watch::Sender<Status>,
+    claim: watch::Sender<Rate>,
+    /// With the address that it listens on.
+    local_contact: Contact,
     api_address: Option<SocketAddr>,
+    drain: Duration,
     disk: JoinHandle<Option<Result<(), FileError>>>,
     disk_done: CancellationToken,
     _alive: DropGuard,
@@ -118,7 +193,7 @@ impl Relay {
 
     /// Its name, which is also its account.
     pub fn id(&self) -> RelayId {
-        self.shared.id
+        self.sources.id
     }
 
     /// Where its page is served, if it is.
@@ -128,30 +203,29 @@ impl Relay {
 
     /// How to reach it. Until it has learnt its public address, this has the one it listens on.
     pub fn contact(&self) -> Contact {
-        let (relay, address, identity) = (self.id(), self.address, &self.shared.identity);
-        let local = Contact { relay, address, pin: identity.pin, knock: identity.knock, via: None };
-        self.shared.enrolment.borrow().contact.clone().unwrap_or(local)
+        let listed = self.sources.enrolment.borrow().contact.clone();
+        listed.unwrap_or_else(|| self.local_contact.clone())
     }
 
     /// Waits until it is registered, and validators have its contact.
     pub async fn listed(&self) -> Contact {
-        let _ = self.shared.enrolment.subscribe().wait_for(|it| it.is_listed).await;
+        let _ = self.sources.enrolment.clone().wait_for(|it| it.is_listed).await;
         self.contact()
     }
 
     /// How it is doing.
     pub fn overview(&self) -> Overview {
-        Overview::of(&self.shared)
+        Overview::of(&self.sources)
     }
 
     /// Registers another claim. The limit stays as it is.
     pub fn set_claim(&self, claim: Rate) {
-        self.shared.claim.send_replace(claim);
+        self.claim.send_replace(claim);
     }
 
     /// Changes the speed that it holds itself to.
     pub fn set_limit(&self, limit: Rate) {
-        self.shared.scheduler.change_limits(|limits| limits.limit = limit);
+        self.sources.scheduler.change_limits(|limits| limits.limit = limit);
     }
 
     /// Resolves if the disk has failed. The relay should then be stopped, which gives the error.
@@ -162,19 +236,19 @@ impl Relay {
     /// Sends users elsewhere, lets their streams finish, and submits the last receipts. What the
     /// ledger has not acknowledged by then stays on disk for the next start.
     pub async fn stop(self) -> Result<(), FileError> {
-        let relay = &self.shared;
-        relay.change_status(|status| status.rest = Some(Rest::Stopping));
+        let Sources { sessions, lobby, earnings, .. } = &*self.sources;
+        status::change(&self.status, |status| status.rest = Some(Rest::Stopping));
         // Claimed at once as well, in case whoever is stopping the relay loses patience.
-        relay.desk.lock().book.flush();
-        let drain = Duration::from_secs(relay.config.drain_seconds);
-        let _ = timeout(drain, self.drained()).await;
-        relay.change_status(|status| status.is_shut = true);
-        wait_until(Self::LAST_RECEIPTS, || relay.lobby.clients() == 0).await;
-        relay.desk.lock().book.flush();
-        if !wait_until(Self::LAST_CLAIMS, || relay.desk.lock().book.unsaved().len() == 0).await {
+        sessions.with(|sessions| sessions.book.flush());
+        let _ = timeout(self.drain, self.drained()).await;
+        status::change(&self.status, |status| status.is_shut = true);
+        wait_until(Self::LAST_RECEIPTS, || lobby.clients() == 0).await;
+        sessions.with(|sessions| sessions.book.flush());
+        let is_saved = || sessions.with(|sessions| sessions.book.unsaved().len() == 0);
+        if !wait_until(Self::LAST_CLAIMS, is_saved).await {
             tracing::warn!("some receipts are unacknowledged; start the relay again to claim them");
         }
-        upkeep::count_carried(relay);
+        earnings.count_carried();
         self.disk_done.cancel();
         self.disk.await.ok().flatten().unwrap_or(Ok(()))
     }
@@ -182,12 +256,13 @@ impl Relay {
     /// A stream ends here when its last byte is queued, well before a slow user has it. Receipts
     /// that keep coming show that bytes are still arriving.
     async fn drained(&self) {
-        let (relay, mut seen) = (&self.shared, None);
+        let Sources { sessions, lobby, pipes, .. } = &*self.sources;
+        let mut seen = None;
         loop {
-            wait_until(Duration::MAX, || relay.open_streams() == 0).await;
-            let revision = relay.desk.lock().revision;
+            wait_until(Duration::MAX, || pipes.open_streams() == 0).await;
+            let revision = sessions.with(|sessions| sessions.revision());
             if seen.replace(revision) == Some(revision)
-                || wait_until(Self::LAST_RECEIPTS, || relay.lobby.clients() == 0).await
+                || wait_until(Self::LAST_RECEIPTS, || lobby.clients() == 0).await
             {
                 return;
             }
@@ -195,50 +270,62 @@ impl Relay {
     }
 }
 
-fn assemble(
-    config: Config,
-    key: SecretKey,
-    uplink: Uplink,
-    parts: Parts,
-) -> Result<(Arc<Shared>, Store), FileError> {
-    let (store, unsaved, archive) = Store::open(&config.data)?;
-    archive.checkpoint.inspect(|checkpoint| uplink.observe(*checkpoint));
+fn assemble_server(
+    config: &Arc<Config>,
+    key: &SecretKey,
+    uplink: &Uplink,
+    parts: &Parts,
+    sessions: &SessionTable,
+    earnings: &Earnings,
+    status: &watch::Sender<Status>,
+) -> Result<Arc<Server>, FileError> {
     let read = |path| std::fs::read(path).map_err(FileError::at(path));
     let home = config.decoy_page.as_deref().map(read).transpose()?;
-    let (id, identity, params) = (key.id(), tls::Identity::of(&key), uplink.network().params());
-    let credit = CreditRule::new(params, config.limit());
-    let desk = Desk::new(ClaimBook::new(id, params, unsaved), credit, archive.channels);
+    let tasks = Tasks::default();
+    let scheduler = Scheduler::new(config.limit());
+    let lookups = Lookups {
+        uplink: uplink.clone(),
+        sessions: sessions.clone(),
+        status: status.subscribe(),
+        tasks: tasks.clone(),
+        running: Default::default(),
+    };
+    let control = Control {
+        key: key.clone(),
+        uplink: uplink.clone(),
+        status: status.subscribe(),
+        scheduler: scheduler.clone(),
+        lookups: Arc::new(lookups),
+        pairings: Arc::new(Semaphore::new(2)),
+        on_receipt: parts.on_receipt.clone(),
+        is_congested: parts.is_congested.clone(),
+    };
+    let dial = parts.dial.clone().unwrap_or_else(|| Arc::new(Internet::new(config)));
+    let ledger = Arc::new(LedgerProxy::new(uplink.clone()));
+    let services = Services {
+        decoy: Decoy::new(key, home),
+        control,
+        pipes: Arc::new(Pipes::new(dial, status.subscribe(), earnings.carried.clone())),
+        meeting: MeetingPoint::new(
+            config.clone(),
+            uplink.clone(),
+            ledger.clone(),
+            status.subscribe(),
+        ),
+        ledger,
+    };
+    let identity = tls::Identity::of(key);
     let guests_us_per_s = 1000 * u32::from(config.guests_ms_per_s);
-    let shared = Shared {
-        id,
-        token: session::token_digest(format!("Bearer {}", identity.knock).as_bytes()),
+    Ok(Arc::new(Server {
+        token: Server::token_of(&identity),
         identity,
-        scheduler: Scheduler::new(config.limit()),
-        dial: parts.dial.clone().unwrap_or_else(|| Arc::new(Internet::new(&config))),
-        decoy: Decoy::new(&key, home),
-        credit,
         lobby: Arc::new(Lobby::new(config.max_clients)),
         turnstile: Turnstile::new(guests_us_per_s, 5 * guests_us_per_s),
-        switchboard: Switchboard::default(),
-        workers: Arc::new(Semaphore::new(2)),
-        streams: Semaphore::new(Shared::MAX_STREAMS),
-        ledger_rations: Rations::new(),
-        desk: Mutex::new(desk),
-        accounts: Mutex::new(archive.accounts),
-        lookups: Mutex::default(),
-        carried: 0.into(),
-        traffic: Mutex::default(),
-        is_archive_stale: false.into(),
-        claim: watch::Sender::new(config.claim_within_quota(uplink.network().params())),
-        enrolment: watch::Sender::default(),
-        status: watch::Sender::default(),
-        killed: CancellationToken::new(),
-        config,
-        key,
-        uplink,
-        parts,
-    };
-    Ok((Arc::new(shared), store))
+        scheduler,
+        sessions: sessions.clone(),
+        tasks,
+        services,
+    }))
 }
 
 async fn wait_until(patience: Duration, is_done: impl Fn() -> bool) -> bool {

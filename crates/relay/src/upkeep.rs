@@ -1,15 +1,24 @@
 //! A relay's routine: counting traffic, keeping its hours, writing its disk, and hearing the ledger.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use tollgate_node::files::FileError;
-use tollgate_protocol::{ByteCount, Rate};
+use tollgate_protocol::{ByteCount, Rate, RelayId};
+use tollgate_uplink::Uplink;
 
+use crate::Config;
+use crate::enrol::Enrolment;
+use crate::sessions::SessionTable;
 use crate::settle::store::{Archive, Store};
-use crate::shared::Shared;
+use crate::settle::{Earnings, expiry_epoch, ledger_time};
+use crate::status::{self, Status};
 
 /// Why a relay takes no new streams.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -29,66 +38,83 @@ const KEPT_TICKS: usize = 120;
 /// The count of bytes carried, which the quota rests on, is never older than this on disk.
 const ARCHIVE_EVERY: Duration = Duration::from_secs(60);
 
+/// The relay's speed in each of the last few seconds.
+pub(crate) type Traffic = Arc<Mutex<VecDeque<Rate>>>;
+
 /// Counts each second's traffic, and starts or ends a rest.
-pub(crate) async fn keep_hours(relay: &Shared) {
+pub(crate) async fn keep_hours(
+    config: Arc<Config>,
+    earnings: Arc<Earnings>,
+    traffic: Traffic,
+    status: watch::Sender<Status>,
+) {
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut resting_since, mut expired) = (None, None);
-    let mut carried = count_carried(relay);
+    let mut resting_since = None;
+    let mut carried = earnings.count_carried();
     loop {
         ticks.tick().await;
-        let before = std::mem::replace(&mut carried, count_carried(relay));
-        let mut traffic = relay.traffic.lock();
+        let before = std::mem::replace(&mut carried, earnings.count_carried());
+        let mut traffic = traffic.lock();
         if traffic.len() >= KEPT_TICKS {
             traffic.pop_front();
         }
         traffic.push_back(Rate((carried - before).0.saturating_mul(8)));
         drop(traffic);
 
-        let rest = due_rest(relay);
+        let rest = due_rest(&config, earnings.accounts.lock().carried_this_month());
         resting_since = rest.map(|_| resting_since.unwrap_or_else(Instant::now));
-        let drain = Duration::from_secs(relay.config.drain_seconds);
+        let drain = Duration::from_secs(config.drain_seconds);
         let is_shut = resting_since.is_some_and(|since| since.elapsed() >= drain);
-        relay.change_status(|status| {
+        status::change(&status, |status| {
             if status.rest != Some(Rest::Stopping) {
-                (status.rest, status.is_shut) = (rest, is_shut);
+                status.rest = rest;
+                status.is_shut = is_shut;
             }
         });
+    }
+}
 
-        let (epoch, time) = (relay.expiry_epoch(), relay.ledger_time());
+/// Ends channels as they expire.
+pub(crate) async fn expire_channels(uplink: Uplink, sessions: SessionTable) {
+    // With the half that a relay may have spent cut off, a quarter is left to claim in.
+    let grace = uplink.network().params().claim_epochs / 4;
+    let mut expired = None;
+    loop {
+        let epoch = expiry_epoch(&uplink);
         if expired.replace(epoch) != Some(epoch) {
-            // With the half that a relay may have spent cut off, a quarter is left to claim in.
-            let grace = relay.network().params().claim_epochs / 4;
-            relay.desk.lock().expire(epoch, grace, time);
+            let time = ledger_time(&uplink);
+            sessions.with(|sessions| sessions.expire(epoch, grace, time));
         }
+        sleep(TICK).await;
     }
 }
 
 /// Writes what has changed, each second, until `stop`. It ends early only if the disk fails.
 pub(crate) async fn keep_disk(
-    relay: &Shared,
-    store: &Store,
-    stop: impl Future<Output = ()>,
+    store: Store,
+    uplink: Uplink,
+    sessions: SessionTable,
+    earnings: Arc<Earnings>,
+    stop: CancellationToken,
 ) -> Result<(), FileError> {
-    let (mut stop, mut written) = (std::pin::pin!(stop), 0);
+    let _stopped = stop.clone().drop_guard();
+    let mut written = 0;
     let mut archived = Instant::now();
     loop {
-        let is_last = timeout(TICK, &mut stop).await.is_ok();
-        let is_busy = relay.desk.lock().revision != written;
-        let is_due = is_last || (is_busy && archived.elapsed() >= ARCHIVE_EVERY);
-        let (unsaved, archive) = {
-            let desk = relay.desk.lock();
-            let archive =
-                (relay.is_archive_stale.swap(false, Relaxed) || is_due).then(|| Archive {
-                    checkpoint: relay.uplink.latest(),
-                    channels: desk.kept(),
-                    accounts: relay.accounts.lock().clone(),
-                });
-            if std::mem::replace(&mut written, desk.revision) == written && archive.is_none() {
-                continue;
-            }
-            (desk.unsaved(), archive)
-        };
+        let is_last = timeout(TICK, stop.cancelled()).await.is_ok();
+        let changes = sessions.with(|sessions| {
+            let has_news = std::mem::replace(&mut written, sessions.revision()) != written;
+            let is_due = is_last || (has_news && archived.elapsed() >= ARCHIVE_EVERY);
+            let archive = (earnings.take_archive_request() || is_due).then(|| Archive {
+                checkpoint: uplink.latest(),
+                channels: sessions.stored(),
+                accounts: earnings.accounts.lock().clone(),
+            });
+            (has_news || archive.is_some())
+                .then(|| (sessions.book.unsaved().copied().collect(), archive))
+        });
+        let Some((unsaved, archive)) = changes else { continue };
         if archive.is_some() {
             archived = Instant::now();
         }
@@ -100,48 +126,45 @@ pub(crate) async fn keep_disk(
 }
 
 /// Keeps the ledger's clock, and knows whether the ledger can be reached.
-pub(crate) async fn keep_in_touch(relay: &Shared) {
-    const PATIENCE: Duration = Duration::from_secs(8);
+pub(crate) async fn keep_in_touch(
+    id: RelayId,
+    uplink: Uplink,
+    sessions: SessionTable,
+    status: watch::Sender<Status>,
+    enrolment: watch::Sender<Enrolment>,
+) {
+    const TIMEOUT: Duration = Duration::from_secs(8);
     let pause =
-        Duration::from_millis(relay.network().params().epoch_ms / 6).min(Duration::from_secs(30));
+        Duration::from_millis(uplink.network().params().epoch_ms / 6).min(Duration::from_secs(30));
     loop {
         // Only the answer to a question of its own proves that the ledger is running now.
-        let heard = if relay.status.borrow().is_in_touch {
-            let before = relay.uplink.latest().map(|it| it.height);
-            let tip = timeout(PATIENCE, relay.uplink.tip()).await;
-            tip.is_ok_and(|tip| tip.is_ok_and(|tip| Some(tip.height) > before))
-        } else {
-            false
-        };
-        let heard = heard || timeout(PATIENCE, ask_afresh(relay)).await.unwrap_or(false);
-        relay.change_status(|status| {
-            (status.is_in_touch, status.has_heard_ledger) =
-                (heard, heard || status.has_heard_ledger);
+        let mut heard = false;
+        if status.borrow().is_in_touch {
+            let before = uplink.latest().map(|latest| latest.height);
+            let tip = timeout(TIMEOUT, uplink.tip()).await;
+            heard = tip.is_ok_and(|tip| tip.is_ok_and(|tip| Some(tip.height) > before));
+        }
+        if !heard && let Ok(Ok(account)) = timeout(TIMEOUT, uplink.account(id.account())).await {
+            enrolment.send_modify(|enrolment| enrolment.account = Some(account));
+            if let Some(latest) = uplink.latest() {
+                sessions.with(|sessions| sessions.handle_height(latest.height));
+            }
+            heard = true;
+        }
+        status::change(&status, |status| {
+            status.is_in_touch = heard;
+            status.has_heard_ledger |= heard;
         });
         sleep(if heard { pause } else { TICK }.mul_f32(tollgate_runtime::random_range(0.5..1.0)))
             .await;
     }
 }
 
-/// Moves the bytes that streams have counted into the accounts, and returns their total.
-pub(crate) fn count_carried(relay: &Shared) -> ByteCount {
-    let (bytes, today) = (ByteCount(relay.carried.swap(0, Relaxed)), crate::hours::now());
-    relay.accounts.lock().handle_carried(bytes, (today.year(), today.month()))
-}
-
-async fn ask_afresh(relay: &Shared) -> bool {
-    let Ok(account) = relay.uplink.account(relay.id.account()).await else { return false };
-    relay.enrolment.send_modify(|enrolment| enrolment.account = Some(account));
-    relay.uplink.latest().inspect(|latest| relay.desk.lock().handle_height(latest.height));
-    true
-}
-
-fn due_rest(relay: &Shared) -> Option<Rest> {
-    let used = relay.accounts.lock().carried_this_month();
-    let quota = relay.config.monthly_quota_gb.map(|gb| ByteCount(gb.saturating_mul(1_000_000_000)));
+fn due_rest(config: &Config, used: ByteCount) -> Option<Rest> {
+    let quota = config.monthly_quota_gb.map(|gb| ByteCount(gb.saturating_mul(1_000_000_000)));
     if quota.is_some_and(|quota| used >= quota) {
         return Some(Rest::QuotaUsed);
     }
-    let is_outside = relay.config.hours.is_some_and(|it| !it.contains(crate::hours::now().time()));
+    let is_outside = config.hours.is_some_and(|hours| !hours.contains(crate::hours::now().time()));
     is_outside.then_some(Rest::OutsideHours)
 }

@@ -6,7 +6,7 @@ use tollgate_protocol::{ByteCount, ChannelId, Delivery};
 
 /// What one connection has downloaded, and the channel that is paying for it.
 #[derive(Debug, Default)]
-pub struct Deliveries {
+pub(crate) struct Deliveries {
     /// Since the last payment.
     unpaid: ByteCount,
     current: Option<Delivery>,

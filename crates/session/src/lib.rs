@@ -8,7 +8,7 @@
 //! - [`ClientSession`] is the client's end. Its [`Payer`] signs for what the application has taken,
 //!   and its [`Liveness`] measures the round trip and notices silence.
 //! - [`paths::Pool`] decides which relays a client connects to, and which carries each connection.
-//! - [`Tab`] is the relay's meter, which decides how far ahead of the receipts it may run.
+//! - [`relay::Sessions`] is the relay's end of all its sessions, with the channels that pay for them.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
@@ -17,15 +17,10 @@ mod delivery;
 mod liveness;
 pub mod paths;
 mod payer;
-mod tab;
+pub mod relay;
 pub mod wire;
 
 pub use client::{ClientSession, Offer, Output, SessionError};
-pub use delivery::Deliveries;
 pub use liveness::{Liveness, Responsiveness};
 pub use payer::{ChannelUse, Payer};
-pub use tab::{Account, CreditRule, Tab};
 pub use wire::{Denial, Ending, Rejection, Target};
-
-#[cfg(test)]
-mod metering_tests;

@@ -23,10 +23,7 @@ pub use error::TunnelError;
 pub use link::Link;
 pub use patience::waking_timeout;
 pub use stream::{Stream, next_message, poll_drained, poll_read_buffered};
-pub use tollgate_session::{
-    Account, ChannelUse, CreditRule, Deliveries, Denial, Ending, Payer, Rejection, Tab, Target,
-    wire,
-};
+pub use tollgate_session::{ChannelUse, Denial, Ending, Payer, Rejection, Target, wire};
 pub use tunnel::{Funding, Observer, Options, Status, Tunnel};
 
 /// A reliable byte stream that a tunnel can run over, or that a relay can carry.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use tollgate_client::ChannelSize;
 use tollgate_protocol::{ByteCount, Purpose, Receipt, SecretKey, Spend, Terms, Transaction};
-use tollgate_tunnel::{Account, Payer, Tab};
+use tollgate_session::relay::Account;
+use tollgate_tunnel::Payer;
 use tollgate_uplink::Uplink;
 
 use super::identity::Identity;
@@ -47,7 +48,7 @@ impl Channel {
 
     /// Signs for as much of `bytes` as it can afford, and hands the receipt to its relay.
     ///
-    /// The meters are set up for the occasion, since three million of them would not fit in memory.
+    /// The payer is set up for the occasion, since three million of them would not fit in memory.
     pub fn pay(&mut self, world: &World, bytes: ByteCount) -> Option<Receipt> {
         let (Account { terms, paid, .. }, bytes) = (self.account, bytes.min(self.account.left()));
         let (mut payer, now) = (Payer::default(), Instant::now());
@@ -57,19 +58,15 @@ impl Channel {
         let receipt = payer.poll_payment(now)?.receipts.pop()?;
         world.recorder.signed(terms.id, receipt.total);
 
-        let mut tab = self.tab();
-        tab.handle_sent(0, bytes);
         let verified = receipt.verify(world.network.id()).expect("the real payer signs well");
-        self.account = tab.handle_receipt(&verified).expect("the real payer signs what it owes");
+        self.account.pay(verified.total).expect("the real payer signs what it owes");
         self.relay.take_receipt(world, receipt, bytes, self.honest);
         Some(receipt)
     }
 
-    /// The relay's meter, with only this channel on it.
-    pub fn tab(&self) -> Tab {
-        let mut tab = Tab::new(self.relay.credit);
-        tab.attach(self.account);
-        tab
+    /// How far its relay will run ahead of its receipts.
+    pub fn credit(&self) -> ByteCount {
+        self.relay.credit.window(self.account.standing).min(self.account.left())
     }
 
     /// Says goodbye, so that the relay closes it and the change can be collected.

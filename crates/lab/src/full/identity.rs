@@ -12,7 +12,7 @@ use tollgate_protocol::{
     RelayId, SecretKey, Signed, Timestamp, Transaction,
 };
 use tollgate_relay::{CLAIM_PATIENCE, CLAIM_TIMEOUT, ClaimBook, PayoutPace};
-use tollgate_tunnel::{Account, CreditRule};
+use tollgate_session::relay::{Account, CreditRule};
 use tollgate_uplink::{Answer, Backoff, CallError, Uplink};
 
 use super::cast::rate;

@@ -1,7 +1,7 @@
 //! The full form: real validators, under the load of a world too large to run for real.
 //!
 //! Every user, relay and seat is a task that sends really signed messages. The real [`Payer`] signs
-//! each receipt and the real [`Tab`] takes it; the real [`ClaimBook`] decides what is submitted when;
+//! each receipt and the real [`Account`] takes it; the real [`ClaimBook`] decides what is submitted when;
 //! seats keep the real [`Plan`]; every channel is bought with real blind notes; and every answer is
 //! verified by the real uplink and put on the checker's record.
 //!
@@ -9,7 +9,7 @@
 //! this form proves nothing about the accuracy of probes. `docs/lab.md` lists what else is left out.
 //!
 //! [`Payer`]: tollgate_tunnel::Payer
-//! [`Tab`]: tollgate_tunnel::Tab
+//! [`Account`]: tollgate_session::relay::Account
 //! [`ClaimBook`]: tollgate_relay::ClaimBook
 //! [`Plan`]: tollgate_prober::Plan
 

@@ -276,7 +276,7 @@ impl User<'_> {
         for channel in self.channels.iter().flatten() {
             if runs {
                 let signed = channel.account.paid;
-                let taken = (signed + channel.tab().room_to_forward()).0;
+                let taken = (signed + channel.credit()).0;
                 let paid = signed.0 + world.cast.params.open_fee.0;
                 world.tally.deeds.lock().push(Deed::Took { taken, paid });
             } else if silent {

@@ -5,6 +5,7 @@
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -13,17 +14,20 @@ use h2::RecvStream;
 use h2::server::SendResponse;
 use http::Response;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tollgate_node::crowd::Crowd;
-use tollgate_protocol::{RelayId, Role, codec};
+use tollgate_protocol::{Knock, RelayId, Role, codec};
 use tollgate_runtime::net::{self, TcpStream};
 use tollgate_tunnel::punch::{Call, Callback, FromMeeting, OnCall, ToMeeting, stun};
 use tollgate_tunnel::wire::{self, Deframer};
 use tollgate_tunnel::{Denial, poll_drained, tls};
+use tollgate_uplink::Uplink;
 
-use super::session::{Session, read_body};
-use crate::shared::Shared;
+use super::LedgerProxy;
+use super::server::{Peer, read_body};
+use crate::Config;
+use crate::status::Status;
 
 /// Five times a fair share, if only one relay in fifty can be reached.
 const MAX_STANDBYS: usize = 256;
@@ -40,10 +44,10 @@ type Ringing = (Call, IpAddr, oneshot::Sender<u16>);
 
 /// The relays that stand by here, and who is calling each.
 #[derive(Default)]
-pub(crate) struct Switchboard(Mutex<HashMap<RelayId, (mpsc::Sender<Ringing>, Crowd)>>);
+struct Switchboard(Mutex<HashMap<RelayId, (mpsc::Sender<Ringing>, Crowd)>>);
 
 /// Tells callers how their UDP ports look, on the same port number as the relay's TCP.
-pub(crate) async fn reflect(relay: &Shared, address: SocketAddr) {
+pub(crate) async fn reflect(knock: Knock, address: SocketAddr) {
     let Ok(socket) = net::bind_udp(address).await else {
         return tracing::warn!(
             "UDP port {} is taken, so this relay is a poor meeting point",
@@ -53,86 +57,121 @@ pub(crate) async fn reflect(relay: &Shared, address: SocketAddr) {
     let mut datagram = [0; stun::LONGEST_MESSAGE];
     loop {
         if let Ok((size, from)) = socket.recv_from(&mut datagram).await
-            && let Some(answer) = stun::answer(&datagram[..size], from, relay.identity.knock)
+            && let Some(answer) = stun::answer(&datagram[..size], from, knock)
         {
             let _ = socket.send_to(&answer, from).await;
         }
     }
 }
 
-/// Rings a relay for a caller, and brings back its port.
-pub(super) async fn call(session: &Session, body: RecvStream) -> Result<Vec<u8>, Denial> {
-    let call: Call = admit(session, body).await?;
-    let line = session.relay.switchboard.0.lock().get(&call.relay).cloned();
-    let (pick_up, port) = oneshot::channel();
-    let ringing = (call, session.address.to_canonical(), pick_up);
-    let (line, callers) = line.filter(|(line, _)| !line.is_closed()).ok_or(Denial::Refused)?;
-    let spot = callers.enter(session.address);
-    line.try_send(ringing).map_err(|_| Denial::Busy)?;
-    let port = spot.during(timeout(PATIENCE, port)).await.ok_or(Denial::Busy)?;
-    let port = port.map_err(|_| Denial::TimedOut)?;
-    Ok(codec::encode(&port.map_err(|_| Denial::Refused)?))
+/// Serves relays behind NAT, and their callers.
+pub(crate) struct MeetingPoint {
+    config: Arc<Config>,
+    uplink: Uplink,
+    ledger: Arc<LedgerProxy>,
+    status: watch::Receiver<Status>,
+    switchboard: Switchboard,
 }
 
-/// Tries the asker's own door, and no other.
-pub(super) async fn call_back(session: &Session, body: RecvStream) -> Result<Vec<u8>, Denial> {
-    let (port, pin, knock): Callback = admit(session, body).await?;
-    let (door, config) =
-        (SocketAddr::new(session.address.to_canonical(), port), &session.relay.config);
-    if !config.exit.may_contact(door.ip()) {
-        return Err(Denial::Forbidden);
+impl MeetingPoint {
+    pub fn new(
+        config: Arc<Config>,
+        uplink: Uplink,
+        ledger: Arc<LedgerProxy>,
+        status: watch::Receiver<Status>,
+    ) -> Self {
+        Self { config, uplink, ledger, status, switchboard: Switchboard::default() }
     }
-    let greeting = async {
-        let stream = TcpStream::connect(door, config.source).await.ok()?;
-        tls::connect_to_relay(stream, pin, knock).await.ok()
-    };
-    let greeted = timeout(PATIENCE / 2, greeting).await.ok().flatten();
-    greeted.map(|_| Vec::new()).ok_or(Denial::Refused)
-}
 
-/// Keeps a relay on call, for as long as its stream lasts.
-pub(super) async fn stand_by(
-    session: &Session,
-    mut receive: RecvStream,
-    mut respond: SendResponse<Bytes>,
-) -> Option<()> {
-    let (relay, mut messages) = (&session.relay, Deframer::default());
-    let mut send = respond.send_response(Response::new(()), false).ok()?;
-    let mut hear = async || tollgate_tunnel::next_message(&mut messages, &mut receive).await.ok();
-    let ToMeeting::Standby(id, signature) = timeout(PATIENCE, hear()).await.ok()?? else {
-        return None;
-    };
-    id.key().verify(relay.network().id(), &OnCall(session.binding), &signature).ok()?;
-    is_bonded(session, id).await.then_some(())?;
-    let mut calls = relay.switchboard.join(id)?;
+    /// Rings a relay for a caller, and brings back its port.
+    pub(super) async fn call(&self, peer: &Peer, body: RecvStream) -> Result<Vec<u8>, Denial> {
+        let call: Call = admit(peer, body).await?;
+        let line = self.switchboard.0.lock().get(&call.relay).cloned();
+        let (pick_up, port) = oneshot::channel();
+        let ringing = (call, peer.address.to_canonical(), pick_up);
+        let (line, callers) = line.filter(|(line, _)| !line.is_closed()).ok_or(Denial::Refused)?;
+        let spot = callers.enter(peer.address);
+        line.try_send(ringing).map_err(|_| Denial::Busy)?;
+        let port = spot.during(timeout(PATIENCE, port)).await.ok_or(Denial::Busy)?;
+        let port = port.map_err(|_| Denial::TimedOut)?;
+        Ok(codec::encode(&port.map_err(|_| Denial::Refused)?))
+    }
 
-    let (mut ringing, mut rung) = (HashMap::<u64, oneshot::Sender<u16>>::new(), 0);
-    let (mut word, mut status) = (Some(FromMeeting::Ready), relay.status.subscribe());
-    loop {
-        if let Some(word) = word {
-            timeout(PATIENCE, poll_fn(|cx| poll_drained(&mut send, cx))).await.ok()?.ok()?;
-            send.send_data(wire::frame(&word), false).ok()?;
+    /// Tries the asker's own door, and no other.
+    pub(super) async fn call_back(&self, peer: &Peer, body: RecvStream) -> Result<Vec<u8>, Denial> {
+        let (port, pin, knock): Callback = admit(peer, body).await?;
+        let door = SocketAddr::new(peer.address.to_canonical(), port);
+        let config = &self.config;
+        if !config.exit.may_contact(door.ip()) {
+            return Err(Denial::Forbidden);
         }
-        word = tokio::select! {
-            message = timeout(SILENCE, hear()) => match message.ok()?? {
-                ToMeeting::PickUp(number, port) => {
-                    let _ = ringing.remove(&number).map(|caller| caller.send(port));
-                    None
-                }
-                ToMeeting::Ping => Some(FromMeeting::Ready),
-                ToMeeting::Standby(..) => return None,
-            },
-            call = calls.recv() => {
-                let (call, from, pick_up) = call?;
-                ringing.retain(|_, caller| !caller.is_closed());
-                (ringing.len() < MAX_RINGING).then(|| {
-                    rung += 1;
-                    ringing.insert(rung, pick_up);
-                    FromMeeting::Ring(rung, call, from)
-                })
-            }
-            _ = status.wait_for(|status| status.rest.is_some()) => return None,
+        let greeting = async {
+            let stream = TcpStream::connect(door, config.source).await.ok()?;
+            tls::connect_to_relay(stream, pin, knock).await.ok()
         };
+        let greeted = timeout(PATIENCE / 2, greeting).await.ok().flatten();
+        greeted.map(|_| Vec::new()).ok_or(Denial::Refused)
+    }
+
+    /// Keeps a relay on call, for as long as its stream lasts.
+    pub(super) async fn stand_by(
+        &self,
+        peer: &Peer,
+        mut receive: RecvStream,
+        mut respond: SendResponse<Bytes>,
+    ) -> Option<()> {
+        let mut messages = Deframer::default();
+        let mut send = respond.send_response(Response::new(()), false).ok()?;
+        let mut hear =
+            async || tollgate_tunnel::next_message(&mut messages, &mut receive).await.ok();
+        let ToMeeting::Standby(id, signature) = timeout(PATIENCE, hear()).await.ok()?? else {
+            return None;
+        };
+        id.key().verify(self.uplink.network().id(), &OnCall(peer.binding), &signature).ok()?;
+        if !self.is_bonded(peer, id).await {
+            return None;
+        }
+        let mut calls = self.switchboard.join(id)?;
+
+        let (mut ringing, mut rung) = (HashMap::<u64, oneshot::Sender<u16>>::new(), 0);
+        let (mut word, mut status) = (Some(FromMeeting::Ready), self.status.clone());
+        loop {
+            if let Some(word) = word {
+                timeout(PATIENCE, poll_fn(|cx| poll_drained(&mut send, cx))).await.ok()?.ok()?;
+                send.send_data(wire::frame(&word), false).ok()?;
+            }
+            word = tokio::select! {
+                message = timeout(SILENCE, hear()) => match message.ok()?? {
+                    ToMeeting::PickUp(number, port) => {
+                        let _ = ringing.remove(&number).map(|caller| caller.send(port));
+                        None
+                    }
+                    ToMeeting::Ping => Some(FromMeeting::Ready),
+                    ToMeeting::Standby(..) => return None,
+                },
+                call = calls.recv() => {
+                    let (call, from, pick_up) = call?;
+                    ringing.retain(|_, caller| !caller.is_closed());
+                    (ringing.len() < MAX_RINGING).then(|| {
+                        rung += 1;
+                        ringing.insert(rung, pick_up);
+                        FromMeeting::Ring(rung, call, from)
+                    })
+                }
+                _ = status.wait_for(|status| status.rest.is_some()) => return None,
+            };
+        }
+    }
+
+    /// Keys are free and places are not, so a place takes a stake. Without the ledger, all are believed.
+    async fn is_bonded(&self, peer: &Peer, id: RelayId) -> bool {
+        if !self.ledger.admit(peer) {
+            return false;
+        }
+        let account = timeout(PATIENCE / 2, self.uplink.account(id.account())).await.ok();
+        account
+            .and_then(Result::ok)
+            .is_none_or(|account| account.bonds.iter().any(|bond| bond.role == Role::Relay))
     }
 }
 
@@ -147,23 +186,11 @@ impl Switchboard {
     }
 }
 
-async fn admit<T: BorshDeserialize>(session: &Session, body: RecvStream) -> Result<T, Denial> {
-    if !session.requests.lock().is_open(session.age()) {
+async fn admit<T: BorshDeserialize>(peer: &Peer, body: RecvStream) -> Result<T, Denial> {
+    if !peer.requests.lock().is_open(peer.age()) {
         return Err(Denial::Busy);
     }
-    session.requests.lock().charge(CALL_COST);
+    peer.requests.lock().charge(CALL_COST);
     codec::decode(&read_body(body, LONGEST_REQUEST).await?, LONGEST_REQUEST)
         .map_err(|_| Denial::BadTarget)
-}
-
-/// Keys are free and places are not, so a place takes a stake. Without the ledger, all are believed.
-async fn is_bonded(session: &Session, id: RelayId) -> bool {
-    if !session.may_ask() {
-        return false;
-    }
-    session.charge_requests(1.0);
-    let account = timeout(PATIENCE / 2, session.relay.uplink.account(id.account())).await.ok();
-    account
-        .and_then(Result::ok)
-        .is_none_or(|it| it.bonds.iter().any(|bond| bond.role == Role::Relay))
 }

@@ -3,7 +3,8 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -12,13 +13,16 @@ use h2::server::SendResponse;
 use h2::{Reason, RecvStream, SendStream};
 use http::{Request, Response};
 use tokio::io::AsyncWrite;
-use tokio::sync::SemaphorePermit;
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::timeout;
 use tokio_util::io::poll_read_buf;
+use tollgate_session::relay::Direction;
 use tollgate_tunnel::{Denial, Target, Transport, poll_drained, wire};
 
-use super::meter::Flow;
-use super::session::{Session, deny};
+use super::Dial;
+use super::meter::Meter;
+use super::server::{Peer, deny};
+use crate::status::Status;
 
 /// A client may ask for a stream before its channel has been answered for.
 const CHANNEL_PATIENCE: Duration = Duration::from_secs(3);
@@ -26,63 +30,97 @@ const DIAL_PATIENCE: Duration = Duration::from_secs(15);
 /// Larger reads save no more system calls worth having, and fall out of the cache.
 const LARGEST_READ: usize = 2 * wire::FRAME_BYTES as usize;
 
-pub(super) async fn serve(
-    session: &Session,
-    request: Request<RecvStream>,
-    mut respond: SendResponse<Bytes>,
-) {
-    let (target, mut place) = (Target::of(&request), None);
-    let far = tokio::select! {
-        biased;
-        far = dial(session, target, &mut place) => far,
-        _ = poll_fn(|cx| respond.poll_reset(cx)) => {
-            return session.dials.lock().charge(1.0);
-        }
-    };
-    let far = match far {
-        Ok(far) => far,
-        Err(denial) => {
-            session.dials.lock().charge(1.0);
-            return deny(&mut respond, denial);
-        }
-    };
-    let Ok(send) = respond.send_response(Response::new(()), false) else { return };
-    let (id, receive) = (send.stream_id().as_u32(), request.into_body());
-    let (upload, reading, writing) = (Bytes::new(), true, true);
-    let order = [Flow::Up, Flow::Down(id)];
-    let mut pipe = Pipe { session, id, far, send, receive, upload, reading, writing, order };
-    session.meter.streams_changed();
-    if poll_fn(|cx| pipe.poll(cx)).await.is_err() {
-        pipe.send.send_reset(Reason::CONNECT_ERROR);
-    }
-    session.meter.with_tab(|tab| tab.handle_end(id));
-    session.meter.streams_changed();
+/// The most streams on all connections together.
+const MAX_STREAMS: usize = 32_768;
+
+/// Serves `CONNECT` streams.
+pub(crate) struct Pipes {
+    dial: Arc<dyn Dial>,
+    status: watch::Receiver<Status>,
+    /// Counts the payload.
+    carried: Arc<AtomicU64>,
+    streams: Semaphore,
 }
 
-/// One of the relay's streams is taken only once there is a channel, or guests could hold them all.
-async fn dial<'a>(
-    session: &'a Session,
-    target: Result<Target, Denial>,
-    place: &mut Option<SemaphorePermit<'a>>,
-) -> Result<Box<dyn Transport>, Denial> {
-    let (relay, target) = (&session.relay, target?);
-    if relay.status.borrow().rest.is_some() {
-        return Err(Denial::Resting);
+impl Pipes {
+    pub fn new(
+        dial: Arc<dyn Dial>,
+        status: watch::Receiver<Status>,
+        carried: Arc<AtomicU64>,
+    ) -> Self {
+        Self { dial, status, carried, streams: Semaphore::new(MAX_STREAMS) }
     }
-    let _turn = session.open_dials.acquire().await;
-    // Connections that fail carry nothing and so cost nothing, which a port scanner would love.
-    if !session.dials.lock().is_open(session.age()) {
-        return Err(Denial::Busy);
+
+    pub fn open_streams(&self) -> usize {
+        MAX_STREAMS - self.streams.available_permits()
     }
-    let customer = timeout(CHANNEL_PATIENCE, poll_fn(|cx| session.meter.poll_customer(cx))).await;
-    let customer = customer.map_err(|_| Denial::Unpaid)?;
-    *place = Some(relay.streams.try_acquire().map_err(|_| Denial::Busy)?);
-    let far = relay.dial.dial(customer, &target);
-    timeout(DIAL_PATIENCE, far).await.map_err(|_| Denial::TimedOut)?
+
+    pub(super) async fn serve(
+        &self,
+        peer: &Peer,
+        request: Request<RecvStream>,
+        mut respond: SendResponse<Bytes>,
+    ) {
+        let dialled = tokio::select! {
+            biased;
+            dialled = self.dial(peer, Target::of(&request)) => dialled,
+            _ = poll_fn(|cx| respond.poll_reset(cx)) => return peer.dials.lock().charge(1.0),
+        };
+        let (far, _permit) = match dialled {
+            Ok(dialled) => dialled,
+            Err(denial) => {
+                peer.dials.lock().charge(1.0);
+                return deny(&mut respond, denial);
+            }
+        };
+        let Ok(send) = respond.send_response(Response::new(()), false) else { return };
+        let stream = send.stream_id().as_u32();
+        let mut pipe = Pipe {
+            meter: &peer.meter,
+            carried: &self.carried,
+            id: stream,
+            far,
+            send,
+            receive: request.into_body(),
+            upload: Bytes::new(),
+            reading: true,
+            writing: true,
+            order: [Direction::Up, Direction::Down(stream)],
+        };
+        peer.meter.handle_streams_changed();
+        if poll_fn(|cx| pipe.poll(cx)).await.is_err() {
+            pipe.send.send_reset(Reason::CONNECT_ERROR);
+        }
+        peer.meter.with(|sessions, id| sessions.handle_stream_end(id, stream));
+        peer.meter.handle_streams_changed();
+    }
+
+    /// One of the relay's streams is taken only once there is a channel, or guests could hold them all.
+    async fn dial(
+        &self,
+        peer: &Peer,
+        target: Result<Target, Denial>,
+    ) -> Result<(Box<dyn Transport>, SemaphorePermit<'_>), Denial> {
+        let target = target?;
+        if self.status.borrow().rest.is_some() {
+            return Err(Denial::Resting);
+        }
+        let _dialling = peer.open_dials.acquire().await;
+        // Connections that fail carry nothing and so cost nothing, which a port scanner would love.
+        if !peer.dials.lock().is_open(peer.age()) {
+            return Err(Denial::Busy);
+        }
+        let customer = timeout(CHANNEL_PATIENCE, poll_fn(|cx| peer.meter.poll_customer(cx))).await;
+        let customer = customer.map_err(|_| Denial::Unpaid)?;
+        let permit = self.streams.try_acquire().map_err(|_| Denial::Busy)?;
+        let far = timeout(DIAL_PATIENCE, self.dial.dial(customer, &target)).await;
+        Ok((far.map_err(|_| Denial::TimedOut)??, permit))
+    }
 }
 
 struct Pipe<'a> {
-    session: &'a Session,
+    meter: &'a Meter,
+    carried: &'a AtomicU64,
     id: u32,
     far: Box<dyn Transport>,
     send: SendStream<Bytes>,
@@ -92,7 +130,7 @@ struct Pipe<'a> {
     reading: bool,
     writing: bool,
     /// The direction that carried last comes second.
-    order: [Flow; 2],
+    order: [Direction; 2],
 }
 
 impl Pipe<'_> {
@@ -103,21 +141,21 @@ impl Pipe<'_> {
             return Poll::Ready(Ok(()));
         }
         let [first, second] = self.order;
-        for (flow, other) in [(first, second), (second, first)] {
-            let carried = match flow {
+        for (direction, other) in [(first, second), (second, first)] {
+            let carried = match direction {
                 // A destination that stops listening may still have an answer on its way.
-                Flow::Up if self.writing => self.poll_upload(cx).map(|it| it.unwrap_or(0)),
-                Flow::Down(_) if self.reading => self.poll_download(cx)?,
+                Direction::Up if self.writing => self.poll_upload(cx).map(|it| it.unwrap_or(0)),
+                Direction::Down(_) if self.reading => self.poll_download(cx)?,
                 _ => continue,
             };
-            match (carried, flow) {
+            match (carried, direction) {
                 (Poll::Pending, _) => {}
-                (Poll::Ready(0), Flow::Up) => self.writing = false,
-                (Poll::Ready(0), Flow::Down(_)) => self.reading = false,
+                (Poll::Ready(0), Direction::Up) => self.writing = false,
+                (Poll::Ready(0), Direction::Down(_)) => self.reading = false,
                 (Poll::Ready(bytes), _) => {
-                    self.session.meter.carried(flow, bytes, cx);
-                    self.session.relay.carried.fetch_add(bytes as u64, Relaxed);
-                    self.order = [other, flow];
+                    self.meter.handle_carried(direction, bytes, cx);
+                    self.carried.fetch_add(bytes as u64, Relaxed);
+                    self.order = [other, direction];
                     return Poll::Pending;
                 }
             }
@@ -135,7 +173,7 @@ impl Pipe<'_> {
                 None => return far.poll_shutdown(cx).map_ok(|()| 0),
             }
         }
-        let room = ready!(self.session.meter.poll_room(Flow::Up, cx)).min(self.upload.len());
+        let room = ready!(self.meter.poll_room(Direction::Up, cx)).min(self.upload.len());
         let bytes = ready!(far.poll_write(cx, &self.upload[..room]))?;
         if bytes == 0 {
             return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
@@ -149,7 +187,7 @@ impl Pipe<'_> {
     /// Likewise, towards the client.
     fn poll_download(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
         ready!(poll_drained(&mut self.send, cx)).map_err(io::Error::other)?;
-        let room = ready!(self.session.meter.poll_room(Flow::Down(self.id), cx)).min(LARGEST_READ);
+        let room = ready!(self.meter.poll_room(Direction::Down(self.id), cx)).min(LARGEST_READ);
         // The buffer lives only while there is data in it, so an idle stream costs no memory.
         let mut chunk = Vec::with_capacity(room);
         let far = Pin::new(&mut self.far);

@@ -18,14 +18,14 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::rpc::Request;
-use tollgate_protocol::{Contact, Line, Meet, Meeting, Signed, codec};
+use tollgate_protocol::{Contact, Line, Meet, Meeting, SecretKey, Signed, codec};
 use tollgate_tunnel::punch::{self, Callback, stun};
 use tollgate_tunnel::{Denial, Link, TunnelError, wire};
 use tollgate_uplink::{CallError, Uplink};
 
 use crate::Config;
+use crate::carry::Server;
 use crate::enrol::{self, Obstacle};
-use crate::shared::Shared;
 
 /// How users get to a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +82,16 @@ pub async fn check_door(config: &Config, uplink: &Uplink) -> Result<Reach, CallE
     Ok(mapping.map_or(Reach::Punched, |_| Reach::Mapped))
 }
 
+/// The relay that a way in is wanted for.
+#[derive(Clone)]
+pub(crate) struct Host {
+    pub config: Arc<Config>,
+    pub key: SecretKey,
+    pub uplink: Uplink,
+    /// Takes the connections that come by punched holes.
+    pub server: Arc<Server>,
+}
+
 /// A way in, which stays open until this is dropped or it fails.
 pub(crate) struct Door {
     pub contact: Contact,
@@ -93,15 +103,11 @@ pub(crate) struct Door {
 }
 
 impl Door {
-    pub async fn open(
-        relay: &Arc<Shared>,
-        listening: SocketAddr,
-        line: Line,
-    ) -> Result<Self, Obstacle> {
+    pub async fn open(relay: &Host, listening: SocketAddr, line: Line) -> Result<Self, Obstacle> {
         let (config, closed) = (&relay.config, CancellationToken::new());
         let door = |address, via, reach| {
-            let (pin, knock) = (relay.identity.pin, relay.identity.knock);
-            let contact = Contact { relay: relay.id, address, pin, knock, via };
+            let (pin, knock) = (relay.server.identity.pin, relay.server.identity.knock);
+            let contact = Contact { relay: relay.key.id(), address, pin, knock, via };
             Self {
                 contact,
                 reach,
@@ -161,12 +167,12 @@ impl Door {
 
 /// Runs what holds a door open. When either ends, so does the other.
 fn keep(
-    relay: &Arc<Shared>,
+    relay: &Host,
     closed: &CancellationToken,
     holder: impl Future<Output = ()> + Send + 'static,
 ) {
     let closed = closed.clone();
-    relay.spawn(|_| async move {
+    relay.server.tasks.spawn(async move {
         closed.run_until_cancelled(holder).await;
         closed.cancel();
     });
@@ -183,8 +189,8 @@ fn own_address(config: &Config, listening: SocketAddr, line: Line) -> Option<Soc
     (Line::of(own.ip()) == line).then_some(own)
 }
 
-async fn helpers(relay: &Shared) -> Vec<Meeting> {
-    let request = Request::Meet(Signed::new(relay.network().id(), &relay.key, Meet));
+async fn helpers(relay: &Host) -> Vec<Meeting> {
+    let request = Request::Meet(Signed::new(relay.uplink.network().id(), &relay.key, Meet));
     let listings = relay.uplink.listings(&request).await.unwrap_or_default();
     let contacts = listings.iter().map(|listing| &listing.descriptor.unverified().contact);
     let contacts =
@@ -196,9 +202,9 @@ async fn helpers(relay: &Shared) -> Vec<Meeting> {
 }
 
 /// Whether anyone can connect to this port from outside, if any helper tried.
-async fn is_open(relay: &Shared, helpers: &[Meeting], port: u16) -> Option<bool> {
+async fn is_open(relay: &Host, helpers: &[Meeting], port: u16) -> Option<bool> {
     const PATIENCE: Duration = Duration::from_secs(4);
-    let callback: Callback = (port, relay.identity.pin, relay.identity.knock);
+    let callback: Callback = (port, relay.server.identity.pin, relay.server.identity.knock);
     let ask = async |helper| {
         let link = Link::meet(helper, relay.config.source).await?;
         link.exchange(wire::CALLBACK_PATH, codec::encode(&callback).into()).await

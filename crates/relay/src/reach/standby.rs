@@ -1,7 +1,6 @@
 //! Waiting for calls at a meeting point, and answering them. [`tollgate_tunnel::punch`] has the protocol.
 
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,8 +13,7 @@ use tollgate_tunnel::punch::{Call, FromMeeting, Hole, OnCall, ToMeeting};
 use tollgate_tunnel::wire::{self, Deframer};
 use tollgate_tunnel::{Link, TunnelError};
 
-use crate::carry::session;
-use crate::shared::Shared;
+use super::Host;
 
 /// Often enough for any NAT, and to notice a dead meeting point before a whole committee has.
 const PING_EVERY: Duration = Duration::from_secs(5);
@@ -24,16 +22,16 @@ const MAX_CALLS: usize = 128;
 
 /// Stands by. The future that it returns answers calls until the meeting point is lost.
 pub(super) async fn start(
-    relay: Arc<Shared>,
+    relay: Host,
     meeting: Meeting,
 ) -> Result<impl Future<Output = ()>, TunnelError> {
     let link = Link::meet(meeting, relay.config.source).await?;
     let (answer, send) = link.post(wire::STANDBY_PATH).await?;
-    let signature = relay.key.sign(relay.network().id(), &OnCall(link.binding()));
+    let signature = relay.key.sign(relay.uplink.network().id(), &OnCall(link.binding()));
     let greeting = async {
         let receive = Link::granted(answer.await?)?;
         let mut standby = Standby { send, receive, messages: Deframer::default(), _link: link };
-        standby.say(ToMeeting::Standby(relay.id, signature))?;
+        standby.say(ToMeeting::Standby(relay.key.id(), signature))?;
         standby.hear().await.map(|_| standby)
     };
     let standby = timeout(PATIENCE, greeting).await.map_err(|_| TunnelError::Silent)??;
@@ -53,7 +51,7 @@ struct Standby {
 impl Standby {
     async fn run(
         mut self,
-        relay: &Arc<Shared>,
+        relay: &Host,
         meeting: Meeting,
     ) -> Result<std::convert::Infallible, TunnelError> {
         let (calls, (picked_up, mut pick_ups)) = (Crowd::new(MAX_CALLS), mpsc::channel(MAX_CALLS));
@@ -63,13 +61,14 @@ impl Standby {
                 message = self.hear() => {
                     heard = Instant::now();
                     if let FromMeeting::Ring(number, call, caller) = message?
-                        && call.knows(relay.identity.knock)
+                        && call.knows(relay.server.identity.knock)
                         && relay.config.exit.may_contact(caller)
                     {
                         let (picked_up, spot) = (picked_up.clone(), calls.enter(caller));
-                        relay.spawn(|relay| async move {
+                        let host = relay.clone();
+                        relay.server.tasks.spawn(async move {
                             let pick_up = |port| picked_up.try_send(ToMeeting::PickUp(number, port)).ok();
-                            spot.during(answer(&relay, meeting, call, caller, pick_up)).await;
+                            spot.during(answer(&host, meeting, call, caller, pick_up)).await;
                         });
                     }
                 }
@@ -93,7 +92,7 @@ impl Standby {
 }
 
 async fn answer(
-    relay: &Arc<Shared>,
+    relay: &Host,
     meeting: Meeting,
     call: Call,
     caller: IpAddr,
@@ -101,8 +100,8 @@ async fn answer(
 ) -> Option<()> {
     let hole = Hole::open(meeting, relay.config.source).await.ok()?;
     pick_up(hole.port)?;
-    let answered = hole.answer(&call, caller, &relay.identity).await;
+    let answered = hole.answer(&call, caller, &relay.server.identity).await;
     let transport = answered.inspect_err(|error| tracing::debug!(%error, "a call failed")).ok()?;
-    session::admit(relay, transport, caller);
+    relay.server.admit(transport, caller);
     Some(())
 }

@@ -1,14 +1,15 @@
-//! From receipts to money: checking channels, keeping receipts, claiming, and checking the pay.
+//! From receipts to money: keeping receipts, claiming, and checking the pay.
 
 mod accounts;
-mod book;
 pub(crate) mod claims;
-mod desk;
+mod clock;
+mod earnings;
 pub(crate) mod payouts;
 pub(crate) mod store;
 
 pub(crate) use accounts::Accounts;
 pub use accounts::{EpochRecord, Statement, StatementLine};
-pub use book::{Acknowledged, ClaimBook, LedgerTime, Unsaved};
-pub(crate) use desk::{Credentials, Desk};
+pub(crate) use clock::{expiry_epoch, ledger_time};
+pub(crate) use earnings::Earnings;
 pub use payouts::{Paid, PayoutPace};
+pub use tollgate_session::relay::{Acknowledged, ClaimBook, LedgerTime, Unsaved};

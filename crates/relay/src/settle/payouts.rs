@@ -1,14 +1,19 @@
 //! Fetches and verifies this relay's row of each settled epoch.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{ChannelId, Epoch, EpochSummary, Params, Payout};
+use tollgate_protocol::{ChannelId, Epoch, EpochSummary, Params, Payout, RelayId};
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
-use super::EpochRecord;
-use crate::shared::Shared;
+use super::{Earnings, EpochRecord, ledger_time};
+use crate::PaidObserver;
+use crate::schedule::Scheduler;
+use crate::sessions::SessionTable;
+use crate::status::Status;
 
 /// A settled epoch, at the moment when the relay has verified it.
 #[derive(Clone, Debug)]
@@ -51,127 +56,155 @@ impl PayoutPace {
 const MAX_MISSED_EPOCHS: u64 = 144;
 const NO_ROW: CallError = CallError::Unanswered(RpcError::NotFound);
 
-pub(crate) async fn run(relay: &Shared) {
-    let pace = PayoutPace::new(relay.network().params());
-    let uplink = relay.uplink.with_patience(pace.patience);
-    loop {
-        let epoch = next_ended(relay, pace.pause).await;
-        let (payout, summary) = fetch(relay, &uplink, epoch).await;
-        if let Some(observer) = &relay.parts.on_paid {
-            observer(&Paid {
-                payout,
-                summary: summary.clone(),
-                covers: covers(relay, epoch).await,
-            });
-        }
-        if let Some(row) = payout {
-            let score = row.capacity_bps.map_or("withheld".into(), |score| score.to_string());
-            tracing::info!(%epoch, earned = %row.amount, held = %row.held_bytes, score, "settled");
-        }
-        if epoch.next() == relay.ledger_time().epoch {
-            sleep(pace.rest()).await;
-        }
-        let measurement =
-            timeout(Duration::from_secs(5), uplink.measurement(epoch, relay.id)).await;
-        let measurement = measurement.ok().and_then(Result::ok).map(|(row, _)| row);
-        if let Some(row) = measurement.as_ref().filter(|row| !row.unclosed.is_empty()) {
-            // If this fails, the next row lists them again.
-            timeout(Duration::from_secs(5), close_named(relay, row.unclosed.clone())).await.ok();
-        }
-        let record = EpochRecord { epoch, end_ms: summary.end_ms, payout, measurement };
-        relay.accounts.lock().handle_settled(record);
-        relay.update_pace();
-        relay.archive_soon();
-    }
+/// Follows a relay's payouts.
+pub(crate) struct Payouts {
+    pub id: RelayId,
+    pub uplink: Uplink,
+    pub sessions: SessionTable,
+    pub earnings: Arc<Earnings>,
+    pub status: watch::Receiver<Status>,
+    pub scheduler: Scheduler,
+    pub on_paid: Option<PaidObserver>,
 }
 
-async fn close_named(relay: &Shared, channels: Vec<ChannelId>) {
-    let states = relay.uplink.channels(channels).await.into_iter().flatten().flatten();
-    for state in states.filter(|state| !state.closed) {
-        let time = relay.ledger_time();
-        relay.desk.lock().handle_named(state.terms, time);
+impl Payouts {
+    pub async fn run(self) {
+        self.update_limits();
+        let pace = PayoutPace::new(self.uplink.network().params());
+        let uplink = self.uplink.with_patience(pace.patience);
+        loop {
+            let epoch = self.next_ended(pace.pause).await;
+            let (payout, summary) = self.fetch(&uplink, epoch).await;
+            if let Some(observer) = &self.on_paid {
+                observer(&Paid {
+                    payout,
+                    summary: summary.clone(),
+                    covers: self.covers(epoch).await,
+                });
+            }
+            if let Some(row) = payout {
+                let score = row.capacity_bps.map_or("withheld".into(), |score| score.to_string());
+                tracing::info!(%epoch, earned = %row.amount, held = %row.held_bytes, score, "settled");
+            }
+            if epoch.next() == ledger_time(&self.uplink).epoch {
+                sleep(pace.rest()).await;
+            }
+            let measurement =
+                timeout(Duration::from_secs(5), uplink.measurement(epoch, self.id)).await;
+            let measurement = measurement.ok().and_then(Result::ok).map(|(row, _)| row);
+            if let Some(row) = measurement.as_ref().filter(|row| !row.unclosed.is_empty()) {
+                // If this fails, the next row lists them again.
+                timeout(Duration::from_secs(5), self.close_named(row.unclosed.clone())).await.ok();
+            }
+            let record = EpochRecord { epoch, end_ms: summary.end_ms, payout, measurement };
+            self.earnings.accounts.lock().handle_settled(record);
+            self.update_limits();
+            self.earnings.archive_soon();
+        }
     }
-}
 
-/// Waits until the next epoch that the accounts lack has ended, and if that is news, a pause more.
-async fn next_ended(relay: &Shared, pause: Duration) -> Epoch {
-    let (mut first, mut is_news) = (None, false);
-    loop {
-        if relay.status.borrow().has_heard_ledger {
-            let time = relay.ledger_time();
-            let first = *first.get_or_insert(time.epoch.previous().unwrap_or(time.epoch));
-            let wanted = relay.accounts.lock().next_epoch(first);
-            let wanted = wanted.max(Epoch(time.epoch.0.saturating_sub(MAX_MISSED_EPOCHS)));
-            if wanted < time.current_epoch() {
-                if is_news {
-                    sleep(pause).await;
+    /// Tells the scheduler of the newest score.
+    fn update_limits(&self) {
+        let row = self.earnings.accounts.lock().epochs().back().and_then(|record| record.payout);
+        let epoch_ms = self.uplink.network().params().epoch_ms;
+        self.scheduler.change_limits(|limits| {
+            limits.score = row.and_then(|row| row.capacity_bps);
+            // Held pay is lost only after a week, so a score that is wrong for a while slows nobody.
+            let too_much = limits.limit.over_ms(2 * epoch_ms);
+            limits.is_over_cap = row.is_some_and(|row| row.held_bytes > too_much);
+        });
+    }
+
+    async fn close_named(&self, channels: Vec<ChannelId>) {
+        let states = self.uplink.channels(channels).await.into_iter().flatten().flatten();
+        for state in states.filter(|state| !state.closed) {
+            let time = ledger_time(&self.uplink);
+            self.sessions.with(|sessions| sessions.handle_disclosed(state.terms, time));
+        }
+    }
+
+    /// Waits until the next epoch that the accounts lack has ended, and if that is news, a pause more.
+    async fn next_ended(&self, pause: Duration) -> Epoch {
+        let (mut first, mut is_news) = (None, false);
+        loop {
+            if self.status.borrow().has_heard_ledger {
+                let time = ledger_time(&self.uplink);
+                let first = *first.get_or_insert(time.epoch.previous().unwrap_or(time.epoch));
+                let wanted = self.earnings.accounts.lock().next_epoch(first);
+                let wanted = wanted.max(Epoch(time.epoch.0.saturating_sub(MAX_MISSED_EPOCHS)));
+                if wanted < time.current_epoch() {
+                    if is_news {
+                        sleep(pause).await;
+                    }
+                    return wanted;
                 }
-                return wanted;
+                is_news = true;
             }
-            is_news = true;
+            sleep(Duration::from_millis(200)).await;
         }
-        sleep(Duration::from_millis(200)).await;
     }
-}
 
-async fn fetch(relay: &Shared, uplink: &Uplink, epoch: Epoch) -> (Option<Payout>, EpochSummary) {
-    let mut backoff = Backoff::default();
-    let (mut denials, mut halted) = (0, false);
-    loop {
-        // The ledger halted with this epoch open. If it is back, its grace waits for what came since.
-        if std::mem::take(&mut halted) {
-            relay.desk.lock().book.flush();
-        }
-        match uplink.payout(epoch, relay.id).await {
-            Ok((payout, summary)) => return (Some(payout), summary),
-            Err(error) if error == NO_ROW => {
-                denials += 1;
-                if denials >= 3
-                    && let Ok(found) = after_denials(relay, uplink, epoch).await
-                {
-                    return found;
+    async fn fetch(&self, uplink: &Uplink, epoch: Epoch) -> (Option<Payout>, EpochSummary) {
+        let mut backoff = Backoff::default();
+        let (mut denials, mut halted) = (0, false);
+        loop {
+            // The ledger halted with this epoch open. If it is back, its grace waits for what came since.
+            if std::mem::take(&mut halted) {
+                self.sessions.with(|sessions| sessions.book.flush());
+            }
+            match uplink.payout(epoch, self.id).await {
+                Ok((payout, summary)) => return (Some(payout), summary),
+                Err(error) if error == NO_ROW => {
+                    denials += 1;
+                    if denials >= 3
+                        && let Ok(found) = self.after_denials(uplink, epoch).await
+                    {
+                        return found;
+                    }
                 }
+                Err(CallError::Unanswered(RpcError::Unreachable | RpcError::CatchingUp)) => {
+                    halted = true
+                }
+                Err(error) => tracing::debug!(%epoch, %error, "no payout yet"),
             }
-            Err(CallError::Unanswered(RpcError::Unreachable | RpcError::CatchingUp)) => {
-                halted = true
+            // An outage's length must not decide how late the payout is noticed.
+            if timeout(Duration::from_millis(700), backoff.pause()).await.is_err() {
+                backoff = Backoff::default();
             }
-            Err(error) => tracing::debug!(%epoch, %error, "no payout yet"),
-        }
-        // An outage's length must not decide how late the payout is noticed.
-        if timeout(Duration::from_millis(700), backoff.pause()).await.is_err() {
-            backoff = Backoff::default();
         }
     }
-}
 
-/// Only the whole table proves that a row is missing, so a relay reads it when it holds an
-/// acknowledgement for the epoch. Even then it may have none: a receipt that is sent again after a
-/// crash is acknowledged again, and was counted long ago.
-async fn after_denials(
-    relay: &Shared,
-    uplink: &Uplink,
-    epoch: Epoch,
-) -> Result<(Option<Payout>, EpochSummary), CallError> {
-    if relay.accounts.lock().saved_for(epoch).0 == 0 {
-        return Ok((None, uplink.epoch(epoch).await?));
-    }
-    let (rows, summary) = uplink.payouts(epoch).await?;
-    Ok((rows.into_iter().find(|row| row.relay == relay.id), summary))
-}
-
-/// A payout can overtake the acknowledgement of its last claims, so this gives them a moment.
-async fn covers(relay: &Shared, epoch: Epoch) -> Option<Epoch> {
-    let earliest_unsaved = || {
-        let desk = relay.desk.lock();
-        desk.book.unsaved().filter(|it| it.receipt.is_some()).map(|it| it.since).min()
-    };
-    for _ in 0..20 {
-        if earliest_unsaved().is_none_or(|since| since > epoch) {
-            break;
+    /// Only the whole table proves that a row is missing, so a relay reads it when it holds an
+    /// acknowledgement for the epoch. Even then it may have none: a receipt that is sent again after a
+    /// crash is acknowledged again, and was counted long ago.
+    async fn after_denials(
+        &self,
+        uplink: &Uplink,
+        epoch: Epoch,
+    ) -> Result<(Option<Payout>, EpochSummary), CallError> {
+        if self.earnings.accounts.lock().saved_for(epoch).0 == 0 {
+            return Ok((None, uplink.epoch(epoch).await?));
         }
-        sleep(Duration::from_millis(25)).await;
+        let (rows, summary) = uplink.payouts(epoch).await?;
+        Ok((rows.into_iter().find(|row| row.relay == self.id), summary))
     }
-    let unsaved = earliest_unsaved();
-    let late = relay.accounts.lock().earliest_after(epoch);
-    [unsaved, late].into_iter().flatten().fold(epoch.next(), Epoch::min).previous()
+
+    /// A payout can overtake the acknowledgement of its last claims, so this gives them a moment.
+    async fn covers(&self, epoch: Epoch) -> Option<Epoch> {
+        let earliest_unsaved = || {
+            self.sessions.with(|sessions| {
+                let receipts = sessions.book.unsaved().filter(|unsaved| unsaved.receipt.is_some());
+                receipts.map(|unsaved| unsaved.since).min()
+            })
+        };
+        for _ in 0..20 {
+            if earliest_unsaved().is_none_or(|since| since > epoch) {
+                break;
+            }
+            sleep(Duration::from_millis(25)).await;
+        }
+        let unsaved = earliest_unsaved();
+        let late = self.earnings.accounts.lock().earliest_after(epoch);
+        [unsaved, late].into_iter().flatten().fold(epoch.next(), Epoch::min).previous()
+    }
 }

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use tollgate_node::files::{self, FileError, FolderLock, Problem};
 use tollgate_protocol::{ByteCount, Checkpoint, Receipt};
+use tollgate_session::relay::StoredChannel;
 
-use super::desk::Kept;
 use super::{Accounts, Unsaved};
 
 const FORMAT: u32 = 4;
@@ -22,7 +22,7 @@ const FORMAT: u32 = 4;
 #[derive(Default)]
 pub(crate) struct Archive {
     pub checkpoint: Option<Checkpoint>,
-    pub channels: Vec<Kept>,
+    pub channels: Vec<StoredChannel>,
     pub accounts: Accounts,
 }
 

@@ -11,15 +11,15 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use crate::Overview;
-use crate::shared::Shared;
+use crate::overview::Sources;
 
-pub(super) fn registry(relay: &Arc<Shared>) -> Registry {
+pub(super) fn registry(relay: &Arc<Sources>) -> Registry {
     let mut registry = Registry::with_prefix("tollgate_relay");
     registry.register_collector(Box::new(Metrics(relay.clone())));
     registry
 }
 
-struct Metrics(Arc<Shared>);
+struct Metrics(Arc<Sources>);
 
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {

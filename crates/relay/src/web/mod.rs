@@ -18,16 +18,19 @@ use axum::{Json, Router};
 use tollgate_node::web;
 
 use crate::Overview;
-use crate::shared::Shared;
+use crate::overview::Sources;
 
-type Relay = State<Arc<Shared>>;
+type Relay = State<Arc<Sources>>;
 
-pub(crate) fn routes(relay: &Arc<Shared>) -> Router {
+pub(crate) fn routes(relay: &Arc<Sources>) -> Router {
     let checked = relay.clone();
     Router::new()
         .route("/", get(async |relay: Relay| page::render(&relay)))
         .route("/v1/status", get(async |relay: Relay| Json(Overview::of(&relay))))
-        .route("/v1/epochs", get(async |relay: Relay| Json(relay.accounts.lock().epochs().clone())))
+        .route(
+            "/v1/epochs",
+            get(async |relay: Relay| Json(relay.earnings.accounts.lock().epochs().clone())),
+        )
         .with_state(relay.clone())
         .merge(web::common_routes(metrics::registry(relay), move || {
             Overview::of(&checked).health()

@@ -5,16 +5,16 @@ use tollgate_node::chart::{Series, chart};
 use tollgate_node::page::{self, Markup, Tone, html};
 use tollgate_protocol::{Amount, ByteCount, Finding, Measurement, Payout, Rate};
 
-use crate::shared::Shared;
+use crate::overview::Sources;
 use crate::{EpochRecord, Overview, Statement};
 
 const CHARTED_EPOCHS: usize = 48;
 const LISTED_EPOCHS: usize = 12;
 
-pub(super) fn render(relay: &Shared) -> Html<String> {
+pub(super) fn render(relay: &Sources) -> Html<String> {
     let overview = Overview::of(relay);
     let epochs: Vec<_> = {
-        let accounts = relay.accounts.lock();
+        let accounts = relay.earnings.accounts.lock();
         let older = accounts.epochs().len().saturating_sub(CHARTED_EPOCHS);
         accounts.epochs().iter().skip(older).cloned().collect()
     };
@@ -46,7 +46,7 @@ pub(super) fn render(relay: &Shared) -> Html<String> {
         (page::section("Recent epochs", "Each row was checked against the network's certificate.", recent(&epochs)))
         p.hint { "This relay's id is " (page::id(overview.id)) ", and its account is " (page::account(overview.id.account())) "." @if let Some(reach) = overview.reach { " Users reach it " (reach) "." } }
     };
-    page::page("relay", relay.network(), status, body)
+    page::page("relay", relay.uplink.network(), status, body)
 }
 
 fn tiles(overview: &Overview) -> Markup {

@@ -1,0 +1,308 @@
+//! Accepts connections, shakes hands, and sends each request to the part that serves it.
+//!
+//! Until it has shown a channel, the time that it takes comes out of its line's allowance.
+
+use std::future::poll_fn;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use h2::RecvStream;
+use h2::server::{Connection, SendResponse};
+use http::{Method, Request, Response, StatusCode, header};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
+use tollgate_node::limit::Bucket;
+use tollgate_node::turnstile::{Turnstile, Visit};
+use tollgate_protocol::{Digest, Line};
+use tollgate_runtime::net::TcpListener;
+use tollgate_tunnel::monitor::Socket;
+use tollgate_tunnel::wire::{self, Binding};
+use tollgate_tunnel::{Denial, Ending, Transport, tcp, tls};
+
+use super::lobby::Place;
+use super::meter::Meter;
+use super::prompt::Prompt;
+use super::{Control, Decoy, LedgerProxy, Lobby, MeetingPoint, Pipes};
+use crate::schedule::{Scheduler, queue_bytes};
+use crate::sessions::SessionTable;
+use crate::tasks::Tasks;
+
+/// On an overloaded link, the relay's own half of a handshake can be lost a dozen times.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(30);
+const BODY_PATIENCE: Duration = Duration::from_secs(15);
+/// How long a connection with no control stream is kept, like any web server's.
+const STRANGERS_STAY: Duration = Duration::from_secs(75);
+/// Time for the last word to be written.
+const GOODBYE: Duration = Duration::from_secs(1);
+
+/// The relay's public server.
+pub(crate) struct Server {
+    pub identity: tls::Identity,
+    /// What a request that knocks has in its `authorization` header.
+    pub token: Digest,
+    pub lobby: Arc<Lobby>,
+    /// The processor time that guests may take.
+    pub turnstile: Arc<Turnstile>,
+    pub scheduler: Scheduler,
+    pub sessions: SessionTable,
+    pub tasks: Tasks,
+    pub services: Services,
+}
+
+/// What answers each kind of request.
+pub(crate) struct Services {
+    pub decoy: Decoy,
+    pub control: Control,
+    pub pipes: Arc<Pipes>,
+    pub ledger: Arc<LedgerProxy>,
+    pub meeting: MeetingPoint,
+}
+
+/// The other end of one connection, as its requests see it.
+pub(super) struct Peer {
+    pub address: IpAddr,
+    pub binding: Binding,
+    pub meter: Meter,
+    pub place: Arc<Place>,
+    pub visit: Visit,
+    /// Rate limits on failed dials, and on ledger requests. They run on [`Self::age`].
+    pub dials: Mutex<Bucket>,
+    pub requests: Mutex<Bucket>,
+    pub open_dials: Semaphore,
+    pub open_requests: Semaphore,
+    connected: Instant,
+    has_control: AtomicBool,
+}
+
+impl Peer {
+    pub fn age(&self) -> Duration {
+        self.connected.elapsed()
+    }
+
+    /// Lets uploads queue here in step with the credit, so that filling the relay's memory costs
+    /// money. One stream can take only half of it.
+    fn widen<T: Transport>(&self, connection: &mut Connection<T, Bytes>, window: &mut u32) {
+        const WIDEST: u64 = 8 << 20;
+        let credit = self.meter.with(|sessions, id| sessions.window(id));
+        let wanted = credit.0.saturating_mul(2).min(WIDEST) as u32;
+        if wanted > 0 && wanted / 2 >= *window && connection.set_initial_window_size(wanted).is_ok()
+        {
+            connection.set_target_window_size(2 * wanted);
+            *window = wanted;
+        }
+    }
+}
+
+impl Server {
+    /// The [`Self::token`] of a relay with this identity.
+    pub fn token_of(identity: &tls::Identity) -> Digest {
+        token_digest(format!("Bearer {}", identity.knock).as_bytes())
+    }
+
+    /// Accepts connections for ever.
+    pub async fn listen(self: Arc<Self>, listener: TcpListener) {
+        loop {
+            match listener.accept().await {
+                Ok((stream, from)) => {
+                    tcp::tune(&stream, queue_bytes(self.scheduler.limit()));
+                    self.admit(stream, from.ip());
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+
+    /// Serves a connection in a task of its own.
+    pub fn admit(self: &Arc<Self>, socket: impl Socket, address: IpAddr) {
+        let Some(visit) = self.turnstile.enter(Line::of(address)) else { return };
+        let place = Arc::new(self.lobby.enter(address));
+        let transport = self.scheduler.monitor(socket);
+        let server = self.clone();
+        self.tasks.spawn(async move {
+            let served = Box::pin(server.serve(transport, address, place.clone(), visit.clone()));
+            place.evicted.run_until_cancelled(visit.run_while(|| place.is_guest(), served)).await
+        });
+    }
+
+    async fn serve(
+        &self,
+        transport: impl Transport,
+        address: IpAddr,
+        place: Arc<Place>,
+        visit: Visit,
+    ) -> Option<()> {
+        let handshake = Box::pin(self.identity.acceptor().accept(transport));
+        let mut stream = Box::new(timeout(HANDSHAKE_PATIENCE, handshake).await.ok()?.ok()?);
+        let queue_bytes = queue_bytes(self.scheduler.limit()) as usize;
+        let tls = stream.get_mut().1;
+        if tls.alpn_protocol() != Some(b"h2") {
+            return timeout(STRANGERS_STAY, Box::pin(self.services.decoy.serve_http1(stream)))
+                .await
+                .ok();
+        }
+        tls.set_buffer_limit(Some(queue_bytes));
+        let binding = tls::binding(tls).ok()?;
+        let handshake = h2::server::Builder::new()
+            .max_concurrent_streams(wire::MAX_STREAMS)
+            .max_header_list_size(16 << 10)
+            .max_send_buffer_size(queue_bytes / 2)
+            .handshake(Prompt(stream));
+        let connection = timeout(HANDSHAKE_PATIENCE, Box::pin(handshake)).await.ok()?.ok()?;
+        let peer = Peer {
+            meter: Meter::open(&self.sessions),
+            connected: Instant::now(),
+            address,
+            binding,
+            place,
+            visit,
+            dials: Mutex::new(Bucket::full(10.0, 300.0, Duration::ZERO)),
+            requests: Mutex::new(Bucket::full(20.0, 200.0, Duration::ZERO)),
+            open_dials: Semaphore::new(64),
+            open_requests: Semaphore::new(32),
+            has_control: AtomicBool::new(false),
+        };
+        self.run(&peer, connection).await;
+        Some(())
+    }
+
+    async fn run<T: Transport>(&self, peer: &Peer, mut connection: Connection<T, Bytes>) {
+        // Each task yields whether the session is over.
+        let mut tasks = FuturesUnordered::<BoxFuture<'_, bool>>::new();
+        tasks.push(sleep(STRANGERS_STAY).map(|()| !peer.has_control.load(Relaxed)).boxed());
+        let mut upload_window = 0;
+        poll_fn(|cx| {
+            // The connection is polled before the streams, so that they see what has just come,
+            // and after them, so that what they have to say leaves at once.
+            let mut have_streams_run = false;
+            loop {
+                match connection.poll_accept(cx) {
+                    Poll::Ready(Some(Ok((request, respond)))) => {
+                        tasks.extend(self.route(peer, request, respond));
+                        have_streams_run = false;
+                    }
+                    Poll::Ready(Some(Err(_)) | None) => return Poll::Ready(()),
+                    Poll::Pending if have_streams_run => return Poll::Pending,
+                    Poll::Pending => {
+                        while let Poll::Ready(Some(is_over)) = tasks.poll_next_unpin(cx) {
+                            if is_over {
+                                return Poll::Ready(());
+                            }
+                        }
+                        peer.widen(&mut connection, &mut upload_window);
+                        have_streams_run = true;
+                    }
+                }
+            }
+        })
+        .await;
+        // A client that hangs up right after paying leaves its last receipts unread.
+        while let Some(Some(_)) = tasks.next().now_or_never() {}
+        drop(tasks);
+        peer.meter.with(|sessions, id| sessions.end(id, Ending::Stopped));
+        connection.graceful_shutdown();
+        let _ = timeout(GOODBYE, poll_fn(|cx| connection.poll_closed(cx))).await;
+    }
+
+    fn route<'a>(
+        &'a self,
+        peer: &'a Peer,
+        request: Request<RecvStream>,
+        mut respond: SendResponse<Bytes>,
+    ) -> Option<BoxFuture<'a, bool>> {
+        let Services { decoy, control, pipes, ledger, meeting } = &self.services;
+        // Digests are compared, so the time taken says nothing about the knock.
+        let token =
+            request.headers().get(header::AUTHORIZATION).map(|it| token_digest(it.as_bytes()));
+        if token != Some(self.token) {
+            decoy.serve_http2(&request, &mut respond);
+            return None;
+        }
+        match (request.method(), request.uri().path()) {
+            (&Method::CONNECT, _) => {
+                Some(pipes.serve(peer, request, respond).map(|()| false).boxed())
+            }
+            (&Method::POST, wire::LEDGER_PATH) => {
+                Some(reply(respond, ledger.forward(peer, request.into_body())).boxed())
+            }
+            (&Method::POST, wire::CALL_PATH) => {
+                Some(reply(respond, meeting.call(peer, request.into_body())).boxed())
+            }
+            (&Method::POST, wire::CALLBACK_PATH) => {
+                Some(reply(respond, meeting.call_back(peer, request.into_body())).boxed())
+            }
+            (&Method::POST, wire::STANDBY_PATH) if !peer.has_control.swap(true, Relaxed) => {
+                Some(meeting.stand_by(peer, request.into_body(), respond).map(|_| true).boxed())
+            }
+            (&Method::POST, wire::SESSION_PATH) if !peer.has_control.swap(true, Relaxed) => {
+                let send = respond.send_response(Response::new(()), false).ok();
+                let serve = async move {
+                    if let Some(send) = send {
+                        control.serve(peer, request.into_body(), send).await;
+                    }
+                };
+                Some(serve.map(|()| true).boxed())
+            }
+            _ => {
+                let mut response = Response::new(());
+                *response.status_mut() = StatusCode::NOT_FOUND;
+                let _ = respond.send_response(response, true);
+                None
+            }
+        }
+    }
+}
+
+/// Turns a request down.
+pub(super) fn deny(respond: &mut SendResponse<Bytes>, denial: Denial) {
+    let mut response = Response::new(());
+    *response.status_mut() = denial.status();
+    let _ = respond.send_response(response, true);
+}
+
+/// Answers a short request, which never ends the session.
+async fn reply(
+    mut respond: SendResponse<Bytes>,
+    answer: impl Future<Output = Result<Vec<u8>, Denial>>,
+) -> bool {
+    match answer.await {
+        Ok(body) => {
+            if let Ok(mut stream) = respond.send_response(Response::new(()), false) {
+                let _ = stream.send_data(body.into(), true);
+            }
+        }
+        Err(denial) => deny(&mut respond, denial),
+    }
+    false
+}
+
+/// Reads a short request's body.
+pub(super) async fn read_body(mut body: RecvStream, limit: usize) -> Result<Vec<u8>, Denial> {
+    let read = async {
+        let mut whole = Vec::new();
+        while let Some(chunk) = body.data().await.transpose().map_err(|_| Denial::TimedOut)? {
+            if whole.len() + chunk.len() > limit {
+                return Err(Denial::Oversized);
+            }
+            whole.extend_from_slice(&chunk);
+            let _ = body.flow_control().release_capacity(chunk.len());
+        }
+        Ok(whole)
+    };
+    timeout(BODY_PATIENCE, read).await.map_err(|_| Denial::TimedOut)?
+}
+
+/// Stands for the value of an `authorization` header.
+fn token_digest(token: &[u8]) -> Digest {
+    Digest::of("tollgate/token/1", token)
+}

@@ -1,0 +1,91 @@
+//! Shares the [`Sessions`] state machine among a relay's tasks, and wakes those that it names.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::task::{Poll, Wake, Waker};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use tollgate_session::relay::{self, SessionId, Sessions};
+use tollgate_tunnel::wire::MAX_STREAMS;
+
+/// Clones share it. Its lock is taken before any other.
+#[derive(Clone)]
+pub(crate) struct SessionTable(Arc<Mutex<Table>>);
+
+struct Table {
+    sessions: Sessions,
+    wakers: HashMap<SessionId, SessionWakers>,
+}
+
+/// How to wake one connection.
+#[derive(Clone, Default)]
+pub(crate) struct SessionWakers {
+    pub control: Arc<Notify>,
+    pub streams: Arc<WaitList>,
+}
+
+impl SessionTable {
+    pub fn new(sessions: Sessions) -> Self {
+        Self(Arc::new(Mutex::new(Table { sessions, wakers: HashMap::new() })))
+    }
+
+    pub fn with<T>(&self, act: impl FnOnce(&mut Sessions) -> T) -> T {
+        let table = &mut *self.0.lock();
+        let result = act(&mut table.sessions);
+        while let Some((id, wake)) = table.sessions.poll_wake() {
+            match (table.wakers.get(&id), wake) {
+                (Some(wakers), relay::Wake::Control) => wakers.control.notify_one(),
+                (Some(wakers), relay::Wake::Streams) => wakers.streams.wake_by_ref(),
+                (None, _) => {}
+            }
+        }
+        result
+    }
+
+    pub fn open(&self) -> (SessionId, SessionWakers) {
+        let mut table = self.0.lock();
+        let id = table.sessions.open(Instant::now());
+        (id, table.wakers.entry(id).or_default().clone())
+    }
+
+    pub fn close(&self, id: SessionId) {
+        self.0.lock().wakers.remove(&id);
+        self.with(|sessions| sessions.close(id));
+    }
+}
+
+/// A connection's streams that are waiting for credit or a turn, in the order in which they began to.
+#[derive(Default)]
+pub(crate) struct WaitList(Mutex<Vec<Waker>>);
+
+impl WaitList {
+    /// Streams that have ended stay listed until the next waking, so a long list is woken early.
+    const LONGEST: usize = 4 * MAX_STREAMS as usize;
+
+    pub fn add<T>(&self, waker: &Waker) -> Poll<T> {
+        let mut wakers = self.0.lock();
+        if wakers.len() >= Self::LONGEST {
+            wakers.drain(..).for_each(Waker::wake);
+        }
+        if !wakers.iter().any(|listed| listed.will_wake(waker)) {
+            wakers.push(waker.clone());
+        }
+        Poll::Pending
+    }
+
+    pub fn remove(&self, waker: &Waker) {
+        self.0.lock().retain(|listed| !listed.will_wake(waker));
+    }
+}
+
+impl Wake for WaitList {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        self.0.lock().drain(..).for_each(Waker::wake);
+    }
+}

@@ -1,0 +1,27 @@
+//! Whether a relay is working, and whether it can reach the ledger.
+
+use tokio::sync::watch;
+
+use crate::Rest;
+
+/// Every connection is woken when this changes, so it holds only what seldom does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Status {
+    /// Why it takes no new streams, if it does not.
+    pub rest: Option<Rest>,
+    /// The time for draining is over.
+    pub is_shut: bool,
+    /// The ledger has answered this process at least once.
+    pub has_heard_ledger: bool,
+    /// It answered the last time that it was asked.
+    pub is_in_touch: bool,
+}
+
+/// Changes the status, and wakes its watchers if that made a difference.
+pub(crate) fn change(status: &watch::Sender<Status>, change: impl FnOnce(&mut Status)) {
+    status.send_if_modified(|status| {
+        let before = *status;
+        change(status);
+        *status != before
+    });
+}

@@ -1,0 +1,327 @@
+//! Every channel that a relay knows, and the checks on a client who presents one.
+//!
+//! A proof of a channel never goes stale, because only this relay's service can spend the deposit
+//! and only this relay can close it early. So the check is offline, provided that the relay
+//! remembers what it has been paid. A relay cannot tell whether its disk was rolled back, so it
+//! trusts its memory only for what happened after a *horizon*: the ledger's height when this process
+//! started. For an older proof it asks the ledger, and carries on without the answer if none comes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{
+    ByteCount, ChannelId, ChannelState, Checkpoint, Epoch, Network, Proof, Receipt, RelayId, Terms,
+    Verified,
+};
+use tollgate_runtime::Instant;
+
+use super::lease::Lease;
+use super::{Account, ClaimBook, LedgerTime, Output, SessionId, Sessions};
+use crate::wire::{Attach, Binding, Ending, FromRelay, Highest, MAX_CHANNELS, Rejection};
+
+/// About 20 MB. Beyond it, idle channels are forgotten, and looked up again if they return.
+pub(super) const MAX_KNOWN_CHANNELS: usize = 50_000;
+
+/// A channel whose proof, key and receipt have been checked.
+#[derive(Clone, Debug)]
+pub struct Credentials {
+    pub(super) state: ChannelState,
+    pub(super) checkpoint: Checkpoint,
+    pub(super) receipt: Option<Verified<Receipt>>,
+}
+
+impl Credentials {
+    /// Checks an offer, cheapest test first. It takes about a millisecond.
+    pub fn check(
+        offer: &Attach,
+        network: &Network,
+        relay: RelayId,
+        binding: Binding,
+    ) -> Result<Self, Rejection> {
+        let Attach { channel, proof, signature, receipt } = offer;
+        let state = *proof.unverified().fact.channel(*channel).ok_or(Rejection::BadProof)?;
+        if state.terms.relay != relay {
+            return Err(Rejection::OtherRelay);
+        }
+        channel.key().verify(network.id(), &binding, signature).map_err(|_| Rejection::NotOwner)?;
+        let check = |receipt: Receipt| {
+            let fits = receipt.channel == *channel && receipt.total <= state.terms.deposit;
+            receipt.verify(network.id()).ok().filter(|_| fits).ok_or(Rejection::BadReceipt)
+        };
+        let receipt = receipt.map(check).transpose()?;
+        let (_, &checkpoint) = proof.verify(network).map_err(|_| Rejection::BadProof)?;
+        Ok(Self { state, checkpoint, receipt })
+    }
+
+    /// What the ledger certified.
+    pub fn terms(&self) -> Terms {
+        self.state.terms
+    }
+
+    /// When it did.
+    pub fn checkpoint(&self) -> Checkpoint {
+        self.checkpoint
+    }
+}
+
+/// What is kept on disk of a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoredChannel {
+    pub(super) terms: Terms,
+    pub(super) paid: ByteCount,
+    /// Its newest receipt, unless that is of no more use.
+    pub receipt: Option<Receipt>,
+    pub(super) is_closed: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Channel {
+    pub account: Account,
+    pub lease: Lease,
+    pub is_closed: bool,
+    /// It has expired, and is kept only until its holder has paid up.
+    pub is_expired: bool,
+    receipt: Option<Receipt>,
+    /// The ledger's proof, if that is the only evidence of the total.
+    proof: Option<Box<Proof>>,
+    /// Nothing can have happened to it that this record lacks.
+    is_confirmed: bool,
+}
+
+impl Channel {
+    /// Unsaved receipts reach the disk sooner than channels do, so after a crash they may be ahead.
+    pub fn restore(stored: StoredChannel, book: &ClaimBook) -> (ChannelId, Self) {
+        let mut channel = Self {
+            account: Account::new(stored.terms, stored.paid),
+            lease: Lease::default(),
+            is_closed: stored.is_closed,
+            is_expired: false,
+            receipt: stored.receipt,
+            proof: None,
+            is_confirmed: false,
+        };
+        if let Some(unsaved) = book.get(stored.terms.id) {
+            if unsaved.receipt.is_some_and(|receipt| channel.account.raise(receipt.total).0 > 0) {
+                channel.receipt = unsaved.receipt;
+            }
+            channel.is_closed |= unsaved.close;
+        }
+        (stored.terms.id, channel)
+    }
+
+    /// The evidence for its total.
+    pub fn evidence(&self) -> Highest {
+        match (self.receipt.filter(|receipt| receipt.total == self.account.paid), &self.proof) {
+            (Some(receipt), _) => Highest::Signed(receipt),
+            (None, Some(proof)) => Highest::Saved(proof.clone()),
+            (None, None) => Highest::AsOffered,
+        }
+    }
+}
+
+impl Sessions {
+    /// Answers a client's offer of a channel, which the driver may have turned down already. If the
+    /// channel is taken, it says whether it had never been paid on.
+    pub fn handle_attach(
+        &mut self,
+        id: SessionId,
+        offer: Result<&Credentials, Rejection>,
+        time: LedgerTime,
+        now: Instant,
+    ) -> Option<bool> {
+        let verdict = offer.and_then(|credentials| self.attach(id, credentials, time, now));
+        let is_new = verdict.as_ref().ok().map(|(_, is_new)| *is_new);
+        self.sessions.get_mut(&id)?.send(FromRelay::Attached(verdict.map(|(highest, _)| highest)));
+        is_new
+    }
+
+    /// Takes a receipt, and returns what it adds. It returns nothing for one that crossed a recall. A bad
+    /// one ends the session.
+    pub fn handle_receipt(
+        &mut self,
+        id: SessionId,
+        receipt: &Verified<Receipt>,
+        time: LedgerTime,
+    ) -> Result<Option<ByteCount>, Ending> {
+        self.pay(id, receipt, time).inspect_err(|offence| self.end(id, *offence))
+    }
+
+    /// The ledger has answered a fresh question at this height.
+    pub fn handle_height(&mut self, height: u64) {
+        self.horizon.get_or_insert(height);
+    }
+
+    /// Whether the ledger may know more of this channel than the relay does.
+    pub fn is_in_doubt(&self, credentials: &Credentials) -> bool {
+        match self.channels.get(&credentials.state.terms.id) {
+            Some(channel) => !channel.is_confirmed && !channel.is_closed,
+            None => self.horizon.is_none_or(|horizon| credentials.checkpoint.height <= horizon),
+        }
+    }
+
+    /// Takes the ledger's fresh answer about a channel. A session that has been signing below the
+    /// saved total loses the channel, and gets it back with the proof.
+    pub fn handle_lookup(&mut self, terms: Terms, proof: Proof) {
+        // Once the ledger has forgotten a channel, its key can open another, to any relay.
+        let state = proof.unverified().fact.channel(terms.id).filter(|it| it.terms == terms);
+        let is_over = state.is_none_or(|state| state.closed);
+        let saved = state.map_or(ByteCount::ZERO, |state| state.saved);
+        let is_behind = saved > self.channel(terms).account.paid;
+        if is_over {
+            self.handle_dead(terms.id);
+        } else if is_behind && let Some(holder) = self.holder(terms.id) {
+            self.preempt(terms.id, holder);
+        }
+        let channel = self.channel(terms);
+        if channel.account.raise(saved).0 > 0 {
+            channel.proof = Some(Box::new(proof));
+        }
+        channel.is_confirmed = true;
+    }
+
+    /// The ledger takes no more receipts for this channel.
+    pub fn handle_dead(&mut self, channel_id: ChannelId) {
+        let Some(channel) = self.channels.get_mut(&channel_id) else { return };
+        channel.is_closed = true;
+        if let Some(holder) = channel.lease.holder() {
+            self.end(holder, Ending::Expired(channel_id));
+        }
+        self.wake_queue(channel_id);
+    }
+
+    /// A prober has disclosed this channel as its own, and wants its change. It may never have been
+    /// shown here, and its record makes sure that it cannot be afterwards.
+    pub fn handle_disclosed(&mut self, terms: Terms, time: LedgerTime) {
+        self.channel(terms);
+        self.handle_dead(terms.id);
+        self.book.handle_close(terms.id, time);
+        self.revision += 1;
+    }
+
+    /// Closes and forgets the channels that have expired by this epoch. One that is in use is first
+    /// revoked, so that its streams can go on with another. Its holder has `grace` epochs to yield it.
+    pub fn expire(&mut self, epoch: Epoch, grace: u64, time: LedgerTime) {
+        let all = self.channels.values().map(|channel| channel.account.terms);
+        for terms in all.filter(|terms| terms.expires <= epoch).collect::<Vec<_>>() {
+            let channel = self.channel(terms);
+            channel.is_expired = true;
+            let was_closed = channel.is_closed;
+            if channel.lease.holder().is_some() && epoch < terms.expires.plus(grace) {
+                self.revoke(terms.id, true);
+                self.wake_queue(terms.id);
+                continue;
+            }
+            self.handle_dead(terms.id);
+            self.channels.remove(&terms.id);
+            if !was_closed {
+                self.book.handle_close(terms.id, time);
+            }
+        }
+    }
+
+    /// The channels, for the disk.
+    pub fn stored(&self) -> Vec<StoredChannel> {
+        let store = |(id, channel): (&ChannelId, &Channel)| StoredChannel {
+            terms: channel.account.terms,
+            paid: channel.account.paid,
+            receipt: channel.receipt.filter(|_| !channel.is_closed || self.book.get(*id).is_some()),
+            is_closed: channel.is_closed,
+        };
+        self.channels.iter().map(store).collect()
+    }
+
+    /// Moves a channel onto a session, from any other that has it.
+    fn attach(
+        &mut self,
+        id: SessionId,
+        credentials: &Credentials,
+        time: LedgerTime,
+        now: Instant,
+    ) -> Result<(Highest, bool), Rejection> {
+        let Credentials { state, receipt, .. } = credentials;
+        let channel_id = state.terms.id;
+        let session = self.sessions.get(&id).filter(|session| session.ending.is_none());
+        let session = session.ok_or(Rejection::Resting)?;
+        let is_here =
+            session.channels.contains(&channel_id) || session.queued.contains_key(&channel_id);
+        if is_here || session.channels.len().max(session.queued.len()) >= MAX_CHANNELS {
+            return Err(Rejection::TooMany);
+        }
+        let is_in_doubt = self.is_in_doubt(credentials);
+        if self.channels.len() >= MAX_KNOWN_CHANNELS {
+            self.forget_idle(channel_id);
+        }
+        if self.channel(state.terms).account.terms != state.terms {
+            return Err(Rejection::Closed);
+        }
+        self.preempt(channel_id, id);
+
+        let channel = self.channel(state.terms);
+        channel.is_confirmed = !is_in_doubt;
+        channel.is_closed |= state.closed;
+        channel.account.raise(state.saved);
+        let newer = receipt.filter(|it| it.total > channel.account.paid && !channel.is_closed);
+        if let Some(receipt) = newer {
+            let more = channel.account.raise(receipt.total);
+            channel.receipt = Some(*receipt);
+            self.book.handle_receipt(*receipt, more, time);
+            self.revision += 1;
+        }
+        let channel = self.channel(state.terms);
+        if channel.is_closed || channel.account.left().0 == 0 {
+            return Err(Rejection::Closed);
+        } else if channel.is_expired {
+            return Err(Rejection::Expired);
+        }
+        let paid = channel.account.paid;
+        let offered = receipt.map_or(state.saved, |receipt| receipt.total);
+        let highest = if offered >= paid { Highest::AsOffered } else { channel.evidence() };
+        self.grant(id, channel_id, now);
+        Ok((highest, paid.0 == 0))
+    }
+
+    fn pay(
+        &mut self,
+        id: SessionId,
+        receipt: &Verified<Receipt>,
+        time: LedgerTime,
+    ) -> Result<Option<ByteCount>, Ending> {
+        let session = self.sessions.get_mut(&id).ok_or(Ending::Stopped)?;
+        // It would put the total ahead of what the channel's new holder is adding to.
+        if session.queued.contains_key(&receipt.channel) {
+            return Ok(None);
+        }
+        let channel = self.channels.get_mut(&receipt.channel);
+        let held = channel.filter(|channel| channel.lease.holder() == Some(id));
+        let channel = held.ok_or(Ending::MisdirectedReceipt)?;
+        let more = channel.account.pay(receipt.total)?;
+        channel.receipt = Some(**receipt);
+        channel.proof = None;
+        session.meter.handle_paid(more);
+        session
+            .outputs
+            .extend(session.deliveries.handle_receipt(receipt.channel).map(Output::Sign));
+        if channel.account.left().0 == 0 {
+            self.retire(receipt.channel);
+        }
+        self.book.handle_receipt(**receipt, more, time);
+        self.revision += 1;
+        Ok(Some(more))
+    }
+
+    /// A channel's record, which is made if there is none.
+    fn channel(&mut self, terms: Terms) -> &mut Channel {
+        self.channels.entry(terms.id).or_insert_with(|| {
+            let unused =
+                StoredChannel { terms, paid: ByteCount::ZERO, receipt: None, is_closed: false };
+            Channel::restore(unused, &self.book).1
+        })
+    }
+
+    /// The channel that is `attaching` stays: its proof was trusted because of its record.
+    fn forget_idle(&mut self, attaching: ChannelId) {
+        self.channels.retain(|id, channel| {
+            *id == attaching || channel.lease.is_in_use() || self.book.get(*id).is_some()
+        });
+        // Any proof may now be of a forgotten channel, until the ledger has answered again.
+        self.horizon = None;
+    }
+}

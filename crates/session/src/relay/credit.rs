@@ -1,0 +1,216 @@
+//! The relay's credit meter: how far it may run ahead of a client's receipts.
+//!
+//! The relay sends first, so a client can always leave without paying for the last of it. The
+//! *credit window* bounds that loss. It starts at the channel's opening fee, which makes running
+//! from a fresh channel a bad bargain, and grows with what has been paid ([`CreditRule`]).
+//!
+//! Bytes that were carried and not signed for are *debt*. Most debt is merely in flight. Some is
+//! never paid, because a stream was reset or a connection broke with data on the way. It is never
+//! forgiven either, since a cheat can fake both: it stays with the channel ([`Account`]) and takes
+//! up that much of its window for good.
+//!
+//! The channels on a connection pool their windows, and a spent one leaves its standing to the next,
+//! so a stream crosses to a successor at full speed. No stream may hold more than seven times the
+//! credit that is still free, so one that its application has stopped reading cannot block the rest.
+
+use std::collections::BTreeMap;
+
+use tollgate_protocol::{ByteCount, Params, Rate, Terms};
+
+use crate::Ending;
+
+/// How a credit window grows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CreditRule {
+    first: ByteCount,
+    pipe: ByteCount,
+}
+
+impl CreditRule {
+    /// The rule for a relay of this speed.
+    ///
+    /// The pipe is sized for the longest path worth serving, not the measured one: a client can make
+    /// its round trip look as long as it likes.
+    pub fn new(params: &Params, speed: Rate) -> Self {
+        const ROUND_TRIP_QUEUE_AND_SIGNING_MS: u64 = 1_000;
+        Self {
+            first: params.open_fee.buys().max(ByteCount(16 << 10)),
+            pipe: speed.over_ms(ROUND_TRIP_QUEUE_AND_SIGNING_MS).min(ByteCount(32 << 20)),
+        }
+    }
+
+    /// The window of a channel with this standing: a quarter of it, but no less than the fee and no
+    /// more than the pipe. A thirty-second on top is room for the streams that get cancelled.
+    pub fn window(&self, standing: ByteCount) -> ByteCount {
+        let flight = ByteCount(standing.0 / 4).min(self.pipe).max(self.first);
+        flight.saturating_add(ByteCount(standing.0 / 32))
+    }
+
+    /// The debt that a channel's opening fee makes up for.
+    pub fn first_window(&self) -> ByteCount {
+        self.first
+    }
+
+    /// What these channels allow together.
+    pub(super) fn credit<'a>(&self, accounts: impl Iterator<Item = &'a Account>) -> Credit {
+        let mut credit = Credit {
+            window: ByteCount::ZERO,
+            left: ByteCount::ZERO,
+            useful: ByteCount(self.first.0 / 16),
+        };
+        for account in accounts {
+            credit.window = credit.window.saturating_add(self.window(account.standing));
+            credit.left = credit.left.saturating_add(account.left());
+        }
+        credit
+    }
+}
+
+/// A channel's total, and its history of credit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Account {
+    /// The channel.
+    pub terms: Terms,
+    /// Its highest total.
+    pub paid: ByteCount,
+    /// What its window has grown by: its own payments, and those of the channels it succeeded.
+    pub standing: ByteCount,
+    /// Carried and not signed for. While a session holds the channel, this is part of that session's debt.
+    pub debt: ByteCount,
+}
+
+impl Account {
+    /// A channel with no history beyond this total.
+    pub fn new(terms: Terms, paid: ByteCount) -> Self {
+        Self { terms, paid, standing: paid, debt: ByteCount::ZERO }
+    }
+
+    /// Takes the total of a client's newest receipt, and returns what it adds.
+    pub fn pay(&mut self, total: ByteCount) -> Result<ByteCount, Ending> {
+        if total > self.terms.deposit {
+            Err(Ending::OverflowingReceipt)
+        } else if total < self.paid {
+            Err(Ending::FallingReceipt)
+        } else if total == self.paid {
+            Err(Ending::ReplayedReceipt)
+        } else {
+            Ok(self.raise(total))
+        }
+    }
+
+    /// What it can still pay.
+    pub fn left(&self) -> ByteCount {
+        self.terms.deposit.saturating_sub(self.paid)
+    }
+
+    /// Learns of a total, if it is higher, and returns the difference.
+    pub(super) fn raise(&mut self, total: ByteCount) -> ByteCount {
+        let more = total.saturating_sub(self.paid);
+        self.paid += more;
+        self.standing = self.standing.saturating_add(more);
+        self.debt = self.debt.saturating_sub(more);
+        more
+    }
+}
+
+/// What a session's channels allow, before its debt.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Credit {
+    pub window: ByteCount,
+    /// What they can still pay.
+    left: ByteCount,
+    /// Less room than this is of no use.
+    useful: ByteCount,
+}
+
+/// What one session owes. It knows nothing of channels' totals, and is told their [`Credit`].
+#[derive(Debug, Default)]
+pub(super) struct CreditMeter {
+    debt: ByteCount,
+    /// Paid for debt that had left with a shared channel, and set against it when it comes back.
+    prepaid: ByteCount,
+    /// The standing of a spent channel whose successor has not come yet.
+    carried_over: ByteCount,
+    /// What each open stream has been sent and its application has not taken.
+    unread: BTreeMap<u32, ByteCount>,
+}
+
+impl CreditMeter {
+    /// Takes over the debt of a channel that joins the session.
+    pub fn attach(&mut self, account: &mut Account) {
+        let prepaid = self.prepaid.min(account.debt);
+        self.prepaid -= prepaid;
+        self.debt += std::mem::take(&mut account.debt) - prepaid;
+        account.standing = account.standing.saturating_add(std::mem::take(&mut self.carried_over));
+    }
+
+    /// Gives up to this much of the debt to a channel that leaves.
+    pub fn take_debt(&mut self, most: ByteCount) -> ByteCount {
+        let taken = self.debt.min(most);
+        self.debt -= taken;
+        taken
+    }
+
+    /// Passes a closed channel's standing to its successor, now or when it comes.
+    pub fn carry_over(&mut self, standing: ByteCount, successor: Option<&mut Account>) {
+        let heir = successor.map_or(&mut self.carried_over, |account| &mut account.standing);
+        *heir = heir.saturating_add(standing);
+    }
+
+    pub fn handle_paid(&mut self, bytes: ByteCount) {
+        let excess = bytes - self.take_debt(bytes);
+        self.prepaid = self.prepaid.saturating_add(excess);
+    }
+
+    /// The client says that its application took these bytes from a stream.
+    pub fn handle_taken(&mut self, stream: u32, bytes: ByteCount) {
+        if let Some(unread) = self.unread.get_mut(&stream) {
+            *unread = unread.saturating_sub(bytes);
+        }
+    }
+
+    pub fn handle_sent(&mut self, stream: u32, bytes: ByteCount) {
+        *self.unread.entry(stream).or_default() += bytes;
+        self.debt += bytes;
+    }
+
+    pub fn handle_forwarded(&mut self, bytes: ByteCount) {
+        self.debt += bytes;
+    }
+
+    pub fn handle_end(&mut self, stream: u32) {
+        self.unread.remove(&stream);
+    }
+
+    /// How much may be sent to the client on this stream now.
+    pub fn room_to_send(&self, stream: u32, credit: Credit) -> ByteCount {
+        const WORTH_A_PACKET: u64 = 1024;
+        let free = credit.window.saturating_sub(self.debt).0;
+        let unread = self.unread.get(&stream).map_or(0, |bytes| bytes.0);
+        // The largest n with unread + n <= 7 (free - n).
+        let share = free.saturating_mul(7).saturating_sub(unread).div_ceil(8);
+        let share = if unread > 0 && share < WORTH_A_PACKET { 0 } else { share };
+        ByteCount(share).min(self.room_to_forward(credit))
+    }
+
+    /// How much may be passed on from the client now.
+    pub fn room_to_forward(&self, credit: Credit) -> ByteCount {
+        credit.window.min(credit.left).saturating_sub(self.debt)
+    }
+
+    /// Carried and not signed for.
+    pub fn debt(&self) -> ByteCount {
+        self.debt
+    }
+
+    /// Whether the debt leaves too little credit to be of use.
+    pub fn is_short(&self, credit: Credit) -> bool {
+        self.room_to_forward(credit) < credit.useful
+    }
+
+    /// Whether that would still be so if every open stream were paid for.
+    pub fn is_worn_out(&self, credit: Credit) -> bool {
+        let unread = self.unread.values().copied().fold(ByteCount::ZERO, ByteCount::saturating_add);
+        credit.window.saturating_sub(self.debt.saturating_sub(unread)) < credit.useful
+    }
+}

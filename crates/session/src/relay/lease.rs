@@ -1,0 +1,268 @@
+//! Which session may sign on a channel.
+//!
+//! A receipt is a running total, so only one session at a time can *hold* a channel. It is taken from
+//! its holder in two steps:
+//!
+//! 1. *Revoke.* The channel gives no more credit, and the client is sent a `Recall`. It pays what it
+//!    owes and answers `Yield`.
+//! 2. *Reclaim.* The channel leaves the session, with its share of the debt, and the session joins the
+//!    channel's queue. Once it has yielded and the channel is free, it is sent `Returned` with proof
+//!    of the total, or is told that the channel is over.
+//!
+//! | Reason | Reclaimed |
+//! | --- | --- |
+//! | A newer session attaches it | At once, since the older one is usually dead |
+//! | The ledger has a higher total than the holder is adding to | At once |
+//! | It has expired | At the `Yield`, and closed. Without one the session is ended. |
+//! | A session has waited in the queue for [`TURN`] | At the `Yield`, or after [`YIELD_TIMEOUT`] |
+//!
+//! The last lets copies of one wallet share a channel in a partition, when neither can open another.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tollgate_protocol::{ByteCount, ChannelId};
+use tollgate_runtime::Instant;
+
+use super::{LedgerTime, SessionId, Sessions, Starvation, Wake};
+use crate::wire::{Ending, FromRelay, Recall, Rejection};
+
+/// Several round trips, so that handing over is a small part of it, and too short to be a stall.
+const TURN: Duration = Duration::from_millis(400);
+/// A holder that has not yielded by now loses the channel, and the relay its last receipts.
+const YIELD_TIMEOUT: Duration = Duration::from_secs(2);
+/// Beyond this many in a channel's queue, the session that has waited longest is ended.
+const MAX_QUEUED: usize = 3;
+
+#[derive(Debug, Default)]
+pub(super) struct Lease {
+    holder: Option<SessionId>,
+    is_revoked: bool,
+    /// When the holder's turn ends, or its time to yield if it has been revoked.
+    until: Option<Instant>,
+    /// The last session to attach the channel. The others are advised to get one of their own.
+    newest: Option<SessionId>,
+    queue: VecDeque<SessionId>,
+}
+
+impl Lease {
+    pub fn holder(&self) -> Option<SessionId> {
+        self.holder
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.is_revoked
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.holder.is_some() || !self.queue.is_empty()
+    }
+}
+
+impl Sessions {
+    /// A client has stopped signing on a channel, and wants it again.
+    pub fn handle_yield(&mut self, id: SessionId, channel_id: ChannelId, time: LedgerTime) {
+        if let Some(channel) = self.channels.get(&channel_id)
+            && channel.lease.holder == Some(id)
+            && channel.lease.is_revoked
+        {
+            if channel.is_expired {
+                self.handle_release(id, channel_id, time);
+            } else {
+                self.reclaim(channel_id);
+            }
+        }
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        match session.queued.get_mut(&channel_id) {
+            Some(has_yielded) => *has_yielded = true,
+            None => session.send(FromRelay::Returned(channel_id, Err(Rejection::Closed))),
+        }
+        self.wake_queue(channel_id);
+    }
+
+    /// A client gives a channel up. It is closed unless another session wants it. One that is left
+    /// owing more than its fee covered gets no early refund: its change stays locked until it expires.
+    pub fn handle_release(&mut self, id: SessionId, channel_id: ChannelId, time: LedgerTime) {
+        let is_holder = self.holder(channel_id) == Some(id);
+        let was_queued = self.dequeue(id, channel_id);
+        if self.first_in_queue(channel_id).is_some() {
+            if is_holder {
+                self.reclaim(channel_id);
+                self.dequeue(id, channel_id);
+            }
+            return;
+        }
+        let is_last_user = is_holder || (was_queued && self.holder(channel_id).is_none());
+        let Some(channel) = self.channels.get(&channel_id).filter(|_| is_last_user) else { return };
+        let session_debt = self.sessions.get(&id).map_or(ByteCount::ZERO, |it| it.meter.debt());
+        if session_debt + channel.account.debt <= self.rule.first_window() {
+            self.book.handle_close(channel_id, time);
+            self.revision += 1;
+        }
+        self.retire(channel_id);
+    }
+
+    /// Gives a free channel to a session, after those that it has.
+    pub(super) fn grant(&mut self, id: SessionId, channel_id: ChannelId, now: Instant) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        let Some(channel) = self.channels.get_mut(&channel_id) else { return };
+        channel.lease.holder = Some(id);
+        channel.lease.until = Some(now + TURN);
+        session.channels.push(channel_id);
+        session.meter.attach(&mut channel.account);
+        session.starvation = Starvation::None;
+        self.wakes.push((id, Wake::Streams));
+        self.wake_queue(channel_id);
+    }
+
+    /// Stops a channel's credit, and asks its holder to yield it.
+    pub(super) fn revoke(&mut self, channel_id: ChannelId, superseded: bool) {
+        let Some(channel) = self.channels.get_mut(&channel_id) else { return };
+        let Some(id) = channel.lease.holder.filter(|_| !channel.lease.is_revoked) else { return };
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        channel.lease.is_revoked = true;
+        session.acknowledge();
+        session.send(FromRelay::Recall(Recall { channel: channel_id, superseded }));
+        self.wakes.push((id, Wake::Control));
+    }
+
+    /// Frees a channel at once, for a newcomer or for its own holder to take up afresh.
+    pub(super) fn preempt(&mut self, channel_id: ChannelId, newcomer: SessionId) {
+        self.revoke(channel_id, true);
+        self.reclaim(channel_id);
+        let Some(channel) = self.channels.get_mut(&channel_id) else { return };
+        channel.lease.newest = Some(newcomer);
+        if channel.lease.queue.len() > MAX_QUEUED {
+            let oldest = channel.lease.queue[0];
+            self.end(oldest, Ending::Superseded(channel_id));
+        }
+    }
+
+    /// Closes a channel that is spent or released. Its holder keeps the debt, and the credit history.
+    pub(super) fn retire(&mut self, channel_id: ChannelId) {
+        let Some(channel) = self.channels.get_mut(&channel_id) else { return };
+        channel.is_closed = true;
+        let standing = channel.account.standing;
+        if let Some(session) = self.detach(channel_id).and_then(|id| self.sessions.get_mut(&id)) {
+            let successor = session.channels.first().and_then(|id| self.channels.get_mut(id));
+            session.meter.carry_over(standing, successor.map(|channel| &mut channel.account));
+        }
+    }
+
+    /// Takes a session that is ending out of every lease. Each channel leaves with as much of the debt
+    /// as its window answered for, or one could lend its window again and again and never be blamed.
+    pub(super) fn vacate(&mut self, id: SessionId) {
+        let Some(session) = self.sessions.get(&id) else { return };
+        let held = session.channels.clone();
+        let queued: Vec<ChannelId> = session.queued.keys().copied().collect();
+        for &channel_id in &held {
+            self.detach(channel_id);
+            let Some(session) = self.sessions.get_mut(&id) else { continue };
+            let Some(channel) = self.channels.get_mut(&channel_id) else { continue };
+            let is_last = session.channels.is_empty();
+            let window = self.rule.window(channel.account.standing);
+            let debt = if is_last { session.meter.debt() } else { window };
+            channel.account.debt = session.meter.take_debt(debt);
+        }
+        for channel_id in queued {
+            self.dequeue(id, channel_id);
+        }
+    }
+
+    /// Returns to a session each channel that it has yielded and whose turn has come.
+    pub(super) fn claim_turns(&mut self, id: SessionId, now: Instant) {
+        let Some(session) = self.sessions.get(&id) else { return };
+        let yielded = session.queued.iter().filter(|(_, has_yielded)| **has_yielded);
+        for channel_id in yielded.map(|(channel_id, _)| *channel_id).collect::<Vec<_>>() {
+            let verdict = match self.channels.get(&channel_id) {
+                None => Err(Rejection::Expired),
+                Some(channel) if channel.is_closed || channel.is_expired => Err(Rejection::Closed),
+                Some(channel) => Ok(channel.evidence()),
+            };
+            if verdict.is_ok() {
+                if self.first_in_queue(channel_id) != Some(id) || !self.end_turn(channel_id, now) {
+                    continue;
+                }
+                self.grant(id, channel_id, now);
+            }
+            self.dequeue(id, channel_id);
+            if let Some(session) = self.sessions.get_mut(&id) {
+                session.send(FromRelay::Returned(channel_id, verdict));
+            }
+        }
+    }
+
+    /// When [`Self::claim_turns`] will next have something to do, unless the session is woken first.
+    pub(super) fn next_turn(&self, id: SessionId) -> Option<Instant> {
+        let queued = self.sessions.get(&id)?.queued.keys();
+        let awaited = queued.filter(|channel_id| self.first_in_queue(**channel_id) == Some(id));
+        awaited.filter_map(|channel_id| self.channels.get(channel_id)?.lease.until).min()
+    }
+
+    /// Has the sessions that wait for a channel look at it again.
+    pub(super) fn wake_queue(&mut self, channel_id: ChannelId) {
+        let queue = self.channels.get(&channel_id).into_iter().flat_map(|it| &it.lease.queue);
+        self.wakes.extend(queue.map(|id| (*id, Wake::Control)));
+    }
+
+    pub(super) fn holder(&self, channel_id: ChannelId) -> Option<SessionId> {
+        self.channels.get(&channel_id)?.lease.holder
+    }
+
+    /// Takes the step that is due towards freeing a channel, and says whether it is free.
+    fn end_turn(&mut self, channel_id: ChannelId, now: Instant) -> bool {
+        let Some(lease) = self.channels.get_mut(&channel_id).map(|it| &mut it.lease) else {
+            return false;
+        };
+        if lease.until.is_some_and(|until| now < until) {
+            return false;
+        }
+        if lease.holder.is_some() && !lease.is_revoked {
+            lease.until = Some(now + YIELD_TIMEOUT);
+            let superseded = lease.newest != lease.holder;
+            self.revoke(channel_id, superseded);
+            return false;
+        }
+        self.reclaim(channel_id);
+        true
+    }
+
+    /// Moves a channel's holder to its queue. The channel takes the debt that the session's other
+    /// channels cannot answer for, so it has one credit window however many sessions share it.
+    fn reclaim(&mut self, channel_id: ChannelId) {
+        let Some(id) = self.detach(channel_id) else { return };
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        let others = self.rule.credit(session.channels.iter().map(|id| &self.channels[id].account));
+        let Some(channel) = self.channels.get_mut(&channel_id) else { return };
+        let uncovered = session.meter.debt().saturating_sub(others.window);
+        channel.account.debt = session.meter.take_debt(uncovered);
+        channel.lease.queue.push_back(id);
+        session.queued.insert(channel_id, false);
+    }
+
+    /// Parts a channel from its holder, and returns that.
+    fn detach(&mut self, channel_id: ChannelId) -> Option<SessionId> {
+        self.wake_queue(channel_id);
+        let lease = &mut self.channels.get_mut(&channel_id)?.lease;
+        lease.is_revoked = false;
+        lease.until = None;
+        let id = lease.holder.take()?;
+        self.sessions.get_mut(&id)?.channels.retain(|held| *held != channel_id);
+        Some(id)
+    }
+
+    /// Takes a session out of a channel's queue, and says whether it was there.
+    fn dequeue(&mut self, id: SessionId, channel_id: ChannelId) -> bool {
+        if let Some(channel) = self.channels.get_mut(&channel_id) {
+            channel.lease.queue.retain(|queued| *queued != id);
+        }
+        self.wake_queue(channel_id);
+        self.sessions.get_mut(&id).is_some_and(|it| it.queued.remove(&channel_id).is_some())
+    }
+
+    /// The first that has yielded. One that never does is a dead connection.
+    fn first_in_queue(&self, channel_id: ChannelId) -> Option<SessionId> {
+        let has_yielded = |id: &SessionId| self.sessions[id].queued.get(&channel_id) == Some(&true);
+        self.channels.get(&channel_id)?.lease.queue.iter().copied().find(has_yielded)
+    }
+}

@@ -1,0 +1,359 @@
+//! The relay's end of every session, and the payment channels that pay for them.
+//!
+//! [`Sessions`] is one state machine for the whole relay, because a channel can move between
+//! sessions. A channel's total, credit history and debt are kept in one table (`channels`). A session
+//! only names the channels that it holds, and works its credit out from them (`credit`). A channel is
+//! taken from a session in one way, whatever the reason (`lease`). Receipts wait in the [`ClaimBook`]
+//! until the ledger has saved them.
+//!
+//! The driver checks signatures, since that is slow, and then calls a `handle_*` method. Any call may
+//! concern other sessions too, so afterwards it takes every [`Sessions::poll_wake`].
+
+mod channels;
+mod claims;
+mod credit;
+mod lease;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tollgate_protocol::{ByteCount, ChannelId, Delivery};
+use tollgate_runtime::Instant;
+
+use self::channels::Channel;
+pub use self::channels::{Credentials, StoredChannel};
+pub use self::claims::{Acknowledged, ClaimBook, LedgerTime, Unsaved};
+pub use self::credit::{Account, CreditRule};
+use self::credit::{Credit, CreditMeter};
+use crate::delivery::Deliveries;
+use crate::wire::{Ending, FromRelay};
+
+/// Three of a client's keepalives.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
+/// Uploads are acknowledged at this size, or after this long.
+const ACKNOWLEDGE_BYTES: ByteCount = ByteCount(64 << 10);
+const ACKNOWLEDGE_DELAY: Duration = Duration::from_millis(2);
+/// Streams that lack credit for this long are not merely waiting for a receipt that is on its way.
+const STARVATION_DELAY: Duration = Duration::from_millis(1500);
+
+/// Names a session. It is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SessionId(u64);
+
+/// Which way payload goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// To the client, on this stream.
+    Down(u32),
+    /// From the client.
+    Up,
+}
+
+/// What the relay as a whole has to tell its clients.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Conditions {
+    /// It takes no new streams.
+    pub is_draining: bool,
+    /// Its time for draining is over.
+    pub is_shut: bool,
+    /// Its link is overloaded.
+    pub is_strained: bool,
+}
+
+/// What a session asks of its driver, in order.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Output {
+    /// Put this on the control stream.
+    Send(FromRelay),
+    /// Sign this, and send it as [`FromRelay::Delivered`].
+    Sign(Delivery),
+    /// Send [`FromRelay::Ended`], and hang up.
+    End(Ending),
+}
+
+/// Which part of a session's driver has something to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wake {
+    /// It should call [`Sessions::handle_timeout`], and take the outputs.
+    Control,
+    /// Streams should ask for [room](Sessions::room) again.
+    Streams,
+}
+
+/// All of a relay's sessions and channels.
+#[derive(Debug)]
+pub struct Sessions {
+    /// Receipts and closings that the ledger has yet to acknowledge.
+    pub book: ClaimBook,
+    revision: u64,
+    rule: CreditRule,
+    channels: BTreeMap<ChannelId, Channel>,
+    /// The ledger's height when it first answered this process.
+    horizon: Option<u64>,
+    sessions: BTreeMap<SessionId, Session>,
+    next_id: u64,
+    wakes: Vec<(SessionId, Wake)>,
+}
+
+#[derive(Debug)]
+struct Session {
+    /// The channels that it holds, in the order of their use.
+    channels: Vec<ChannelId>,
+    /// The channels that were taken from it, each with whether the client has yielded it.
+    queued: BTreeMap<ChannelId, bool>,
+    meter: CreditMeter,
+    deliveries: Deliveries,
+    outputs: VecDeque<Output>,
+    ending: Option<Ending>,
+    heard_at: Instant,
+    /// Uploaded bytes that were passed on, and those of them that the client has been told of.
+    forwarded: ByteCount,
+    acknowledged: ByteCount,
+    acknowledge_at: Option<Instant>,
+    starvation: Starvation,
+    /// What the client has been told.
+    said_starved: bool,
+    said_draining: bool,
+    said_strained: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Starvation {
+    None,
+    /// A stream has just found next to no credit.
+    Noticed,
+    /// The client is told at this time, unless credit comes first.
+    Due(Instant),
+}
+
+impl Sessions {
+    /// Starts from what was on disk.
+    pub fn new(book: ClaimBook, rule: CreditRule, stored: Vec<StoredChannel>) -> Self {
+        let restore = |stored| Channel::restore(stored, &book);
+        Self {
+            channels: stored.into_iter().map(restore).collect(),
+            book,
+            revision: 0,
+            rule,
+            horizon: None,
+            sessions: BTreeMap::new(),
+            next_id: 0,
+            wakes: Vec::new(),
+        }
+    }
+
+    /// Begins a session, which has no channel and so no credit.
+    pub fn open(&mut self, now: Instant) -> SessionId {
+        let id = SessionId(self.next_id);
+        self.next_id += 1;
+        self.sessions.insert(id, Session::new(now));
+        id
+    }
+
+    /// Stops all of a session's carrying, and takes its channels back with their debts.
+    pub fn end(&mut self, id: SessionId, ending: Ending) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        session.ending.get_or_insert(ending);
+        self.wakes.push((id, Wake::Control));
+        self.vacate(id);
+    }
+
+    /// Ends a session whose connection is gone, and forgets it.
+    pub fn close(&mut self, id: SessionId) {
+        self.end(id, Ending::Stopped);
+        self.sessions.remove(&id);
+    }
+
+    /// Something has come on the control stream.
+    pub fn handle_heard(&mut self, id: SessionId, now: Instant) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.heard_at = now;
+        }
+    }
+
+    /// Answers a ping, after all that was due before it.
+    pub fn handle_ping(&mut self, id: SessionId, conditions: Conditions) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        session.acknowledge();
+        session.report(conditions);
+        session.send(FromRelay::Pong);
+    }
+
+    /// Ends a payment: its receipts have been handled, and this is what the application took.
+    pub fn handle_taken(&mut self, id: SessionId, taken: &[(u32, ByteCount)]) {
+        let credit = self.credit(id);
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        for &(stream, bytes) in taken {
+            session.meter.handle_taken(stream, bytes);
+        }
+        // What cancelled streams have left of a window may bring a trickle of receipts, and no more.
+        if !session.meter.is_worn_out(credit) {
+            session.starvation = Starvation::None;
+        }
+        self.wakes.push((id, Wake::Streams));
+    }
+
+    /// How much a stream may carry now. Nothing is set aside, so that an idle stream holds nothing:
+    /// the caller uses the answer at once, or asks again.
+    pub fn room(&mut self, id: SessionId, direction: Direction) -> ByteCount {
+        let credit = self.credit(id);
+        let Some(session) = self.sessions.get_mut(&id) else { return ByteCount::ZERO };
+        let room = match direction {
+            Direction::Down(stream) => session.meter.room_to_send(stream, credit),
+            Direction::Up => session.meter.room_to_forward(credit),
+        };
+        if room.0 == 0 && session.starvation == Starvation::None && session.meter.is_short(credit) {
+            session.starvation = Starvation::Noticed;
+            self.wakes.push((id, Wake::Control));
+        }
+        room
+    }
+
+    /// A stream has carried these bytes.
+    pub fn handle_carried(&mut self, id: SessionId, direction: Direction, bytes: ByteCount) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        match direction {
+            Direction::Down(stream) => {
+                session.meter.handle_sent(stream, bytes);
+                session.deliveries.handle_sent(bytes);
+            }
+            Direction::Up => {
+                session.meter.handle_forwarded(bytes);
+                session.forwarded += bytes;
+                if session.acknowledge_at.is_none() || session.unacknowledged() >= ACKNOWLEDGE_BYTES
+                {
+                    self.wakes.push((id, Wake::Control));
+                }
+            }
+        }
+    }
+
+    /// A stream is over.
+    pub fn handle_stream_end(&mut self, id: SessionId, stream: u32) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.meter.handle_end(stream);
+        }
+    }
+
+    /// Does what is due. The driver calls it after each message and each [`Wake::Control`], when the
+    /// conditions change, and at [`Self::poll_timeout`].
+    pub fn handle_timeout(&mut self, id: SessionId, conditions: Conditions, now: Instant) {
+        self.claim_turns(id, now);
+        let Some(session) = self.sessions.get_mut(&id).filter(|it| it.ending.is_none()) else {
+            return;
+        };
+        if now >= session.heard_at + IDLE_TIMEOUT {
+            return self.end(id, Ending::Idle);
+        } else if conditions.is_shut {
+            return self.end(id, Ending::Stopped);
+        }
+        if session.unacknowledged().0 > 0 {
+            let due = *session.acknowledge_at.get_or_insert(now + ACKNOWLEDGE_DELAY);
+            if now >= due || session.unacknowledged() >= ACKNOWLEDGE_BYTES {
+                session.acknowledge();
+            }
+        }
+        if session.starvation == Starvation::Noticed {
+            session.starvation = Starvation::Due(now + STARVATION_DELAY);
+        }
+        let is_starved = matches!(session.starvation, Starvation::Due(at) if now >= at);
+        if std::mem::replace(&mut session.said_starved, is_starved) != is_starved {
+            session.send(FromRelay::Starved(is_starved));
+        }
+        session.report(conditions);
+    }
+
+    /// When to call [`Self::handle_timeout`] next.
+    pub fn poll_timeout(&self, id: SessionId) -> Option<Instant> {
+        let session = self.sessions.get(&id)?;
+        let starved_at = match session.starvation {
+            Starvation::Due(at) if !session.said_starved => Some(at),
+            _ => None,
+        };
+        let idle_at = Some(session.heard_at + IDLE_TIMEOUT);
+        [idle_at, session.acknowledge_at, starved_at, self.next_turn(id)]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// The next thing for a session's driver to do. [`Output::End`] is the last, and is repeated.
+    pub fn poll_output(&mut self, id: SessionId) -> Option<Output> {
+        let session = self.sessions.get_mut(&id)?;
+        session.outputs.pop_front().or(session.ending.map(Output::End))
+    }
+
+    /// The next driver to wake.
+    pub fn poll_wake(&mut self) -> Option<(SessionId, Wake)> {
+        self.wakes.pop()
+    }
+
+    /// Whether a session holds a channel with money left.
+    pub fn is_funded(&self, id: SessionId) -> bool {
+        self.sessions.get(&id).is_some_and(|session| !session.channels.is_empty())
+    }
+
+    /// A session's pooled credit window.
+    pub fn window(&self, id: SessionId) -> ByteCount {
+        self.credit(id).window
+    }
+
+    /// Counts changes to the [book](Self::book), so that the disk is written only when there is news.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    fn credit(&self, id: SessionId) -> Credit {
+        let held = self.sessions.get(&id).into_iter().flat_map(|session| &session.channels);
+        let in_force = held.map(|id| &self.channels[id]).filter(|it| !it.lease.is_revoked());
+        self.rule.credit(in_force.map(|channel| &channel.account))
+    }
+}
+
+impl Session {
+    fn new(now: Instant) -> Self {
+        Self {
+            channels: Vec::new(),
+            queued: BTreeMap::new(),
+            meter: CreditMeter::default(),
+            deliveries: Deliveries::default(),
+            outputs: VecDeque::new(),
+            ending: None,
+            heard_at: now,
+            forwarded: ByteCount::ZERO,
+            acknowledged: ByteCount::ZERO,
+            acknowledge_at: None,
+            starvation: Starvation::None,
+            said_starved: false,
+            said_draining: false,
+            said_strained: false,
+        }
+    }
+
+    fn send(&mut self, message: FromRelay) {
+        self.outputs.push_back(Output::Send(message));
+    }
+
+    fn unacknowledged(&self) -> ByteCount {
+        self.forwarded - self.acknowledged
+    }
+
+    fn acknowledge(&mut self) {
+        self.acknowledge_at = None;
+        if std::mem::replace(&mut self.acknowledged, self.forwarded) != self.forwarded {
+            self.send(FromRelay::Forwarded(self.forwarded));
+        }
+    }
+
+    fn report(&mut self, conditions: Conditions) {
+        if conditions.is_draining && !std::mem::replace(&mut self.said_draining, true) {
+            self.send(FromRelay::Draining);
+        }
+        if self.said_strained != conditions.is_strained {
+            self.said_strained = conditions.is_strained;
+            self.send(FromRelay::Strained(conditions.is_strained));
+        }
+    }
+}

@@ -1,0 +1,315 @@
+//! A payer and a relay's sessions, joined with no network and driven on virtual time.
+
+mod leases;
+
+use std::time::Duration;
+
+use proptest::prelude::*;
+use tollgate_protocol::{
+    ChannelState, Checkpoint, Digest, Epoch, NetworkId, Params, Rate, Receipt, RelayId, SecretKey,
+    Terms, Timestamp,
+};
+
+use super::*;
+use crate::{Payer, SessionError};
+
+const NETWORK: NetworkId = NetworkId([1; 32]);
+const RELAY: RelayId = RelayId([2; 32]);
+const FIRST_WINDOW: u64 = 1 << 20;
+const CHECKPOINT: Checkpoint = Checkpoint {
+    height: 2,
+    time: Timestamp(0),
+    epoch: Epoch(0),
+    epoch_ends: Timestamp(60_000),
+    settled: None,
+    outcomes: Digest([0; 32]),
+};
+const TIME: LedgerTime =
+    LedgerTime { now: CHECKPOINT.time, epoch: CHECKPOINT.epoch, epoch_ends: CHECKPOINT.epoch_ends };
+
+fn relay(stored: Vec<StoredChannel>) -> Sessions {
+    let params = Params::for_epoch_ms(60_000);
+    let book = ClaimBook::new(RELAY, &params, Vec::new());
+    Sessions::new(book, CreditRule::new(&params, Rate::mbps(50)), stored)
+}
+
+fn terms(id: ChannelId, deposit: u64) -> Terms {
+    Terms { id, relay: RELAY, deposit: ByteCount(deposit), expires: Epoch(9) }
+}
+
+fn as_opened(terms: Terms) -> Credentials {
+    let state = ChannelState { terms, saved: ByteCount::ZERO, closed: false };
+    Credentials { state, checkpoint: CHECKPOINT, receipt: None }
+}
+
+struct Pair {
+    payer: Payer,
+    relay: Sessions,
+    id: SessionId,
+    now: Instant,
+    carried: u64,
+}
+
+impl Pair {
+    fn new() -> Self {
+        let mut relay = relay(Vec::new());
+        let now = Instant::now();
+        Self { payer: Payer::default(), id: relay.open(now), relay, now, carried: 0 }
+    }
+
+    fn attach(&mut self, deposit: u64) -> SecretKey {
+        let key = SecretKey::generate();
+        let terms = terms(key.id(), deposit);
+        self.payer.attach(NETWORK, key.clone(), terms, ByteCount::ZERO);
+        self.relay.handle_attach(self.id, Ok(&as_opened(terms)), TIME, self.now).unwrap();
+        key
+    }
+
+    /// The relay sends as much of `wanted` as it may.
+    fn send(&mut self, stream: u32, wanted: u64) -> u64 {
+        let bytes = self.relay.room(self.id, Direction::Down(stream)).0.min(wanted);
+        self.relay.handle_carried(self.id, Direction::Down(stream), ByteCount(bytes));
+        self.carried += bytes;
+        bytes
+    }
+
+    fn take(&mut self, stream: u32, bytes: u64) {
+        self.payer.handle_taken(stream, ByteCount(bytes), self.now);
+    }
+
+    fn wait(&mut self, ms: u64) {
+        self.now += Duration::from_millis(ms);
+        let Some(payment) = self.payer.poll_payment(self.now) else { return };
+        for receipt in payment.receipts {
+            self.relay.handle_receipt(self.id, &receipt.verify(NETWORK).unwrap(), TIME).unwrap();
+        }
+        self.relay.handle_taken(self.id, &payment.taken);
+    }
+
+    /// What one round trip moves.
+    fn round(&mut self, stream: u32) -> u64 {
+        let bytes = self.send(stream, u64::MAX);
+        self.take(stream, bytes);
+        self.wait(100);
+        bytes
+    }
+
+    fn signed(&self) -> u64 {
+        self.payer.channels().map(|channel| channel.signed.0).sum()
+    }
+}
+
+#[test]
+fn a_client_that_never_signs_gets_no_more_than_its_opening_fee_bought() {
+    let mut pair = Pair::new();
+    pair.attach(1 << 30);
+    for stream in 0..100 {
+        pair.send(stream, u64::MAX);
+    }
+    assert_eq!(pair.carried, FIRST_WINDOW);
+}
+
+#[test]
+fn reconnecting_brings_no_new_credit_even_to_a_channel_that_only_lent_its_window() {
+    let mut pair = Pair::new();
+    pair.attach(1 << 30);
+    pair.attach(1 << 30);
+    for stream in 0..100 {
+        pair.send(stream, u64::MAX);
+    }
+    for usage in pair.payer.channels().collect::<Vec<_>>() {
+        pair.relay.close(pair.id);
+        pair.id = pair.relay.open(pair.now);
+        pair.relay.handle_attach(pair.id, Ok(&as_opened(usage.terms)), TIME, pair.now).unwrap();
+        assert_eq!(pair.send(1, u64::MAX), 0);
+    }
+}
+
+#[test]
+fn a_stream_crosses_to_a_successor_without_starting_over() {
+    let mut pair = Pair::new();
+    pair.attach(20 << 20);
+    pair.attach(1 << 30);
+    let mut before = 0;
+    while pair.signed() < 40 << 20 {
+        let moved = pair.round(1);
+        assert!(moved + FIRST_WINDOW >= before, "{moved} after {before}");
+        before = moved;
+    }
+    assert_eq!(pair.payer.channels().next().unwrap().signed.0, 20 << 20);
+    assert_eq!(pair.signed(), pair.carried);
+}
+
+#[test]
+fn a_channel_is_served_to_its_last_byte_and_no_further() {
+    let mut pair = Pair::new();
+    pair.attach(3_000_001);
+    while pair.round(1) > 0 {}
+    assert_eq!((pair.carried, pair.signed()), (3_000_001, 3_000_001));
+}
+
+#[test]
+fn a_stream_that_nobody_reads_does_not_block_the_others() {
+    let mut pair = Pair::new();
+    pair.attach(1 << 30);
+    for _ in 0..10 {
+        pair.send(1, u64::MAX);
+        assert!(pair.round(3) >= FIRST_WINDOW / 16);
+    }
+}
+
+#[test]
+fn a_window_is_worn_out_by_streams_that_were_cancelled_and_not_by_those_that_are_slow() {
+    let mut pair = Pair::new();
+    pair.attach(64 << 20);
+    for stream in 0..3 {
+        pair.send(stream, u64::MAX);
+    }
+    let credit = pair.relay.credit(pair.id);
+    let meter = &mut pair.relay.sessions.get_mut(&pair.id).unwrap().meter;
+    assert!(meter.is_short(credit) && !meter.is_worn_out(credit));
+    (0..3).for_each(|stream| meter.handle_end(stream));
+    assert!(meter.is_worn_out(credit));
+}
+
+#[test]
+fn a_small_transfer_is_signed_for_as_soon_as_it_pauses() {
+    let mut pair = Pair::new();
+    pair.attach(1 << 30);
+    pair.send(1, 900);
+    pair.take(1, 900);
+    pair.wait(10);
+    assert_eq!(pair.signed(), 0);
+    pair.wait(30);
+    assert_eq!(pair.signed(), 900);
+}
+
+#[test]
+fn a_trickle_that_never_pauses_is_still_signed_for() {
+    let mut pair = Pair::new();
+    pair.attach(1 << 30);
+    for _ in 0..25 {
+        pair.send(1, 10);
+        pair.take(1, 10);
+        pair.wait(10);
+    }
+    assert_eq!(pair.signed(), 250);
+}
+
+#[test]
+fn an_upload_is_paid_for_once_it_is_forwarded_and_never_beyond_what_was_sent() {
+    let mut pair = Pair::new();
+    pair.attach(1 << 30);
+    pair.payer.handle_sent(ByteCount(500));
+    pair.wait(1_000);
+    assert_eq!(pair.signed(), 0);
+    let overstated = pair.payer.handle_forwarded(ByteCount(501), pair.now);
+    assert_eq!(overstated, Err(SessionError::FalseAcknowledgement));
+    pair.payer.handle_forwarded(ByteCount(300), pair.now).unwrap();
+    pair.wait(0);
+    assert_eq!(pair.signed(), 300);
+}
+
+#[test]
+fn each_bad_receipt_has_its_own_name_and_ends_the_session() {
+    for (is_owner, total, offence) in [
+        (true, 500, Ending::ReplayedReceipt),
+        (true, 499, Ending::FallingReceipt),
+        (true, u64::MAX, Ending::OverflowingReceipt),
+        (false, 600, Ending::MisdirectedReceipt),
+    ] {
+        let mut pair = Pair::new();
+        let owner = pair.attach(1_000);
+        let mut offer = |key: &SecretKey, total| {
+            pair.relay.handle_receipt(pair.id, &Receipt::sign(NETWORK, key, ByteCount(total)), TIME)
+        };
+        assert_eq!(offer(&owner, 500), Ok(Some(ByteCount(500))));
+        assert_eq!(
+            offer(&if is_owner { owner } else { SecretKey::generate() }, total),
+            Err(offence)
+        );
+        assert_eq!(pair.send(1, 1), 0);
+    }
+}
+
+#[test]
+fn a_session_is_told_of_starvation_and_uploads_on_time_and_is_ended_when_idle() {
+    let mut pair = Pair::new();
+    pair.attach(1 << 30);
+    pair.relay.poll_output(pair.id);
+    pair.relay.handle_carried(pair.id, Direction::Up, ByteCount(100));
+    for stream in 0..100 {
+        pair.send(stream, u64::MAX);
+    }
+    let mut now = pair.now;
+    for (at_ms, output) in [
+        (2, Output::Send(FromRelay::Forwarded(ByteCount(100)))),
+        (1_500, Output::Send(FromRelay::Starved(true))),
+        (75_000, Output::End(Ending::Idle)),
+    ] {
+        pair.relay.handle_timeout(pair.id, Conditions::default(), now);
+        assert_eq!(pair.relay.poll_output(pair.id), None);
+        now = pair.relay.poll_timeout(pair.id).unwrap();
+        pair.relay.handle_timeout(pair.id, Conditions::default(), now);
+        assert_eq!(now - pair.now, Duration::from_millis(at_ms));
+        assert_eq!(pair.relay.poll_output(pair.id), Some(output));
+    }
+}
+
+#[test]
+fn a_client_that_does_not_yield_an_expired_channel_has_no_credit_and_is_ended_in_time() {
+    let mut pair = Pair::new();
+    let channel = pair.attach(1 << 20).id();
+    pair.relay.expire(Epoch(9), 2, TIME);
+    pair.relay.expire(Epoch(10), 2, TIME);
+    assert_eq!(pair.relay.sessions[&pair.id].ending, None);
+    assert_eq!(pair.relay.room(pair.id, Direction::Up), ByteCount::ZERO);
+    pair.relay.expire(Epoch(11), 2, TIME);
+    assert_eq!(pair.relay.sessions[&pair.id].ending, Some(Ending::Expired(channel)));
+    assert!(pair.relay.book.get(channel).is_some_and(|unsaved| unsaved.close));
+}
+
+#[test]
+fn a_spent_channel_stays_spent_when_its_own_return_makes_a_full_table_forget() {
+    let numbered = |number: usize| terms(ChannelId(Digest::of("test", &number).0), 1 << 20);
+    let spent =
+        |terms: Terms| StoredChannel { terms, paid: terms.deposit, receipt: None, is_closed: true };
+    let mut relay = relay((0..channels::MAX_KNOWN_CHANNELS).map(numbered).map(spent).collect());
+    relay.handle_height(1);
+    let id = relay.open(Instant::now());
+    relay.handle_attach(id, Ok(&as_opened(numbered(0))), TIME, Instant::now());
+    let refusal = FromRelay::Attached(Err(crate::Rejection::Closed));
+    assert_eq!(relay.poll_output(id), Some(Output::Send(refusal)));
+    assert!(
+        relay.is_in_doubt(&as_opened(numbered(1))),
+        "one that was forgotten has to be looked up"
+    );
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn whatever_is_reset_the_payer_signs_for_exactly_what_was_taken(
+        deposits in prop::collection::vec(1..4_000_000u64, 1..4),
+        steps in prop::collection::vec((0..4u32, 0..600_000u64, 0..=100u64, 0..80u64), 0..120),
+    ) {
+        let (mut pair, mut taken) = (Pair::new(), 0);
+        deposits.iter().for_each(|deposit| drop(pair.attach(*deposit)));
+        for (stream, wanted, percent_read, pause_ms) in steps {
+            let read = pair.send(stream, wanted) * (percent_read * 4).min(100) / 100;
+            pair.take(stream, read);
+            taken += read;
+            if percent_read < 25 {
+                pair.relay.handle_stream_end(pair.id, stream);
+            }
+            pair.wait(pause_ms);
+            prop_assert!(pair.signed() <= taken);
+            prop_assert!(pair.carried <= deposits.iter().sum());
+            let windows = deposits.len() as u64 * FIRST_WINDOW + pair.signed() * 9 / 32;
+            prop_assert!(pair.carried <= pair.signed() + windows);
+        }
+        pair.wait(250);
+        prop_assert_eq!(pair.signed(), taken);
+    }
+}
