@@ -1,20 +1,24 @@
 //! Relays' addresses, which each validator keeps for itself and off the log.
 //!
 //! Relays announce themselves every so often, so nothing here is irreplaceable. There are two ways to
-//! learn an address: a user pays for a pass, which reveals a few relays picked by score, and a seat
-//! may locate the relays that it is drawn for. `journal/directory.md` has the reasons and the limits.
+//! learn an address: a user pays for a pass, which reveals a few relays picked by capped score, and a seat
+//! may locate the relays that it is drawn for. `journal/directory.md` and `journal/dealing.md` have the
+//! reasons and the limits.
 
+mod dealer;
 mod sample;
+mod weights;
 
 use std::collections::BTreeMap;
 
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    BadListing, Certified, Descriptor, Discover, Epoch, ExitPolicy, Fact, Locate, Meet, Network,
-    Payout, Rate, RelayId, SeatId, Signed, Statement, Timestamp, Transaction,
+    BadListing, Certified, Descriptor, Digest, Discover, Epoch, ExitPolicy, Fact, Locate, Meet,
+    Network, Payout, RelayId, SeatId, Signed, Statement, Timestamp, Transaction,
 };
 
-use crate::sample::{Candidate, Ring};
+pub use crate::dealer::Dealer;
+pub use crate::weights::Rule;
 
 /// What validators sign to get a secret that they all share and no user knows. It decides what each
 /// pass reveals, so the signature must never leave them.
@@ -30,8 +34,9 @@ impl Statement for DirectorySecret {
 pub struct Directory {
     network: Network,
     entries: BTreeMap<RelayId, Entry>,
-    scores: BTreeMap<RelayId, Rate>,
-    ring: Option<Ring>,
+    dealer: Dealer,
+    /// Whether the dealer has the validators' secret yet.
+    is_unlocked: bool,
 }
 
 /// All that a directory has heard, for the same validator to read back after a restart.
@@ -52,12 +57,19 @@ impl Directory {
 
     /// An empty directory. It answers no pass until it is [unlocked](Self::unlock).
     pub fn new(network: Network) -> Self {
-        Self { network, entries: BTreeMap::new(), scores: BTreeMap::new(), ring: None }
+        Self {
+            network,
+            entries: BTreeMap::new(),
+            dealer: Dealer::new(Digest::ZERO),
+            is_unlocked: false,
+        }
     }
 
     /// A directory that goes on from what was [heard](Self::heard), which is not checked again.
     pub fn resume(network: Network, Heard(entries): Heard) -> Self {
-        Self { entries, ..Self::new(network) }
+        let mut directory = Self::new(network);
+        entries.into_values().for_each(|entry| directory.insert(entry));
+        directory
     }
 
     /// A copy of the addresses, to be saved.
@@ -67,9 +79,8 @@ impl Directory {
 
     /// Supplies the validators' shared secret.
     pub fn unlock(&mut self, secret: &Certified<DirectorySecret>) {
-        let mut ring = Ring::new(secret.signature().randomness());
-        self.entries.keys().for_each(|&relay| ring.insert(relay));
-        self.ring = Some(ring);
+        self.dealer.set_secret(secret.signature().randomness());
+        self.is_unlocked = true;
     }
 
     /// Takes a bonded relay's descriptor, unless one as new is known. `now` is the ledger's time.
@@ -95,28 +106,23 @@ impl Directory {
             _ => descriptor.verify_descriptor(&self.network),
         }
         .map_err(|error| RpcError::Malformed(error.to_string()))?;
-        self.entries.insert(relay, Entry { descriptor, heard: now });
-        if let Some(ring) = &mut self.ring {
-            ring.insert(relay);
-        }
+        self.insert(Entry { descriptor, heard: now });
         Ok(())
     }
 
-    /// Takes the newest settled epoch's scores, and forgets relays that have left or gone quiet.
+    /// Takes the rows and the length of the newest settled epoch, and forgets relays that have left or
+    /// gone quiet.
     pub fn settle(
         &mut self,
         payouts: &[Payout],
+        length_ms: u64,
         is_bonded: impl Fn(RelayId) -> bool,
         now: Timestamp,
     ) {
-        self.scores =
-            payouts.iter().filter_map(|row| Some((row.relay, row.capacity_bps?))).collect();
         let kept_ms = Self::KEPT_EPOCHS * self.network.params().epoch_ms;
         self.entries
             .retain(|&relay, entry| is_bonded(relay) && now.ms_since(entry.heard) < kept_ms);
-        if let Some(ring) = &mut self.ring {
-            ring.retain(|relay| self.entries.contains_key(&relay));
-        }
+        self.dealer.settle(payouts, length_ms, |relay| self.entries.contains_key(&relay));
     }
 
     /// The relays that a pass reveals. Asking again, or asking another validator, gives the same
@@ -126,7 +132,7 @@ impl Directory {
         request: &Signed<Discover>,
         now: Timestamp,
     ) -> Result<Vec<Signed<Descriptor>>, RpcError> {
-        let ring = self.ring.as_ref().ok_or(RpcError::CatchingUp)?;
+        let dealer = self.dealer()?;
         let (params, owner) = (self.network.params(), request.signer());
         let Discover { pass } = request.verify(self.network.id()).or(Err(RpcError::Forbidden))?;
         let (outcome, proved) = pass.verify(&self.network).or(Err(RpcError::Forbidden))?;
@@ -134,22 +140,9 @@ impl Directory {
         if outcome.fact != Fact::Pass(owner) || now.ms_since(proved.time) > life_ms {
             return Err(RpcError::Forbidden);
         }
-        let picked = ring.pick(owner, |relay| {
-            let entry = self.entries.get(&relay)?;
-            // An unscored relay gets a small share, so that it can start.
-            let weight = self.scores.get(&relay).map_or(params.starter_bps.0 / 4, |score| score.0);
-            Some(Candidate {
-                weight,
-                exit: entry
-                    .descriptor
-                    .unverified()
-                    .exit
-                    .as_ref()
-                    .is_some_and(ExitPolicy::is_general),
-                fresh: self.is_fresh(entry, now),
-            })
-        });
-        Ok(self.descriptors(picked))
+        let is_fresh =
+            |relay| self.entries.get(&relay).is_some_and(|entry| self.is_fresh(entry, now));
+        Ok(self.descriptors(dealer.deal(owner, is_fresh)))
     }
 
     /// A few other relays that take connections, for a relay that may not.
@@ -159,17 +152,15 @@ impl Directory {
         is_bonded: impl FnOnce(RelayId) -> bool,
         now: Timestamp,
     ) -> Result<Vec<Signed<Descriptor>>, RpcError> {
-        let (ring, asker) = (self.ring.as_ref().ok_or(RpcError::CatchingUp)?, request.signer());
+        let dealer = self.dealer()?;
+        let asker = request.signer();
         if !is_bonded(asker) || request.verify(self.network.id()).is_err() {
             return Err(RpcError::Forbidden);
         }
-        let picked = ring.pick(request.signer(), |relay| {
+        let picked = dealer.meeting_points(request.signer(), |relay| {
             let entry = self.entries.get(&relay).filter(|_| relay != asker)?;
-            let fresh = self.is_fresh(entry, now);
-            // A score shows that strangers have got through, and speed does not matter here.
-            let weight = if self.scores.contains_key(&relay) { 16 } else { 1 };
             let is_direct = entry.descriptor.unverified().contact.via.is_none();
-            is_direct.then_some(Candidate { weight, exit: false, fresh })
+            is_direct.then(|| self.is_fresh(entry, now))
         });
         Ok(self.descriptors(picked))
     }
@@ -192,6 +183,17 @@ impl Directory {
     /// How many relays' addresses are known.
     pub fn known(&self) -> usize {
         self.entries.len()
+    }
+
+    fn dealer(&self) -> Result<&Dealer, RpcError> {
+        self.is_unlocked.then_some(&self.dealer).ok_or(RpcError::CatchingUp)
+    }
+
+    fn insert(&mut self, entry: Entry) {
+        let Descriptor { contact, exit, prefix, .. } = entry.descriptor.unverified();
+        let is_exit = exit.as_ref().is_some_and(ExitPolicy::is_general);
+        self.dealer.insert(contact.relay, *prefix.unverified(), is_exit);
+        self.entries.insert(contact.relay, entry);
     }
 
     fn is_fresh(&self, entry: &Entry, now: Timestamp) -> bool {

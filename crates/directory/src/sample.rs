@@ -1,7 +1,7 @@
 //! Which relays a pass reveals.
 //!
-//! The choice must favour high scores, be the same at every validator, resist a buyer who grinds
-//! keys, and barely move when scores change or relays come and go, since otherwise asking again
+//! The choice must follow the weights, be the same at every validator, resist a buyer who grinds
+//! keys, and barely move when weights change or relays come and go, since otherwise asking again
 //! would be a free way to list the network.
 //!
 //! Relays sit on a ring in a secret order. A pass looks at the [`WINDOW`] relays after its own secret
@@ -20,8 +20,9 @@ const LEAST_EXITS: usize = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Candidate {
-    pub weight: u64,
-    pub exit: bool,
+    pub weight: f64,
+    /// For the places that are kept for exits, if it is one.
+    pub exit_weight: Option<f64>,
     /// A stale relay is picked only when there are no others, as just after a partition.
     pub fresh: bool,
 }
@@ -56,14 +57,23 @@ impl Ring {
             .filter_map(|(place, &relay)| {
                 let candidate = describe(relay)?;
                 let uniform = (self.hash("wait", &(start, place)) as f64 + 1.0) / 2f64.powi(64);
-                Some((relay, candidate, -uniform.ln() / candidate.weight.max(1) as f64))
+                Some((relay, candidate, uniform.ln().abs()))
             })
             .collect();
-        queue.sort_by(|(_, a, a_wait), (_, b, b_wait)| {
-            b.fresh.cmp(&a.fresh).then(a_wait.total_cmp(b_wait))
+        // Stale relays come last. Positive floats sort as their bits do.
+        let rank =
+            |fresh: bool, wait: f64, weight: f64| (!fresh, (wait / weight.max(1.0)).to_bits());
+        let mut exits: Vec<_> = queue
+            .iter()
+            .filter_map(|(relay, exit, wait)| {
+                Some((rank(exit.fresh, *wait, exit.exit_weight?), *relay))
+            })
+            .collect();
+        exits.sort_unstable();
+        let mut picked: Vec<_> = exits.iter().take(LEAST_EXITS).map(|(_, relay)| *relay).collect();
+        queue.sort_by_cached_key(|(_, candidate, wait)| {
+            rank(candidate.fresh, *wait, candidate.weight)
         });
-        let exits = queue.iter().filter(|(_, candidate, _)| candidate.exit).take(LEAST_EXITS);
-        let mut picked: Vec<_> = exits.map(|&(relay, ..)| relay).collect();
         for (relay, ..) in queue {
             if picked.len() < Discover::RELAYS && !picked.contains(&relay) {
                 picked.push(relay);
@@ -97,11 +107,11 @@ mod tests {
     }
 
     fn plain(weight: u64) -> Option<Candidate> {
-        Some(Candidate { weight, exit: true, fresh: true })
+        Some(Candidate { weight: weight as f64, exit_weight: Some(weight as f64), fresh: true })
     }
 
     #[test]
-    fn a_relay_is_revealed_in_proportion_to_its_score() {
+    fn a_relay_is_revealed_in_proportion_to_its_weight() {
         let ring = ring(2_000);
         let is_fast = |relay: RelayId| relay.0[0] == 0;
         let describe = |relay| plain(if is_fast(relay) { 9 } else { 1 });
@@ -128,7 +138,8 @@ mod tests {
     fn rare_exits_are_always_included_and_stale_relays_come_last() {
         let ring = ring(100);
         let describe = |relay: RelayId| {
-            Some(Candidate { weight: 1, exit: relay.0[0] == 0, fresh: relay.0[0] < 5 })
+            let exit_weight = (relay.0[0] == 0).then_some(1.0);
+            Some(Candidate { weight: 1.0, exit_weight, fresh: relay.0[0] < 5 })
         };
         for pass in 0..100 {
             let picked = ring.pick(PublicKey(name(pass)), describe);

@@ -106,9 +106,9 @@ fn nobody_can_announce_for_another_relay_from_another_prefix_or_without_stake() 
 fn relays_that_leave_or_go_quiet_are_forgotten() {
     let mut world = World::new();
     let left = world.relays[0].id();
-    world.directory.settle(&[], |relay| relay != left, NOW);
+    world.directory.settle(&[], 1, |relay| relay != left, NOW);
     assert_eq!(world.directory.known(), 11);
-    world.directory.settle(&[], |_| true, Timestamp(u64::MAX));
+    world.directory.settle(&[], 1, |_| true, Timestamp(u64::MAX));
     assert_eq!(world.directory.known(), 0);
 }
 
@@ -119,7 +119,7 @@ fn repeating_a_departed_relays_descriptor_does_not_keep_it_listed() {
         let descriptor = world.sign(relay, Descriptor { serial, ..world.descriptor(relay) });
         world.directory.announce(descriptor, |_| true, later).unwrap();
     }
-    world.directory.settle(&[], |_| true, later);
+    world.directory.settle(&[], 1, |_| true, later);
     assert_eq!(world.directory.entries.keys().collect::<Vec<_>>(), [&world.relays[2].id()]);
 }
 

@@ -120,6 +120,11 @@ impl Prefix {
             IpAddr::V6(v6) => Ipv6Addr::from_bits(v6.to_bits() >> 80 << 80).into(),
         })
     }
+
+    /// The lowest address in it.
+    pub fn first_address(self) -> IpAddr {
+        self.0
+    }
 }
 
 impl Certified<Prefix> {

@@ -10,9 +10,9 @@ use commonware_cryptography::bls12381::primitives::variant::MinSig;
 use crate::merkle::Tree;
 use crate::rpc::{Reply, Request, Response};
 use crate::{
-    Allocation, Blank, BlindSignature, Certified, Checkpoint, Denomination, Epoch, Gateway,
-    GatewayKey, GatewaySecret, Generation, Genesis, Network, Note, NoteRequest, Outcome, Params,
-    Proof, SecretKey, Statement, ValidatorId,
+    Allocation, Amount, Blank, BlindSignature, ByteCount, Certified, Checkpoint, Denomination,
+    Epoch, Gateway, GatewayKey, GatewaySecret, Generation, Genesis, Network, Note, NoteRequest,
+    Outcome, Params, Payout, Proof, Rate, RelayId, SecretKey, Statement, ValidatorId,
 };
 
 /// Stands in for a quorum of validators. Its keys are the same every time, and no secret.
@@ -106,4 +106,22 @@ impl Default for Authority {
 
 fn secret(index: usize) -> Private {
     Private::new(Scalar::map(b"tollgate/test/1", &index.to_le_bytes()))
+}
+
+/// The row of a relay that was paid for all that it carried.
+pub fn payout(relay: RelayId, score: Option<Rate>, bytes: ByteCount) -> Payout {
+    Payout {
+        relay,
+        signed_bytes: bytes,
+        probe_bytes: ByteCount::ZERO,
+        returned_bytes: ByteCount::ZERO,
+        paid_bytes: bytes,
+        burned_bytes: ByteCount::ZERO,
+        held_bytes: ByteCount::ZERO,
+        spare_cap_bytes: ByteCount::ZERO,
+        amount: bytes.price(),
+        fee: Amount::ZERO,
+        capacity_bps: score,
+        measured_epoch: score.map(|_| Epoch(0)),
+    }
 }

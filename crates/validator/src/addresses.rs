@@ -155,7 +155,9 @@ impl Addresses {
             let now = self.context.tip().time;
             let settle = move || {
                 let is_bonded = |relay: RelayId| ledger.stake(relay.key(), Role::Relay).is_some();
-                directory.settle(settled.payouts.rows(), is_bonded, now);
+                let summary = settled.summary.unverified();
+                let length_ms = summary.end_ms.ms_since(summary.start_ms);
+                directory.settle(settled.payouts.rows(), length_ms, is_bonded, now);
                 directory.known()
             };
             let known = self.context.host.compute(settle).await;

@@ -1,17 +1,16 @@
-//! A censor who wants the list of relays, against the real directory and the real draw.
+//! A censor who wants the list of relays, against the directory's real dealing and the real draw.
 //!
 //! It has two ways in. Its clients buy passes, and its one seat locates each relay that it is drawn
-//! for. No validators run: a test authority certifies for them, which changes nothing that it learns.
+//! for. No validators run, and nothing is signed, which changes nothing that it learns.
 
 use std::collections::HashSet;
+use std::net::Ipv4Addr;
 use std::process::ExitCode;
 
-use anyhow::Context;
 use rand::RngExt;
 use rayon::prelude::*;
-use tollgate_directory::{Directory, DirectorySecret};
-use tollgate_protocol::merkle::Tree;
-use tollgate_protocol::testing::Authority;
+use tollgate_directory::{Dealer, Rule};
+use tollgate_protocol::testing::payout;
 use tollgate_protocol::*;
 
 use crate::dice::Dice;
@@ -35,6 +34,12 @@ pub struct Censor {
     /// The share of relays that are replaced in an hour.
     #[arg(long, default_value_t = 0.05)]
     churn_per_hour: f64,
+    /// The share of each relay's score that users' traffic fills.
+    #[arg(long, default_value_t = 0.1)]
+    load: f64,
+    /// Deal by score, with no cap.
+    #[arg(long)]
+    by_score: bool,
 }
 
 const EPOCHS_AN_HOUR: u64 = 6;
@@ -42,63 +47,48 @@ const EPOCHS_AN_HOUR: u64 = 6;
 impl Censor {
     /// Prints what it has learnt, as it goes.
     pub fn run(&self) -> anyhow::Result<ExitCode> {
-        let authority =
-            Authority::new(Params::for_epoch_ms(3_600_000 / EPOCHS_AN_HOUR), Vec::new());
+        let params = Params::for_epoch_ms(3_600_000 / EPOCHS_AN_HOUR);
         let stream = &mut Dice(1).stream("censor", 0);
         let score = |_| Rate((70e6 * lognormal(0.9, stream)).clamp(20e6, 1e9) as u64);
         let scores: Vec<_> = (0..self.relays).map(score).collect();
-        self.buy_passes(&authority, &scores)?;
-        self.sit(authority.network().params(), &scores);
+        self.buy_passes(&params, &scores);
+        self.sit(&params, &scores);
         Ok(ExitCode::SUCCESS)
     }
 
     /// It buys them all at once, so no relay leaves meanwhile.
-    fn buy_passes(&self, authority: &Authority, scores: &[Rate]) -> anyhow::Result<()> {
-        let (network, now) = (authority.network(), Timestamp(0));
-        let (directory, rows) = directory(authority, scores)?;
+    fn buy_passes(&self, params: &Params, scores: &[Rate]) {
+        let (dealer, rows) = self.dealer(params, scores);
         let all: Rate = scores.iter().copied().sum();
         let mut known = HashSet::new();
         println!("passes each  credit each  relays known  of capacity");
         for bought in 1..=self.passes {
-            let keys: Vec<_> = (0..self.clients).map(|_| SecretKey::generate()).collect();
-            let pass = |key: &SecretKey| Outcome {
-                transaction: Digest::ZERO,
-                fact: Fact::Pass(key.public()),
-            };
-            let outcomes: Vec<_> = keys.iter().map(pass).collect();
-            let tree = Tree::new(&outcomes);
-            let block = Checkpoint {
-                height: 1,
-                time: now,
-                epoch: Epoch(0),
-                epoch_ends: now,
-                settled: None,
-                outcomes: tree.root(),
-            };
-            let block = authority.certify(block);
-            let discover = |(place, (key, outcome))| {
-                let pass = Proof::new(outcome, tree.path(place)?, block.clone());
-                directory.discover(&Signed::new(network.id(), key, Discover { pass }), now).ok()
-            };
-            let shown: Option<Vec<_>> =
-                keys.par_iter().zip(outcomes).enumerate().map(discover).collect();
-            known.extend(
-                shown
-                    .context("a pass was refused")?
-                    .iter()
-                    .flatten()
-                    .map(Signed::signer::<RelayId>),
-            );
+            let deal = |_| dealer.deal(PublicKey(rand::random()), |_| true);
+            known.extend((0..self.clients).into_par_iter().flat_map_iter(deal).collect::<Vec<_>>());
             if bought.is_power_of_two() {
                 let listed = rows.iter().filter(|row| known.contains(&row.relay));
                 let capacity: Rate = listed.filter_map(|row| row.capacity_bps).sum();
-                let credit = Amount(network.params().pass_fee.0 * bought as u64);
+                let credit = Amount(params.pass_fee.0 * bought as u64);
                 let (count, capacity) =
                     (percent(known.len() as u64, scores.len() as u64), percent(capacity.0, all.0));
                 println!("{bought:>11}  {credit:>11}  {count:>12}  {capacity:>11}");
             }
         }
-        Ok(())
+    }
+
+    /// A dealer of relays with these scores, each in a prefix of its own, two in five of them exits.
+    fn dealer(&self, params: &Params, scores: &[Rate]) -> (Dealer, Vec<Payout>) {
+        let mut dealer = Dealer::new(Digest(rand::random()));
+        dealer.rule = if self.by_score { Rule::ByScore } else { Rule::Capped };
+        let mut rows = Vec::new();
+        for (place, score) in (0u32..).zip(scores) {
+            let relay = RelayId(rand::random());
+            dealer.insert(relay, Prefix::of(Ipv4Addr::from_bits(place << 8).into()), place % 5 < 2);
+            let traffic = Rate((score.0 as f64 * self.load) as u64);
+            rows.push(payout(relay, Some(*score), traffic.over_ms(params.epoch_ms)));
+        }
+        dealer.settle(&rows, params.epoch_ms, |_| true);
+        (dealer, rows)
     }
 
     fn sit(&self, params: &Params, scores: &[Rate]) {
@@ -132,47 +122,6 @@ impl Censor {
             }
         }
     }
-}
-
-/// A directory of relays with these scores, two in five of them exits.
-fn directory(authority: &Authority, scores: &[Rate]) -> anyhow::Result<(Directory, Vec<Payout>)> {
-    let (network, address) = (authority.network(), ([192, 0, 2, 1], 443).into());
-    let mut directory = Directory::new(network.clone());
-    directory.unlock(&authority.certify(DirectorySecret));
-    let (prefix, mut rows) = (authority.certify(Prefix::of([192, 0, 2, 1].into())), Vec::new());
-    for (place, &score) in scores.iter().enumerate() {
-        let key = SecretKey::generate();
-        let contact = Contact {
-            relay: key.id(),
-            address,
-            pin: Digest::ZERO,
-            knock: Knock([0; 16]),
-            via: None,
-        };
-        let descriptor = Descriptor {
-            contact,
-            exit: (place % 5 < 2).then(Default::default),
-            prefix: prefix.clone(),
-            serial: 1,
-        };
-        directory.announce(Signed::new(network.id(), &key, descriptor), |_| true, Timestamp(0))?;
-        rows.push(Payout {
-            relay: key.id(),
-            signed_bytes: ByteCount::ZERO,
-            probe_bytes: ByteCount::ZERO,
-            returned_bytes: ByteCount::ZERO,
-            paid_bytes: ByteCount::ZERO,
-            burned_bytes: ByteCount::ZERO,
-            held_bytes: ByteCount::ZERO,
-            spare_cap_bytes: ByteCount::ZERO,
-            amount: Amount::ZERO,
-            fee: Amount::ZERO,
-            capacity_bps: Some(score),
-            measured_epoch: Some(Epoch(0)),
-        });
-    }
-    directory.settle(&rows, |_| true, Timestamp(0));
-    Ok((directory, rows))
 }
 
 fn percent(part: u64, whole: u64) -> String {

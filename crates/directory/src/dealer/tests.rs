@@ -1,0 +1,171 @@
+//! What share of passes' picks each kind of relay gets.
+
+use std::net::{Ipv4Addr, Ipv6Addr};
+use std::ops::Range;
+
+use tollgate_protocol::testing::payout;
+
+use super::*;
+
+const EPOCH_MS: u64 = 600_000;
+
+/// Relays are numbered. The first 1,000 are honest: half of 20 Mbps, and half of 200.
+struct Network {
+    dealer: Dealer,
+    rows: Vec<Payout>,
+}
+
+const SMALL: Range<u32> = 0..500;
+const LARGE: Range<u32> = 500..1_000;
+
+fn id(number: u32) -> RelayId {
+    let mut id = [0; 32];
+    id[..4].copy_from_slice(&number.to_be_bytes());
+    RelayId(id)
+}
+
+fn own_prefix(number: u32) -> Prefix {
+    Prefix::of(Ipv4Addr::from_bits(number << 8).into())
+}
+
+impl Network {
+    fn carrying(small_mbps: u64, large_mbps: u64) -> Self {
+        let mut network = Self { dealer: Dealer::new(Digest::ZERO), rows: Vec::new() };
+        network.add(SMALL, own_prefix, Some(20), small_mbps);
+        network.add(LARGE, own_prefix, Some(200), large_mbps);
+        network
+    }
+
+    fn add(
+        &mut self,
+        numbers: Range<u32>,
+        prefix: fn(u32) -> Prefix,
+        score: Option<u64>,
+        mbps: u64,
+    ) {
+        for number in numbers {
+            self.dealer.insert(id(number), prefix(number), false);
+            let bytes = Rate::mbps(mbps).over_ms(EPOCH_MS);
+            self.rows.push(payout(id(number), score.map(Rate::mbps), bytes));
+        }
+        self.dealer.settle(&self.rows, EPOCH_MS, |_| true);
+    }
+
+    /// In percent of all picks.
+    fn share(&self, numbers: Range<u32>) -> usize {
+        let pass = |number: u32| PublicKey(Digest::of("pass", &number).0);
+        let picks: Vec<_> = (0..1_500).flat_map(|n| self.dealer.deal(pass(n), |_| true)).collect();
+        let ids = id(numbers.start)..id(numbers.end);
+        (100 * picks.iter().filter(|relay| ids.contains(relay)).count() + 50) / picks.len()
+    }
+
+    fn knee_mbps(&self) -> u64 {
+        self.dealer.knee().0 / 1_000_000
+    }
+}
+
+#[test]
+fn a_score_counts_only_as_far_as_traffic_tests_it() {
+    let quiet = Network::carrying(5, 5);
+    assert_eq!(quiet.knee_mbps(), 10);
+    assert!((47..=53).contains(&quiet.share(LARGE)));
+
+    let busy = Network::carrying(15, 140);
+    assert!(busy.knee_mbps() >= 200);
+    assert!((88..=93).contains(&busy.share(LARGE)));
+}
+
+#[test]
+fn the_knee_rises_in_one_epoch_and_halves_in_four() {
+    let mut network = Network::carrying(1, 1);
+    network.dealer.settle(&Network::carrying(8, 8).rows, EPOCH_MS, |_| true);
+    assert_eq!(network.knee_mbps(), 16);
+    for _ in 0..4 {
+        network.dealer.settle(&Network::carrying(0, 0).rows, EPOCH_MS, |_| true);
+    }
+    assert_eq!(network.knee_mbps(), 8);
+}
+
+#[test]
+fn probes_are_not_traffic_and_a_slow_relay_is_dealt_less_even_when_there_is_none() {
+    let mut network = Network::carrying(0, 0);
+    let probed = |row: Payout| Payout { probe_bytes: row.signed_bytes, ..row };
+    network.rows = Network::carrying(15, 140).rows.into_iter().map(probed).collect();
+    network.add(1_000..2_000, own_prefix, Some(1), 0);
+    for row in &mut network.rows[1_000..] {
+        row.capacity_bps = Some(Rate(100_000));
+    }
+    network.dealer.settle(&network.rows, EPOCH_MS, |_| true);
+    assert_eq!(network.knee_mbps(), 1);
+    assert!((7..=11).contains(&network.share(1_000..2_000)));
+}
+
+#[test]
+fn a_ring_that_pays_itself_for_gigabits_barely_lifts_the_knee() {
+    let mut network = Network::carrying(5, 5);
+    network.add(1_000..1_111, own_prefix, Some(1_000), 1_000);
+    assert_eq!(network.knee_mbps(), 11);
+    assert!((9..=11).contains(&network.share(1_000..1_111)));
+}
+
+#[test]
+fn a_thousand_relays_in_one_prefix_are_dealt_as_one() {
+    let mut network = Network::carrying(5, 5);
+    network.add(1_000..2_000, |_| own_prefix(5_000), Some(1_000), 0);
+    assert_eq!(network.share(1_000..2_000), 0);
+}
+
+#[test]
+fn unscored_neighbours_take_nothing_from_a_scored_relay() {
+    let mut network = Network::carrying(5, 5);
+    network.add(1_000..1_100, |_| own_prefix(0), None, 0);
+    let weight = |number| network.dealer.relays[&id(number)].weight;
+    assert_eq!(weight(0), weight(1));
+}
+
+#[test]
+fn newcomers_get_a_quarter_share_and_a_crowd_of_them_a_sixteenth_in_all() {
+    let mut network = Network::carrying(5, 5);
+    network.add(1_000..1_125, own_prefix, None, 0);
+    assert!((2..=4).contains(&network.share(1_000..1_125)));
+    network.add(1_125..5_000, own_prefix, None, 0);
+    assert!((5..=7).contains(&network.share(1_000..5_000)));
+}
+
+#[test]
+fn the_first_relay_to_be_scored_is_not_given_every_user() {
+    let mut network = Network { dealer: Dealer::new(Digest::ZERO), rows: Vec::new() };
+    network.add(0..200, own_prefix, None, 0);
+    network.add(200..201, own_prefix, Some(50), 0);
+    assert!((4..=7).contains(&network.share(200..201)));
+}
+
+#[test]
+fn each_ipv6_block_gets_a_sixteenth_however_many_prefixes_it_uses() {
+    let mut network = Network::carrying(5, 5);
+    let in_two_blocks = |number: u32| {
+        Prefix::of(Ipv6Addr::new(0x2001, number as u16 % 2, number as u16, 0, 0, 0, 0, 1).into())
+    };
+    network.add(1_000..5_000, in_two_blocks, Some(1_000), 5);
+    assert!((11..=14).contains(&network.share(1_000..5_000)));
+}
+
+#[test]
+fn scarce_exits_are_dealt_by_score_while_the_rest_of_the_network_is_quiet() {
+    let mut network = Network::carrying(2, 2);
+    network.add(1_000..1_050, own_prefix, Some(20), 15);
+    network.add(1_050..1_100, own_prefix, Some(200), 140);
+    (1_000..1_100).for_each(|number| network.dealer.insert(id(number), own_prefix(number), true));
+    network.dealer.settle(&network.rows, EPOCH_MS, |_| true);
+    assert!(network.share(1_050..1_100) > 5 * network.share(1_000..1_050));
+    assert!(network.share(SMALL).abs_diff(network.share(LARGE)) <= 3);
+}
+
+#[test]
+fn relays_that_announce_after_a_settlement_are_dealt_before_the_next() {
+    let rows = Network::carrying(5, 5).rows;
+    let mut network = Network { dealer: Dealer::new(Digest::ZERO), rows };
+    network.add(0..10, own_prefix, Some(20), 5);
+    (10..1_000).for_each(|number| network.dealer.insert(id(number), own_prefix(number), false));
+    assert!((44..=53).contains(&network.share(LARGE)));
+}
