@@ -13,7 +13,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
-use tollgate_directory::{Dealer, Rule};
+use tollgate_directory::{Dealer, Rule, Tally};
 use tollgate_protocol::testing::payout;
 use tollgate_protocol::{ByteCount, Digest, Params, Prefix, PublicKey, Rate, RelayId};
 
@@ -29,6 +29,7 @@ const GIVE_UP_S: f64 = 60.0;
 const TURNOVER: f64 = 0.2;
 const SCORE_PER_LINK: f64 = 0.93;
 const THROTTLE: f64 = 0.3;
+const BOUGHT_VOTES: f64 = 0.11;
 
 /// Rates are in Mbps, and each pair is a log-normal distribution's median and sigma.
 #[derive(Clone, Copy)]
@@ -68,6 +69,8 @@ struct Design {
     rule: Rule,
     /// Three paths, chosen by their measured speed. Otherwise one, chosen by the root of its score.
     follows_delivery: bool,
+    /// A user keeps to the four relays of its pass, and votes on them.
+    votes: bool,
 }
 
 /// What every tenth relay does.
@@ -76,6 +79,8 @@ enum Ring {
     Honest,
     /// Gives users [`THROTTLE`] of its link.
     Throttles,
+    /// The same, and buys passes for [`BOUGHT_VOTES`] of what users spend, to praise itself and slander all others.
+    ThrottlesAndVotes,
     /// Has only that much, and says so.
     IsSmall,
     /// Ten share one link of the largest size, and each is scored for all of it.
@@ -95,6 +100,8 @@ struct Relay {
     score: f64,
     is_ring: bool,
     earned: f64,
+    /// Its score, or else its service.
+    published: f64,
 }
 
 #[derive(Clone, Copy)]
@@ -103,6 +110,8 @@ struct Path {
     /// Moving sums, whose ratio is its speed.
     mbit: f64,
     seconds: f64,
+    /// The same, without round trips.
+    net_seconds: f64,
 }
 
 struct User {
@@ -114,6 +123,9 @@ struct User {
     current: usize,
     /// The relay of each transfer under way.
     busy: Vec<usize>,
+    /// In this epoch.
+    spent: f64,
+    best_speed: f64,
 }
 
 struct Transfer {
@@ -134,6 +146,8 @@ struct Outcome {
     mean_mbps: [f64; 2],
     fill: [f64; 2],
     fill_of_all: f64,
+    /// What is published of the ring over its links, and of the honest relay at the 5th percentile.
+    published: [f64; 2],
 }
 
 struct Run {
@@ -142,6 +156,7 @@ struct Run {
     ring: Ring,
     dice: StdRng,
     dealer: Dealer,
+    tally: Tally,
     links: Vec<f64>,
     relays: Vec<Relay>,
     users: Vec<User>,
@@ -166,7 +181,7 @@ fn number_of(id: RelayId) -> usize {
 
 impl Path {
     fn to(relay: usize) -> Self {
-        Self { relay, mbit: 0.0, seconds: 0.0 }
+        Self { relay, mbit: 0.0, seconds: 0.0, net_seconds: 0.0 }
     }
 
     fn speed(&self) -> Option<f64> {
@@ -208,13 +223,19 @@ impl Run {
             let own = links[number];
             let (link, capacity, scored_for) = match if is_ring { ring } else { Ring::Honest } {
                 Ring::Honest => (number, own, own),
-                Ring::Throttles => (number, THROTTLE * own, own),
+                Ring::Throttles | Ring::ThrottlesAndVotes => (number, THROTTLE * own, own),
                 Ring::IsSmall => (number, THROTTLE * own, THROTTLE * own),
                 Ring::Shares | Ring::SharesAndPads | Ring::Whole => (shared, most, most),
                 Ring::SharesInOnePrefix | Ring::Splits => (shared, most, most / 10.0),
             };
             links[link] = capacity;
-            relays.push(Relay { link, score: SCORE_PER_LINK * scored_for, is_ring, earned: 0.0 });
+            relays.push(Relay {
+                link,
+                score: SCORE_PER_LINK * scored_for,
+                is_ring,
+                earned: 0.0,
+                published: 0.0,
+            });
             let block = if ring == Ring::SharesInOnePrefix { link } else { number };
             let prefix = Prefix::of(Ipv4Addr::from_bits((block as u32) << 8).into());
             if ring != Ring::Whole || link == number {
@@ -229,10 +250,24 @@ impl Run {
             known: Vec::new(),
             current: 0,
             busy: Vec::new(),
+            spent: 0.0,
+            best_speed: 0.0,
         };
         let users = (0..count as usize).map(user).collect();
         let (transfers, durations) = (Vec::new(), Vec::new());
-        Self { world, design, ring, dice, dealer, links, relays, users, transfers, durations }
+        Self {
+            world,
+            design,
+            ring,
+            dice,
+            dealer,
+            tally: Tally::default(),
+            links,
+            relays,
+            users,
+            transfers,
+            durations,
+        }
     }
 
     fn run(mut self, demand: f64) -> Outcome {
@@ -272,7 +307,37 @@ impl Run {
             let score = Rate((relay.score * 1e6) as u64);
             rows.push(payout(id_of(number), Some(score), ByteCount((mbit * 125_000.0) as u64)));
         }
+        if self.design.votes {
+            self.vote();
+            self.tally.settle(&mut rows);
+        }
+        for (relay, row) in self.relays.iter_mut().zip(&rows) {
+            relay.published = row.capacity_bps.map_or(0.0, |rate| rate.0 as f64 / 1e6);
+        }
         self.dealer.settle(&rows, (self.world.epoch_s * 1000.0) as u64, |_| true);
+    }
+
+    fn vote(&mut self) {
+        let mut all_spent = 0.0;
+        for user in &mut self.users {
+            for path in user.paths.iter().filter(|path| path.net_seconds > 0.0) {
+                let expected = self.relays[path.relay].score.min(user.best_speed);
+                self.tally.vote(
+                    id_of(path.relay),
+                    path.mbit / path.net_seconds / expected,
+                    user.spent,
+                );
+            }
+            all_spent += std::mem::take(&mut user.spent);
+        }
+        if self.ring == Ring::ThrottlesAndVotes {
+            let weight = all_spent / self.users.len() as f64;
+            for _ in 0..(BOUGHT_VOTES * self.users.len() as f64) as usize {
+                for relay in self.buy_pass() {
+                    self.tally.vote(id_of(relay), f64::from(self.relays[relay].is_ring), weight);
+                }
+            }
+        }
     }
 
     fn buy_pass(&mut self) -> Vec<usize> {
@@ -285,7 +350,9 @@ impl Run {
         for number in 0..self.users.len() {
             if self.users[number].paths.is_empty() || self.dice.random_bool(TURNOVER) {
                 let mut known = self.buy_pass();
-                let paths = if self.design.follows_delivery {
+                let paths = if self.design.votes {
+                    std::mem::take(&mut known)
+                } else if self.design.follows_delivery {
                     known.split_off(1)
                 } else {
                     let roots = known.iter().map(|relay| self.relays[*relay].score.sqrt());
@@ -297,6 +364,9 @@ impl Run {
                 user.paths = paths.into_iter().map(Path::to).collect();
                 user.known = known;
                 user.current = 0;
+                continue;
+            }
+            if self.design.votes {
                 continue;
             }
             let user = &self.users[number];
@@ -355,8 +425,13 @@ impl Run {
             if let Some(place) = user.busy.iter().position(|relay| *relay == transfer.relay) {
                 user.busy.swap_remove(place);
             }
+            let mbit = transfer.size - transfer.left;
+            let net_seconds = (seconds - 2.0 * user.round_trip).max(STEP_S);
+            user.spent += mbit;
+            user.best_speed = user.best_speed.max(mbit / net_seconds);
             if let Some(path) = user.paths.iter_mut().find(|path| path.relay == transfer.relay) {
-                path.mbit = 0.8 * path.mbit + transfer.size - transfer.left;
+                path.mbit = 0.8 * path.mbit + mbit;
+                path.net_seconds = 0.8 * path.net_seconds + net_seconds;
                 path.seconds = 0.8 * path.seconds + seconds;
             }
         }
@@ -373,7 +448,12 @@ impl Run {
         let quarter = honest.len() / 4;
         let quarters = [&honest[..quarter], &honest[honest.len() - quarter..]];
         self.durations.sort_by(f64::total_cmp);
+        let published = |relay: &&Relay| relay.published / self.links[relay.link];
+        let mut honest_published: Vec<_> = honest.iter().map(published).collect();
+        honest_published.sort_by(f64::total_cmp);
+        let ring_published = ring.iter().map(published).sum::<f64>() / ring.len() as f64;
         Outcome {
+            published: [ring_published, honest_published[honest.len() / 20]],
             ring_share: mbps(&ring) / (mbps(&ring) + mbps(&honest)),
             p95_s: self.durations[self.durations.len() * 95 / 100],
             knee: self.dealer.knee().0 as f64 / 1e6,
@@ -411,6 +491,7 @@ fn figures(world: World, design: Design) -> Vec<f64> {
     let share = |ring| runs(ring).ring_percent();
     let honest = runs(Ring::Honest);
     let throttles = runs(Ring::Throttles);
+    let bought = runs(Ring::ThrottlesAndVotes);
     let (shares, splits, whole) = (share(Ring::Shares), share(Ring::Splits), share(Ring::Whole));
     let busy =
         Runs::of(World { load: 0.7, relays: 300, epoch_s: 120.0, ..world }, design, Ring::Honest);
@@ -422,6 +503,10 @@ fn figures(world: World, design: Design) -> Vec<f64> {
         honest.mean(|outcome| outcome.knee),
         throttles.ring_percent() / share(Ring::IsSmall),
         throttles.ring_percent(),
+        throttles.mean(|outcome| outcome.published[0]),
+        honest.mean(|outcome| outcome.published[1]),
+        bought.mean(|outcome| outcome.published[0]),
+        bought.mean(|outcome| outcome.published[1]),
         shares / splits,
         shares,
         share(Ring::SharesAndPads),
@@ -440,10 +525,14 @@ fn figures(world: World, design: Design) -> Vec<f64> {
     ]
 }
 
-const FIGURES: [&str; 18] = [
+const FIGURES: [&str; 22] = [
     "Knee, Mbps",
     "Throttling to 0.3: gain",
     "Throttling to 0.3: % of bytes",
+    "Throttling to 0.3: published over offered",
+    "Honest, 5th percentile: published over link",
+    "Buying 11% of votes: published over offered",
+    "Buying 11% of votes: honest 5th percentile",
     "Ten to a link: gain",
     "Ten to a link: % of bytes",
     "The same, paying itself: % of bytes",
@@ -464,15 +553,18 @@ const FIGURES: [&str; 18] = [
 fn main() {
     let world = if std::env::args().any(|argument| argument == "lab") { LAB } else { DRIFTWAY };
     let designs = [
-        ("By score, one path", Rule::ByScore, false),
-        ("Capped, one path", Rule::Capped, false),
-        ("By score", Rule::ByScore, true),
-        ("Capped", Rule::Capped, true),
-        ("Root of capped", Rule::CappedRoot, true),
-        ("Flat", Rule::Flat, true),
+        ("By score, one path", Rule::ByScore, false, false),
+        ("Capped, one path", Rule::Capped, false, false),
+        ("By score", Rule::ByScore, true, false),
+        ("Capped", Rule::Capped, true, false),
+        ("Root of capped", Rule::CappedRoot, true, false),
+        ("Flat", Rule::Flat, true, false),
+        ("Votes", Rule::ByScore, true, true),
+        ("Votes, capped", Rule::Capped, true, true),
     ];
-    let column =
-        |&(_, rule, follows_delivery): &_| figures(world, Design { rule, follows_delivery });
+    let column = |&(_, rule, follows_delivery, votes): &_| {
+        figures(world, Design { rule, follows_delivery, votes })
+    };
     let columns: Vec<_> = designs.par_iter().map(column).collect();
     println!("| | {} |", designs.map(|(name, ..)| name).join(" | "));
     for (row, name) in FIGURES.iter().enumerate() {

@@ -7,6 +7,7 @@
 
 mod dealer;
 mod sample;
+mod votes;
 mod weights;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use tollgate_protocol::{
 };
 
 pub use crate::dealer::Dealer;
+pub use crate::votes::Tally;
 pub use crate::weights::Rule;
 
 /// What validators sign to get a secret that they all share and no user knows. It decides what each
