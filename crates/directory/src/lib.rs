@@ -74,6 +74,11 @@ impl Directory {
         directory
     }
 
+    /// Deals by another rule, for comparisons.
+    pub fn set_rule(&mut self, rule: Rule) {
+        self.dealer.rule = rule;
+    }
+
     /// A copy of the addresses, to be saved.
     pub fn heard(&self) -> Heard {
         Heard(self.entries.clone())
