@@ -12,7 +12,7 @@ use tollgate_session::paths::{ConnectionEvent, Stopwatch, Transfer};
 use tollgate_tunnel::{Stream, Target, TunnelError, poll_read_buffered};
 
 use crate::Stall;
-use crate::path::Slot;
+use crate::path::{Route, Slot};
 
 /// A byte stream to a destination, through one relay or two.
 ///
@@ -36,7 +36,12 @@ enum Phase {
 impl Connection {
     /// The relays that it goes through, nearest first.
     pub fn relays(&self) -> Vec<RelayId> {
-        self.slot.relays.into_iter().flatten().collect()
+        self.slot.route.relays()
+    }
+
+    /// A handle that goes on telling which relays those are.
+    pub fn route(&self) -> Route {
+        self.slot.route.clone()
     }
 
     /// Reports that the data is wrong. Nothing unconsumed is paid for, the path's other connections

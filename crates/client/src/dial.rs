@@ -154,7 +154,6 @@ impl Dialer {
 
     /// The destination was there, so the paths that failed had no excuse, unless it is slow for all.
     fn record_success(&self, connection: &Connection, began: Instant, failures: Vec<Failure>) {
-        let mut event = ConnectionEvent::Established;
         for failure in failures {
             let stall = match failure.error {
                 TunnelError::Denied(Denial::Forbidden) => continue,
@@ -163,9 +162,8 @@ impl Dialer {
                 _ => Stall::Refused,
             };
             self.paths.record_failure(failure.path, stall, failure.began);
-            event = ConnectionEvent::Rescued;
+            connection.slot().report(ConnectionEvent::Rescued);
         }
-        connection.slot().report(event);
     }
 
     /// Whether an exit refused because its policy has changed, so that this was no fair try.

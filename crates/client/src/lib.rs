@@ -35,6 +35,7 @@ pub use error::{ConnectError, StartError};
 pub use gift::Gift;
 pub use invitation::{Introduction, Invitation};
 pub use link::BadLink;
+pub use path::Route;
 pub use path::budget::Budget;
 pub use phrase::{BadPhrase, key_of, phrase_of};
 pub use relays::Departure;

@@ -317,6 +317,7 @@ fn assemble_server(
     let identity = tls::Identity::of(key);
     let guests_us_per_s = 1000 * u32::from(config.guests_ms_per_s);
     Ok(Arc::new(Server {
+        tickets: Default::default(),
         token: Server::token_of(&identity),
         identity,
         lobby: Arc::new(Lobby::new(config.max_clients)),

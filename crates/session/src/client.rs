@@ -182,6 +182,15 @@ impl ClientSession {
         Ok(())
     }
 
+    /// The connection has broken, or the session has moved to a new one.
+    pub fn handle_leg_change(&mut self, is_broken: bool, now: Instant, heard: u64) {
+        self.send_ping(now, heard, false);
+        if !is_broken {
+            self.liveness.handle_new_leg(now);
+        }
+        self.outputs.push_back(Output::Changed);
+    }
+
     /// Does what is due. `heard` is the transport's count of bytes received.
     pub fn handle_timeout(&mut self, now: Instant, heard: u64) -> Result<(), SessionError> {
         self.pay(now);

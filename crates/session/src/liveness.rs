@@ -22,6 +22,8 @@ pub struct Liveness {
     round_trip: Option<RoundTrip>,
     /// When each unanswered ping was sent.
     pings: VecDeque<Instant>,
+    /// How many of them were sent on an earlier connection.
+    stale_pings: usize,
     /// The next tick while a ping is outstanding, and otherwise the next ping.
     deadline: Instant,
     /// The session has been used since the last ping was sent.
@@ -75,6 +77,7 @@ impl Liveness {
         Self {
             round_trip: None,
             pings: VecDeque::new(),
+            stale_pings: 0,
             deadline: now,
             is_used: false,
             heard: 0,
@@ -109,6 +112,17 @@ impl Liveness {
         self.silent_ticks = 0;
     }
 
+    /// The session has moved to a new connection. As in Karn's algorithm, pings that were sent on the
+    /// old one give no sample.
+    pub(crate) fn handle_new_leg(&mut self, now: Instant) {
+        self.silent_ticks = 0;
+        self.stale_pings = self.pings.len();
+        // The replay is ahead of any pong, so the first tick is a whole timeout away.
+        if !self.pings.is_empty() {
+            self.deadline = now + self.timeout();
+        }
+    }
+
     pub(crate) fn handle_ping(&mut self, now: Instant, heard: u64) {
         if self.pings.is_empty() {
             self.deadline = now + self.tick();
@@ -124,7 +138,10 @@ impl Liveness {
         let elapsed = now.saturating_duration_since(self.pings.pop_front()?);
         // A pong that is read after the tick was due has waited for this process, not for the relay.
         let sample = elapsed.saturating_sub(now.saturating_duration_since(self.deadline));
-        self.round_trip = Some(RoundTrip::update(self.round_trip, sample));
+        match self.stale_pings.checked_sub(1) {
+            Some(fewer) => self.stale_pings = fewer,
+            None => self.round_trip = Some(RoundTrip::update(self.round_trip, sample)),
+        }
         self.fruitless = Duration::ZERO;
         if self.pings.is_empty() {
             self.deadline = now + if self.is_used { Self::MIN_TIMEOUT } else { Self::KEEPALIVE };

@@ -14,13 +14,14 @@ mod link;
 pub mod monitor;
 mod patience;
 pub mod punch;
+pub mod resume;
 mod stream;
 pub mod tcp;
 pub mod tls;
 mod tunnel;
 
 pub use error::TunnelError;
-pub use link::Link;
+pub use link::{Leg, Link};
 pub use patience::waking_timeout;
 pub use stream::{Stream, next_message, poll_drained, poll_read_buffered};
 pub use tollgate_session::{ChannelUse, Denial, Ending, Payer, Rejection, Target, wire};

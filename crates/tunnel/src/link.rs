@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -15,8 +15,9 @@ use tokio_util::task::AbortOnDropHandle;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{Contact, Digest, Knock, Meeting};
 use tollgate_runtime::net::TcpStream;
-use tollgate_session::Liveness;
+use tollgate_session::{Liveness, Resume};
 
+use crate::resume::{Legs, Resumable};
 use crate::wire::{self, Binding};
 use crate::{Denial, Target, Transport, TunnelError, punch, tcp, tls, waking_timeout};
 
@@ -28,8 +29,12 @@ pub struct Link {
     token: HeaderValue,
     binding: Binding,
     heard: Arc<AtomicU64>,
+    pub(crate) legs: Legs,
     connection: Arc<AbortOnDropHandle<()>>,
 }
+
+/// A new TLS connection to a relay, on which a [`Link`] can go on.
+pub struct Leg(pub(crate) Box<dyn Transport>);
 
 impl Link {
     /// Enough for three lost SYNs on a long path.
@@ -78,6 +83,18 @@ impl Link {
     /// Speaks to a relay at the far end of a byte stream.
     pub async fn over(transport: impl Transport, contact: &Contact) -> Result<Self, TunnelError> {
         Self::start(transport, contact.pin, contact.knock, Self::HANDSHAKE_TIMEOUT).await
+    }
+
+    /// Shakes hands with the same relay again, at the far end of another byte stream.
+    pub async fn new_leg(
+        &self,
+        transport: impl Transport,
+        contact: &Contact,
+    ) -> Result<Leg, TunnelError> {
+        let heard = self.heard.clone();
+        Ok(Self::shake(transport, contact.pin, contact.knock, heard, Self::HANDSHAKE_TIMEOUT)
+            .await?
+            .0)
     }
 
     /// What a channel's key has to sign to be used here.
@@ -172,16 +189,9 @@ impl Link {
         patience: Duration,
     ) -> Result<Self, TunnelError> {
         let heard = Arc::<AtomicU64>::default();
-        // TLS hands nothing over until a whole record is there, which on an overloaded link can take
-        // many seconds. Counting beneath it tells a slow relay from one that has gone.
-        let count = heard.clone();
-        let transport = InspectReader::new(transport, move |bytes: &[u8]| {
-            count.fetch_add(bytes.len() as u64, Relaxed);
-        });
-        // TLS asks for a few kilobytes at a time, and each asking would be a system call.
-        let transport = tokio::io::BufReader::with_capacity(Self::READ_BYTES, transport);
-        let handshake = waking_timeout(patience, tls::connect_to_relay(transport, pin, knock));
-        let (stream, binding) = handshake.await.map_err(|_| TunnelError::Silent)??;
+        let (Leg(leg), binding) =
+            Self::shake(transport, pin, knock, heard.clone(), patience).await?;
+        let (stream, legs) = Resumable::client(leg, knock, Resume::ticket(binding));
         let (requests, connection) = h2::client::Builder::new()
             .initial_window_size(Self::STREAM_WINDOW)
             .initial_connection_window_size(Self::CONNECTION_WINDOW)
@@ -196,7 +206,32 @@ impl Link {
         let token = HeaderValue::try_from(format!("Bearer {knock}"))
             .expect("hexadecimal digits are allowed in a header");
         let connection = AbortOnDropHandle::new(connection).into();
-        Ok(Self { requests, token, binding, heard, connection })
+        Ok(Self { requests, token, binding, heard, legs, connection })
+    }
+
+    async fn shake(
+        transport: impl Transport,
+        pin: Digest,
+        knock: Knock,
+        heard: Arc<AtomicU64>,
+        patience: Duration,
+    ) -> Result<(Leg, Binding), TunnelError> {
+        // TLS hands nothing over until a whole record is there, which on an overloaded link can take
+        // many seconds. Counting beneath it tells a slow relay from one that has gone.
+        let is_counted = Arc::new(AtomicBool::new(false));
+        let counts = is_counted.clone();
+        let transport = InspectReader::new(transport, move |bytes: &[u8]| {
+            // A new leg's handshake says nothing for the leg that is in use.
+            if counts.load(Relaxed) {
+                heard.fetch_add(bytes.len() as u64, Relaxed);
+            }
+        });
+        // TLS asks for a few kilobytes at a time, and each asking would be a system call.
+        let transport = tokio::io::BufReader::with_capacity(Self::READ_BYTES, transport);
+        let handshake = waking_timeout(patience, tls::connect_to_relay(transport, pin, knock));
+        let (stream, binding) = handshake.await.map_err(|_| TunnelError::Silent)??;
+        is_counted.store(true, Relaxed);
+        Ok((Leg(Box::new(stream)), binding))
     }
 
     async fn send(

@@ -22,7 +22,7 @@ use tollgate_protocol::{
 use tollgate_session::{ClientSession, Offer, Output, Responsiveness};
 
 use crate::wire::{self, Attach, Deframer};
-use crate::{ChannelUse, Link, Rejection, Stream, Target, Transport, TunnelError};
+use crate::{ChannelUse, Leg, Link, Rejection, Stream, Target, Transport, TunnelError};
 
 /// Told of each total just before its receipt leaves. It must be quick, and not use the tunnel.
 pub type Observer = Arc<dyn Fn(&Terms, ByteCount) + Send + Sync>;
@@ -62,6 +62,8 @@ pub struct Status {
     pub draining: bool,
     /// The relay says that its link is overloaded, so everything may be late.
     pub strained: bool,
+    /// The connection has broken, and the tunnel waits to be [resumed](Tunnel::resume).
+    pub broken: bool,
     /// How promptly the relay answers.
     pub responsiveness: Responsiveness,
     /// Why it is over, if it is.
@@ -186,6 +188,27 @@ impl Tunnel {
         self.driver.close().await;
     }
 
+    /// From now on a broken connection does not end the tunnel, until its idle timeout.
+    pub fn await_resumption(&self) {
+        self.driver.link.legs.wait_for_legs();
+    }
+
+    /// See [`Link::new_leg`].
+    pub async fn new_leg(
+        &self,
+        transport: impl Transport,
+        contact: &Contact,
+    ) -> Result<Leg, TunnelError> {
+        self.driver.link.new_leg(transport, contact).await
+    }
+
+    /// Goes on over a new connection, with every stream. If the relay cannot, the tunnel ends.
+    pub fn resume(&self, Leg(leg): Leg) {
+        let link = &self.driver.link;
+        link.legs.offer(leg, None);
+        self.report(|session, now| session.handle_leg_change(false, now, link.heard()));
+    }
+
     /// Hangs up at once, and signs nothing more.
     pub fn abort(&self) {
         self.driver.end(TunnelError::Closed);
@@ -211,6 +234,7 @@ impl Tunnel {
             starved: session.is_starved(),
             draining: session.is_draining(),
             strained: session.is_strained(),
+            broken: self.driver.link.legs.is_broken(),
             responsiveness: session.responsiveness(),
             ended: ended.clone(),
         }
@@ -288,6 +312,7 @@ impl Driver {
             biased;
             Err(error) = self.listen(answer) => error,
             Err(error) = self.keep_time() => error,
+            Err(error) = self.watch_legs() => error,
             () = async { unused.cancelled().await; self.close().await } => TunnelError::Closed,
         };
         self.end(reason);
@@ -310,6 +335,18 @@ impl Driver {
         loop {
             let alarm = self.handle_timeout()?;
             let _ = timeout_at(alarm, self.alarm_moved.notified()).await;
+        }
+    }
+
+    async fn watch_legs(&self) -> Result<(), TunnelError> {
+        loop {
+            self.link.legs.changed().await;
+            if self.link.legs.is_broken() {
+                self.drive(|state, now| {
+                    state.session.handle_leg_change(true, now, self.link.heard())
+                })?;
+            }
+            self.changes.send_replace(());
         }
     }
 
@@ -394,6 +431,10 @@ impl Driver {
     }
 
     async fn close(&self) {
+        if self.link.legs.is_broken() {
+            return self.end(TunnelError::Closed);
+        }
+        self.link.legs.finish();
         // The first round trip brings the last acknowledgement of uploads, and the second
         // delivers the receipt for them.
         let goodbye = async {

@@ -16,12 +16,13 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 use tollgate_protocol::{ByteCount, Network, RelayId};
 use tollgate_session::paths::{
     Assignment, Candidate, ConnectionEvent, Destination, Discovery, Fault, Pool, SessionId,
     Settings, Shortage, WaiterId,
 };
-use tollgate_tunnel::Tunnel;
+use tollgate_tunnel::{Leg, Tunnel};
 
 pub(crate) use self::supervisor::Supervisor;
 use crate::relays::roster::Roster;
@@ -60,15 +61,28 @@ struct State {
 /// The driver's side of one of the pool's sessions.
 struct Hop {
     relay: RelayId,
-    via: Option<SessionId>,
+    way: Way,
     /// Once it has connected.
     session: Option<Session>,
+    /// What an attempt to resume a session has made.
+    leg: Option<Leg>,
     received: Arc<AtomicU64>,
     order: watch::Sender<Order>,
     /// The pool has granted an opening, which has not begun yet.
     may_open: bool,
     /// The tasks of the sessions that run through it.
     dependents: TaskTracker,
+}
+
+/// A session's first hop, if it has one. Its task shares this, and it changes when it is resumed.
+type Way = Arc<Mutex<Option<FirstHop>>>;
+
+#[derive(Clone)]
+struct FirstHop {
+    id: SessionId,
+    session: Session,
+    /// Keeps the first hop from hanging up before the exit has.
+    dependent: Option<TaskTrackerToken>,
 }
 
 /// What a session's task is to do.
@@ -139,11 +153,10 @@ impl Paths {
         let state = &mut *self.state.lock();
         let assignment = state.pool.assign(to, tried, Instant::now())?;
         let exit = &state.hops[&assignment.path];
-        let first = exit.via.and_then(|via| state.hops.get(&via));
         state.connections += 1;
         Some(Slot {
             tunnel: exit.session.as_ref()?.tunnel().clone(),
-            relays: [first.map(|hop| hop.relay), Some(exit.relay)],
+            route: Route { way: exit.way.clone(), exit: exit.relay },
             received: exit.received.clone(),
             paths: self.clone(),
             assignment,
@@ -364,11 +377,25 @@ impl Hop {
     }
 }
 
+/// The relays that a connection goes through. Its first hop may change while it lasts.
+#[derive(Clone)]
+pub struct Route {
+    way: Way,
+    exit: RelayId,
+}
+
+impl Route {
+    /// The relays as they are now, nearest first.
+    pub fn relays(&self) -> Vec<RelayId> {
+        let first = self.way.lock().as_ref().map(|first| first.session.relay());
+        first.into_iter().chain([self.exit]).collect()
+    }
+}
+
 /// A connection's place on a path.
 pub(crate) struct Slot {
     pub tunnel: Tunnel,
-    /// The first hop, if there is one, and the exit.
-    pub relays: [Option<RelayId>; 2],
+    pub route: Route,
     /// What all the path's connections have downloaded.
     pub received: Arc<AtomicU64>,
     /// Whether the connection, if it ended now, would be to the path's credit.

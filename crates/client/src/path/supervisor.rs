@@ -9,15 +9,14 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::TaskTracker;
 use tollgate_protocol::{ByteCount, Contact, RelayId};
-use tollgate_runtime::net::local_ip_towards;
 use tollgate_session::Liveness;
 use tollgate_session::paths::{
     Action, ChannelSummary, Closing, Funds, Pool, SessionId, SessionStatus,
 };
-use tollgate_tunnel::{Ending, Options, Status, Tunnel, TunnelError};
+use tollgate_tunnel::{Ending, Leg, Link, Options, Status, Target, Tunnel, TunnelError};
 
 use super::fund::{self, Treasurer};
-use super::{Hop, Order, Paths, State};
+use super::{FirstHop, Hop, Order, Paths, State, Way};
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
 use crate::{Access, Change, Departure, Session};
@@ -58,6 +57,10 @@ impl Supervisor {
         let now = Instant::now();
         let mut departures = Vec::new();
         let mut state = self.paths.with_roster();
+        // Actions that events have already caused come first, or the statuses would be out of date.
+        while let Some(action) = state.pool.poll_action() {
+            departures.extend(self.perform(action, &mut state.hops));
+        }
         let State { pool, hops, .. } = &mut *state;
         pool.set_funds(self.funds());
         for (&id, hop) in &*hops {
@@ -102,9 +105,15 @@ impl Supervisor {
     ) -> Option<(RelayId, Departure)> {
         tracing::debug!(?action);
         match action {
-            Action::Connect { session, relay, via } => {
-                let hop = self.start(session, relay, via, hops);
+            Action::Connect { session, relay, via, resumes } => {
+                let hop = self.start(session, relay, via, resumes, hops);
                 hops.insert(session, hop);
+            }
+            Action::Resume { session, attempt } => {
+                let attempt = hops.remove(&attempt)?;
+                let hop = hops.get(&session)?;
+                *hop.way.lock() = attempt.way.lock().take();
+                hop.session.as_ref()?.tunnel().resume(attempt.leg?);
             }
             Action::Attach(id) => drop(hops.get(&id)?.order.send_replace(Order::Serve)),
             Action::OpenChannel(id) => hops.get_mut(&id)?.may_open = true,
@@ -116,6 +125,10 @@ impl Supervisor {
                 let (order, why) = match closing {
                     Closing::Unneeded => (Order::Close, None),
                     Closing::Stale => (Order::Abort, None),
+                    Closing::Silent if hop.status().is_some_and(|status| status.broken) => {
+                        let error = TunnelError::Broken("it could not be reached again".into());
+                        (Order::Abort, Some(error.into()))
+                    }
                     Closing::Silent => (Order::Abort, Some(TunnelError::Silent.into())),
                     Closing::Slow => (Order::Close, Some(Departure::Slow)),
                     Closing::Failing(stall) => (Order::Close, Some(Departure::Stalling(stall))),
@@ -173,38 +186,41 @@ impl Supervisor {
         id: SessionId,
         relay: RelayId,
         via: Option<SessionId>,
+        resumes: Option<SessionId>,
         hops: &BTreeMap<SessionId, Hop>,
     ) -> Hop {
         let (order, orders) = watch::channel(Order::Connect);
         let dependents = TaskTracker::new();
         let contact =
             self.paths.roster.lock().known.relays.get(&relay).map(|it| it.contact.clone());
-        let first = via.and_then(|via| hops.get(&via));
+        let first = via.and_then(|id| {
+            let hop = hops.get(&id)?;
+            Some(FirstHop {
+                id,
+                session: hop.session.clone()?,
+                dependent: Some(hop.dependents.token()),
+            })
+        });
+        let resumed = resumes.and_then(|id| hops.get(&id)?.session.clone());
+        // Since the plan, the roster may have dropped the relay, and another session may have ended.
+        let is_current = first.is_some() == via.is_some() && resumed.is_some() == resumes.is_some();
+        let way = Way::new(first.into());
         let task = SessionTask {
             supervisor: self.clone(),
             id,
-            first: via.zip(first.and_then(|first| first.session.clone())),
+            way: way.clone(),
             orders,
             dependents: dependents.clone(),
         };
-        let dependent = first.map(|first| first.dependents.token());
         self.tasks.spawn(async move {
-            // The roster may have dropped the relay since the plan, and the first hop may have ended.
-            match contact.filter(|_| task.first.is_some() == via.is_some()) {
-                Some(contact) => task.run(&contact).await,
-                None => task.fail(TunnelError::Closed.into()),
+            match (contact.filter(|_| is_current), resumed) {
+                (Some(contact), None) => task.run(&contact).await,
+                (Some(contact), Some(session)) => task.find_leg(session.tunnel(), &contact).await,
+                (None, _) => task.fail(TunnelError::Closed.into()),
             }
-            drop(dependent);
         });
-        Hop {
-            relay,
-            via,
-            session: None,
-            received: Arc::default(),
-            order,
-            may_open: false,
-            dependents,
-        }
+        let received = Arc::default();
+        Hop { relay, way, session: None, leg: None, received, order, may_open: false, dependents }
     }
 }
 
@@ -212,26 +228,22 @@ impl Supervisor {
 struct SessionTask {
     supervisor: Arc<Supervisor>,
     id: SessionId,
-    first: Option<(SessionId, Session)>,
+    way: Way,
     orders: watch::Receiver<Order>,
     dependents: TaskTracker,
 }
 
 impl SessionTask {
     async fn run(&self, contact: &Contact) {
-        let Supervisor { paths, treasury, tasks, .. } = &*self.supervisor;
+        let Supervisor { treasury, tasks, .. } = &*self.supervisor;
         let session = match self.until_stopped(self.connect(contact)).await {
             Some(Ok(session)) => session,
             Some(Err(error)) => return self.fail(error.into()),
             None => return,
         };
-        {
-            let State { pool, hops, .. } = &mut *paths.state.lock();
-            hops.entry(self.id).and_modify(|hop| hop.session = Some(session.clone()));
-            pool.handle_connected(self.id, Instant::now());
-        }
-        paths.wake();
-        if let Some(why) = self.until_stopped(self.serve(&session, contact)).await {
+        session.tunnel().await_resumption();
+        self.report_connected(|hop| hop.session = Some(session.clone()));
+        if let Some(why) = self.until_stopped(self.serve(&session)).await {
             self.fail(why);
         }
         // An exit's last words go through its first hop, so it hangs up first.
@@ -244,11 +256,48 @@ impl SessionTask {
         } else {
             session.tunnel().close().await;
         }
+        if let Some(first) = &mut *self.way.lock() {
+            first.dependent = None;
+        }
+    }
+
+    /// Makes a new connection for a tunnel, and leaves it for the pool to use or drop.
+    async fn find_leg(&self, tunnel: &Tunnel, contact: &Contact) {
+        match self.until_stopped(self.shake_hands(tunnel, contact)).await {
+            Some(Ok(leg)) => self.report_connected(|hop| hop.leg = Some(leg)),
+            Some(Err(error)) => self.fail(error.into()),
+            None => {}
+        }
+    }
+
+    async fn shake_hands(&self, tunnel: &Tunnel, contact: &Contact) -> Result<Leg, TunnelError> {
+        match self.first_hop() {
+            Some((_, first)) => {
+                let stream = first.tunnel().open_early(&Target::Relay(contact.clone())).await?;
+                tunnel.new_leg(stream, contact).await
+            }
+            None => {
+                let stream = Link::dial(contact, self.supervisor.options.source).await?;
+                tunnel.new_leg(stream, contact).await
+            }
+        }
+    }
+
+    fn report_connected(&self, keep: impl FnOnce(&mut Hop)) {
+        let paths = &self.supervisor.paths;
+        let State { pool, hops, .. } = &mut *paths.state.lock();
+        hops.entry(self.id).and_modify(keep);
+        pool.handle_connected(self.id, Instant::now());
+        paths.wake();
+    }
+
+    fn first_hop(&self) -> Option<(SessionId, Session)> {
+        self.way.lock().as_ref().map(|first| (first.id, first.session.clone()))
     }
 
     async fn connect(&self, contact: &Contact) -> Result<Session, TunnelError> {
         let Supervisor { access, treasury, options, .. } = &*self.supervisor;
-        match &self.first {
+        match self.first_hop() {
             Some((_, first)) => first.extend(contact, options).await,
             None => {
                 let link = access.links.take(contact).await?;
@@ -257,7 +306,7 @@ impl SessionTask {
         }
     }
 
-    async fn serve(&self, session: &Session, contact: &Contact) -> Departure {
+    async fn serve(&self, session: &Session) -> Departure {
         let Supervisor { paths, treasury, .. } = &*self.supervisor;
         let funding = async {
             self.orders.clone().wait_for(|order| *order == Order::Serve).await.ok();
@@ -265,7 +314,7 @@ impl SessionTask {
         };
         let why = tokio::select! {
             biased;
-            error = self.watch(session.tunnel(), contact) => error.into(),
+            error = self.watch(session.tunnel()) => error.into(),
             Err(why) = funding => why,
         };
         if let Departure::Failed(TunnelError::Ended(Ending::Superseded(id) | Ending::Expired(id))) =
@@ -279,12 +328,10 @@ impl SessionTask {
     }
 
     /// Wakes the supervisor when a tunnel changes in a way that matters to the pool, until it ends.
-    async fn watch(&self, tunnel: &Tunnel, contact: &Contact) -> TunnelError {
-        let is_routed = self.first.is_none() && self.supervisor.options.source.is_none();
-        let home = || is_routed.then(|| local_ip_towards(contact.address).ok());
-        let first_home = home();
+    async fn watch(&self, tunnel: &Tunnel) -> TunnelError {
         let gist = |status: &Status| {
-            (status.responsiveness, status.remaining.0 > 0, status.draining, status.strained)
+            let flags = [status.remaining.0 > 0, status.broken, status.draining, status.strained];
+            (status.responsiveness, flags)
         };
         let mut seen = None;
         loop {
@@ -292,24 +339,17 @@ impl SessionTask {
             if let Some(error) = status.ended {
                 return error;
             }
-            // The relay would answer a redial, but this connection went with the old network.
-            if status.responsiveness.missed > 0
-                && home().flatten().is_some()
-                && home() != first_home
-            {
-                return TunnelError::Broken("this device's address has changed".into());
-            }
             seen = Some(gist(&status));
             self.supervisor.paths.wake();
         }
     }
 
     fn fail(&self, why: Departure) {
-        // A session ends with its first hop through no fault of its own.
-        if let Some((id, first)) = &self.first
+        // An attempt fails with its first hop through no fault of its own.
+        if let Some((id, first)) = self.first_hop()
             && let Some(error) = first.tunnel().status().ended
         {
-            self.supervisor.paths.end(*id, &error.into());
+            self.supervisor.paths.end(id, &error.into());
         }
         self.supervisor.paths.end(self.id, &why);
     }
@@ -331,6 +371,7 @@ fn summary(status: &Status, received: u64) -> SessionStatus {
         remaining: status.remaining,
         received: ByteCount(received),
         has_backlog: status.backlog.0 > 0,
+        is_broken: status.broken,
         is_draining: status.draining,
         is_strained: status.strained,
     }

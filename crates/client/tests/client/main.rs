@@ -12,5 +12,6 @@ mod months;
 mod paths;
 mod patience;
 mod proxies;
+mod resumption;
 mod wallet;
 mod world;

@@ -274,9 +274,18 @@ impl<'a> Visit<'a> {
         let transfer =
             Transfer { seed: rand::random(), up: wish.up, down: wish.down, route: Some(route) };
 
+        let way = connection.route();
         let listed = self.underway.begin(transfer);
         let (heard, stall) = (Cell::new(began), Cell::new(Duration::ZERO));
         let checked = |bytes| {
+            // The connection may have been resumed through another first hop.
+            let place = |relay: &RelayId| stage.relays.get(relay).map(|&index| index as u32);
+            let now: Vec<_> = way.relays().iter().filter_map(place).collect();
+            let route = Route {
+                entry: now.first().copied().unwrap_or(route.entry),
+                exit: now.get(1).copied(),
+                ..route
+            };
             stage.tally.received(route, bytes);
             listed.received(bytes);
             let since = heard.replace(Instant::now());

@@ -12,6 +12,7 @@ mod meter;
 mod own_network;
 mod pipe;
 mod prompt;
+mod resume;
 mod server;
 
 pub(crate) use control::{Control, Lookups};
@@ -23,4 +24,5 @@ pub(crate) use meeting::{MeetingPoint, reflect};
 pub use meter::Customer;
 pub(crate) use own_network::record_public_address;
 pub(crate) use pipe::Pipes;
+pub(crate) use resume::Tickets;
 pub(crate) use server::{Server, Services};

@@ -29,8 +29,8 @@ use tollgate_tunnel::{Denial, Ending, Transport, tcp, tls};
 
 use super::lobby::Place;
 use super::meter::Meter;
-use super::prompt::Prompt;
-use super::{Control, Decoy, LedgerProxy, Lobby, MeetingPoint, Pipes};
+use super::resume::Ticket;
+use super::{Control, Decoy, LedgerProxy, Lobby, MeetingPoint, Pipes, Tickets};
 use crate::schedule::{Scheduler, queue_bytes};
 use crate::sessions::SessionTable;
 use crate::tasks::Tasks;
@@ -53,6 +53,7 @@ pub(crate) struct Server {
     pub turnstile: Arc<Turnstile>,
     pub scheduler: Scheduler,
     pub sessions: SessionTable,
+    pub tickets: Tickets,
     pub tasks: Tasks,
     pub services: Services,
 }
@@ -78,6 +79,7 @@ pub(super) struct Peer {
     pub requests: Mutex<Bucket>,
     pub open_dials: Semaphore,
     pub open_requests: Semaphore,
+    ticket: Option<Ticket>,
     connected: Instant,
     has_control: AtomicBool,
 }
@@ -92,6 +94,9 @@ impl Peer {
     fn widen<T: Transport>(&self, connection: &mut Connection<T, Bytes>, window: &mut u32) {
         const WIDEST: u64 = 8 << 20;
         let credit = self.meter.with(|sessions, id| sessions.window(id));
+        if let Some(ticket) = &self.ticket {
+            ticket.handle_credit(credit);
+        }
         let wanted = credit.0.saturating_mul(2).min(WIDEST) as u32;
         if wanted > 0 && wanted / 2 >= *window && connection.set_initial_window_size(wanted).is_ok()
         {
@@ -153,14 +158,17 @@ impl Server {
         }
         tls.set_buffer_limit(Some(queue_bytes));
         let binding = tls::binding(tls).ok()?;
+        let greeting = self.tickets.receive(stream, binding, self.identity.knock);
+        let (stream, ticket) = timeout(HANDSHAKE_PATIENCE, greeting).await.ok()??;
         let handshake = h2::server::Builder::new()
             .max_concurrent_streams(wire::MAX_STREAMS)
             .max_header_list_size(16 << 10)
             .max_send_buffer_size(queue_bytes / 2)
-            .handshake(Prompt(stream));
+            .handshake(stream);
         let connection = timeout(HANDSHAKE_PATIENCE, Box::pin(handshake)).await.ok()?.ok()?;
         let peer = Peer {
             meter: Meter::open(&self.sessions),
+            ticket,
             connected: Instant::now(),
             address,
             binding,

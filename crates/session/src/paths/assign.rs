@@ -37,9 +37,7 @@ pub struct WaiterId(u64);
 /// A step in a connection's life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConnectionEvent {
-    /// The exit has reached the destination.
-    Established,
-    /// The same, after another exit had failed to, so its site now belongs here.
+    /// The exit has reached a destination that another failed to, so its site now belongs here.
     Rescued,
     /// The application has written its first bytes, and received none.
     Asked,
@@ -74,7 +72,6 @@ pub(super) struct Connection {
     site: String,
     /// When it was opened, or last timed.
     active: Instant,
-    pub is_established: bool,
     pub is_unanswered: bool,
 }
 
@@ -144,8 +141,7 @@ impl Pool {
         }
         let id = self.take_id();
         let site = to.site.clone();
-        let connection =
-            Connection { site, active: now, is_established: false, is_unanswered: false };
+        let connection = Connection { site, active: now, is_unanswered: false };
         self.sessions.get_mut(&path)?.connections.insert(id, connection);
         Some(Assignment { path, connection: id })
     }
@@ -168,9 +164,7 @@ impl Pool {
         let Some(session) = self.sessions.get_mut(&at.path) else { return };
         let Some(connection) = session.connections.get_mut(&at.connection) else { return };
         match event {
-            ConnectionEvent::Established => connection.is_established = true,
             ConnectionEvent::Rescued => {
-                connection.is_established = true;
                 let site = connection.site.clone();
                 self.pin(&site, at.path, now);
             }

@@ -1,14 +1,7 @@
-//! How each path is doing, and when a silent connection is given up.
+//! How each path is doing.
 //!
-//! | Timeouts missed | What happens |
-//! | --- | --- |
-//! | 1 | The path takes no new connections, and no longer counts towards those that are wanted. |
-//! | 2 | The relay is dialled again. An overloaded one answers, and a blocked or dead one does not. |
-//! | 6 | The session is closed if that costs nothing, or if the redial is unanswered and applications can reconnect by another path. |
-//! | 12 | It is closed if the redial is unanswered, or if new connections are waiting and have no other path. |
-//!
-//! Otherwise it is kept until [`Liveness::IDLE_TIMEOUT`]. Either way the channels stay in the wallet,
-//! and the relay is dialled again.
+//! A path that has missed a timeout takes no new connections, and no longer counts towards those that
+//! are wanted. `reroute.rs` then looks for another way for it.
 
 use std::time::Duration;
 
@@ -18,16 +11,12 @@ use tollgate_protocol::{ByteCount, Rate};
 use super::assign::Connection;
 use super::backoff::Clock;
 use super::{Closing, Delivery, Hops, Pool, Relay, SessionId, Stall};
-use crate::Liveness;
 
 /// A path whose quality is no more than this is not good.
 pub(super) const POOR: f64 = 0.5;
 /// 2 Mbit/s, in bytes a second. A path that has not been timed is expected to give at least this, so a
 /// client that uses only one site still leaves a relay that crawls.
 pub(super) const MODEST_SPEED: f64 = 250_000.0;
-const REDIAL_AFTER: u32 = 2;
-/// Leaves the redial four timeouts: a handshake, and two lost packets.
-const LOST_AFTER: u32 = 6;
 
 /// How a path is doing, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -99,7 +88,8 @@ impl Pool {
 
     /// A session's first hop, if it has one, and then itself.
     pub(super) fn hops(&self, id: SessionId) -> impl Iterator<Item = SessionId> + use<> {
-        self.sessions.get(&id).and_then(|session| session.via).into_iter().chain([id])
+        let session = self.sessions.get(&id).filter(|session| !session.has_lost_first_hop);
+        session.and_then(|session| session.via).into_iter().chain([id])
     }
 
     pub(super) fn relay_of(&self, id: SessionId) -> &Relay {
@@ -165,17 +155,6 @@ impl Pool {
         }
     }
 
-    /// Whether a session is silent, and a redial has failed or is overdue.
-    pub(super) fn is_lost(&self, id: SessionId) -> bool {
-        let Some(hop) = self.hops(id).find(|hop| self.sessions[hop].is_silent()) else {
-            return false;
-        };
-        let session = &self.sessions[&hop];
-        let status = &session.status;
-        let is_overdue = status.responsiveness.missed >= LOST_AFTER && !status.is_strained;
-        session.is_reachable.map_or(is_overdue, |is_reachable| !is_reachable)
-    }
-
     pub(super) fn watch_sessions(&mut self, clock: &Clock) {
         let measured = self.sessions.values().map(|session| session.status.responsiveness);
         let timeouts = measured.filter_map(|found| found.round_trip.and(Some(found.timeout)));
@@ -188,41 +167,10 @@ impl Pool {
         for id in self.sessions.keys().copied().collect::<Vec<_>>() {
             if self.sessions.contains_key(&id) {
                 self.watch_for_stall(id, clock);
-                self.watch_silence(id, clock);
-            }
-        }
-    }
-
-    fn watch_silence(&mut self, id: SessionId, clock: &Clock) {
-        let session = &self.sessions[&id];
-        let missed = session.status.responsiveness.missed;
-        // An exit behind a first hop that is silent or unpaid cannot be heard, however well it is.
-        if missed < REDIAL_AFTER || session.via.is_some_and(|via| !self.is_open(via)) {
-            return;
-        }
-        let has_other_path = self.paths().any(|path| self.is_open(path));
-        let is_overdue = missed >= 2 * LOST_AFTER;
-        if self.is_lost(id) && (has_other_path || is_overdue) {
-            self.close(id, Closing::Silent, clock.now);
-        } else if session.is_reachable == Some(true) {
-            let is_established = |connection: &Connection| connection.is_established;
-            let is_free = !self.connections_over(id).any(is_established);
-            let is_awaited =
-                !self.waiters.is_empty() || !self.connections_over(id).all(is_established);
-            if (missed >= LOST_AFTER && is_free) || (is_overdue && is_awaited && !has_other_path) {
-                self.close(id, Closing::Stale, clock.now);
-            }
-        } else if !(session.status.is_strained && has_other_path) {
-            let is_redial = |other: &super::Session| {
-                other.relay == session.relay
-                    && other.via == session.via
-                    && other.connected.is_none()
-            };
-            let backoff = self.relay_of(id).backoff[session.way()];
-            if !self.sessions.values().any(is_redial)
-                && backoff.is_over(clock, 2 * Liveness::MIN_TIMEOUT)
-            {
-                self.connect(session.relay, session.via, clock.now);
+                if self.is_responsive(id) {
+                    self.update(id, |session| session.failed_ways.clear());
+                }
+                self.reroute(id, clock);
             }
         }
     }

@@ -25,6 +25,7 @@ mod delivery;
 mod funds;
 mod health;
 mod plan;
+mod reroute;
 #[cfg(test)]
 mod tests;
 
@@ -152,6 +153,8 @@ pub struct SessionStatus {
     pub received: ByteCount,
     /// Part of an upload has not been passed on yet.
     pub has_backlog: bool,
+    /// The connection has broken, and the session waits to be resumed.
+    pub is_broken: bool,
     /// The relay is stopping or crowded.
     pub is_draining: bool,
     /// The relay says that its link is overloaded.
@@ -178,6 +181,15 @@ pub enum Action {
         relay: RelayId,
         /// The first hop, if there is one.
         via: Option<SessionId>,
+        /// The session that the relay already has, if the attempt is only a new way to it.
+        resumes: Option<SessionId>,
+    },
+    /// Move a session to the connection that an attempt has made, which ends the attempt.
+    Resume {
+        /// The session.
+        session: SessionId,
+        /// The attempt.
+        attempt: SessionId,
     },
     /// Attach the relay's channels to this session, and keep it in funds.
     Attach(SessionId),
@@ -194,9 +206,9 @@ pub enum Action {
 pub enum Closing {
     /// It carries nothing, and is not needed.
     Unneeded,
-    /// The connection is dead through no fault of the relay's, which can be reached afresh.
+    /// The way to the relay has gone, through no fault of its own.
     Stale,
-    /// The relay has stopped answering, even a new connection.
+    /// The relay has stopped answering, by every way that there is.
     Silent,
     /// It carries nothing, and enough paths are better, since it is slow.
     Slow,
@@ -259,8 +271,14 @@ struct Session {
     opening: Opening,
     /// Whether the relay had seen the client's address before this attempt.
     was_dialled: bool,
-    /// While it is silent, whether its relay answered the last redial.
-    is_reachable: Option<bool>,
+    /// For an attempt, the session that it would resume.
+    resumes: Option<SessionId>,
+    /// The ways that have failed since it went silent. `None` is the direct one.
+    failed_ways: Vec<Option<SessionId>>,
+    /// `via` has ended.
+    has_lost_first_hop: bool,
+    /// It was resumed by another way than was planned for it, and is closed once it is idle.
+    is_detour: bool,
     /// Grows while exits cannot be reached through it.
     extension: Backoff,
     connections: BTreeMap<u64, Connection>,
@@ -341,18 +359,13 @@ impl Pool {
 
     /// An attempt has shaken hands.
     pub fn handle_connected(&mut self, id: SessionId, now: Instant) {
-        let Some(&Session { relay, via, .. }) = self.sessions.get(&id) else { return };
-        if let Some(old) = self.session_with(relay) {
-            let is_redial = self.sessions[&old].via == via;
-            if is_redial || !self.is_lost(old) {
-                if is_redial {
-                    self.update(old, |old| old.is_reachable = Some(true));
-                }
-                self.sessions.remove(&id);
-                self.actions.push_back(Action::Close(id, Closing::Unneeded));
-                return;
-            }
-            self.close(old, Closing::Stale, now);
+        let Some(&Session { relay, resumes, .. }) = self.sessions.get(&id) else { return };
+        if let Some(old) = resumes {
+            return self.resume(old, id);
+        }
+        if self.session_with(relay).is_some() {
+            self.sessions.remove(&id);
+            return self.actions.push_back(Action::Close(id, Closing::Unneeded));
         }
         self.update(id, |session| {
             session.connected = Some(now);
@@ -372,8 +385,8 @@ impl Pool {
         if (before.remaining, before.received) != (status.remaining, status.received) {
             session.stalled_since = None;
         }
-        session.is_reachable = session.is_reachable.filter(|_| session.is_silent());
-        let has_gone_silent = before.responsiveness.missed == 0 && session.is_silent();
+        let was_silent = before.responsiveness.missed > 0 || before.is_broken;
+        let has_gone_silent = !was_silent && session.is_silent();
         if has_gone_silent && !session.connections.is_empty() {
             // Relays are often blocked together, and the next connection should not find that out.
             for (&other, session) in &self.sessions {
@@ -428,11 +441,14 @@ impl Pool {
             Fault::Failed => {}
             Fault::Cheated => relay.banned_until = Some(now + ban),
         }
-        let Some(old) = self.session_with(session.relay) else { return true };
-        if fault == Fault::Unreachable && self.sessions[&old].via == session.via {
-            self.update(old, |old| old.is_reachable = Some(false));
+        if let Some(old) = session.resumes {
+            self.update(old, |old| {
+                if !old.failed_ways.contains(&session.via) {
+                    old.failed_ways.push(session.via);
+                }
+            });
         }
-        false
+        session.resumes.is_none() && self.session_with(session.relay).is_none()
     }
 
     /// Decides what to do, in the light of all that has been reported.
@@ -486,6 +502,7 @@ impl Pool {
 
     fn connect(&mut self, relay: RelayId, via: Option<SessionId>, now: Instant) {
         let id = SessionId(self.take_id());
+        let resumes = self.session_with(relay);
         let exposes = via.is_none() && self.settings.hops == Hops::Two;
         let history = &mut self.relay_mut(relay).history;
         let was_dialled = history.is_dialled;
@@ -499,14 +516,17 @@ impl Pool {
             funded: None,
             opening: Opening::None,
             was_dialled,
-            is_reachable: None,
+            resumes,
+            failed_ways: Vec::new(),
+            has_lost_first_hop: false,
+            is_detour: false,
             extension: Backoff::default(),
             connections: BTreeMap::new(),
             stalled_since: None,
             last_failure: None,
         };
         self.sessions.insert(id, session);
-        self.actions.push_back(Action::Connect { session: id, relay, via });
+        self.actions.push_back(Action::Connect { session: id, relay, via, resumes });
     }
 
     fn close(&mut self, id: SessionId, why: Closing, now: Instant) {
@@ -518,10 +538,16 @@ impl Pool {
         }
     }
 
-    /// Takes a session out, with those that run through it.
+    /// Takes a session out, with the attempts to resume it and those that run through it. An exit that
+    /// it led to waits for another way.
     fn remove(&mut self, id: SessionId, now: Instant) -> Option<Session> {
-        for exit in self.exits_behind(id).collect::<Vec<_>>() {
-            self.close(exit, Closing::Stale, now);
+        for other in self.sessions.keys().copied().collect::<Vec<_>>() {
+            let Some(session) = self.sessions.get_mut(&other) else { continue };
+            if session.via == Some(id) && session.funded.is_some() {
+                session.has_lost_first_hop = true;
+            } else if session.via == Some(id) || session.resumes == Some(id) {
+                self.close(other, Closing::Stale, now);
+            }
         }
         self.sessions.remove(&id)
     }
@@ -575,7 +601,11 @@ impl Pool {
 
 impl Session {
     fn is_silent(&self) -> bool {
-        self.status.responsiveness.missed > 0
+        self.status.responsiveness.missed > 0 || self.is_broken()
+    }
+
+    fn is_broken(&self) -> bool {
+        self.status.is_broken || self.has_lost_first_hop
     }
 
     /// Which of its relay's backoffs applies.

@@ -257,7 +257,8 @@ impl Pool {
                         .nth(self.first_hops_coming(Some(id), search))
                         .is_some()
         };
-        (serves(id) || is_first_hop && leads_somewhere()).then_some((goal, tally))
+        let is_spare = self.wants_spare_first_hop(Some(id), search);
+        (serves(id) || is_first_hop && (leads_somewhere() || is_spare)).then_some((goal, tally))
     }
 
     /// Prepaid relays come first, and first hops are shared only when nothing else is left.
@@ -367,10 +368,21 @@ impl Pool {
         self.sessions.iter().filter(is_coming).count()
     }
 
+    /// Whether a busy client's connections all hang on one first hop, with no other to resume by.
+    fn wants_spare_first_hop(&self, besides: Option<SessionId>, search: Search) -> bool {
+        let is_direct = |id: &SessionId| self.sessions[id].via.is_none() && Some(*id) != besides;
+        search.to.is_none()
+            && self.is_busy(search.clock)
+            && self.paths().any(|path| self.is_open(path) && self.sessions[&path].via.is_some())
+            && self.carriers().filter(|id| is_direct(id) && self.is_open(*id)).count() < 2
+            && self.first_hops_coming(besides, search) == 0
+    }
+
     /// Relays to connect to directly.
     fn dials(&self, search: Search) -> Vec<Step> {
         let hops = self.settings.hops;
         let first_hops_coming = self.first_hops_coming(None, search);
+        let wants_spare = self.wants_spare_first_hop(None, search);
         let mut exits = Vec::new();
         let mut first_hops = Vec::new();
         for relay in self.relays.values() {
@@ -382,7 +394,7 @@ impl Pool {
                 exits.push(relay);
             } else if hops != Hops::One && !self.is_hidden_exit(relay) {
                 let mut behind = self.exits(relay.candidate.id, Search { fees, ..search });
-                if behind.nth(first_hops_coming).is_some() {
+                if wants_spare || behind.nth(first_hops_coming).is_some() {
                     first_hops.push(relay);
                 }
             }
@@ -449,7 +461,13 @@ impl Pool {
             session.relay == relay.candidate.id
                 && match session.connected {
                     _ if !is_behind_first_hop && session.via.is_none() => true,
-                    Some(_) => !self.is_lost(id),
+                    // With two hops, a relay's part cannot change while it is playing it.
+                    _ if self.settings.hops == Hops::Two
+                        && is_behind_first_hop != session.via.is_some() =>
+                    {
+                        true
+                    }
+                    Some(_) => !self.needs_another_way(id),
                     None => !self.is_overdue(id, tally.is_urgent, clock),
                 }
         };
@@ -473,7 +491,7 @@ impl Pool {
         }
     }
 
-    fn is_carrying(&self, id: SessionId) -> bool {
+    pub(super) fn is_carrying(&self, id: SessionId) -> bool {
         self.connections_over(id).next().is_some()
     }
 
@@ -490,8 +508,12 @@ impl Pool {
             let good = self.tally(standing, None, clock).good;
             let is_standing = self.is_exit(id) && self.relay_of(id).serves(None);
             let idle_until = self.sessions[&id].since + Liveness::KEEPALIVE;
-            if good < standing.wanted || !self.waiters.is_empty() {
+            if !self.waiters.is_empty() {
                 return;
+            } else if self.sessions[&id].is_detour && good > 1 && clock.has_reached(idle_until) {
+                self.close(id, Closing::Unneeded, clock.now);
+            } else if good < standing.wanted {
+                continue;
             } else if !self.is_good(id) {
                 self.close(id, self.verdict(id), clock.now);
             } else if (!is_standing || good > self.settings.paths.max(2))

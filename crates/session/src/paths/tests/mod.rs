@@ -171,7 +171,7 @@ fn an_unused_client_keeps_one_path() {
 
 #[test]
 fn a_short_outage_costs_no_fee() {
-    for state in [State::Down, State::Blocked, State::Lossy] {
+    for state in [State::Down, State::Blocked] {
         let mut world = busy(Hops::Auto, &[exit(20.0); 8], 0);
         let relay = world.last_exit();
         world.relays[relay].state = state;
@@ -183,21 +183,39 @@ fn a_short_outage_costs_no_fee() {
 }
 
 #[test]
-fn a_download_is_moved_off_a_blocked_relay_and_waits_for_a_lossy_one() {
-    for (state, seconds) in [(State::Blocked, 11..13), (State::Lossy, 28..31)] {
-        let mut world = busy(Hops::Auto, &[exit(20.0); 3], 0);
+fn a_download_outlives_its_first_hop_and_the_clients_address() {
+    let one_exit = [exit(20.0), volunteer(20.0), volunteer(20.0)];
+    for (hops, relays, fate, most_seconds) in [
+        (Hops::Two, one_exit, Some(State::Down), 1.0),
+        (Hops::Two, one_exit, Some(State::Blocked), 3.0),
+        (Hops::Auto, [exit(20.0); 3], Some(State::Blocked), 4.0),
+        (Hops::Two, one_exit, None, 3.0),
+        (Hops::One, [exit(20.0); 3], None, 3.0),
+    ] {
+        let mut world = busy(hops, &relays, 0);
+        world.is_ledger_up = false;
+        world.routes.clear();
         world.download("video.example", 10 * MB);
         world.run(SECOND);
-        let relay = world.last_exit();
-        world.relays[relay].state = state;
-        let took = world.finish(25 * SECOND).unwrap_or_else(|| {
-            world.relays[relay].state = State::Up;
-            25 * SECOND + world.finish(HOUR).unwrap()
-        });
-        assert!(seconds.contains(&(took + SECOND).as_secs()), "{state:?}: {took:?}");
-        assert_eq!(world.closings.contains(&(relay, Closing::Silent)), state == State::Blocked);
-        assert!(world.is_prepaid(relay));
+        let first = world.route()[0];
+        match fate {
+            Some(state) => world.relays[first].state = state,
+            None => world.change_address(),
+        }
+        let stall = world.finish(HOUR).unwrap().as_secs_f64() - 3.0;
+        assert!(stall <= most_seconds && world.routes.len() == 1, "{hops:?}, {fate:?}: {stall} s");
     }
+}
+
+#[test]
+fn a_download_whose_exit_cannot_be_reached_by_any_way_is_ended_so_that_it_can_begin_again() {
+    let mut world = busy(Hops::One, &[exit(20.0); 3], 0);
+    world.download("video.example", 10 * MB);
+    world.run(SECOND);
+    let relay = world.last_exit();
+    world.relays[relay].state = State::Blocked;
+    assert!(world.finish(16 * SECOND).is_some());
+    assert!(world.closings.contains(&(relay, Closing::Silent)) && world.is_prepaid(relay));
 }
 
 #[test]

@@ -20,8 +20,6 @@ pub enum State {
     Blocked,
     /// Resets connections, and refuses new ones.
     Down,
-    /// Silent on the connections that it has, and answers new ones.
-    Lossy,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +45,8 @@ struct Link {
     is_connected: bool,
     is_attached: bool,
     is_funded: bool,
+    /// Its connection is silent for good, though a new one would not be.
+    is_cut: bool,
     heard: Instant,
     /// When the ledger will answer its opening.
     opening: Option<Instant>,
@@ -56,6 +56,7 @@ struct Link {
 struct Download {
     site: String,
     left: u64,
+    is_answered: bool,
     waiter: Option<WaiterId>,
     place: Option<(Assignment, Stopwatch)>,
 }
@@ -125,8 +126,26 @@ impl World {
         self.downloads.clear();
     }
 
+    /// The client moves to another network, and its direct connections go silent.
+    pub fn change_address(&mut self) {
+        for link in self.links.values_mut() {
+            link.is_cut = link.via.is_none() && link.is_connected;
+        }
+    }
+
+    /// The relays of the oldest download, nearest first.
+    pub fn route(&self) -> Vec<usize> {
+        self.hops(self.downloads[0].place.as_ref().unwrap().0.path)
+    }
+
     pub fn download(&mut self, site: &str, bytes: u64) {
-        self.downloads.push(Download { site: site.into(), left: bytes, waiter: None, place: None });
+        self.downloads.push(Download {
+            site: site.into(),
+            left: bytes,
+            is_answered: false,
+            waiter: None,
+            place: None,
+        });
     }
 
     pub fn run(&mut self, time: Duration) {
@@ -194,6 +213,9 @@ impl World {
             self.step_link(session);
         }
         let known: Vec<_> = self.known().collect();
+        while let Some(action) = self.pool.poll_action() {
+            self.perform(action);
+        }
         self.pool.set_relays(known);
         self.pool.set_funds(Funds::new(&self.params, Some(epoch), Amount(1 << 34), &self.channels));
         self.step_downloads();
@@ -218,7 +240,7 @@ impl World {
 
     fn perform(&mut self, action: Action) {
         match action {
-            Action::Connect { session, relay, via } => {
+            Action::Connect { session, relay, via, .. } => {
                 let relay = usize::from(relay.0[0]);
                 self.dials.push((relay, via.is_none()));
                 let link = Link {
@@ -228,6 +250,7 @@ impl World {
                     is_connected: false,
                     is_attached: false,
                     is_funded: false,
+                    is_cut: false,
                     heard: self.now,
                     opening: None,
                     received: 0,
@@ -244,6 +267,13 @@ impl World {
                 let wait = if self.is_ledger_up { SECOND } else { 15 * SECOND };
                 self.links.get_mut(&session).unwrap().opening = Some(self.now + wait);
             }
+            Action::Resume { session, attempt } => {
+                let attempt = self.links.remove(&attempt).unwrap();
+                let link = self.links.get_mut(&session).unwrap();
+                link.via = attempt.via;
+                link.heard = self.now;
+                link.is_cut = false;
+            }
             Action::Ping(_) => {}
             Action::Close(session, why) => {
                 self.closings.extend(self.links.remove(&session).map(|link| (link.relay, why)));
@@ -257,10 +287,11 @@ impl World {
         let is_own_hop_open = match self.relays[link.relay].state {
             State::Up => true,
             State::Blocked => link.via.is_some(),
-            State::Lossy => !link.is_connected,
             State::Down => false,
         };
-        is_own_hop_open && link.via.is_none_or(|via| self.passes(via) && self.links[&via].is_funded)
+        is_own_hop_open
+            && !link.is_cut
+            && link.via.is_none_or(|via| self.passes(via) && self.links[&via].is_funded)
     }
 
     fn step_link(&mut self, session: SessionId) {
@@ -324,6 +355,15 @@ impl World {
         let mut downloads = std::mem::take(&mut self.downloads);
         for download in &mut downloads {
             download.place.take_if(|(at, _)| !self.links.contains_key(&at.path));
+            // Like the client's dialer, it does not wait for a first answer on a silent path.
+            let is_stuck = |(at, _): &mut (Assignment, _)| {
+                !download.is_answered
+                    && !self.pool.is_responsive(at.path)
+                    && self.pool.has_path(None, &[])
+            };
+            if let Some((at, _)) = download.place.take_if(is_stuck) {
+                self.pool.handle_connection(at, ConnectionEvent::Closed, self.now);
+            }
         }
         let paths: Vec<_> =
             downloads.iter().filter_map(|it| Some(it.place.as_ref()?.0.path)).collect();
@@ -340,6 +380,7 @@ impl World {
                     let speed = hops.iter().map(share).fold(f64::MAX, f64::min);
                     let bytes = download.left.min((speed * ROUND_TRIP.as_secs_f64()) as u64);
                     download.left -= bytes;
+                    download.is_answered = true;
                     self.carry(*at, stopwatch, bytes, download.left == 0);
                 }
             }
@@ -361,7 +402,6 @@ impl World {
         let link = &self.links[&at.path];
         self.exposed_downloads += usize::from(self.exposed.contains(&link.relay));
         self.routes.push((to.site, link.relay));
-        self.pool.handle_connection(at, ConnectionEvent::Established, self.now);
         let mut stopwatch = Stopwatch::default();
         stopwatch.handle_write(self.now, ByteCount(link.received));
         download.place = Some((at, stopwatch));

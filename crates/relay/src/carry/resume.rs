@@ -1,0 +1,84 @@
+//! Lets a session go on over a new connection, when its client has lost the last.
+//!
+//! A session that has paid waits for its client for as long as a silent one would. It keeps no more
+//! for replay than its credit window, which is all that can be in flight.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWriteExt};
+use tokio_util::either::Either;
+use tollgate_protocol::{ByteCount, Digest, Knock};
+use tollgate_session::{Resume, Sequence};
+use tollgate_tunnel::Transport;
+use tollgate_tunnel::resume::{Legs, REFUSED, Resumable};
+use tollgate_tunnel::wire::Binding;
+
+use super::prompt::Prompt;
+
+/// The sessions that can be resumed, by ticket. Clones share them.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Tickets(Arc<Mutex<HashMap<Digest, Legs>>>);
+
+/// One session's entry, until it is dropped.
+#[derive(Debug)]
+pub(super) struct Ticket {
+    tickets: Tickets,
+    name: Digest,
+    legs: Legs,
+}
+
+impl Tickets {
+    /// Looks at a new connection's first bytes. It returns the stream for a new session, and nothing
+    /// if the connection belonged to an older one.
+    pub(super) async fn receive<T: Transport + AsyncBufRead>(
+        &self,
+        mut stream: T,
+        binding: Binding,
+        knock: Knock,
+    ) -> Option<(impl Transport + use<T>, Option<Ticket>)> {
+        let Some((resume, length)) = Resumable::greeting(stream.fill_buf().await.ok()?, knock)
+        else {
+            return Some((Either::Left(Prompt(stream)), None));
+        };
+        stream.consume(length);
+        if resume.leg == 0 {
+            let (stream, legs) = Resumable::relay(Prompt(stream));
+            let name = Resume::ticket(binding);
+            self.0.lock().insert(name, legs.clone());
+            return Some((
+                Either::Right(stream),
+                Some(Ticket { tickets: self.clone(), name, legs }),
+            ));
+        }
+        let session = self.0.lock().get(&resume.ticket).cloned();
+        match session {
+            Some(legs) => legs.offer(Prompt(stream), Some(resume)),
+            None => {
+                stream.write_u8(REFUSED).await.ok()?;
+                stream.shutdown().await.ok()?;
+                // Closing with bytes unread would reset the connection, and might lose the answer.
+                tokio::io::copy_buf(&mut stream, &mut tokio::io::sink()).await.ok()?;
+            }
+        }
+        None
+    }
+}
+
+impl Ticket {
+    /// The session has this credit window.
+    pub fn handle_credit(&self, window: ByteCount) {
+        if window > ByteCount::ZERO {
+            self.legs.wait_for_legs();
+            // A window of payload also carries frame headers and control messages.
+            self.legs.raise_capacity(window.0 + window.0 / 8 + Sequence::LEAST_CAPACITY);
+        }
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.tickets.0.lock().remove(&self.name);
+    }
+}

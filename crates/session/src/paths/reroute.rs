@@ -1,0 +1,122 @@
+//! Finds another way for a session whose connection has gone silent or broken.
+//!
+//! An attempt at a relay that already has a session is an attempt to resume it. It costs only a
+//! handshake, and is dropped if the old connection recovers first, so it starts at the first sign of
+//! trouble. The same way is tried first, which mends a change of the client's address, a lost NAT
+//! mapping or an unlucky TCP connection. If that is late or fails, an exit is tried through each
+//! direct session that has money. New first hops are the planner's business.
+
+use super::backoff::Clock;
+use super::{Action, Closing, Hops, Pool, Session, SessionId};
+use crate::Liveness;
+
+/// A relay that is this silent is given up even if an attempt is still under way.
+const LOST_AFTER: u32 = 20;
+/// A relay that says it is overloaded is spared the handshake for this many timeouts.
+const STRAINED_GRACE: u32 = 3;
+
+impl Pool {
+    pub(super) fn reroute(&mut self, id: SessionId, clock: &Clock) {
+        let session = &self.sessions[&id];
+        let is_cut = |hop| {
+            let session = &self.sessions[&hop];
+            session.is_broken() || session.status.responsiveness.missed >= session.grace()
+        };
+        if session.connected.is_none() || !self.hops(id).any(is_cut) {
+            return;
+        }
+        let relay = session.relay;
+        if let Some(via) = self.next_way(id, clock) {
+            self.connect(relay, via, clock.now);
+        } else if self.is_lost(id) {
+            // An exit that no first hop can carry bytes to may be perfectly well.
+            let is_blameless =
+                session.failed_ways.is_empty() && session.via.is_some_and(|via| !self.is_open(via));
+            let why = if is_blameless { Closing::Stale } else { Closing::Silent };
+            // Until another path works, applications gain nothing from being told to reconnect.
+            let is_overdue = session.status.responsiveness.missed >= LOST_AFTER;
+            if is_overdue || self.paths().any(|path| self.is_open(path)) {
+                self.close(id, why, clock.now);
+            }
+        }
+    }
+
+    /// An attempt to resume a session has shaken hands.
+    pub(super) fn resume(&mut self, id: SessionId, attempt: SessionId) {
+        let via = self.sessions.remove(&attempt).and_then(|attempt| attempt.via);
+        if !self.sessions.contains_key(&id) || self.has_working_way(id) {
+            self.actions.push_back(Action::Close(attempt, Closing::Unneeded));
+            return;
+        }
+        self.update(id, |session| {
+            session.is_detour |= session.via != via;
+            session.via = via;
+            session.has_lost_first_hop = false;
+            session.failed_ways.clear();
+            session.status.is_broken = false;
+            session.status.responsiveness.missed = 0;
+        });
+        self.actions.push_back(Action::Resume { session: id, attempt });
+    }
+
+    /// Whether a session is silent, and every way to it has failed or taken too long.
+    pub(super) fn is_lost(&self, id: SessionId) -> bool {
+        let session = &self.sessions[&id];
+        let is_overdue = session.status.responsiveness.missed >= LOST_AFTER;
+        let is_hopeful = |way| !session.failed_ways.contains(&way);
+        let has_failed = !session.failed_ways.is_empty() && !self.ways(id).any(is_hopeful);
+        !self.is_responsive(id) && (has_failed || (is_overdue && !session.status.is_strained))
+    }
+
+    /// Whether a session is broken, or has stayed silent through a first attempt to resume it.
+    pub(super) fn needs_another_way(&self, id: SessionId) -> bool {
+        let mut hops = self.hops(id).map(|hop| &self.sessions[&hop]);
+        hops.any(|hop| hop.is_broken() || hop.status.responsiveness.missed > hop.grace())
+    }
+
+    /// Whether a session needs no other way: it answers, and any first hop has money.
+    fn has_working_way(&self, id: SessionId) -> bool {
+        self.is_responsive(id) && self.sessions[&id].via.is_none_or(|via| self.is_open(via))
+    }
+
+    /// The ways by which a session could go on: directly, or through a first hop. Its own is first.
+    fn ways(&self, id: SessionId) -> impl Iterator<Item = Option<SessionId>> {
+        let own = self.sessions[&id].via;
+        let may_move = self.is_exit(id)
+            && self.is_carrying(id)
+            && self.exits_behind(id).next().is_none()
+            && self.settings.hops != Hops::One;
+        let first_hops = self.carriers().filter(move |&first| first != id && self.is_open(first));
+        let direct = (self.settings.hops == Hops::Auto).then_some(None);
+        let others = first_hops.map(Some).chain(direct).filter(move |way| may_move && *way != own);
+        own.is_none_or(|via| self.is_open(via)).then_some(own).into_iter().chain(others)
+    }
+
+    /// The next way to try, unless an attempt has only just begun.
+    fn next_way(&self, id: SessionId, clock: &Clock) -> Option<Option<SessionId>> {
+        let session = &self.sessions[&id];
+        let mut pending = Vec::new();
+        for attempt in self.sessions.values().filter(|attempt| attempt.resumes == Some(id)) {
+            if !clock.has_reached(attempt.since + self.usual_timeout) {
+                return None;
+            }
+            pending.push(attempt.via);
+        }
+        let mut ways = self.ways(id).filter(|way| !pending.contains(way)).peekable();
+        let first = ways.peek().copied();
+        if let Some(untried) = ways.find(|way| !session.failed_ways.contains(way)) {
+            return Some(untried);
+        }
+        // The user may be offline. Once another path works, the session is closed instead.
+        let backoff = self.relay_of(id).backoff[usize::from(first?.is_some())];
+        let has_other_path = self.paths().any(|path| self.is_open(path));
+        first.filter(|_| !has_other_path && backoff.is_over(clock, 2 * Liveness::MIN_TIMEOUT))
+    }
+}
+
+impl Session {
+    /// How many timeouts it may miss before another way is tried.
+    fn grace(&self) -> u32 {
+        if self.status.is_strained { STRAINED_GRACE } else { 1 }
+    }
+}

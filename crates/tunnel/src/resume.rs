@@ -1,0 +1,323 @@
+//! Drives a [`Sequence`] over one TLS connection after another.
+//!
+//! The client opens each leg with the relay's knock and a [`Resume`]. The relay answers a leg that
+//! continues a session with one byte, which says whether it has been taken.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, Waker, ready};
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
+use tokio::sync::{Notify, mpsc};
+use tollgate_protocol::{Digest, Knock, codec};
+use tollgate_session::{Expected, Resume, Sequence};
+
+use crate::Transport;
+
+/// The relay's answer to a leg that it takes.
+const ACCEPTED: u8 = 1;
+/// Its answer to one for a session that it does not have, or cannot continue.
+pub const REFUSED: u8 = 0;
+
+/// A byte stream that waits for another leg when its own breaks.
+pub struct Resumable {
+    sequence: Sequence,
+    leg: Option<Take<Box<dyn Transport>>>,
+    number: u32,
+    role: Role,
+    /// To be written on the leg before the stream.
+    greeting: Vec<u8>,
+    awaits_answer: bool,
+    offers: mpsc::Receiver<Offer>,
+    signals: Arc<Signals>,
+}
+
+enum Role {
+    Client { knock: Knock, ticket: Digest },
+    Relay,
+}
+
+/// A new leg, and at the relay what the client said on it.
+type Offer = (Box<dyn Transport>, Option<Resume>);
+
+/// Steers a [`Resumable`] that HTTP/2 has taken over. Clones share it.
+#[derive(Clone, Debug)]
+pub struct Legs {
+    offers: mpsc::Sender<Offer>,
+    signals: Arc<Signals>,
+}
+
+#[derive(Debug, Default)]
+struct Signals {
+    capacity: AtomicU64,
+    /// When a leg breaks, the stream waits for another. Otherwise it fails.
+    waits: AtomicBool,
+    is_final: AtomicBool,
+    is_broken: AtomicBool,
+    changed: Notify,
+}
+
+impl Legs {
+    /// From now on, a broken leg is waited out.
+    pub fn wait_for_legs(&self) {
+        self.signals.waits.store(true, Relaxed);
+    }
+
+    /// Lets the buffer of unacknowledged bytes grow to this size.
+    pub fn raise_capacity(&self, bytes: u64) {
+        self.signals.capacity.fetch_max(bytes, Relaxed);
+    }
+
+    /// Tells the peer, with whatever is written next, not to wait for another leg.
+    pub fn finish(&self) {
+        self.signals.is_final.store(true, Relaxed);
+    }
+
+    /// Moves the stream to a new leg. The relay gives what the client said on it.
+    pub fn offer(&self, leg: impl Transport, resume: Option<Resume>) {
+        // If legs come faster than they can be taken, this one is dropped, and its sender sees that.
+        if self.offers.try_send((Box::new(leg), resume)).is_ok() {
+            self.signals.is_broken.store(false, Relaxed);
+        }
+    }
+
+    /// Whether the leg has broken, and no other has taken its place.
+    pub fn is_broken(&self) -> bool {
+        self.signals.is_broken.load(Relaxed)
+    }
+
+    /// Waits until a leg breaks or is replaced. It is for one caller only.
+    pub async fn changed(&self) {
+        self.signals.changed.notified().await;
+    }
+}
+
+impl Resumable {
+    /// The client's end, on the first leg of a session.
+    pub fn client(leg: impl Transport, knock: Knock, ticket: Digest) -> (Self, Legs) {
+        let (mut stream, legs) = Self::new(leg, Role::Client { knock, ticket });
+        legs.raise_capacity(Sequence::MOST_CAPACITY);
+        stream.greeting = codec::encode(&(knock, stream.sequence.start_leg(ticket, 0)));
+        (stream, legs)
+    }
+
+    /// The relay's end, on a leg from which the client's greeting has been read.
+    pub fn relay(leg: impl Transport) -> (Self, Legs) {
+        Self::new(leg, Role::Relay)
+    }
+
+    /// The greeting at the start of a connection's first bytes, and its length. Anyone who lacks the
+    /// knock is taken to be speaking plain HTTP/2.
+    pub fn greeting(first_bytes: &[u8], knock: Knock) -> Option<(Resume, usize)> {
+        let length = size_of::<Knock>() + Resume::BYTES;
+        let (shown, resume): (Knock, _) = codec::decode(first_bytes.get(..length)?, length).ok()?;
+        // Digests are compared, so the time taken says nothing about the knock.
+        let digest = |knock| Digest::of("tollgate/greeting/1", &knock);
+        (digest(shown) == digest(knock)).then_some((resume, length))
+    }
+
+    fn new(leg: impl Transport, role: Role) -> (Self, Legs) {
+        let (sender, offers) = mpsc::channel(2);
+        let legs = Legs { offers: sender, signals: Arc::default() };
+        legs.raise_capacity(Sequence::LEAST_CAPACITY);
+        let leg: Box<dyn Transport> = Box::new(leg);
+        let stream = Self {
+            sequence: Sequence::new(Sequence::LEAST_CAPACITY),
+            leg: Some(leg.take(0)),
+            number: 0,
+            role,
+            greeting: Vec::new(),
+            awaits_answer: false,
+            offers,
+            signals: legs.signals.clone(),
+        };
+        (stream, legs)
+    }
+
+    fn take_offers(&mut self, cx: &mut Context<'_>) {
+        while let Poll::Ready(Some((mut leg, resume))) = self.offers.poll_recv(cx) {
+            match (&self.role, resume) {
+                (&Role::Client { knock, ticket }, _) => {
+                    self.number += 1;
+                    self.greeting =
+                        codec::encode(&(knock, self.sequence.start_leg(ticket, self.number)));
+                    self.awaits_answer = true;
+                }
+                (Role::Relay, Some(resume))
+                    if resume.leg > self.number && self.sequence.accept_leg(&resume) =>
+                {
+                    self.number = resume.leg;
+                    self.greeting = vec![ACCEPTED];
+                }
+                (Role::Relay, _) => {
+                    let _ = Pin::new(&mut leg).poll_write(cx, &[REFUSED]);
+                    let _ = Pin::new(&mut leg).poll_flush(cx);
+                    continue;
+                }
+            }
+            self.set_leg(Some(leg.take(0)));
+            // The caller polls one direction, and the other is still waiting on the old leg.
+            cx.waker().wake_by_ref();
+        }
+    }
+
+    fn set_leg(&mut self, leg: Option<Take<Box<dyn Transport>>>) {
+        self.signals.is_broken.store(leg.is_none(), Relaxed);
+        self.signals.changed.notify_one();
+        self.leg = leg;
+    }
+
+    /// Turns the leg's failure into a wait for the next, if there may be one.
+    fn outlast<T>(&mut self, polled: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
+        let is_over = self.sequence.is_peer_final() || self.signals.is_final.load(Relaxed);
+        if matches!(polled, Poll::Ready(Err(_))) && self.signals.waits.load(Relaxed) && !is_over {
+            self.set_leg(None);
+            return Poll::Pending;
+        }
+        polled
+    }
+
+    /// Hands the leg all that it has not taken yet.
+    fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let Some(leg) = &mut self.leg else { return Poll::Pending };
+        loop {
+            let unsent =
+                if self.greeting.is_empty() { self.sequence.unsent() } else { &self.greeting };
+            if unsent.is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+            match ready!(Pin::new(leg.get_mut()).poll_write(cx, unsent))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                taken if self.greeting.is_empty() => self.sequence.handle_sent(taken),
+                taken => drop(self.greeting.drain(..taken)),
+            }
+        }
+    }
+
+    fn poll_send_and_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_send(cx))?;
+        self.leg.as_mut().map_or(Poll::Pending, |leg| Pin::new(leg.get_mut()).poll_flush(cx))
+    }
+
+    /// Reads payload into `buffer`, and says whether the relay has taken this leg.
+    fn poll_receive(
+        &mut self,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<bool>> {
+        let Some(leg) = &mut self.leg else { return Poll::Pending };
+        loop {
+            let expected =
+                if self.awaits_answer { Expected::Framing(1) } else { self.sequence.expected() };
+            match expected {
+                Expected::Payload(most) => {
+                    self.sequence.handle_payload(ready!(poll_some(leg, cx, buffer, most))?);
+                    return Poll::Ready(Ok(true));
+                }
+                Expected::Framing(most) => {
+                    let mut space = [0; 256];
+                    let mut framing = ReadBuf::new(&mut space);
+                    ready!(poll_some(leg, cx, &mut framing, most as u64))?;
+                    if !std::mem::take(&mut self.awaits_answer) {
+                        self.sequence.handle_framing(framing.filled());
+                    } else if framing.filled() != [ACCEPTED] {
+                        return Poll::Ready(Ok(false));
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Reads at least one byte, and at most `most`.
+fn poll_some(
+    leg: &mut Take<Box<dyn Transport>>,
+    cx: &mut Context<'_>,
+    buffer: &mut ReadBuf<'_>,
+    most: u64,
+) -> Poll<io::Result<usize>> {
+    leg.set_limit(most);
+    ready!(Pin::new(&mut *leg).poll_read(cx, buffer))?;
+    match most - leg.limit() {
+        0 => Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
+        read => Poll::Ready(Ok(read as usize)),
+    }
+}
+
+impl AsyncRead for Resumable {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if buffer.remaining() == 0 {
+            return Poll::Ready(Ok(()));
+        }
+        self.take_offers(cx);
+        let received = self.poll_receive(cx, buffer);
+        if ready!(self.outlast(received))? {
+            return Poll::Ready(Ok(()));
+        }
+        Poll::Ready(Err(io::Error::other("the relay no longer has this session")))
+    }
+}
+
+impl AsyncWrite for Resumable {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    /// Takes no frame until the leg has taken the last, so that no queue forms here.
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.take_offers(cx);
+        let sent = self.poll_send(cx);
+        ready!(self.outlast(sent))?;
+        let capacity = self.signals.capacity.load(Relaxed);
+        self.sequence.set_capacity(capacity);
+        if self.signals.is_final.load(Relaxed) {
+            self.sequence.finish();
+        }
+        Poll::Ready(Ok(self.sequence.write(slices)))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.take_offers(cx);
+        let flushed = self.poll_send_and_flush(cx);
+        self.outlast(flushed)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if !self.signals.is_final.swap(true, Relaxed) {
+            self.sequence.finish();
+            self.sequence.write(&[]);
+        }
+        if self.leg.is_some() {
+            ready!(self.poll_send(cx))?;
+        }
+        let leg = self.leg.as_mut();
+        leg.map_or(Poll::Ready(Ok(())), |leg| Pin::new(leg.get_mut()).poll_shutdown(cx))
+    }
+}
+
+impl Drop for Resumable {
+    /// Says goodbye if that takes no waiting, so that the peer does not keep the session in vain.
+    fn drop(&mut self) {
+        self.sequence.finish();
+        self.sequence.write(&[]);
+        let _ = self.poll_send_and_flush(&mut Context::from_waker(Waker::noop()));
+    }
+}
