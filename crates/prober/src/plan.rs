@@ -83,7 +83,6 @@ impl Plan {
             let Some(kind) = duty.pull else { return true };
             let cost = cost(duty, times.pull_ms);
             let part = match kind {
-                PullKind::Ordered if params.pulls_in_turn => duty.turn(&times),
                 PullKind::Ordered => duty.part(&times, duty.place),
                 PullKind::Routine => times.span.clone(),
             };
@@ -95,11 +94,7 @@ impl Plan {
             false
         });
         for duty in duties {
-            let part = if params.pulls_in_turn {
-                times.span.clone()
-            } else {
-                duty.part(&times, duty.group.pulls.into())
-            };
+            let part = duty.part(&times, duty.group.pulls.into());
             let start_ms = diary.book(&duty, times.probe_ms, part, false);
             match start_ms.or_else(|| diary.book(&duty, times.probe_ms, times.span.clone(), false))
             {
@@ -211,14 +206,6 @@ fn duties<'a>(
 }
 
 impl Duty<'_> {
-    /// This place's turn, in a run of turns that the whole committee must know the start of.
-    fn turn(&self, times: &Times) -> Range<u64> {
-        let turns = times.whole.end.saturating_sub(times.whole.start) / times.pull_ms;
-        let first = self.lot % (turns.saturating_sub(self.group.pulls.into()) + 1);
-        let start_ms = times.whole.start + (first + self.place as u64) * times.pull_ms;
-        start_ms..start_ms + times.pull_ms
-    }
-
     /// The part of the epoch for the pull from this place, or past those, for short probes. The parts'
     /// order differs between groups, so that a prober's work is spread over the epoch.
     fn part(&self, times: &Times, index: usize) -> Range<u64> {

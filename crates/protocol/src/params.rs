@@ -48,8 +48,6 @@ document! {
         pub pull_ms: u64,
         /// The mean number of epochs between a relay's routine pulls.
         pub pull_epochs: u64,
-        /// An experiment: in place of three pulls, the whole committee pulls in turn, `pull_ms` each.
-        pub pulls_in_turn: bool,
         /// The rate that a relay is assumed to have until it has been measured. It earns nothing by it.
         pub starter_bps: Rate,
     }
@@ -84,7 +82,6 @@ impl Params {
             probe_ms: (epoch_ms / 40).min(200),
             pull_ms: (epoch_ms / 12).min(34_000),
             pull_epochs: 24,
-            pulls_in_turn: false,
             starter_bps: Rate::mbps(20),
         }
     }

@@ -25,7 +25,6 @@ const OVERDUE: u64 = 4;
 pub(super) fn record(params: &Params, track: &mut Track, pulls: impl Iterator<Item = Pull>) {
     track.pull_debt = track.pull_debt.saturating_sub(LEAK);
     track.epochs_unpulled = track.epochs_unpulled.saturating_add(1);
-    let pulls = if params.pulls_in_turn { fold_turns(pulls.collect()) } else { pulls.collect() };
     for pull in pulls {
         track.epochs_unpulled = 0;
         track.pulls.insert(0, pull);
@@ -35,23 +34,6 @@ pub(super) fn record(params: &Params, track: &mut Track, pulls: impl Iterator<It
         }
     }
     track.pulls.truncate(Track::PULLS);
-}
-
-/// A committee's turns as one measurement that settles the rate: their mean, with none counted above
-/// their median. A median alone would let a relay starve four turns to feed the other five.
-fn fold_turns(turns: Vec<Pull>) -> Vec<Pull> {
-    if turns.len() < Track::PULLS {
-        return Vec::new();
-    }
-    let fold = |figure: fn(&Pull) -> Rate| {
-        let median = majority(turns.iter().map(figure), turns.len());
-        Rate(turns.iter().map(|turn| figure(turn).min(median).0 / turns.len() as u64).sum())
-    };
-    let probe_bps = majority(turns.iter().map(|turn| turn.probe_bps), turns.len());
-    vec![
-        Pull { bps: fold(|turn| turn.bps), prefix_bps: fold(|turn| turn.prefix_bps), probe_bps };
-        QUORUM
-    ]
 }
 
 /// A history in which this rate is settled.
@@ -82,13 +64,6 @@ pub(super) fn wanted(params: &Params, track: &Track, claim: Rate) -> u8 {
     let has_risen = track.majority_bps.min(claim).0 / 5 * 4 > then.0;
     let is_overdue = track.epochs_unpulled / OVERDUE >= params.pull_epochs;
     let wanted = if has_risen { QUORUM } else { (QUORUM - agreed).max(is_overdue.into()) };
-    if params.pulls_in_turn {
-        return if wanted > 0 {
-            u8::try_from(params.committee_seats).unwrap_or(u8::MAX)
-        } else {
-            0
-        };
-    }
     let allowed = MAX_BURST.saturating_sub(track.pull_debt.div_ceil(params.pull_epochs));
     u8::try_from(allowed.min(wanted as u64)).expect("it is at most the quorum")
 }
