@@ -89,8 +89,13 @@ async fn measure<'a>(round: &'a Round, visit: &Visit, parties: &mut Vec<Party<'a
         // One moment and one length for all, so that relays on one link cannot take turns with it.
         pulled = join_all(parties.iter_mut().map(|party| party.pull(round))).await;
     }
-    let together: Rate = probed.iter().flatten().map(|report| report.bps).sum();
-    let was_full = together.0 > room.ceiling.0 / 5 * 4;
+    let was_full = fills(probed.iter().flatten().map(|report| report.bps).sum(), room.ceiling);
+    let sustained: Rate = pulled.iter().flatten().copied().sum();
+    let known = present.iter().filter(|relay| !relay.newcomer).map(|relay| relay.expected);
+    if fills(sustained, crew.link()) && sustained < known.sum() {
+        // That is the prober's own rate. It would only outvote pulls by faster ones.
+        pulled.fill(None);
+    }
     for (report, pull_bps) in probed.into_iter().zip(pulled) {
         let Some(mut report) = report else { continue };
         if was_full && report.finding == Finding::Measured {
@@ -99,6 +104,11 @@ async fn measure<'a>(round: &'a Round, visit: &Visit, parties: &mut Vec<Party<'a
         reports.push(Report { pull_bps, ..report });
     }
     reports
+}
+
+/// Whether a reading is so near what the prober could take in that it is only a floor.
+fn fills(reading: Rate, link: Rate) -> bool {
+    reading.0 > link.0 / 5 * 4
 }
 
 /// Whether a relay is where its tag says. Otherwise identities could pass for strangers.

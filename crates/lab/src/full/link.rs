@@ -37,13 +37,13 @@ impl Link {
     }
 
     /// What a fetch that lasts `fetch_s` reads from a relay that sends at up to `peak_bps`, on a link of
-    /// `speed_bps` with a token bucket of `burst_s`. A bucket that runs out in the first three quarters
-    /// gains nothing, since the median of the last half is then the link's own rate.
+    /// `speed_bps` with a token bucket of `burst_s`. A bucket that runs out in the first two thirds
+    /// gains nothing, since the rate of the last half is then the link's own rate.
     pub fn read_bps(&self, speed_bps: f64, peak_bps: f64, burst_s: f64, fetch_s: f64) -> f64 {
         let bucket_bits = speed_bps * burst_s * (1.0 - self.load(speed_bps));
         let excess_bits = (peak_bps - speed_bps).max(0.0) * fetch_s;
         let gained_bits =
-            if 0.75 * excess_bits < bucket_bits { excess_bits.min(bucket_bits) } else { 0.0 };
+            if 2.0 * excess_bits < 3.0 * bucket_bits { excess_bits.min(bucket_bits) } else { 0.0 };
         self.probe_bps(speed_bps) + gained_bits / fetch_s
     }
 
