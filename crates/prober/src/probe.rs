@@ -2,7 +2,7 @@
 //!
 //! A short probe can only confirm a score or lower it, so it stops as soon as it has confirmed one.
 //! The first try is as small as the path allows. If it reads low, the cause may be the connection's slow
-//! start, so a second follows on the warm connection, and the better reading stands.
+//! start, or a busy relay's queue, so a second follows on the warm connection, and the better reading stands.
 
 use std::time::Duration;
 
@@ -23,6 +23,8 @@ pub struct ShortProbe {
     start: Rate,
     /// The first try's size, in time at that rate.
     length_ms: u64,
+    /// A later try's. On a short path it is longer, to let a busy relay's queue drain.
+    retry_ms: u64,
     budget: ByteCount,
     tries: u8,
     last_size: ByteCount,
@@ -39,6 +41,7 @@ impl ShortProbe {
             expected,
             start: if relay.newcomer { expected.min(NEWCOMER_START) } else { expected },
             length_ms: length_ms.min(RosterRelay::LONGEST_PROBE_MS),
+            retry_ms: length_ms.max(3 * params.probe_ms).min(RosterRelay::LONGEST_PROBE_MS),
             budget: relay.probe_bytes(),
             tries: 0,
             last_size: ByteCount::ZERO,
@@ -56,8 +59,9 @@ impl ShortProbe {
         if is_confirmed || was_ample || self.tries == MAX_TRIES {
             return None;
         }
-        let rate = Rate(self.best.0.saturating_mul(2)).clamp(self.start, self.expected);
-        Some(rate.over_ms(self.length_ms).min(self.budget)).filter(|size| size.0 > 0)
+        let rate = Rate(self.best.0.saturating_mul(2)).min(self.expected);
+        let size = rate.over_ms(self.retry_ms).max(self.start.over_ms(self.length_ms));
+        Some(size.min(self.budget)).filter(|size| size.0 > 0)
     }
 
     /// Notes what a try of this size read.
@@ -105,13 +109,14 @@ mod tests {
 
     #[test]
     fn a_low_reading_gets_one_more_try() {
-        assert_eq!(tries(false, 10, [30; 3]), [1000, 1000]);
+        assert_eq!(tries(false, 10, [30; 3]), [1000, 3000]);
+        assert_eq!(tries(false, 10, [1; 3]), [1000, 1000]);
         assert_eq!(tries(false, 5000, [1; 3]), [4000, 4000]);
     }
 
     #[test]
     fn a_newcomers_tries_start_small_and_grow_with_what_they_read() {
         assert_eq!(tries(true, 200, [2; 3]), [625, 625]);
-        assert_eq!(tries(true, 200, [12, 30, 40]), [625, 1500, 2500]);
+        assert_eq!(tries(true, 200, [12, 30, 40]), [625, 1800, 3000]);
     }
 }
