@@ -1,7 +1,8 @@
 //! Reports without probing, and stakes all that it earns.
 //!
 //! It reports what the roster expects of each relay, so that its votes agree with the others'. If it
-//! is the ring's, the ring's relays also sign for probes that it never made.
+//! is the ring's, the ring's relays also sign for probes that it never made. Pay that is not collected
+//! counts as stake in the draw, so it never collects any.
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use anyhow::Context;
 use tollgate_prober::Unnamed;
 use tollgate_protocol::{
     Action, Amount, ByteCount, Delivery, Draw, Finding, Rate, RelayId, Report, Reports, Role,
-    SecretKey, Signed, Transaction,
+    Signed, Transaction,
 };
 
 use super::{Deed, Rogue};
@@ -20,43 +21,32 @@ const DECLARED_LINK: Rate = Rate(1_000_000_000_000);
 /// Runs until something fails.
 pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
     let uplink = rogue.uplink();
-    let order = async |action| uplink.submit(uplink.sign_order(&rogue.key, action).await?).await;
-    let account = uplink.account(rogue.key.id()).await?;
-    let bond = account.bonds.iter().find(|bond| bond.role == Role::Seat);
+    let bond = async || {
+        let account = uplink.account(rogue.key.id()).await?;
+        anyhow::Ok(account.bonds.into_iter().find(|bond| bond.role == Role::Seat))
+    };
     let least = Amount((rogue.network.params().seat_stake.0 as f64 * rogue.quarry.stakes) as u64);
-    let mut stake = bond.map_or(least, |bond| bond.stake);
-    order(Action::Seat { stake, link: DECLARED_LINK }).await?;
+    let stake = bond().await?.map_or(least, |bond| bond.stake);
+    let order = uplink.sign_order(&rogue.key, Action::Seat { stake, link: DECLARED_LINK }).await?;
+    uplink.submit(order).await?;
 
-    // With its pocket money in another account, whatever appears in its own is pay.
-    let buyer =
-        Rogue { key: SecretKey::from_seed(rogue.key.derive("buyer", &())), ..rogue.clone() };
-    let pocket = uplink.account(rogue.key.id()).await?.balance;
-    if pocket > least {
-        order(Action::Transfer { to: buyer.key.id(), amount: pocket - least }).await?;
-    }
-    let mut baseline = uplink.account(rogue.key.id()).await?.balance;
-    let first = uplink.tip().await?.epoch;
+    // Its first epoch is not counted, since it may be paid there for real work.
+    let mut before = None;
     loop {
         let epoch = uplink.tip().await?.epoch;
         let draw = uplink.draw(epoch).await?.verify(&rogue.network)?;
-        let reports = report(rogue, &buyer, &draw).await?;
+        let reports = report(rogue, &draw).await?;
         while uplink.tip().await?.settled < Some(epoch) {
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
-        let earned = uplink.account(rogue.key.id()).await?.balance.saturating_sub(baseline);
-        // In the epoch in which it stopped probing, it may have been paid for real work.
-        let counted = if epoch > first { earned } else { Amount::ZERO };
-        (rogue.tell)(Deed::Idled { reports, earned: counted.0 });
-        if earned > Amount::ZERO {
-            stake = stake.saturating_add(earned);
-            order(Action::Seat { stake, link: DECLARED_LINK }).await?;
-            baseline = uplink.account(rogue.key.id()).await?.balance;
-        }
+        let total = bond().await?.context("its bond is gone")?.earned;
+        let earned = total.saturating_sub(before.replace(total).unwrap_or(total));
+        (rogue.tell)(Deed::Idled { reports, earned: earned.0 });
     }
 }
 
 /// Reports on every relay that it is drawn for, and returns how many those were.
-async fn report(rogue: &Rogue, buyer: &Rogue, draw: &Draw) -> anyhow::Result<usize> {
+async fn report(rogue: &Rogue, draw: &Draw) -> anyhow::Result<usize> {
     let network = rogue.network.id();
     let epoch = draw.roster().epoch;
     let mut assigned = Vec::new();
@@ -79,7 +69,7 @@ async fn report(rogue: &Rogue, buyer: &Rogue, draw: &Draw) -> anyhow::Result<usi
                 let bytes = ByteCount(
                     relay.least_probe(rogue.network.params(), relay.expected, with_pull).0 + 1,
                 );
-                let channel = buyer.open(relay.id, bytes.0).await?;
+                let channel = rogue.open(relay.id, bytes.0).await?;
                 rogue.recorder.signed(channel.terms.id, bytes);
                 let delivery = Delivery { channel: channel.terms.id, bytes };
                 unnamed.add(channel.key, bytes, Some(Signed::new(network, friend, delivery)));

@@ -40,10 +40,14 @@ impl Run<'_> {
         let cheaters = self.groups().flat_map(|(_, relays)| relays).collect();
         report.measures.set("cheater_pay_ratio", self.pay_ratio(&cheaters));
 
-        self.set_by_kind(report, "ring_traffic_ratio", |relays| self.traffic_ratio(relays));
-        if cheaters.is_empty() {
-            let ring = (0..self.seen.len()).filter(|&relay| self.all.relays[relay].traits.ring);
-            report.measures.set("ring_traffic_ratio", self.traffic_ratio(&ring.collect()));
+        // Where there is a ring, cheats outside it are not its traffic.
+        let ring = (0..self.seen.len()).filter(|&relay| self.all.relays[relay].traits.ring);
+        let ring: BTreeSet<_> = ring.collect();
+        self.set_by_kind(report, "ring_traffic_ratio", |relays| {
+            self.traffic_ratio(&if ring.is_empty() { relays.clone() } else { relays & &ring })
+        });
+        if ring.is_disjoint(&cheaters) {
+            report.measures.raise("ring_traffic_ratio", self.traffic_ratio(&ring));
         }
     }
 
