@@ -81,6 +81,7 @@ With an hour to spare, read [scoring](scoring.md), [epochs and caps](epochs-and-
 | [lab-fairness](lab-fairness.md) | What did the lab pass over, and what did it flatter? |
 | [simulation](simulation.md) | What did seeded storms find? |
 | [fuzzing](fuzzing.md) | How does a fuzzer get past the signatures? |
+| [crooked-links](crooked-links.md) | Attackers who change their link and not their code, and the truthful control |
 
 ## What the runs showed
 
