@@ -21,12 +21,14 @@ pub async fn status(config: &Config, output: Output) -> anyhow::Result<()> {
     let coming = statement.unsaved_bytes + statement.settling_bytes;
     let mut text = format!(
         "relay     {id}\n\
+         account   {}\n\
          state     {state}{}\n\
          reached   {}\n\
          carrying  {speed} for {clients} connected, on {streams} streams; {month_bytes} this month\n\
          score     {} of {claim_bps} claimed\n\
          earned    {}, with {coming} to settle and {} held\n\
          stake     {stake}",
+        id.account().to_bech32m(),
         if overview.exit { ", as an exit" } else { "" },
         overview.reach.map_or("not yet".into(), |reach| reach.to_string()),
         score(overview.score_bps),
