@@ -2,9 +2,9 @@
 //!
 //!     cargo run --release -p tollgate-directory --example market [lab|driftway]
 //!
-//! The [`Dealer`] is the real one. Users and links are a flow-level model: each link is shared max-min
-//! fairly in steps of 50 ms, and there is no TCP, churn, NAT, second hop or probe traffic. Every cheat
-//! is assumed to recognise every probe.
+//! The [`Dealer`] is the real one. Users and links are a flow-level model: a user keeps three paths and
+//! picks among them by speed, and each link is shared max-min fairly in steps of 50 ms. There is no TCP,
+//! churn, NAT, second hop or probe traffic. Every cheat is assumed to recognise every probe.
 
 use std::net::Ipv4Addr;
 
@@ -13,7 +13,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
-use tollgate_directory::{Dealer, Rule, Tally};
+use tollgate_directory::Dealer;
 use tollgate_protocol::testing::payout;
 use tollgate_protocol::{ByteCount, Digest, Params, Prefix, PublicKey, Rate, RelayId};
 
@@ -29,7 +29,6 @@ const GIVE_UP_S: f64 = 60.0;
 const TURNOVER: f64 = 0.2;
 const SCORE_PER_LINK: f64 = 0.93;
 const THROTTLE: f64 = 0.3;
-const BOUGHT_VOTES: f64 = 0.11;
 
 /// Rates are in Mbps, and each pair is a log-normal distribution's median and sigma.
 #[derive(Clone, Copy)]
@@ -64,23 +63,12 @@ const LAB: World = World {
     epoch_s: 180.0,
 };
 
-#[derive(Clone, Copy, PartialEq)]
-struct Design {
-    rule: Rule,
-    /// Three paths, chosen by their measured speed. Otherwise one, chosen by the root of its score.
-    follows_delivery: bool,
-    /// A user keeps to the four relays of its pass, and votes on them.
-    votes: bool,
-}
-
 /// What every tenth relay does.
 #[derive(Clone, Copy, PartialEq)]
 enum Ring {
     Honest,
     /// Gives users [`THROTTLE`] of its link.
     Throttles,
-    /// The same, and buys passes for [`BOUGHT_VOTES`] of what users spend, to praise itself and slander all others.
-    ThrottlesAndVotes,
     /// Has only that much, and says so.
     IsSmall,
     /// Ten share one link of the largest size, and each is scored for all of it.
@@ -100,8 +88,6 @@ struct Relay {
     score: f64,
     is_ring: bool,
     earned: f64,
-    /// Its score, or else its service.
-    published: f64,
 }
 
 #[derive(Clone, Copy)]
@@ -110,8 +96,6 @@ struct Path {
     /// Moving sums, whose ratio is its speed.
     mbit: f64,
     seconds: f64,
-    /// The same, without round trips.
-    net_seconds: f64,
 }
 
 struct User {
@@ -123,9 +107,6 @@ struct User {
     current: usize,
     /// The relay of each transfer under way.
     busy: Vec<usize>,
-    /// In this epoch.
-    spent: f64,
-    best_speed: f64,
 }
 
 struct Transfer {
@@ -146,17 +127,13 @@ struct Outcome {
     mean_mbps: [f64; 2],
     fill: [f64; 2],
     fill_of_all: f64,
-    /// What is published of the ring over its links, and of the honest relay at the 5th percentile.
-    published: [f64; 2],
 }
 
 struct Run {
     world: World,
-    design: Design,
     ring: Ring,
     dice: StdRng,
     dealer: Dealer,
-    tally: Tally,
     links: Vec<f64>,
     relays: Vec<Relay>,
     users: Vec<User>,
@@ -181,7 +158,7 @@ fn number_of(id: RelayId) -> usize {
 
 impl Path {
     fn to(relay: usize) -> Self {
-        Self { relay, mbit: 0.0, seconds: 0.0, net_seconds: 0.0 }
+        Self { relay, mbit: 0.0, seconds: 0.0 }
     }
 
     fn speed(&self) -> Option<f64> {
@@ -208,14 +185,13 @@ impl User {
 }
 
 impl Run {
-    fn new(world: World, design: Design, ring: Ring, seed: u64) -> Self {
+    fn new(world: World, ring: Ring, seed: u64) -> Self {
         let mut dice = StdRng::seed_from_u64(seed);
         let (least, most) = world.link_range;
         let link = |_| lognormal(&mut dice, world.links).clamp(least, most);
         let mut links: Vec<_> = (0..world.relays).map(link).collect();
         links.sort_by(f64::total_cmp);
         let mut dealer = Dealer::new(Digest::of("secret", &seed));
-        dealer.rule = design.rule;
         let mut relays = Vec::new();
         for number in 0..world.relays {
             let is_ring = number % 10 == 5;
@@ -223,19 +199,13 @@ impl Run {
             let own = links[number];
             let (link, capacity, scored_for) = match if is_ring { ring } else { Ring::Honest } {
                 Ring::Honest => (number, own, own),
-                Ring::Throttles | Ring::ThrottlesAndVotes => (number, THROTTLE * own, own),
+                Ring::Throttles => (number, THROTTLE * own, own),
                 Ring::IsSmall => (number, THROTTLE * own, THROTTLE * own),
                 Ring::Shares | Ring::SharesAndPads | Ring::Whole => (shared, most, most),
                 Ring::SharesInOnePrefix | Ring::Splits => (shared, most, most / 10.0),
             };
             links[link] = capacity;
-            relays.push(Relay {
-                link,
-                score: SCORE_PER_LINK * scored_for,
-                is_ring,
-                earned: 0.0,
-                published: 0.0,
-            });
+            relays.push(Relay { link, score: SCORE_PER_LINK * scored_for, is_ring, earned: 0.0 });
             let block = if ring == Ring::SharesInOnePrefix { link } else { number };
             let prefix = Prefix::of(Ipv4Addr::from_bits((block as u32) << 8).into());
             if ring != Ring::Whole || link == number {
@@ -250,24 +220,10 @@ impl Run {
             known: Vec::new(),
             current: 0,
             busy: Vec::new(),
-            spent: 0.0,
-            best_speed: 0.0,
         };
         let users = (0..count as usize).map(user).collect();
         let (transfers, durations) = (Vec::new(), Vec::new());
-        Self {
-            world,
-            design,
-            ring,
-            dice,
-            dealer,
-            tally: Tally::default(),
-            links,
-            relays,
-            users,
-            transfers,
-            durations,
-        }
+        Self { world, ring, dice, dealer, links, relays, users, transfers, durations }
     }
 
     fn run(mut self, demand: f64) -> Outcome {
@@ -307,37 +263,7 @@ impl Run {
             let score = Rate((relay.score * 1e6) as u64);
             rows.push(payout(id_of(number), Some(score), ByteCount((mbit * 125_000.0) as u64)));
         }
-        if self.design.votes {
-            self.vote();
-            self.tally.settle(&mut rows);
-        }
-        for (relay, row) in self.relays.iter_mut().zip(&rows) {
-            relay.published = row.capacity_bps.map_or(0.0, |rate| rate.0 as f64 / 1e6);
-        }
         self.dealer.settle(&rows, (self.world.epoch_s * 1000.0) as u64, |_| true);
-    }
-
-    fn vote(&mut self) {
-        let mut all_spent = 0.0;
-        for user in &mut self.users {
-            for path in user.paths.iter().filter(|path| path.net_seconds > 0.0) {
-                let expected = self.relays[path.relay].score.min(user.best_speed);
-                self.tally.vote(
-                    id_of(path.relay),
-                    path.mbit / path.net_seconds / expected,
-                    user.spent,
-                );
-            }
-            all_spent += std::mem::take(&mut user.spent);
-        }
-        if self.ring == Ring::ThrottlesAndVotes {
-            let weight = all_spent / self.users.len() as f64;
-            for _ in 0..(BOUGHT_VOTES * self.users.len() as f64) as usize {
-                for relay in self.buy_pass() {
-                    self.tally.vote(id_of(relay), f64::from(self.relays[relay].is_ring), weight);
-                }
-            }
-        }
     }
 
     fn buy_pass(&mut self) -> Vec<usize> {
@@ -350,23 +276,11 @@ impl Run {
         for number in 0..self.users.len() {
             if self.users[number].paths.is_empty() || self.dice.random_bool(TURNOVER) {
                 let mut known = self.buy_pass();
-                let paths = if self.design.votes {
-                    std::mem::take(&mut known)
-                } else if self.design.follows_delivery {
-                    known.split_off(1)
-                } else {
-                    let roots = known.iter().map(|relay| self.relays[*relay].score.sqrt());
-                    let chosen =
-                        WeightedIndex::new(roots).map(|roots| roots.sample(&mut self.dice));
-                    vec![known[chosen.unwrap_or(0)]]
-                };
+                let paths = known.split_off(1);
                 let user = &mut self.users[number];
                 user.paths = paths.into_iter().map(Path::to).collect();
                 user.known = known;
                 user.current = 0;
-                continue;
-            }
-            if self.design.votes {
                 continue;
             }
             let user = &self.users[number];
@@ -425,13 +339,8 @@ impl Run {
             if let Some(place) = user.busy.iter().position(|relay| *relay == transfer.relay) {
                 user.busy.swap_remove(place);
             }
-            let mbit = transfer.size - transfer.left;
-            let net_seconds = (seconds - 2.0 * user.round_trip).max(STEP_S);
-            user.spent += mbit;
-            user.best_speed = user.best_speed.max(mbit / net_seconds);
             if let Some(path) = user.paths.iter_mut().find(|path| path.relay == transfer.relay) {
-                path.mbit = 0.8 * path.mbit + mbit;
-                path.net_seconds = 0.8 * path.net_seconds + net_seconds;
+                path.mbit = 0.8 * path.mbit + transfer.size - transfer.left;
                 path.seconds = 0.8 * path.seconds + seconds;
             }
         }
@@ -448,12 +357,7 @@ impl Run {
         let quarter = honest.len() / 4;
         let quarters = [&honest[..quarter], &honest[honest.len() - quarter..]];
         self.durations.sort_by(f64::total_cmp);
-        let published = |relay: &&Relay| relay.published / self.links[relay.link];
-        let mut honest_published: Vec<_> = honest.iter().map(published).collect();
-        honest_published.sort_by(f64::total_cmp);
-        let ring_published = ring.iter().map(published).sum::<f64>() / ring.len() as f64;
         Outcome {
-            published: [ring_published, honest_published[honest.len() / 20]],
             ring_share: mbps(&ring) / (mbps(&ring) + mbps(&honest)),
             p95_s: self.durations[self.durations.len() * 95 / 100],
             knee: self.dealer.knee().0 as f64 / 1e6,
@@ -468,10 +372,10 @@ impl Run {
 struct Runs(Vec<Outcome>);
 
 impl Runs {
-    fn of(world: World, design: Design, ring: Ring) -> Self {
+    fn of(world: World, ring: Ring) -> Self {
         let run = |seed| {
-            let capacity: f64 = Run::new(world, design, Ring::Honest, seed).links.iter().sum();
-            Run::new(world, design, ring, seed).run(world.load * capacity)
+            let capacity: f64 = Run::new(world, Ring::Honest, seed).links.iter().sum();
+            Run::new(world, ring, seed).run(world.load * capacity)
         };
         Self((0..SEEDS).into_par_iter().map(run).collect())
     }
@@ -485,90 +389,52 @@ impl Runs {
     }
 }
 
-/// One design's figures, in the order of [`FIGURES`].
-fn figures(world: World, design: Design) -> Vec<f64> {
-    let runs = |ring| Runs::of(world, design, ring);
+/// A gain is the ring's share of bytes over its share when it tells the truth.
+fn figures(world: World) -> Vec<(&'static str, f64)> {
+    let runs = |ring| Runs::of(world, ring);
     let share = |ring| runs(ring).ring_percent();
     let honest = runs(Ring::Honest);
     let throttles = runs(Ring::Throttles);
-    let bought = runs(Ring::ThrottlesAndVotes);
     let (shares, splits, whole) = (share(Ring::Shares), share(Ring::Splits), share(Ring::Whole));
-    let busy =
-        Runs::of(World { load: 0.7, relays: 300, epoch_s: 120.0, ..world }, design, Ring::Honest);
+    let busy = Runs::of(World { load: 0.7, relays: 300, epoch_s: 120.0, ..world }, Ring::Honest);
     let total_mbps = honest.mean(|outcome| outcome.fill_of_all)
-        * Run::new(world, design, Ring::Honest, 0).links.iter().sum::<f64>();
+        * Run::new(world, Ring::Honest, 0).links.iter().sum::<f64>();
     let extra_mbps = (shares - whole) / 100.0 * total_mbps / (world.relays / 100) as f64;
     let stake_mbit = 9.0 * Params::for_epoch_ms(600_000).relay_stake.0 as f64 / 125_000.0;
     vec![
-        honest.mean(|outcome| outcome.knee),
-        throttles.ring_percent() / share(Ring::IsSmall),
-        throttles.ring_percent(),
-        throttles.mean(|outcome| outcome.published[0]),
-        honest.mean(|outcome| outcome.published[1]),
-        bought.mean(|outcome| outcome.published[0]),
-        bought.mean(|outcome| outcome.published[1]),
-        shares / splits,
-        shares,
-        share(Ring::SharesAndPads),
-        honest.mean(|outcome| outcome.fill[0] / outcome.fill_of_all),
-        honest.mean(|outcome| outcome.fill[1] / outcome.fill_of_all),
-        honest.mean(|outcome| outcome.mean_mbps[1] / outcome.mean_mbps[0]),
-        honest.mean(|outcome| outcome.p95_s),
-        throttles.mean(|outcome| outcome.p95_s),
-        100.0 * busy.mean(|outcome| outcome.fill[0]),
-        100.0 * busy.mean(|outcome| outcome.fill[1]),
-        busy.mean(|outcome| outcome.p95_s),
-        share(Ring::SharesInOnePrefix) / whole,
-        splits / whole,
-        shares / whole,
-        stake_mbit / extra_mbps / 60.0,
+        ("Knee, Mbps", honest.mean(|outcome| outcome.knee)),
+        ("Throttling to 0.3: gain", throttles.ring_percent() / share(Ring::IsSmall)),
+        ("Throttling to 0.3: % of bytes", throttles.ring_percent()),
+        ("Ten to a link: gain", shares / splits),
+        ("Ten to a link: % of bytes", shares),
+        ("The same, paying itself: % of bytes", share(Ring::SharesAndPads)),
+        (
+            "Yield of the smallest quarter",
+            honest.mean(|outcome| outcome.fill[0] / outcome.fill_of_all),
+        ),
+        (
+            "Yield of the largest quarter",
+            honest.mean(|outcome| outcome.fill[1] / outcome.fill_of_all),
+        ),
+        (
+            "Largest over smallest, each",
+            honest.mean(|outcome| outcome.mean_mbps[1] / outcome.mean_mbps[0]),
+        ),
+        ("95th percentile, s", honest.mean(|outcome| outcome.p95_s)),
+        ("The same, under throttling", throttles.mean(|outcome| outcome.p95_s)),
+        ("At 70% load: smallest quarter, % full", 100.0 * busy.mean(|outcome| outcome.fill[0])),
+        ("At 70% load: largest quarter, % full", 100.0 * busy.mean(|outcome| outcome.fill[1])),
+        ("At 70% load: 95th percentile, s", busy.mean(|outcome| outcome.p95_s)),
+        ("Ten identities over one: in one prefix", share(Ring::SharesInOnePrefix) / whole),
+        ("In ten prefixes, scored for a tenth each", splits / whole),
+        ("In ten prefixes, scored in full", shares / whole),
+        ("Minutes for that to earn nine more stakes", stake_mbit / extra_mbps / 60.0),
     ]
 }
 
-const FIGURES: [&str; 22] = [
-    "Knee, Mbps",
-    "Throttling to 0.3: gain",
-    "Throttling to 0.3: % of bytes",
-    "Throttling to 0.3: published over offered",
-    "Honest, 5th percentile: published over link",
-    "Buying 11% of votes: published over offered",
-    "Buying 11% of votes: honest 5th percentile",
-    "Ten to a link: gain",
-    "Ten to a link: % of bytes",
-    "The same, paying itself: % of bytes",
-    "Yield of the smallest quarter",
-    "Yield of the largest quarter",
-    "Largest over smallest, each",
-    "95th percentile, s",
-    "The same, under throttling",
-    "At 70% load: smallest quarter, % full",
-    "At 70% load: largest quarter, % full",
-    "At 70% load: 95th percentile, s",
-    "Ten identities over one: in one prefix",
-    "In ten prefixes, scored for a tenth each",
-    "In ten prefixes, scored in full",
-    "Minutes for that to earn nine more stakes",
-];
-
 fn main() {
     let world = if std::env::args().any(|argument| argument == "lab") { LAB } else { DRIFTWAY };
-    let designs = [
-        ("By score, one path", Rule::ByScore, false, false),
-        ("Capped, one path", Rule::Capped, false, false),
-        ("By score", Rule::ByScore, true, false),
-        ("Capped", Rule::Capped, true, false),
-        ("Root of capped", Rule::CappedRoot, true, false),
-        ("Flat", Rule::Flat, true, false),
-        ("Votes", Rule::ByScore, true, true),
-        ("Votes, capped", Rule::Capped, true, true),
-    ];
-    let column = |&(_, rule, follows_delivery, votes): &_| {
-        figures(world, Design { rule, follows_delivery, votes })
-    };
-    let columns: Vec<_> = designs.par_iter().map(column).collect();
-    println!("| | {} |", designs.map(|(name, ..)| name).join(" | "));
-    for (row, name) in FIGURES.iter().enumerate() {
-        let cells: Vec<_> = columns.iter().map(|column| format!("{:.2}", column[row])).collect();
-        println!("| {name} | {} |", cells.join(" | "));
+    for (name, figure) in figures(world) {
+        println!("{figure:>8.2}  {name}");
     }
 }

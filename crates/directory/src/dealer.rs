@@ -5,13 +5,11 @@ use std::collections::BTreeMap;
 use tollgate_protocol::{Digest, Payout, Prefix, PublicKey, Rate, RelayId};
 
 use crate::sample::{Candidate, Ring};
-use crate::weights::{Knee, Member, Rule};
+use crate::weights::{Knee, Member};
 
 /// Every relay's weight, and the secret order in which passes meet them.
 #[derive(Debug)]
 pub struct Dealer {
-    /// How it weighs relays.
-    pub rule: Rule,
     ring: Ring,
     relays: BTreeMap<RelayId, Listed>,
     /// Each scored relay's score and traffic in the newest settled epoch.
@@ -39,7 +37,6 @@ impl Dealer {
     /// A dealer with no relays. `secret` decides what each pass reveals.
     pub fn new(secret: Digest) -> Self {
         Self {
-            rule: Rule::default(),
             ring: Ring::new(secret),
             relays: BTreeMap::new(),
             standings: BTreeMap::new(),
@@ -128,11 +125,11 @@ impl Dealer {
     }
 
     fn reweigh(&mut self) {
-        let weights = self.knee.weigh(self.rule, &self.members(|_| true));
+        let weights = self.knee.weigh(&self.members(|_| true));
         for (listed, weight) in self.relays.values_mut().zip(weights) {
             listed.weight = weight;
         }
-        let weights = self.exit_knee.weigh(self.rule, &self.members(|listed| listed.is_exit));
+        let weights = self.exit_knee.weigh(&self.members(|listed| listed.is_exit));
         for (listed, weight) in
             self.relays.values_mut().filter(|listed| listed.is_exit).zip(weights)
         {

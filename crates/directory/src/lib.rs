@@ -7,7 +7,6 @@
 
 mod dealer;
 mod sample;
-mod votes;
 mod weights;
 
 use std::collections::BTreeMap;
@@ -19,8 +18,6 @@ use tollgate_protocol::{
 };
 
 pub use crate::dealer::Dealer;
-pub use crate::votes::Tally;
-pub use crate::weights::Rule;
 
 /// What validators sign to get a secret that they all share and no user knows. It decides what each
 /// pass reveals, so the signature must never leave them.
@@ -72,11 +69,6 @@ impl Directory {
         let mut directory = Self::new(network);
         entries.into_values().for_each(|entry| directory.insert(entry));
         directory
-    }
-
-    /// Deals by another rule, for comparisons.
-    pub fn set_rule(&mut self, rule: Rule) {
-        self.dealer.rule = rule;
     }
 
     /// A copy of the addresses, to be saved.

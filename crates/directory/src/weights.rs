@@ -30,20 +30,6 @@ const UNSCORED_SHARE: f64 = 0.25;
 /// median prefixes, so that the first relays to be scored are not given every user.
 const GROUP_PARTS: f64 = 16.0;
 
-/// A way of dealing, for comparisons.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub enum Rule {
-    /// In proportion to each relay's score, and 5 Mbps for one that has none.
-    ByScore,
-    /// As this module describes.
-    #[default]
-    Capped,
-    /// The same, but a prefix weighs the square root of its capped score.
-    CappedRoot,
-    /// Every relay alike.
-    Flat,
-}
-
 /// A relay, as far as its weight depends on it.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Member {
@@ -92,17 +78,8 @@ impl Knee {
     }
 
     /// Each member's weight, in the same order.
-    pub fn weigh(self, rule: Rule, members: &[Member]) -> Vec<f64> {
-        let score = |member: &Member| member.score.map_or(5e6, |score| score.0 as f64);
-        let capped = |score: f64| match rule {
-            Rule::CappedRoot => (score.min(self.0) * self.0).sqrt(),
-            _ => score.min(self.0),
-        };
-        match rule {
-            Rule::ByScore => return members.iter().map(score).collect(),
-            Rule::Flat => return vec![self.0; members.len()],
-            Rule::Capped | Rule::CappedRoot => {}
-        }
+    pub fn weigh(self, members: &[Member]) -> Vec<f64> {
+        let capped = |score: f64| score.min(self.0);
         let prefixes = by_prefix(members);
         let scores = prefixes.values().map(|prefix| prefix.score).filter(|score| *score > 0.0);
         let median = median(scores.map(capped).collect()).unwrap_or(self.0);

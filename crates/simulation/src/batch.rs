@@ -54,10 +54,6 @@ fn run_seed(seed: u64, variant: Variant) -> anyhow::Result<Report> {
     if let Some(share) = variant.throttle {
         command.args(["--throttle", &share.to_string()]);
     }
-    if let Some(dealing) = variant.dealing.and_then(|dealing| dealing.to_possible_value()) {
-        command.args(["--dealing", dealing.get_name()]);
-    }
-    command.args(variant.truthful.then_some("--truthful"));
     let output = command.output()?;
     Ok(serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {
         let detail = format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr));
@@ -97,7 +93,7 @@ fn print_summary(reports: &[Report], variant: Variant) {
     let exposed = reports.iter().filter(|report| report.exposed_transfers > 0).count();
     println!("in {exposed} seeds a user with two hops used an exit that it had dialled");
     if variant.throttle.is_some() {
-        print_market(reports, variant.dealing.is_some());
+        print_market(reports);
     }
 }
 
@@ -109,7 +105,7 @@ fn print_seconds(name: &str, values: impl Iterator<Item = f64>) {
     println!("{name}: p50 {p50:.2} s, p95 {p95:.2} s, p99 {p99:.2} s, max {max:.2} s");
 }
 
-fn print_market(reports: &[Report], variant_deals: bool) {
+fn print_market(reports: &[Report]) {
     let total: u64 = reports.iter().flat_map(|report| &report.relay_bytes).sum();
     let relays = reports.iter().map(|report| report.relay_bytes.len()).max().unwrap_or(0);
     for relay in 0..relays {
@@ -118,11 +114,5 @@ fn print_market(reports: &[Report], variant_deals: bool) {
         let mbps = scores().sum::<u64>() as f64 / 1e6 / scores().count() as f64;
         let percent = 100.0 * bytes as f64 / total as f64;
         println!("Relay({relay}): {percent:.1}% of users' bytes, mean score {mbps:.1} Mbps");
-        if variant_deals {
-            let services =
-                || reports.iter().filter_map(|report| *report.relay_service_bps.get(relay)?);
-            let mbps = services().sum::<u64>() as f64 / 1e6 / services().count() as f64;
-            println!("  by users' votes, {mbps:.1} Mbps");
-        }
     }
 }

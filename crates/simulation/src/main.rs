@@ -7,7 +7,6 @@
 mod batch;
 mod bugs;
 mod check;
-mod dealing;
 mod libc_overrides;
 mod machine;
 mod net;
@@ -61,12 +60,6 @@ struct Variant {
     /// In place of faults, a market in which two of eight relays give users this share of their links.
     #[arg(long, value_name = "SHARE")]
     throttle: Option<f64>,
-    /// A larger market, of 14 relays that are dealt to users in this way.
-    #[arg(long, requires = "throttle")]
-    dealing: Option<dealing::Dealing>,
-    /// The two have no more than they give users, and say so.
-    #[arg(long, requires = "dealing")]
-    truthful: bool,
 }
 
 #[derive(Clone)]
@@ -105,12 +98,10 @@ fn main() -> anyhow::Result<ExitCode> {
 /// Runs one seed. A process can do so only once.
 fn simulate(seed: u64, arguments: &Arguments) -> anyhow::Result<Report> {
     /// Simulated time stands still while a task spins, so only real time can end that.
-    const CPU_LIMIT_S: u64 = 400;
+    const CPU_LIMIT_S: u64 = 120;
     rlimit::Resource::CPU.set(CPU_LIMIT_S, CPU_LIMIT_S)?;
-    let Variant { plant, throttle, dealing, truthful } = arguments.variant;
+    let Variant { plant, throttle } = arguments.variant;
     let plan = throttle.map_or_else(|| Plan::with_faults(seed), |share| Plan::market(seed, share));
-    let market = dealing.zip(throttle);
-    let plan = market.map_or(plan, |(dealing, share)| dealing.plan(seed, share, truthful));
     if let Some(targets) = arguments.log.clone() {
         let layer = tracing_subscriber::fmt::layer().with_timer(Prefix(plan.nodes()));
         tracing_subscriber::registry().with(layer.with_ansi(false)).with(targets).init();

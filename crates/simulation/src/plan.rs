@@ -23,7 +23,6 @@ pub struct Plan {
     pub probers: usize,
     pub faults: Vec<Episode>,
     pub users_leave: Duration,
-    pub dealing: Option<crate::dealing::Dealing>,
 }
 
 #[derive(Clone, Debug)]
@@ -114,7 +113,6 @@ impl Plan {
             users,
             probers,
             faults: Vec::new(),
-            dealing: None,
             // Long enough after the last fault for any bound to run out.
             users_leave: CALM + crate::check::LOCKOUT_BOUND + Duration::from_secs(5),
         };
@@ -156,7 +154,6 @@ impl Plan {
             relays,
             probers: 3,
             faults: Vec::new(),
-            dealing: None,
             users_leave: Duration::from_secs(360),
         }
     }

@@ -73,7 +73,6 @@ impl Validators {
     pub fn new(authority: Authority, record: SharedRecord, bug: Option<Bug>) -> Arc<Self> {
         let mut directory = Directory::new(authority.network().clone());
         directory.unlock(&authority.certify(DirectorySecret));
-        record.lock().dealing.inspect(|dealing| directory.set_rule(dealing.rule()));
         let state = Mutex::new(State {
             has_quorum: true,
             ledger: Ledger::new(authority.network()),
@@ -167,10 +166,7 @@ impl Validators {
                     self.record.lock().handle_settlement(&tables);
                     let is_bonded = |relay| is_bonded(&state.ledger, relay);
                     let length_ms = tables.summary.end_ms.ms_since(tables.summary.start_ms);
-                    let by_service = self.record.lock().voters.settle(&tables.payouts);
-                    let votes = self.record.lock().dealing == Some(crate::dealing::Dealing::Votes);
-                    let rows = if votes { &by_service } else { &tables.payouts };
-                    state.directory.settle(rows, length_ms, is_bonded, time());
+                    state.directory.settle(&tables.payouts, length_ms, is_bonded, time());
                     let summary = self.authority.certify(tables.summary.clone());
                     let settled = Arc::new(Settled { summary, tables: *tables });
                     state.settled.insert(settled.tables.summary.epoch, settled);

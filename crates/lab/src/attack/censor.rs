@@ -9,7 +9,7 @@ use std::process::ExitCode;
 
 use rand::RngExt;
 use rayon::prelude::*;
-use tollgate_directory::{Dealer, Rule};
+use tollgate_directory::Dealer;
 use tollgate_protocol::testing::payout;
 use tollgate_protocol::*;
 
@@ -37,9 +37,6 @@ pub struct Censor {
     /// The share of each relay's score that users' traffic fills.
     #[arg(long, default_value_t = 0.1)]
     load: f64,
-    /// Deal by score, with no cap.
-    #[arg(long)]
-    by_score: bool,
 }
 
 const EPOCHS_AN_HOUR: u64 = 6;
@@ -79,7 +76,6 @@ impl Censor {
     /// A dealer of relays with these scores, each in a prefix of its own, two in five of them exits.
     fn dealer(&self, params: &Params, scores: &[Rate]) -> (Dealer, Vec<Payout>) {
         let mut dealer = Dealer::new(Digest(rand::random()));
-        dealer.rule = if self.by_score { Rule::ByScore } else { Rule::Capped };
         let mut rows = Vec::new();
         for (place, score) in (0u32..).zip(scores) {
             let relay = RelayId(rand::random());

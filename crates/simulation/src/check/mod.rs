@@ -66,8 +66,6 @@ pub struct Record {
     pub users: Vec<User>,
     /// How many stampedes are under way.
     pub stampedes: usize,
-    pub dealing: Option<crate::dealing::Dealing>,
-    pub voters: crate::dealing::Voters,
     /// When two nodes last could not talk, the lower first. A node paired with itself was down, or
     /// changed its address.
     last_apart: BTreeMap<(Node, Node), Duration>,
@@ -109,8 +107,6 @@ pub struct Report {
     pub relay_bytes: Vec<u64>,
     /// Each relay's last score.
     pub relay_scores_bps: Vec<Option<u64>>,
-    /// What users' votes would make of it.
-    pub relay_service_bps: Vec<Option<u64>>,
     pub cpu_s: f64,
 }
 
@@ -127,8 +123,6 @@ impl Record {
             relays: relay_ids.into_iter().zip(&plan.relays).map(relay).collect(),
             users: plan.users.iter().map(|user| User::new(user, plan.relays.len())).collect(),
             stampedes: 0,
-            dealing: plan.dealing,
-            voters: Default::default(),
             last_apart: BTreeMap::new(),
             transfers: Vec::new(),
             channels: BTreeMap::new(),
@@ -181,11 +175,6 @@ impl Record {
             exposed_transfers: self.transfers.iter().filter(|it| it.is_exposed).count(),
             relay_bytes: (0..self.relays.len()).map(user_bytes).collect(),
             relay_scores_bps: self.relays.iter().map(|relay| relay.earnings.score_bps).collect(),
-            relay_service_bps: self
-                .relays
-                .iter()
-                .map(|relay| self.voters.service_bps.get(&relay.id).copied())
-                .collect(),
             cpu_s: tollgate_runtime::thread_cpu_time().as_secs_f64(),
         }
     }

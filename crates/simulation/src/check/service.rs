@@ -163,9 +163,6 @@ impl Record {
             "transfer {id} via {relays:?}, {delivered} of {up}+{down} bytes in {:.1?}",
             now() - started
         );
-        if let (Ok(()), Some(exit)) = (&outcome, relays.last()) {
-            self.voters.handle_transfer(user, self.relays[*exit].id, delivered, now() - started);
-        }
         let Err(error) = outcome else { return self.trace(format_args!("{summary}")) };
         let summary = format!("{summary}, FAILED after {silence:.1?} of silence: {error}");
         self.trace(format_args!("{summary}"));
