@@ -63,6 +63,7 @@ With an hour to spare, read [scoring](scoring.md), [epochs and caps](epochs-and-
 | [relay-speed](relay-speed.md) | Can a paid relay cost a volunteer no more than an unpaid one? |
 | [nat](nat.md) | How is a volunteer behind NAT reached, with no central server? |
 | [directory](directory.md) | Who learns a relay's address? |
+| [dealing](dealing.md) | How is a false score kept from buying users, and what does that cost? |
 | [invitations](invitations.md) | How does a newcomer get in, and look like a browser? |
 | [relay-choice](relay-choice.md) | How does a client choose relays, and when does it leave one? |
 | [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |
