@@ -46,6 +46,8 @@ pub enum Property {
     Stall,
     /// Promise 5: a connection is not ended while its relays are funded and reachable.
     CutOff,
+    /// A connection outlives its first hop and its user's address, while a funded path leads to its exit.
+    Interruption,
     /// A user who could buy a path never goes long with nothing.
     Lockout,
     /// A connection that carries nothing is ended, so that its application can try again.

@@ -42,6 +42,8 @@ pub struct User {
     pub longest_stall: Duration,
     /// For each relay, when its channels there were last spent.
     last_unfunded: Vec<Duration>,
+    /// For each relay, when there was last no funded, reachable path that ends there.
+    last_out_of_reach: Vec<Duration>,
     /// For each relay, the bytes missing from transfers through it that broke.
     undelivered: Vec<u64>,
 }
@@ -81,6 +83,7 @@ impl User {
             locked_out_since: Duration::ZERO,
             longest_stall: Duration::ZERO,
             last_unfunded: vec![Duration::ZERO; relays],
+            last_out_of_reach: vec![Duration::ZERO; relays],
             undelivered: vec![0; relays],
         }
     }
@@ -169,12 +172,16 @@ impl Record {
 
         // Giving up on a connection that has been silent for the whole bound cuts nothing off.
         let since = started.saturating_sub(AFTERMATH);
-        if !relays.is_empty()
-            && silence < STALL_BOUND
-            && self.is_open_since(user, &relays, since)
-            && relays.iter().all(|relay| self.users[user].last_unfunded[*relay] < started)
+        let Some(&exit) = relays.last().filter(|_| silence < STALL_BOUND) else { return };
+        let User { last_unfunded, last_out_of_reach, .. } = &self.users[user];
+        if self.is_open_since(user, &relays, since)
+            && relays.iter().all(|relay| last_unfunded[*relay] < started)
         {
             self.violate(Property::CutOff, format!("User({user})'s {summary}"));
+        } else if last_out_of_reach[exit] < since
+            && self.can_talk(Node::Relay(exit), Node::Origin, since)
+        {
+            self.violate(Property::Interruption, format!("User({user})'s {summary}"));
         }
     }
 
@@ -250,15 +257,23 @@ impl Record {
         let is_private = user.hops == Hops::Two;
         let is_hidden = |relay: usize| self.relays[relay].is_exit && !user.dialled.contains(&relay);
         let has_hidden_exit = (0..self.relays.len()).any(is_hidden);
-        let funded = self.find_path(place, &funded, |path| {
-            !is_private || (!is_hidden(path[0]) && is_hidden(path[1]))
-        });
+        let keeps_roles =
+            |path: &[usize]| !is_private || (!is_hidden(path[0]) && is_hidden(path[1]));
+        let is_out_of_reach = |exit: &usize| {
+            let ends_there = |path: &[usize]| path.last() == Some(exit) && keeps_roles(path);
+            self.find_path(place, &funded, ends_there).is_none()
+        };
+        let out_of_reach: Vec<_> = (0..self.relays.len()).filter(is_out_of_reach).collect();
+        let funded = self.find_path(place, &funded, keeps_roles);
         let buyable = self.find_path(place, &buyable, |path| {
             !is_private || is_hidden(path[1]) || !has_hidden_exit
         });
         let buyable = buyable.filter(|_| has_quorum);
 
         let user = &mut self.users[place];
+        for exit in out_of_reach {
+            user.last_out_of_reach[exit] = now();
+        }
         if funded.is_none() || !user.is_active {
             user.stalled_since = now();
         }
