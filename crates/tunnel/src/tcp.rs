@@ -8,6 +8,10 @@ use tollgate_runtime::net::TcpStream;
 use crate::Transport;
 use crate::monitor::{Socket, Totals};
 
+/// Caps the retransmission timeout. Doubling, four losses in a row would be a silence that a client
+/// takes for a dead relay.
+pub const LONGEST_RTO: Duration = Duration::from_millis(1500);
+
 /// Prepares either end of a tunnel. It does what the system allows, and works without the rest.
 ///
 /// With 1% loss at 150 ms, BBR carries thirty times what CUBIC does. Holding the kernel's queue to
@@ -15,8 +19,7 @@ use crate::monitor::{Socket, Totals};
 pub fn tune(stream: &TcpStream, unsent_bytes: u32) {
     stream.set_congestion(&["bbr"]);
     stream.limit_unsent(unsent_bytes);
-    // Doubling, four losses in a row would be a silence that a client takes for a dead relay.
-    stream.limit_backoff(Duration::from_millis(1500), Duration::from_secs(75));
+    stream.limit_backoff(LONGEST_RTO, Duration::from_secs(75));
 }
 
 impl Socket for TcpStream {

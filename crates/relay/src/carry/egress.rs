@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tollgate_protocol::{Contact, Digest};
 use tollgate_runtime::net::{self, TcpStream};
-use tollgate_tunnel::{Denial, Link, Target, Transport, tls};
+use tollgate_tunnel::{Denial, Link, Target, Transport, tcp, tls};
 
 use super::own_network::{OwnNetwork, OwnNetworkCache};
 use crate::schedule::queue_bytes;
@@ -80,6 +80,9 @@ impl Internet {
         let stream = stream.map_err(|_| Denial::Refused)?;
         // Or megabytes of an upload would wait here, paid for and out of the scheduler's reach.
         stream.limit_unsent(self.unsent_bytes);
+        // It shares the link with the tunnels, and a request that is lost 7 times on an overloaded
+        // one would otherwise wait a minute for its next try. Linux gives up after about as long.
+        stream.limit_backoff(tcp::LONGEST_RTO, Duration::from_secs(15 * 60));
         Ok(stream)
     }
 
