@@ -147,7 +147,7 @@ pub struct SessionId(u64);
 pub struct SessionStatus {
     /// How promptly its relay answers.
     pub responsiveness: Responsiveness,
-    /// What its attached channels can still pay for.
+    /// What its attached channels can still pay for, or zero while the relay gives them no credit.
     pub remaining: ByteCount,
     /// What its connections have downloaded.
     pub received: ByteCount,

@@ -68,10 +68,14 @@ impl Pool {
         !self.is_responsive(id) && (has_failed || (is_overdue && !session.status.is_strained))
     }
 
-    /// Whether a session is broken, or has stayed silent through a first attempt to resume it.
+    /// Whether a session is broken, has stayed silent through a first attempt to resume it, or is
+    /// behind a first hop that has run out of money. An idle session would notice that only at its
+    /// next keepalive.
     pub(super) fn needs_another_way(&self, id: SessionId) -> bool {
         let mut hops = self.hops(id).map(|hop| &self.sessions[&hop]);
+        let is_spent = |hop: SessionId| hop != id && self.sessions[&hop].status.remaining.0 == 0;
         hops.any(|hop| hop.is_broken() || hop.status.responsiveness.missed > hop.grace())
+            || self.hops(id).any(is_spent)
     }
 
     /// Whether a session needs no other way: it answers, and any first hop has money.
