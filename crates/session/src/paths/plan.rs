@@ -423,7 +423,8 @@ impl Pool {
     }
 
     /// With two hops and no prepaid first hop to be had, the prepaid exits that could become one for
-    /// good, since another would remain.
+    /// good, since another would remain. That other need not be prepaid once the client has long been
+    /// cut off, because it can reach the ledger only through a first hop.
     fn converted_exits(&self, search: Search) -> Vec<Step> {
         let Tally { working, prompt, is_urgent, .. } = search.tally;
         let may_serve = |relay: &Relay| {
@@ -436,8 +437,12 @@ impl Pool {
         if working + prompt > 0 || self.relays.values().any(may_serve) {
             return Vec::new();
         }
+        let is_locked_out = is_urgent
+            && self.carriers().next().is_none()
+            && search.clock.has_reached(self.hold_down + Liveness::KEEPALIVE);
+        let fees = if is_locked_out { search.fees } else { 0 };
         let can_convert = |relay: &&Relay| {
-            let mut exits = self.exits(relay.candidate.id, Search { fees: 0, ..search });
+            let mut exits = self.exits(relay.candidate.id, Search { fees, ..search });
             self.is_hidden_exit(relay)
                 && self.is_available(relay, false, search)
                 && exits.next().is_some()

@@ -262,6 +262,17 @@ fn with_two_hops_the_only_exit_is_taken_back_from_being_a_first_hop() {
     assert!(world.closings.contains(&(1 - exit, Closing::Reassigned)));
 }
 
+#[test]
+fn with_two_hops_a_client_whose_first_hops_are_all_blocked_gives_up_its_prepaid_exit_for_one() {
+    let unknown = Relay { is_known: false, ..exit(20.0) };
+    let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0), unknown], 0);
+    world.relays[0].state = State::Blocked;
+    world.relays[2] = Relay { state: State::Blocked, ..exit(20.0) };
+    let took = world.fetch("news.example", MB);
+    assert!((25 * SECOND..60 * SECOND).contains(&took), "{took:?}");
+    assert_eq!((world.last_exit(), world.exposed_downloads), (2, 0));
+}
+
 /// Whether the prepaid relays that are up could make a path.
 fn has_prepaid_route(world: &World, hops: Hops) -> bool {
     let prepaid: Vec<_> =
