@@ -25,6 +25,7 @@ use crate::validators::Validators;
 /// lately been ready, and otherwise at every [`QUIET_TICK`], so its timers fire up to that late.
 const TICK: Duration = Duration::from_millis(2);
 const QUIET_TICK: Duration = Duration::from_millis(10);
+const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// How long users' processes get to stop at the end.
 const FAREWELL: Duration = Duration::from_secs(10);
 /// In how many epochs after that every receipt must be in a payout.
@@ -121,7 +122,7 @@ impl World {
         leavers.iter().for_each(|node| self.hold(*node, Exit::Kill));
         let deadline = now() + EPOCHS_TO_SETTLE * self.plan.epoch;
         while !self.record.lock().is_settled() && now() < deadline {
-            self.run_until(now() + Duration::from_secs(1), Record::CHECK_EVERY);
+            self.run_until(now() + Duration::from_secs(1), CHECK_EVERY);
         }
         self.record.lock().check_final_accounts();
 
@@ -179,7 +180,7 @@ impl World {
                     machine.step();
                 }
             }
-            if is_multiple(time, Record::CHECK_EVERY) {
+            if is_multiple(time, CHECK_EVERY) {
                 self.note_reachability();
                 self.record.lock().check_service(self.outages == 0);
             }
@@ -231,6 +232,10 @@ impl World {
         }
         self.validators.set_quorum(self.outages == 0);
         self.note_reachability();
+        // A user who has moved can be served at once, from its new address.
+        if !matches!(fault, Fault::ChangeAddress(Node::User(_))) {
+            self.record.lock().check_service(self.outages == 0);
+        }
     }
 
     fn end(&mut self, fault: &Fault) {

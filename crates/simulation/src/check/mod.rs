@@ -71,6 +71,7 @@ pub struct Record {
     /// When two nodes last could not talk, the lower first. A node paired with itself was down, or
     /// changed its address.
     last_apart: BTreeMap<(Node, Node), Duration>,
+    last_checked: Duration,
     transfers: Vec<Transfer>,
     channels: BTreeMap<ChannelId, Channel>,
     epoch: Epoch,
@@ -126,6 +127,7 @@ impl Record {
             users: plan.users.iter().map(|user| User::new(user, plan.relays.len())).collect(),
             stampedes: 0,
             last_apart: BTreeMap::new(),
+            last_checked: Duration::ZERO,
             transfers: Vec::new(),
             channels: BTreeMap::new(),
             epoch: Epoch(0),

@@ -178,9 +178,7 @@ impl Record {
             && relays.iter().all(|relay| last_unfunded[*relay] < started)
         {
             self.violate(Property::CutOff, format!("User({user})'s {summary}"));
-        } else if last_out_of_reach[exit] < since
-            && self.can_talk(Node::Relay(exit), Node::Origin, since)
-        {
+        } else if last_out_of_reach[exit] < since {
             self.violate(Property::Interruption, format!("User({user})'s {summary}"));
         }
     }
@@ -201,11 +199,12 @@ impl Record {
         self.last_apart.insert((a.min(b), a.max(b)), now());
     }
 
-    /// To be called several times a second, after [`Self::note_apart`] for all that applies.
+    /// To be called several times a second and when a fault begins, after [`Self::note_apart`] for all that applies.
     pub fn check_service(&mut self, has_quorum: bool) {
         for user in 0..self.users.len() {
             self.check_user(user, has_quorum);
         }
+        self.last_checked = now();
         for id in 0..self.transfers.len() {
             let Transfer { user, ref relays, silent_since, state, .. } = self.transfers[id];
             if state != State::Open {
@@ -281,8 +280,9 @@ impl Record {
             user.locked_out_since = now();
         }
         user.longest_stall = user.longest_stall.max(now() - user.stalled_since);
-        // Only the first violation of a kind is reported, and the clocks run on.
-        let crosses = |since, bound| (bound..bound + Self::CHECK_EVERY).contains(&(now() - since));
+        // Each stall is reported once, and its clock runs on.
+        let crosses =
+            |since: Duration, bound| (self.last_checked..now()).contains(&(since + bound));
         let is_locked_out = crosses(user.locked_out_since, LOCKOUT_BOUND);
         if let Some(path) = funded.filter(|_| crosses(user.stalled_since, STALL_BOUND)) {
             let funds: Vec<_> = path.iter().map(|relay| funds_at[*relay]).collect();
@@ -297,8 +297,6 @@ impl Record {
             self.violate(Property::Lockout, detail);
         }
     }
-
-    pub const CHECK_EVERY: Duration = Duration::from_millis(100);
 
     /// A path through these relays that is open now, and that the user's settings allow.
     fn find_path(
