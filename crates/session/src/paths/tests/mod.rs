@@ -273,6 +273,15 @@ fn with_two_hops_a_client_whose_first_hops_are_all_blocked_gives_up_its_prepaid_
     assert_eq!((world.last_exit(), world.exposed_downloads), (2, 0));
 }
 
+#[test]
+fn without_the_ledger_an_idle_exit_is_moved_off_a_first_hop_that_is_spent() {
+    let mut world = busy(Hops::Two, &[volunteer(20.0), volunteer(20.0), exit(20.0)], 0);
+    assert!(world.is_prepaid(0) && world.is_prepaid(1));
+    world.is_ledger_up = false;
+    world.spend_first_hop();
+    assert!(world.fetch("news.example", 1000) < 5 * SECOND);
+}
+
 /// Whether the prepaid relays that are up could make a path.
 fn has_prepaid_route(world: &World, hops: Hops) -> bool {
     let prepaid: Vec<_> =

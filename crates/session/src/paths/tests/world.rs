@@ -173,6 +173,15 @@ impl World {
         self.channels.iter().any(|channel| channel.relay == id(relay) && channel.is_usable)
     }
 
+    /// Uses up the channels of a first hop that leads to an exit.
+    pub fn spend_first_hop(&mut self) {
+        let first = self.links.values().find_map(|link| link.via).unwrap();
+        let relay = id(self.links[&first].relay);
+        for channel in self.channels.iter_mut().filter(|channel| channel.relay == relay) {
+            channel.is_usable = false;
+        }
+    }
+
     pub fn last_exit(&self) -> usize {
         self.routes.last().unwrap().1
     }
@@ -298,6 +307,9 @@ impl World {
         let now = self.now;
         let epoch = self.epoch();
         let passes = self.passes(session);
+        let first_hop = self.links.get(&session).and_then(|link| self.links.get(&link.via?));
+        let is_stranded = first_hop.is_some_and(|first| !first.is_funded)
+            && self.downloads.iter().all(|download| download.place.is_none());
         let Some(link) = self.links.get_mut(&session) else { return };
         let relay = id(link.relay);
         link.heard = if passes { now } else { link.heard };
@@ -336,7 +348,9 @@ impl World {
             let is_short = expires.is_none_or(|expires| expires <= epoch.plus(2));
             self.pool.handle_shortage(session, is_short.then_some(Shortage::Upkeep));
         }
-        let missed = (now - link.heard).as_secs().saturating_sub(1) as u32;
+        // Nothing is sent on an idle session until its next keepalive, so it cannot be missed sooner.
+        let unnoticed = if is_stranded { Liveness::KEEPALIVE } else { SECOND };
+        let missed = (now - link.heard).saturating_sub(unnoticed).as_secs() as u32;
         let status = SessionStatus {
             responsiveness: Responsiveness {
                 round_trip: Some(ROUND_TRIP),
