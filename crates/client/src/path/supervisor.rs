@@ -330,8 +330,9 @@ impl SessionTask {
     /// Wakes the supervisor when a tunnel changes in a way that matters to the pool, until it ends.
     async fn watch(&self, tunnel: &Tunnel) -> TunnelError {
         let gist = |status: &Status| {
-            let is_funded = status.remaining.0 > 0 && !status.starved;
-            let flags = [is_funded, status.broken, status.draining, status.strained];
+            let is_funded = status.remaining.0 > 0;
+            let flags =
+                [is_funded, status.starved, status.broken, status.draining, status.strained];
             (status.responsiveness, flags)
         };
         let mut seen = None;
@@ -369,10 +370,10 @@ impl SessionTask {
 fn summary(status: &Status, received: u64) -> SessionStatus {
     SessionStatus {
         responsiveness: status.responsiveness,
-        // Bytes lost in broken connections can use up the credit of a channel that is not yet spent.
-        remaining: if status.starved { ByteCount::ZERO } else { status.remaining },
+        remaining: status.remaining,
         received: ByteCount(received),
         has_backlog: status.backlog.0 > 0,
+        is_starved: status.starved,
         is_broken: status.broken,
         is_draining: status.draining,
         is_strained: status.strained,

@@ -103,7 +103,11 @@ impl Pool {
     }
 
     pub(super) fn is_reliable(&self, path: SessionId) -> bool {
-        self.relay_of(path).history.delivery.reliability() > POOR
+        self.relay_of(path).history.delivery.reliability() > POOR && !self.is_starved(path)
+    }
+
+    fn is_starved(&self, path: SessionId) -> bool {
+        self.hops(path).any(|hop| self.sessions[&hop].status.is_starved)
     }
 
     pub(super) fn is_good(&self, path: SessionId) -> bool {
@@ -126,7 +130,9 @@ impl Pool {
     pub(super) fn quality(&self, path: SessionId, read: ReadSpeed) -> f64 {
         let speed = self.relative(self.speed(path, read), read);
         let reliability = self.relay_of(path).history.delivery.reliability();
-        speed * reliability * if self.is_draining(path) { POOR } else { 1.0 }
+        speed
+            * reliability
+            * if self.is_draining(path) || self.is_starved(path) { POOR } else { 1.0 }
     }
 
     /// Whether a relay's record is that of a poor path, so that it is not worth connecting to.

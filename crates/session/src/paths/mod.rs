@@ -7,7 +7,7 @@
 //! into its *quality*:
 //!
 //! ```text
-//! quality = speed / best path's speed × share of connections that went well × (1/2 if draining)
+//! quality = speed / best path's speed × share of connections that went well × (1/2 if draining or starved)
 //! ```
 //!
 //! A path is *good* if it answers pings, has money, and its quality is over 1/2. New connections go
@@ -147,12 +147,14 @@ pub struct SessionId(u64);
 pub struct SessionStatus {
     /// How promptly its relay answers.
     pub responsiveness: Responsiveness,
-    /// What its attached channels can still pay for, or zero while the relay gives them no credit.
+    /// What its attached channels can still pay for.
     pub remaining: ByteCount,
     /// What its connections have downloaded.
     pub received: ByteCount,
     /// Part of an upload has not been passed on yet.
     pub has_backlog: bool,
+    /// The relay gives little or no credit, since bytes lost in broken connections have used it up.
+    pub is_starved: bool,
     /// The connection has broken, and the session waits to be resumed.
     pub is_broken: bool,
     /// The relay is stopping or crowded.
@@ -361,7 +363,7 @@ impl Pool {
     pub fn handle_connected(&mut self, id: SessionId, now: Instant) {
         let Some(&Session { relay, resumes, .. }) = self.sessions.get(&id) else { return };
         if let Some(old) = resumes {
-            return self.resume(old, id);
+            return self.resume(old, id, now);
         }
         if self.session_with(relay).is_some() {
             self.sessions.remove(&id);

@@ -6,6 +6,8 @@
 //! mapping or an unlucky TCP connection. If that is late or fails, an exit is tried through each
 //! direct session that has money. New first hops are the planner's business.
 
+use tollgate_runtime::Instant;
+
 use super::backoff::Clock;
 use super::{Action, Closing, Hops, Pool, Session, SessionId};
 use crate::Liveness;
@@ -42,11 +44,16 @@ impl Pool {
     }
 
     /// An attempt to resume a session has shaken hands.
-    pub(super) fn resume(&mut self, id: SessionId, attempt: SessionId) {
+    pub(super) fn resume(&mut self, id: SessionId, attempt: SessionId, now: Instant) {
         let via = self.sessions.remove(&attempt).and_then(|attempt| attempt.via);
-        if !self.sessions.contains_key(&id) || self.has_working_way(id) {
+        let is_too_long = via.is_some() && self.is_first_hop(id);
+        if !self.sessions.contains_key(&id) || self.has_working_way(id) || is_too_long {
             self.actions.push_back(Action::Close(attempt, Closing::Unneeded));
             return;
+        }
+        // Attempts that run through it would have three hops.
+        for behind in self.exits_behind(id).filter(|_| via.is_some()).collect::<Vec<_>>() {
+            self.close(behind, Closing::Stale, now);
         }
         self.update(id, |session| {
             session.is_detour |= session.via != via;
@@ -64,23 +71,32 @@ impl Pool {
         let session = &self.sessions[&id];
         let is_overdue = session.status.responsiveness.missed >= LOST_AFTER;
         let is_hopeful = |way| !session.failed_ways.contains(&way);
-        let has_failed = !session.failed_ways.is_empty() && !self.ways(id).any(is_hopeful);
+        // A first hop that is being resumed is not among the ways, but may yet bring it back.
+        let may_return = |hop| hop != id && !self.is_responsive(hop) && !self.is_lost(hop);
+        let has_failed = !session.failed_ways.is_empty()
+            && !self.ways(id).any(is_hopeful)
+            && !self.hops(id).any(may_return);
         !self.is_responsive(id) && (has_failed || (is_overdue && !session.status.is_strained))
     }
 
     /// Whether a session is broken, has stayed silent through a first attempt to resume it, or is
-    /// behind a first hop that has run out of money. An idle session would notice that only at its
+    /// behind a first hop that has run out of money or credit. An idle session would notice that only at its
     /// next keepalive.
     pub(super) fn needs_another_way(&self, id: SessionId) -> bool {
         let mut hops = self.hops(id).map(|hop| &self.sessions[&hop]);
-        let is_spent = |hop: SessionId| hop != id && self.sessions[&hop].status.remaining.0 == 0;
         hops.any(|hop| hop.is_broken() || hop.status.responsiveness.missed > hop.grace())
-            || self.hops(id).any(is_spent)
+            || self.hops(id).any(|hop| hop != id && self.sessions[&hop].is_out_of_credit())
     }
 
-    /// Whether a session needs no other way: it answers, and any first hop has money.
+    /// Whether a session needs no other way: it answers, and any first hop has credit.
     fn has_working_way(&self, id: SessionId) -> bool {
-        self.is_responsive(id) && self.sessions[&id].via.is_none_or(|via| self.is_open(via))
+        let has_credit = |via| self.is_open(via) && !self.sessions[&via].is_out_of_credit();
+        self.is_responsive(id) && self.sessions[&id].via.is_none_or(has_credit)
+    }
+
+    /// Whether a session has an exit connected behind it, and not merely an attempt.
+    fn is_first_hop(&self, id: SessionId) -> bool {
+        self.exits_behind(id).any(|exit| self.sessions[&exit].connected.is_some())
     }
 
     /// The ways by which a session could go on: directly, or through a first hop. Its own is first.
@@ -88,7 +104,7 @@ impl Pool {
         let own = self.sessions[&id].via;
         let may_move = self.is_exit(id)
             && self.is_carrying(id)
-            && self.exits_behind(id).next().is_none()
+            && !self.is_first_hop(id)
             && self.settings.hops != Hops::One;
         let first_hops = self.carriers().filter(move |&first| first != id && self.is_open(first));
         let direct = (self.settings.hops == Hops::Auto).then_some(None);
@@ -119,6 +135,10 @@ impl Pool {
 }
 
 impl Session {
+    fn is_out_of_credit(&self) -> bool {
+        self.status.remaining.0 == 0 || self.status.is_starved
+    }
+
     /// How many timeouts it may miss before another way is tried.
     fn grace(&self) -> u32 {
         if self.status.is_strained { STRAINED_GRACE } else { 1 }
