@@ -46,6 +46,7 @@ With an hour to spare, read [scoring](scoring.md), [epochs and caps](epochs-and-
 | [admission](admission.md) | Who gets into the log when everybody wants to? |
 | [toll](toll.md) | How is a flood of reads made to cost its sender? |
 | [floods](floods.md) | What can a stranger who never pays still make us do, on each port? |
+| [fees](fees.md) | How does whatever takes validators' memory or CPU cost its sender, with no new fee on traffic? |
 | [encrypted-requests](encrypted-requests.md) | How are requests to validators hidden from wiretaps, and from the relays that forward them? |
 | [snapshots](snapshots.md) | How is the log pruned without losing an epoch? |
 | [stale-reads](stale-reads.md) | What does a validator answer when it cannot know that it is behind? |

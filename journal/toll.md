@@ -1,5 +1,7 @@
 # Making a flood of reads cost its sender
 
+*[Fees](fees.md) has since replaced the stamp.*
+
 ## The problem
 
 A read goes through the log, so every validator carries, stores and executes it, and nobody pays. Nor does anybody for a refused order,
