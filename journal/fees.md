@@ -70,8 +70,6 @@ whole total; so an IP prefix now has a limit of its own. And the transfers, now 
 transfer is now priced at all that its fee pays back. Reading the code again also found that the mint searched its files, and signed old notes again,
 for nothing. We first limited that with `Busy`, and then saw that a flooder behind a relay could stop its other users restoring their wallets. It is now work like the rest.
 
-FLOOD
-
 ## What it does not do
 
 - **The free allowance is still free.** Thirteen /48s get all of it: a second of each validator's time a second, in each of four pools. Others then do

@@ -1,13 +1,15 @@
 //! Answers to [`Request`]s.
 
 use std::num::NonZeroU32;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tollgate_node::limit::Limit;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
-    Blinded, DrawProof, Epoch, Generation, Line, Measurement, NetworkFile, Note, Transaction,
+    Blinded, DrawProof, Epoch, Generation, Line, Measurement, NetworkFile, Note, Sealed,
+    Transaction,
 };
 
 use crate::budget::Budget;
@@ -46,10 +48,13 @@ impl Validator {
     pub(crate) async fn answer_from(&self, request: Request, from: Origin) -> Reply {
         let (context, limit) = (&self.context, Duration::from_millis(rpc::WAIT_MS));
         let can_serve = context.engine.status().caught_up && context.is_admitted(context.me);
-        let reply = if request == Request::Network || can_serve {
-            context.host.within(limit, self.open(request, from)).await
-        } else {
-            Some(Err(RpcError::CatchingUp))
+        // Every relay has a request waiting at an epoch's end, so the larger, rarer kinds are boxed.
+        let reply = match request {
+            _ if !can_serve && request != Request::Network => Some(Err(RpcError::CatchingUp)),
+            Request::Sealed(sealed) => {
+                context.host.within(limit, Box::pin(self.open(sealed, from))).await
+            }
+            request => context.host.within(limit, pin!(self.dispatch(request, from))).await,
         };
         let reply = reply.unwrap_or(Err(RpcError::NotYet));
         context.metrics.answered(&reply);
@@ -65,12 +70,10 @@ impl Validator {
         self.limits.lookups.allows(from, 1, self.context.now()).then_some(()).ok_or(RpcError::Busy)
     }
 
-    async fn open(&self, request: Request, from: Origin) -> Reply {
-        let Request::Sealed(sealed) = request else { return self.dispatch(request, from).await };
+    async fn open(&self, sealed: Sealed, from: Origin) -> Reply {
         let gateway = self.gateway.get(self.near(sealed.key)?).await?;
-        gateway
-            .answer(&sealed, |request, proof| self.dispatch(request, Origin { proof, ..from }))
-            .await
+        let dispatch = |request, proof| self.dispatch(request, Origin { proof, ..from });
+        gateway.answer(&sealed, dispatch).await
     }
 
     async fn dispatch(&self, request: Request, origin: Origin) -> Reply {
@@ -84,7 +87,7 @@ impl Validator {
             Request::Submit(sent) => Response::Proof(self.intake.submit(sent, origin).await?),
             Request::GatewayKey => Response::GatewayKey(self.gateway.current().await),
             Request::Sealed(_) => return Err(RpcError::Forbidden),
-            Request::Mint(notes) => self.mint(&notes, origin).await?,
+            Request::Mint(notes) => Box::pin(self.mint(&notes, origin)).await?,
             Request::Epoch(epoch) => {
                 Response::Epoch(self.archive.summary(self.near(epoch)?).await?)
             }
@@ -118,23 +121,23 @@ impl Validator {
                 self.charge_lookup(from)?;
                 // A relay announces itself the moment that some validator has shown it its bond.
                 if !self.addresses.is_bonded(descriptor.signer()).await {
-                    self.barrier.pass().await?;
+                    Box::pin(self.barrier.pass()).await?;
                 }
-                self.addresses.announce(descriptor).await?;
+                Box::pin(self.addresses.announce(descriptor)).await?;
                 Response::Announced
             }
             Request::Discover(request) => {
                 self.charge_lookup(from)?;
-                Response::Listings(self.addresses.discover(request).await?)
+                Response::Listings(Box::pin(self.addresses.discover(request)).await?)
             }
             Request::Meet(request) => {
                 self.charge_lookup(from)?;
-                Response::Listings(self.addresses.meet(request).await?)
+                Response::Listings(Box::pin(self.addresses.meet(request)).await?)
             }
             Request::Locate(request) => {
                 self.charge_lookup(from)?;
                 self.draws.get(self.near(request.unverified().epoch)?).await;
-                Response::Listings(self.addresses.locate(request).await?)
+                Response::Listings(Box::pin(self.addresses.locate(request)).await?)
             }
         })
     }
@@ -167,7 +170,7 @@ impl Validator {
         let mut paid = self.mint.paid(notes).await;
         // A wallet that is wrongly told "never paid for" could give its money up for lost.
         if paid.contains(&None) {
-            self.barrier.pass().await?;
+            Box::pin(self.barrier.pass()).await?;
             paid = self.mint.paid(notes).await;
         }
         // A withdrawal's price covers signing its notes once, and soon.
@@ -190,5 +193,20 @@ impl Validator {
     /// Requests wait only for what could happen while they do.
     fn near(&self, epoch: Epoch) -> Result<Epoch, RpcError> {
         (epoch <= self.context.tip().epoch.next()).then_some(epoch).ok_or(RpcError::NotYet)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::desk::REQUEST_BYTES;
+
+    #[test]
+    fn a_waiting_request_takes_no_more_memory_than_it_is_charged() {
+        fn size<'a, Answer>(_: impl Fn(&'a Validator, Request, Origin) -> Answer) -> usize {
+            size_of::<Answer>()
+        }
+        let bytes = size(Validator::answer_from);
+        assert!(bytes <= REQUEST_BYTES, "{bytes}");
     }
 }
