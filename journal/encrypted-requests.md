@@ -39,3 +39,18 @@ the validators' business: see [fees](fees.md).
 We keep no table of requests seen. It would have to be shared by all validators, since a relay's failover is itself a replay, and
 hold two hours of requests. Every request is safe to repeat, each answer has a fresh nonce, and sizes are padded. What a replaying relay can still do is what
 any validator can: have a refused order run later, until it expires.
+
+## What it costs the receipt path
+
+`tollgate-lab flood --channels 2000000 --relays 40000`, in turns on one noisy machine of 8 cores that also runs the load. The later
+builds include other changes of the same days.
+
+| Build | Runs | Validator µs a receipt: median (range) | GiB |
+| --- | ---: | --- | --- |
+| Before | 7 | 12.5 (11.3 to 14.1) | 0.9 to 1.0 |
+| With encryption | 3 | 13.9 (12.3 to 15.0) | 1.0 to 1.2 |
+| And with [fees](fees.md) | 6 | 13.8 (12.5 to 16.1) | 1.1 to 1.5 |
+
+We blamed TLS, and a profile gave it 0.6% of the validators' time, and the charging 0.2%. The profile also showed more page faults: opening
+sealed requests had grown the future of *every* waiting request to 16 KiB. It is now under 4 KiB, and a test keeps it so. The flood has not been
+run since.
