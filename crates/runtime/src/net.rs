@@ -226,6 +226,8 @@ impl TcpListener {
         }
         let socket = socket_for(address)?;
         socket.set_reuseaddr(true)?;
+        // Connections inherit this, also those that are accepted after `into_tokio`.
+        socket.set_nodelay(true)?;
         socket.bind(address)?;
         Ok(Self(Socket::Real(socket.listen(BACKLOG)?)))
     }
@@ -306,4 +308,17 @@ pub async fn bind_udp(address: SocketAddr) -> io::Result<UdpSocket> {
 
 fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
     if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_connection_that_tokio_accepts_has_nagle_s_algorithm_off_too() -> io::Result<()> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0).into())?.into_tokio()?;
+        let _caller = tokio::net::TcpStream::connect(listener.local_addr()?).await?;
+        assert!(listener.accept().await?.0.nodelay()?);
+        Ok(())
+    }
 }
