@@ -15,7 +15,9 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tollgate_engine::wire::{Courier, Lane, Transport};
-use tollgate_engine::{Application, Block, Config, Engine, Founding, Log, Subject, TokioHost};
+use tollgate_engine::{
+    Application, Block, Config, Engine, Founding, Host, Log, Subject, TokioHost,
+};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     Blank, Denomination, Endpoint, Generation, Genesis, Network, Note, NoteRequest, SecretKey,

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::{RwLock, oneshot};
 use tollgate_protocol::Timestamp;
 
 /// A machine, real or simulated.
@@ -65,6 +65,8 @@ impl dyn Host {
 pub struct TokioHost {
     runtime: Handle,
     started: Instant,
+    /// Blocking work holds this for reading.
+    blocking: Arc<RwLock<()>>,
 }
 
 impl TokioHost {
@@ -72,8 +74,18 @@ impl TokioHost {
     ///
     /// # Panics
     /// Outside a Tokio runtime.
-    pub fn current() -> Arc<dyn Host> {
-        Arc::new(Self { runtime: Handle::current(), started: Instant::now() })
+    pub fn current() -> Arc<Self> {
+        Arc::new(Self {
+            runtime: Handle::current(),
+            started: Instant::now(),
+            blocking: Arc::default(),
+        })
+    }
+
+    /// Waits for the blocking work that has begun, and begins no more. Cancelling a task does not
+    /// stop its work, which could still write to a folder that has changed hands.
+    pub async fn shut_down(&self) {
+        std::mem::forget(self.blocking.write().await);
     }
 }
 
@@ -102,6 +114,36 @@ impl Host for TokioHost {
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        self.runtime.spawn_blocking(work);
+        let Ok(running) = self.blocking.clone().try_read_owned() else { return };
+        self.runtime.spawn_blocking(move || {
+            work();
+            drop(running);
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn shutting_down_waits_for_blocking_work_and_begins_no_more() {
+        let host = TokioHost::current();
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        let is_done = Arc::new(AtomicBool::new(false));
+        let done = is_done.clone();
+        host.spawn_blocking(Box::new(move || done.store(released.recv().is_err(), SeqCst)));
+        assert_eq!(host.shut_down().now_or_never(), None);
+        drop(release);
+        host.shut_down().await;
+        assert!(is_done.load(SeqCst));
+
+        let (ran, has_run) = oneshot::channel();
+        host.spawn_blocking(Box::new(move || _ = ran.send(())));
+        assert!(has_run.await.is_err());
     }
 }

@@ -70,6 +70,7 @@ pub type Wrapper<T> = Box<dyn FnOnce(T) -> T + Send>;
 pub struct Handle {
     validator: Arc<Validator>,
     api: SocketAddr,
+    host: Arc<TokioHost>,
     _folder: FolderLock,
 }
 
@@ -189,7 +190,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
             endpoints,
             resume,
             timing,
-            host,
+            host: host.clone(),
             courier,
         };
         let application = hooks.application.into_iter().fold(application, |it, wrap| wrap(it));
@@ -204,7 +205,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         config.allowance,
         validator.context.clone(),
     ));
-    Ok(Handle { validator, api, _folder: folder })
+    Ok(Handle { validator, api, host, _folder: folder })
 }
 
 impl Handle {
@@ -226,5 +227,6 @@ impl Handle {
     /// Stops it, and lets go of its ports and its folder.
     pub async fn stop(self) {
         self.validator.stop().await;
+        self.host.shut_down().await;
     }
 }
