@@ -15,6 +15,8 @@
 //! says where the relay is, so neither can be turned on a third party. A call must prove that the
 //! caller knows the relay's knock, or knowing a meeting point would reveal all who stand by there.
 
+#[allow(clippy::disallowed_types, reason = "quinn hands its controllers its own time")]
+mod congestion;
 mod ice;
 mod quic;
 mod socket;

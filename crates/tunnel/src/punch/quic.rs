@@ -6,13 +6,14 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quinn::congestion::BbrConfig;
+use quinn::congestion::{BbrConfig, ControllerFactory};
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{Endpoint, EndpointConfig, TokioRuntime, TransportConfig, VarInt};
 use tokio::io::Join;
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
 
+use super::congestion::AckCounter;
 use super::socket::Unbatched;
 use crate::Transport;
 use crate::monitor::{Socket, Totals};
@@ -33,7 +34,7 @@ pub(super) async fn connect(
     tls.alpn_protocols = vec![ALPN.to_vec()];
     let tls = QuicClientConfig::try_from(tls).map_err(io::Error::other)?;
     let mut config = quinn::ClientConfig::new(Arc::new(tls));
-    config.transport_config(transport(0));
+    config.transport_config(transport(0, BbrConfig::default()));
     let connecting = endpoint(socket, None)?.connect_with(config, relay, &relay.ip().to_string());
     let (send, receive) = connecting.map_err(io::Error::other)?.await?.open_bi().await?;
     Ok(tokio::io::join(receive, send))
@@ -44,7 +45,8 @@ pub(super) async fn accept(socket: UdpSocket, identity: &Identity) -> io::Result
     tls.alpn_protocols = vec![ALPN.to_vec()];
     let tls = QuicServerConfig::try_from(tls).map_err(io::Error::other)?;
     let mut config = quinn::ServerConfig::with_crypto(Arc::new(tls));
-    config.transport_config(transport(1)).max_incoming(4);
+    let acked = AckCounter::default();
+    config.transport_config(transport(1, acked.clone())).max_incoming(4);
     let endpoint = endpoint(socket, Some(config))?;
     let first_stream = async {
         let connecting =
@@ -54,13 +56,14 @@ pub(super) async fn accept(socket: UdpSocket, identity: &Identity) -> io::Result
         Ok::<_, io::Error>((connection.accept_bi().await?, connection))
     };
     let ((send, receive), connection) = timeout(PATIENCE, first_stream).await??;
-    Ok(Accepted { stream: tokio::io::join(receive, send), connection })
+    Ok(Accepted { stream: tokio::io::join(receive, send), connection, acked })
 }
 
 /// The relay's end of a connection.
 pub(super) struct Accepted {
     stream: Join<quinn::RecvStream, quinn::SendStream>,
     connection: quinn::Connection,
+    acked: AckCounter,
 }
 
 impl Socket for Accepted {
@@ -71,8 +74,7 @@ impl Socket for Accepted {
     fn totals(&self) -> Option<Totals> {
         let stats = self.connection.stats();
         Some(Totals {
-            // Quinn does not count acknowledged bytes, so those in flight are taken to arrive.
-            delivered: stats.udp_tx.bytes.saturating_sub(stats.path.lost_bytes),
+            delivered: self.acked.bytes(),
             sent: stats.path.sent_packets as u32,
             lost: stats.path.lost_packets as u32,
             queueing_delay: stats.path.rtt.saturating_sub(stats.path.min_rtt),
@@ -98,10 +100,13 @@ fn endpoint(socket: UdpSocket, server: Option<quinn::ServerConfig>) -> io::Resul
     )
 }
 
-fn transport(incoming_streams: u32) -> Arc<TransportConfig> {
+fn transport(
+    incoming_streams: u32,
+    congestion: impl ControllerFactory + Send + Sync + 'static,
+) -> Arc<TransportConfig> {
     let mut config = TransportConfig::default();
     config
-        .congestion_controller_factory(Arc::new(BbrConfig::default()))
+        .congestion_controller_factory(Arc::new(congestion))
         .initial_rtt(Duration::from_millis(150))
         .max_concurrent_bidi_streams(incoming_streams.into())
         .max_concurrent_uni_streams(VarInt::from_u32(0))
