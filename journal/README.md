@@ -68,6 +68,7 @@ With an hour to spare, read [scoring](scoring.md), [epochs and caps](epochs-and-
 | [invitations](invitations.md) | How does a newcomer get in, and look like a browser? |
 | [relay-choice](relay-choice.md) | How does a client choose relays, and when does it leave one? |
 | [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |
+| [relay-sessions](relay-sessions.md) | Where does a relay keep a channel's total, and how does it take a channel back? |
 | [clones](clones.md) | What if one wallet runs on two devices? |
 | [exit-policies](exit-policies.md) | Routing by exits' policies, scoring narrow exits, and guarding the operator's own network |
 | [prepaid-paths](prepaid-paths.md) | Why two-hop clients were stuck without a quorum |

@@ -47,7 +47,8 @@ without fail. And a user with two hops looks the same to its first hop, so a sta
 | Connections vote, and it takes 70% | The link is the only part of their paths that they share. A mean would let a few lossy users slow the rest. |
 | Capacity is what was acknowledged, not what was granted | Grants run ahead while queues fill, so each try at a higher pace would raise the estimate for good. |
 | It falls only for connections that are backlogged | A few chat users on mobile networks show delay on an idle link. |
-| The pace is tried higher every 6 s, whatever the vote | Users behind one congested border all show loss. In the model that costs a saturated link up to a fifth. |
+| And only while they take less than the pace | The first version lacked this. When every user showed delay, a few slow ones wore the estimate down at each vote: to 0.57 of a link in the lab, and 0.17 in the model. We had loosened the model's test five times before the lab showed that it was right. |
+| The pace is tried higher every 6 s, whatever the vote | Users behind one congested border all show loss. In the model that costs a saturated link about a twentieth. |
 | The winning burst is not paced | Anyone who pays for a few connections can stage a vote. |
 | Bytes that take no turns are subtracted | QUIC counts its headers and acknowledgements as sent. Without this, 7/8 of capacity was still over the link, and NAT relays lost 35 to 39% of their packets. |
 
