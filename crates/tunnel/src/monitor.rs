@@ -142,7 +142,9 @@ impl<S: Socket> Monitored<S> {
         totals.is_backlogged |= std::mem::take(&mut self.was_refused);
         let sample = self.sampler.sample(totals, now);
         if totals.is_backlogged && totals.delivered > 0 {
-            let wanted = sample.delivered.max(Self::FEWEST_UNSENT_BYTES);
+            // One sample says little if the connection was idle for most of it.
+            let least = Self::FEWEST_UNSENT_BYTES.max(u64::from(self.unsent_bytes / 2));
+            let wanted = sample.delivered.max(least);
             self.unsent_bytes = wanted.min(self.most_unsent_bytes.into()) as u32;
         }
         self.socket.limit_unsent(self.unsent_bytes);
