@@ -40,6 +40,9 @@ const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(30);
 const BODY_PATIENCE: Duration = Duration::from_secs(15);
 /// How long a connection with no control stream is kept, like any web server's.
 const STRANGERS_STAY: Duration = Duration::from_secs(75);
+/// A stream takes no turn while this much of its last is unwritten. What queues here is out of the
+/// scheduler's hands, and hides from it that the network is taking less than it grants.
+const STREAM_QUEUE_BYTES: usize = 1024;
 /// Time for the last word to be written.
 const GOODBYE: Duration = Duration::from_secs(1);
 
@@ -163,7 +166,7 @@ impl Server {
         let handshake = h2::server::Builder::new()
             .max_concurrent_streams(wire::MAX_STREAMS)
             .max_header_list_size(16 << 10)
-            .max_send_buffer_size(queue_bytes / 2)
+            .max_send_buffer_size(STREAM_QUEUE_BYTES)
             .handshake(stream);
         let connection = timeout(HANDSHAKE_PATIENCE, Box::pin(handshake)).await.ok()?.ok()?;
         let peer = Peer {

@@ -30,9 +30,10 @@ const CYCLE_PERIODS: u32 = 12;
 pub(super) struct LinkEstimator {
     capacity: f64,
     gain: f64,
-    /// The delivery rate, averaged over about two periods.
+    /// The rates of deliveries and of grants, averaged over about two periods.
     delivery_rate: f64,
-    /// The part of it that took no turns (framing, handshakes, ledger requests), averaged over a cycle.
+    grant_rate: f64,
+    /// The part of deliveries that took no turns (framing, handshakes, ledger requests), averaged over a cycle.
     overhead_rate: f64,
     /// Congested periods in a row.
     congested_periods: u32,
@@ -56,6 +57,7 @@ impl LinkEstimator {
             capacity: 0.0,
             gain: f64::INFINITY,
             delivery_rate: 0.0,
+            grant_rate: 0.0,
             overhead_rate: 0.0,
             congested_periods: 0,
             period: Period { began: now, ..Period::default() },
@@ -122,8 +124,11 @@ impl LinkEstimator {
         let was_paced = PROBE_GAIN * grant_rate >= self.pace();
         let overhead_rate = rate - grant_rate;
         self.overhead_rate += (overhead_rate - self.overhead_rate) / f64::from(CYCLE_PERIODS);
-        let is_growing = self.delivery_rate > PROBE_GAIN * self.capacity;
-        self.capacity = self.capacity.max(self.delivery_rate);
+        self.grant_rate = self.grant_rate.midpoint(grant_rate);
+        // Acknowledgements come in lumps, and show no rate higher than the one that was sent at.
+        let shown = self.delivery_rate.min(self.grant_rate + self.overhead_rate.max(0.0));
+        let is_growing = shown > PROBE_GAIN * self.capacity;
+        self.capacity = self.capacity.max(shown);
 
         let share = |votes: u32| f64::from(votes) / f64::from(period.votes.max(1));
         // One connection alone cannot tell the link from the rest of its path.
@@ -131,7 +136,8 @@ impl LinkEstimator {
             if period.congested > 1 && !is_growing { share(period.congested) } else { 0.0 };
         if congested >= QUORUM {
             if !was_paced {
-                self.capacity -= share(period.backlogged) * (self.capacity - self.delivery_rate);
+                self.capacity -=
+                    share(period.backlogged) * (self.capacity - self.delivery_rate).max(0.0);
             }
             let is_trying = self.congested_periods % CYCLE_PERIODS >= CYCLE_PERIODS * 3 / 4;
             self.gain = if is_trying { 1.0 / DRAIN_GAIN } else { DRAIN_GAIN };
