@@ -5,12 +5,13 @@
 //! connections vote: the link is *congested* if nearly all of them see queueing delay or heavy loss,
 //! since the link is the only part of their paths that they share.
 //!
-//! - While it is congested the gain is [`DRAIN_GAIN`], which empties the modem's queue. If connections
-//!   are backlogged and take less than the pace, `capacity` falls towards what is being delivered.
+//! - While it is congested the gain is [`DRAIN_GAIN`], which empties the modem's queue. If connections are held up by the network and not
+//!   by the pace, `capacity` falls towards what is being delivered.
 //! - Otherwise the gain grows: slowly while the vote is split, and else by squaring, so that a relay
 //!   with room to spare is not paced at all.
-//! - Users' own delay and loss can look like congestion. So the pace is raised now and then whatever
-//!   the vote, and a vote is ignored while deliveries are growing.
+//! - Users' own delay and loss can look like congestion. So in lasting congestion the pace is raised
+//!   now and then (or halved, if backlogs have kept the link full), and
+//!   a vote is ignored while deliveries are growing.
 
 use std::time::Duration;
 
@@ -22,8 +23,9 @@ const QUORUM: f64 = 0.7;
 pub(super) const DRAIN_GAIN: f64 = 1.0 - 0.125;
 /// The first gain after congestion, and the least growth in deliveries that is not noise.
 const PROBE_GAIN: f64 = 1.0 + 0.03;
-/// In lasting congestion, the last quarter of each cycle of this many periods tries a higher pace.
+/// In lasting congestion, the last quarter of each cycle of this many periods tries another pace.
 const CYCLE_PERIODS: u32 = 12;
+const TRIAL_PHASE: u32 = CYCLE_PERIODS * 3 / 4;
 
 /// Rates are in bytes a second, and `now` is the time since any fixed origin.
 #[derive(Debug)]
@@ -45,6 +47,8 @@ struct Period {
     began: Duration,
     delivered: u64,
     granted: f64,
+    /// For how long connections were waiting for turns.
+    waited: Duration,
     votes: u32,
     congested: u32,
     /// The congested votes of connections that were backlogged.
@@ -87,6 +91,10 @@ impl LinkEstimator {
         self.period.granted += bytes;
     }
 
+    pub fn handle_wait(&mut self, time: Duration) {
+        self.period.waited += time;
+    }
+
     pub fn is_congested(&self) -> bool {
         self.congested_periods > 0
     }
@@ -120,8 +128,8 @@ impl LinkEstimator {
         let rate = period.delivered as f64 / length.as_secs_f64();
         self.delivery_rate = self.delivery_rate.midpoint(rate);
         let grant_rate = period.granted / length.as_secs_f64();
-        // If connections took all that was offered, they say nothing against the estimate.
-        let was_paced = PROBE_GAIN * grant_rate >= self.pace();
+        // While it is the scheduler that holds connections up, they say nothing against the estimate.
+        let was_paced = period.waited > length / 2;
         let overhead_rate = rate - grant_rate;
         self.overhead_rate += (overhead_rate - self.overhead_rate) / f64::from(CYCLE_PERIODS);
         self.grant_rate = self.grant_rate.midpoint(grant_rate);
@@ -139,8 +147,15 @@ impl LinkEstimator {
                 self.capacity -=
                     share(period.backlogged) * (self.capacity - self.delivery_rate).max(0.0);
             }
-            let is_trying = self.congested_periods % CYCLE_PERIODS >= CYCLE_PERIODS * 3 / 4;
-            self.gain = if is_trying { 1.0 / DRAIN_GAIN } else { DRAIN_GAIN };
+            let phase = self.congested_periods % CYCLE_PERIODS;
+            if phase < TRIAL_PHASE {
+                self.gain = DRAIN_GAIN;
+            } else if phase == TRIAL_PHASE {
+                // If draining has not even dented deliveries, the congestion is real and the backlog large.
+                let is_still_full = share(period.backlogged) > 0.5
+                    && self.delivery_rate > DRAIN_GAIN.midpoint(1.0) * self.capacity;
+                self.gain = if is_still_full { DRAIN_GAIN / 2.0 } else { 1.0 / DRAIN_GAIN };
+            }
             self.congested_periods += 1;
         } else {
             let step = if congested > 1.0 - QUORUM { PROBE_GAIN } else { self.gain };

@@ -25,9 +25,12 @@ pub struct User {
     pub loss: f64,
     /// Queueing delay that the relay's link has no part in.
     pub own_delay_ms: u64,
+    /// Its socket is filled with this much of its traffic, and then left until it is nearly empty.
+    pub lump_ms: f64,
 }
 
-pub const USER: User = User { rtt_ms: 100, mbps: f64::INFINITY, loss: 0.0, own_delay_ms: 0 };
+pub const USER: User =
+    User { rtt_ms: 100, mbps: f64::INFINITY, loss: 0.0, own_delay_ms: 0, lump_ms: 0.0 };
 
 pub struct World {
     pub scheduler: RoundRobin,
@@ -70,6 +73,7 @@ pub struct Connection {
     id: FlowId,
     began: Duration,
     is_asking: bool,
+    is_writable: bool,
     turn: f64,
     unsent: f64,
     in_flight: f64,
@@ -130,6 +134,7 @@ impl World {
             id: self.scheduler.join(is_new_channel),
             began: self.now,
             is_asking: false,
+            is_writable: true,
             turn: 0.0,
             unsent: 0.0,
             in_flight: 0.0,
@@ -197,7 +202,11 @@ impl World {
                 let sample = connection.sampler.sample(connection.totals, age);
                 self.scheduler.handle_sample(sample, self.now);
             }
-            if connection.unsent < 2.0 * PACKET_BYTES + 20.0 * connection.bandwidth() {
+            let low = 2.0 * PACKET_BYTES + 20.0 * connection.bandwidth();
+            let high = low + connection.user.lump_ms * connection.bandwidth();
+            connection.is_writable =
+                connection.unsent < if connection.is_writable { high } else { low };
+            if connection.is_writable {
                 let bytes = connection.turn.min(connection.demand);
                 connection.turn -= bytes;
                 connection.demand -= bytes;

@@ -3,8 +3,8 @@
 //! Connections take turns round-robin, paced by the [`LinkEstimator`] and the operator's limit. Two
 //! kinds of traffic go first. One is a new channel's first [`NEW_BYTES`], so newcomers get in at once.
 //! The other is a *burst*: the rest of that first download, if its stream paused before it. That is
-//! how a probe finds the whole of a busy link without announcing itself. Among bursts the longest
-//! pause wins, and the winner is not paced by the estimate, so a low estimate cannot lower a score.
+//! how a probe finds the whole of a busy link without announcing itself. Among bursts the newest
+//! wins, and the winner is not paced by the estimate, so a low estimate cannot lower a score.
 //! The round-robin always keeps [`RESERVED_SHARE`] of the link, in turns small enough that a round
 //! takes [`ROUND`].
 //!
@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use tollgate_node::limit::Bucket;
 use tollgate_protocol::Rate;
-use tollgate_tunnel::monitor::Sample;
+use tollgate_tunnel::monitor::{Sample, Sampler};
 
 use super::Limits;
 use super::estimator::{DRAIN_GAIN, LinkEstimator};
@@ -25,7 +25,7 @@ use super::estimator::{DRAIN_GAIN, LinkEstimator};
 pub(super) const NEW_BYTES: usize = 32 << 10;
 /// Longer than the longest measurement.
 const LONGEST_BURST: Duration = Duration::from_secs(60);
-/// A pause this long earns a burst, or ends one. It is more than a round trip.
+/// A pause this long earns a burst, or suspends one. It is more than a round trip.
 const PAUSE: Duration = Duration::from_secs(2);
 /// What bursts leave to the round-robin.
 const RESERVED_SHARE: f64 = 1.0 / 20.0;
@@ -57,8 +57,9 @@ pub(super) struct RoundRobin {
     urgent: BTreeSet<(Duration, FlowId)>,
     /// The flows that are bursting, by rank.
     bursts: BTreeSet<(Duration, FlowId)>,
-    /// What bursts have been granted in about the last round, and when that was worked out.
-    burst_bytes: (f64, Duration),
+    burst_rate: PeakRate,
+    /// When a flow was last left waiting, until it is looked at again.
+    refused_at: Option<Duration>,
     /// The operator's limit. Every turn waits for it.
     limit: Bucket,
     /// The estimated pace. Every turn is charged to it, and all but the first burst and reserved turns wait for it.
@@ -72,7 +73,7 @@ pub(super) struct RoundRobin {
 #[derive(Debug)]
 struct Flow {
     phase: Phase,
-    /// Its longest pause while it was new, since it last opened or closed a stream.
+    /// When it ended a pause while it was new, or zero if it has not since it last opened or closed a stream.
     rank: Duration,
     /// When it had its last turn, unless it is waiting for the next.
     served_at: Option<Duration>,
@@ -81,7 +82,7 @@ struct Flow {
 #[derive(Clone, Copy, Debug)]
 enum Phase {
     New { granted: usize },
-    Bursting { until: Duration },
+    Bursting,
     Regular,
 }
 
@@ -96,7 +97,8 @@ impl RoundRobin {
             waiting: VecDeque::new(),
             urgent: BTreeSet::new(),
             bursts: BTreeSet::new(),
-            burst_bytes: (0.0, now),
+            burst_rate: PeakRate::default(),
+            refused_at: None,
             limit: bucket,
             pace: bucket,
             reserved: bucket,
@@ -168,11 +170,13 @@ impl RoundRobin {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         let pause = flow.served_at.take().map_or(Duration::ZERO, |at| now - at);
         if let Phase::New { granted } = flow.phase {
-            flow.rank = flow.rank.max(pause);
-            if granted >= NEW_BYTES && flow.rank >= PAUSE {
-                flow.phase = Phase::Bursting { until: now + LONGEST_BURST };
+            if pause >= PAUSE {
+                flow.rank = now;
+            }
+            if granted >= NEW_BYTES && !flow.rank.is_zero() {
+                flow.phase = Phase::Bursting;
                 self.bursts.insert((flow.rank, id));
-                tracing::trace!(pause = ?flow.rank, bursts = self.bursts.len(), "a burst begins");
+                tracing::trace!(?pause, bursts = self.bursts.len(), "a burst begins");
             } else if granted >= NEW_BYTES {
                 flow.phase = Phase::Regular;
             }
@@ -185,7 +189,25 @@ impl RoundRobin {
 
     /// The next turn and its size in bytes, if one is due.
     pub fn poll_grant(&mut self, now: Duration) -> Option<(FlowId, usize)> {
+        if let Some(since) = self.refused_at.take() {
+            self.link.handle_wait(now - since);
+        }
         let next = *self.waiting.front()?;
+        let grant = self.grant(next, now);
+        self.refused_at = grant.is_none().then_some(now);
+        grant
+    }
+
+    /// How long until [`Self::poll_grant`] is worth calling again, if a flow is waiting.
+    pub fn poll_timeout(&mut self, now: Duration) -> Option<Duration> {
+        self.waiting.front()?;
+        let burst = self.next_urgent(now).map_or(Duration::MAX, |(_, wait)| wait);
+        let regular = self.regular_wait(now);
+        Some(self.limit.wait(now).max(burst.min(regular)))
+    }
+
+    /// Serves `next`, which is first in the round, or an urgent flow.
+    fn grant(&mut self, next: FlowId, now: Duration) -> Option<(FlowId, usize)> {
         self.expire_bursts(now);
         self.link.advance(now);
         let rates = self.rates(now);
@@ -206,7 +228,7 @@ impl RoundRobin {
         let (id, bytes) = if let Some((id, _)) = burst
             && (id == next || !self.reserved.is_open(now))
         {
-            self.burst_bytes.0 += largest_turn;
+            self.burst_rate.add(largest_turn, now);
             (id, largest_turn)
         } else if self.regular_wait(now).is_zero() {
             let share = rates.regular * ROUND.as_secs_f64() / self.waiting.len() as f64;
@@ -232,14 +254,6 @@ impl RoundRobin {
         Some((id, bytes as usize))
     }
 
-    /// How long until [`Self::poll_grant`] is worth calling again, if a flow is waiting.
-    pub fn poll_timeout(&mut self, now: Duration) -> Option<Duration> {
-        self.waiting.front()?;
-        let burst = self.next_urgent(now).map_or(Duration::MAX, |(_, wait)| wait);
-        let regular = self.regular_wait(now);
-        Some(self.limit.wait(now).max(burst.min(regular)))
-    }
-
     /// How long until the round-robin may have a turn.
     fn regular_wait(&mut self, now: Duration) -> Duration {
         self.regular.wait(now).max(self.pace.wait(now)).min(self.reserved.wait(now))
@@ -249,10 +263,10 @@ impl RoundRobin {
         let limit = bytes_per_second(self.limits.limit);
         let link = self.link.capacity().min(limit);
         let reserved = RESERVED_SHARE * link;
-        let burst_rate = self.burst_rate(now);
+        let burst_rate = self.burst_rate.get(now);
         let mut pace = self.link.pace().min(limit);
         let mut regular = pace;
-        if !self.bursts.is_empty() && burst_rate > reserved {
+        if self.active_burst(now).is_some() && burst_rate > reserved {
             // The others keep the modem's queue empty, and leave the bursts room to grow.
             let draining_pace = self.link.draining_pace().min(DRAIN_GAIN * limit);
             regular = draining_pace - burst_rate / DRAIN_GAIN;
@@ -269,26 +283,21 @@ impl RoundRobin {
     /// The urgent flow of the highest rank, and how long it has to wait. Only the winner is not paced.
     fn next_urgent(&mut self, now: Duration) -> Option<(FlowId, Duration)> {
         let first = *self.urgent.last()?;
-        let is_winner = first.0 >= PAUSE && self.bursts.last().is_none_or(|best| first >= *best);
+        let is_winner =
+            !first.0.is_zero() && self.active_burst(now).is_none_or(|best| first >= best);
         Some((first.1, if is_winner { Duration::ZERO } else { self.pace.wait(now) }))
     }
 
-    /// An exponential average.
-    fn burst_rate(&mut self, now: Duration) -> f64 {
-        let (bytes, at) = self.burst_bytes;
-        let bytes = bytes * (-now.saturating_sub(at).div_duration_f64(ROUND)).exp();
-        self.burst_bytes = (bytes, now);
-        bytes / ROUND.as_secs_f64()
+    /// The newest burst that is not pausing.
+    fn active_burst(&self, now: Duration) -> Option<(Duration, FlowId)> {
+        let is_active = |id: &FlowId| self.flows[id].served_at.is_none_or(|at| now < at + PAUSE);
+        self.bursts.iter().rev().copied().find(|(_, id)| is_active(id))
     }
 
     fn expire_bursts(&mut self, now: Duration) {
-        let is_over = |id: &FlowId| {
-            let flow = &self.flows[id];
-            flow.served_at.is_some_and(|at| now >= at + PAUSE)
-                || matches!(flow.phase, Phase::Bursting { until } if now >= until)
-        };
-        let over: Vec<FlowId> = self.bursts.iter().map(|(_, id)| *id).filter(is_over).collect();
-        for id in over {
+        while let Some(&(began, id)) = self.bursts.first()
+            && now >= began + LONGEST_BURST
+        {
             self.make_regular(id);
         }
     }
@@ -300,6 +309,30 @@ struct Rates {
     pace: f64,
     reserved: f64,
     regular: f64,
+}
+
+/// A rate that rises within a round and falls within a period. A socket takes its turns in lumps, and
+/// the gaps between those are not room for others.
+#[derive(Debug, Default)]
+struct PeakRate {
+    recent: f64,
+    peak: f64,
+    updated: Duration,
+}
+
+impl PeakRate {
+    fn add(&mut self, bytes: f64, now: Duration) {
+        self.get(now);
+        self.recent += bytes / ROUND.as_secs_f64();
+        self.peak = self.peak.max(self.recent);
+    }
+
+    fn get(&mut self, now: Duration) -> f64 {
+        let age = now.saturating_sub(std::mem::replace(&mut self.updated, now));
+        self.recent *= (-age.div_duration_f64(ROUND)).exp();
+        self.peak *= (-age.div_duration_f64(Sampler::PERIOD)).exp();
+        self.peak
+    }
 }
 
 /// For buckets that some turns do not wait for, whose debt would otherwise grow without bound.

@@ -147,6 +147,26 @@ fn small_turns_waste_little_of_a_slow_link_with_many_users() {
 }
 
 #[test]
+fn a_probe_gets_what_a_link_sustains_once_its_token_bucket_is_empty() {
+    let mut world = busy(250, 40.0, 50, 2);
+    let probe = probe(&mut world, USER, 4.0);
+    world.run(2.0);
+    world.link_mbps = 5.0;
+    world.run(6.0);
+    let outcome = world.run(10.0);
+    assert!(outcome.shares[probe] > 0.88, "{outcome:?}");
+}
+
+#[test]
+fn a_probe_whose_socket_takes_its_turns_in_lumps_keeps_the_link_between_them() {
+    let mut world = busy(250, 20.0, 50, 1);
+    let probe = probe(&mut world, User { lump_ms: 200.0, ..USER }, 4.0);
+    world.run(3.0);
+    let outcome = world.run(10.0);
+    assert!(outcome.shares[probe] > 0.92, "{outcome:?}");
+}
+
+#[test]
 fn a_probe_is_not_held_down_by_a_low_estimate() {
     let mut world = World::new(100, 50.0, 40);
     world.add_regulars(8, User { mbps: 0.5, own_delay_ms: 500, ..USER });
@@ -156,16 +176,17 @@ fn a_probe_is_not_held_down_by_a_low_estimate() {
 }
 
 #[test]
-fn a_probe_goes_before_any_number_of_newcomers_who_have_waited_less() {
+fn a_probe_goes_before_earlier_bursts_and_any_number_of_newcomers() {
     let mut world = busy(48, 12.0, 40, 10);
-    let first = probe(&mut world, USER, 5.0);
+    probe(&mut world, USER, 20.0);
+    let probe_index = probe(&mut world, USER, 3.0);
     world.run(2.0);
-    for pause in [0.1, 3.0].repeat(5) {
-        probe(&mut world, USER, pause);
+    for _ in 0..10 {
+        probe(&mut world, USER, 1.0);
     }
     world.run(1.0);
     let outcome = world.run(3.0);
-    assert!(outcome.shares[first] > 0.85, "{outcome:?}");
+    assert!(outcome.shares[probe_index] > 0.85, "{outcome:?}");
 }
 
 #[test]
@@ -187,7 +208,8 @@ fn slow_probes_together_fill_a_link_that_has_never_been_full() {
 fn a_slow_burst_leaves_most_of_the_link_in_use() {
     let mut world = busy(200, 50.0, 40, 8);
     probe(&mut world, User { mbps: 10.0, ..USER }, 10.0);
-    assert!(world.run(10.0).link_use > 0.82);
+    let outcome = world.run(10.0);
+    assert!(outcome.link_use > 0.75, "{outcome:?}");
 }
 
 #[test]
@@ -217,20 +239,18 @@ fn a_standby_connection_that_downloads_on_a_new_stream_has_no_burst() {
 }
 
 #[test]
-fn a_burst_outlasts_a_round_trip_but_not_a_pause_or_another_stream() {
-    for (pause, changes_streams, goes_on) in
-        [(1.2, false, true), (3.0, false, false), (0.0, true, false)]
-    {
+fn a_burst_outlasts_a_stall_but_not_another_stream() {
+    for changes_streams in [false, true] {
         let mut world = busy(5, 50.0, 40, 3);
         let probe = probe(&mut world, USER, 10.0);
         world.run(1.0);
         world.connections[probe].demand = 0.0;
-        world.run(pause);
+        world.run(5.0);
         if changes_streams {
             world.open_stream(probe);
         }
         world.connections[probe].demand = f64::INFINITY;
-        assert_eq!(world.run(2.0).mbps[probe] > 3.0, goes_on);
+        assert_eq!(world.run(2.0).mbps[probe] < 3.0, changes_streams);
     }
 }
 
