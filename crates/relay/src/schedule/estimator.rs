@@ -21,8 +21,9 @@ use tollgate_tunnel::monitor::{Sample, Sampler};
 const QUORUM: f64 = 0.7;
 /// How far under a rate the relay keeps to work off a backlog.
 pub(super) const DRAIN_GAIN: f64 = 1.0 - 0.125;
-/// The first gain after congestion, and the least growth in deliveries that is not noise.
-const PROBE_GAIN: f64 = 1.0 + 0.03;
+/// The first gain after congestion, and the least growth in deliveries that is not noise. What
+/// four periods at this gain add to the modem's queue, one period of draining takes away.
+const PROBE_GAIN: f64 = 1.0 + (1.0 - DRAIN_GAIN) / 4.0;
 /// In lasting congestion, the last quarter of each cycle of this many periods tries another pace.
 const CYCLE_PERIODS: u32 = 12;
 const TRIAL_PHASE: u32 = CYCLE_PERIODS * 3 / 4;

@@ -63,6 +63,12 @@ fn traffic_that_takes_no_turns_does_not_keep_the_modems_queue_full() {
 }
 
 #[test]
+fn a_link_with_next_to_no_queue_is_learnt_from_its_losses() {
+    let outcome = busy(48, 12.0, 15, 8).run(30.0);
+    assert!(outcome.link_use > 0.95 && outcome.dropped < 0.3, "{outcome:?}");
+}
+
+#[test]
 fn a_link_that_slows_is_learnt_and_so_is_its_recovery() {
     let mut world = busy(16, 16.0, 1000, 8);
     world.link_mbps = 4.0;
@@ -143,7 +149,7 @@ fn a_long_probe_gets_a_full_link_whatever_was_claimed_and_nobody_stalls() {
 #[test]
 fn small_turns_waste_little_of_a_slow_link_with_many_users() {
     let outcome = busy(8, 2.0, 200, 120).run(30.0);
-    assert!(outcome.link_use > 0.8, "{outcome:?}");
+    assert!(outcome.link_use > 0.87, "{outcome:?}");
 }
 
 #[test]
@@ -228,6 +234,13 @@ fn a_burst_lasts_at_most_a_minute() {
     assert!(world.run(1.0).mbps[probe] > 4.5);
     world.run(3.0);
     assert!(world.run(1.0).mbps[probe] < 1.5);
+}
+
+#[test]
+fn a_download_from_a_distant_server_has_no_burst() {
+    let mut world = busy(5, 50.0, 40, 3);
+    let user = probe(&mut world, USER, 1.2);
+    assert!(world.run(2.0).mbps[user] < 1.5);
 }
 
 #[test]
