@@ -3,7 +3,7 @@
 //! Pulls are ordered until the newest three agree with the sustained rate. So a newcomer gets three, and
 //! one pull that disagrees, a liar's or the first after a real change, brings three more, which outvote
 //! either it or the old ones. A false rate lasts only if three colluders pull in a row: 1 time in 1,000.
-//! Three are also ordered when short probes have become faster than they were at the time of the pulls.
+//! Three are also ordered when short probes are much faster or slower than at the time of the pulls.
 
 use tollgate_protocol::{Params, Pull, Rate, Track};
 
@@ -60,10 +60,16 @@ pub(super) fn wanted(params: &Params, track: &Track, claim: Rate) -> u8 {
     let agrees = |pull: &&Pull| sustained > Rate::ZERO && agreeing.contains(&pull.bps.0);
     let agreed = track.pulls.iter().take(QUORUM).take_while(agrees).count();
     // Comparing probes with probes keeps a burst allowance from passing for a rise in every epoch.
-    let then = median(track, |pull| pull.probe_bps).max(sustained);
-    let has_risen = track.majority_bps.min(claim).0 / 5 * 4 > then.0;
-    let is_overdue = track.epochs_unpulled / OVERDUE >= params.pull_epochs;
-    let wanted = if has_risen { QUORUM } else { (QUORUM - agreed).max(is_overdue.into()) };
+    let then = median(track, |pull| pull.probe_bps);
+    let now = track.majority_bps.min(claim);
+    let has_risen = now.0 / 5 * 4 > then.max(sustained).0;
     let allowed = MAX_BURST.saturating_sub(track.pull_debt.div_ceil(params.pull_epochs));
+    // Short probes have lowered the score already, if roughly. Pulls follow only if they can follow back.
+    let has_fallen = now > Rate::ZERO
+        && now.0 < then.min(sustained).min(claim).0 / 4 * 3
+        && allowed >= 2 * QUORUM as u64;
+    let is_overdue = track.epochs_unpulled / OVERDUE >= params.pull_epochs;
+    let wanted =
+        if has_risen || has_fallen { QUORUM } else { (QUORUM - agreed).max(is_overdue.into()) };
     u8::try_from(allowed.min(wanted as u64)).expect("it is at most the quorum")
 }

@@ -140,6 +140,13 @@ fn a_gigabit_newcomer_has_its_whole_score_in_its_third_epoch() {
 }
 
 #[test]
+fn pulls_follow_a_fall_that_short_probes_understate_and_then_the_recovery() {
+    let mut world = World::established();
+    assert_eq!([(); 2].map(|()| verdict(&world.link(60, 40)).0), [Some(60), Some(40)]);
+    assert_eq!([(); 2].map(|()| verdict(&world.link(100, 100)).0), [Some(40), Some(100)]);
+}
+
+#[test]
 fn short_probes_lower_a_score_at_once_and_give_it_back_at_once() {
     let mut world = World::established();
     assert_eq!(world.vote(&[25; 9]), (Some(25), Reason::Majority));
