@@ -116,6 +116,14 @@ impl TcpStream {
         }
     }
 
+    /// Holds BBR, on Linux, to this percentage of its present bandwidth estimate if it is pacing faster,
+    /// and otherwise lifts the limit. The estimate changes, so call it often.
+    pub fn limit_pacing_gain(&self, percent: u64) {
+        if let Socket::Real(stream) = &self.0 {
+            socket_options::limit_pacing_gain(stream, percent);
+        }
+    }
+
     /// Caps the retransmission timeout, on Linux 6.15 and later. The usual 15 retries would then be
     /// over too soon, so the connection is given up after a time instead.
     pub fn limit_backoff(&self, longest_rto: Duration, give_up_after: Duration) {

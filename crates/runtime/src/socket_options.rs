@@ -38,6 +38,33 @@ mod linux {
         SockRef::from(stream).set_tcp_congestion(algorithm.as_bytes()).is_ok()
     }
 
+    #[allow(unsafe_code, reason = "neither socket2 nor nix has TCP_CC_INFO or SO_MAX_PACING_RATE")]
+    pub fn limit_pacing_gain(stream: &TcpStream, percent: u64) {
+        // `struct tcp_bbr_info`: bytes a second in two halves, then the least RTT and two gains in 256ths.
+        let mut bbr = [0u32; 5];
+        let mut size = size_of_val(&bbr) as libc::socklen_t;
+        let socket = stream.as_raw_fd();
+        // SAFETY: the socket is open, and the kernel writes at most `size` bytes.
+        let status = unsafe {
+            let out = bbr.as_mut_ptr().cast();
+            libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_CC_INFO, out, &mut size)
+        };
+        if status != 0 || size as usize != size_of_val(&bbr) {
+            return;
+        }
+        let [low, high, _, gain, _] = bbr.map(u64::from);
+        let bandwidth = high << 32 | low;
+        let is_over = bandwidth > 0 && 100 * gain > 256 * percent;
+        let most = if is_over { bandwidth / 100 * percent } else { u64::MAX };
+        let most = u32::try_from(most).unwrap_or(u32::MAX);
+        let size = size_of_val(&most) as libc::socklen_t;
+        // SAFETY: the socket is open, and `most` is an integer of that size which outlives the call.
+        unsafe {
+            let value = (&raw const most).cast();
+            libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, value, size);
+        }
+    }
+
     #[allow(unsafe_code, reason = "neither socket2 nor nix reads TCP_INFO")]
     pub fn info(stream: &TcpStream) -> Option<TcpInfo> {
         let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
@@ -81,6 +108,8 @@ mod elsewhere {
     pub fn set_congestion(_: &TcpStream, _: &str) -> bool {
         false
     }
+
+    pub fn limit_pacing_gain(_: &TcpStream, _: u64) {}
 
     pub fn info(_: &TcpStream) -> Option<TcpInfo> {
         None

@@ -25,6 +25,14 @@ pub struct Totals {
     pub is_backlogged: bool,
 }
 
+impl Totals {
+    /// Whether it has lost more than a path's random loss explains, over enough packets to tell.
+    fn shows_overshoot(&self) -> bool {
+        const FEWEST_LOST: u32 = 64;
+        self.lost >= FEWEST_LOST && self.lost > self.sent / Sampler::PACKETS_PER_LOSS
+    }
+}
+
 /// What a connection has done since its last sample.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Sample {
@@ -99,6 +107,10 @@ pub trait Socket: Send + Unpin + 'static {
 
     /// Bounds the bytes that wait to be sent.
     fn limit_unsent(&self, bytes: u32);
+
+    /// Called at every sample once the connection has overshot its path, for a transport that does not
+    /// see that for itself.
+    fn end_slow_start(&self) {}
 }
 
 /// A connection that reports [`Sample`]s while it is in use.
@@ -111,6 +123,7 @@ pub struct Monitored<S> {
     sampler: Sampler,
     began: Instant,
     was_refused: bool,
+    has_overshot: bool,
     unsent_bytes: u32,
     most_unsent_bytes: u32,
 }
@@ -128,6 +141,7 @@ impl<S: Socket> Monitored<S> {
             sampler: Sampler::default(),
             began: Instant::now(),
             was_refused: false,
+            has_overshot: false,
             unsent_bytes,
             most_unsent_bytes: unsent_bytes,
         }
@@ -148,6 +162,10 @@ impl<S: Socket> Monitored<S> {
             self.unsent_bytes = wanted.min(self.most_unsent_bytes.into()) as u32;
         }
         self.socket.limit_unsent(self.unsent_bytes);
+        self.has_overshot |= totals.shows_overshoot();
+        if self.has_overshot {
+            self.socket.end_slow_start();
+        }
         (self.report)(sample);
     }
 }

@@ -40,6 +40,13 @@ impl Socket for TcpStream {
     fn limit_unsent(&self, bytes: u32) {
         TcpStream::limit_unsent(self, bytes);
     }
+
+    /// BBR leaves startup only after three rounds in which it always had data, and the credit window
+    /// often denies it those. It would go on sending at 2.9 times the link, so it is held to the gain
+    /// with which it probes for bandwidth afterwards.
+    fn end_slow_start(&self) {
+        self.limit_pacing_gain(125);
+    }
 }
 
 #[cfg(all(test, target_os = "linux"))]
