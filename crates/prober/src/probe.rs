@@ -10,7 +10,7 @@ use tollgate_protocol::{ByteCount, Params, Rate, RosterRelay};
 
 /// Slow start delivers 1.5 bandwidth-delay products before it fills the link, and one more is timed.
 const ROUND_TRIPS: f64 = 2.5;
-/// Two, and one more for a newcomer that is much faster than its first tries allowed for.
+/// Two, and one more if the second was much faster than the first.
 const MAX_TRIES: u8 = 3;
 /// A newcomer's claim may be far over its link, so its first try is sized for no more than this.
 const NEWCOMER_START: Rate = Rate::mbps(10);
@@ -27,7 +27,8 @@ pub struct ShortProbe {
     retry_ms: u64,
     budget: ByteCount,
     tries: u8,
-    last_size: ByteCount,
+    /// Whether the last try read a quarter more than any before it.
+    is_rising: bool,
     best: Rate,
 }
 
@@ -44,7 +45,7 @@ impl ShortProbe {
             retry_ms: length_ms.max(3 * params.probe_ms).min(RosterRelay::LONGEST_PROBE_MS),
             budget: relay.probe_bytes(),
             tries: 0,
-            last_size: ByteCount::ZERO,
+            is_rising: false,
             best: Rate::ZERO,
         }
     }
@@ -54,9 +55,8 @@ impl ShortProbe {
         if self.tries == 0 {
             return Some(self.start.over_ms(self.length_ms).max(ByteCount(1)));
         }
-        let was_ample = self.tries > 1 && self.last_size >= self.best.over_ms(self.length_ms);
         let is_confirmed = self.best.0 >= self.expected.0 / 10 * 9;
-        if is_confirmed || was_ample || self.tries == MAX_TRIES {
+        if is_confirmed || !self.is_rising || self.tries == MAX_TRIES {
             return None;
         }
         let rate = Rate(self.best.0.saturating_mul(2)).min(self.expected);
@@ -67,7 +67,7 @@ impl ShortProbe {
     /// Notes what a try of this size read.
     pub fn record(&mut self, size: ByteCount, reading: Rate) {
         self.tries += 1;
-        self.last_size = size;
+        self.is_rising = reading.0 / 5 * 4 > self.best.0;
         self.budget = self.budget.saturating_sub(size);
         self.best = self.best.max(reading);
     }
