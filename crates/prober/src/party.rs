@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tollgate_client::{Change, ChannelSize};
 use tollgate_protocol::{
-    ByteCount, ChannelId, Contact, Descriptor, Finding, Params, Rate, Report, RosterRelay,
+    ByteCount, ChannelId, Contact, Descriptor, Finding, Params, Rate, Report, Reports, RosterRelay,
 };
 use tollgate_tunnel::Funding;
 
@@ -181,6 +181,19 @@ impl<'a> Party<'a> {
                 Some(Report { relay: self.relay.id, bps, finding, pull_bps: None })
             }
             (failure, _) => Some(Report::failed(self.relay.id, failure)),
+        }
+    }
+
+    /// Fetches a byte now and then. A relay takes a pause of 2 s for the end of a download, so a slow
+    /// neighbour could otherwise cost a busy relay's pull its priority.
+    pub async fn keep_busy_until(&mut self, round: &Round, until: impl Future) {
+        const INTERVAL: Duration = Duration::from_millis(500);
+        let mut until = std::pin::pin!(until);
+        while timeout(INTERVAL, &mut until).await.is_err() {
+            let size = ByteCount(Reports::CHANNELS_A_VISIT as u64);
+            if !self.fetch(round, size, 2 * INTERVAL).await.is_whole {
+                return;
+            }
         }
     }
 

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tollgate_protocol::{Descriptor, Finding, Prefix, Rate, Report, RosterRelay};
 
@@ -82,7 +83,16 @@ async fn measure<'a>(round: &'a Round, visit: &Visit, parties: &mut Vec<Party<'a
         return reports;
     };
 
-    let probed = join_all(parties.iter_mut().map(|party| party.probe(round))).await;
+    let probing = watch::Sender::new(parties.len());
+    let probes = parties.iter_mut().map(async |party| {
+        let report = party.probe(round).await;
+        probing.send_modify(|left| *left -= 1);
+        if visit.pull.is_some() {
+            party.keep_busy_until(round, probing.subscribe().wait_for(|left| *left == 0)).await;
+        }
+        report
+    });
+    let probed = join_all(probes).await;
     let window = pull_window(round.params());
     let mut pulled = vec![None; parties.len()];
     if visit.pull.is_some() && Instant::now() + window <= round.ends {

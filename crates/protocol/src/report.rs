@@ -110,8 +110,6 @@ document! {
         pub failures: [u8; 2],
         /// How many epochs have passed since the last pull.
         pub epochs_unpulled: u64,
-        /// The level of the leaky bucket that limits how many pulls the ledger orders.
-        pub pull_debt: u64,
     }
 
     /// One long pull.

@@ -8,7 +8,7 @@ mod pulls;
 mod roster;
 mod score;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,6 +17,7 @@ use tollgate_protocol::{
     Rate, Reason, Refusal, RelayId, Report, Roster, SeatId, Ticket, Vote,
 };
 
+use self::pulls::Budgets;
 use self::roster::Standing;
 use self::score::Evidence;
 pub use self::score::{Discrepancy, replay_scores};
@@ -27,6 +28,7 @@ pub struct Scorer {
     round: Round,
     /// Of the relays on the last settled roster.
     standings: Arc<BTreeMap<RelayId, Standing>>,
+    budgets: Arc<Budgets>,
     /// Of the probers that have shown their tickets in this round.
     lotteries: BTreeMap<SeatId, Lottery>,
 }
@@ -69,7 +71,7 @@ impl Scored {
 impl Scorer {
     /// Begins an epoch with all who are bonded, and adds to the roster what earlier epochs found.
     pub fn freeze(&mut self, params: &Params, mut roster: Roster) -> Arc<Roster> {
-        roster::fill_in(params, &mut roster.relays, &self.standings);
+        roster::fill_in(params, &mut roster.relays, &self.standings, &self.budgets);
         let roster = Arc::new(roster);
         self.round = Round::Frozen(roster.clone(), roster.beacon());
         roster
@@ -163,32 +165,41 @@ impl Scorer {
         let track = |relay| {
             self.standings.get(&relay).map(|standing| standing.track.clone()).unwrap_or_default()
         };
-        let (epoch, verdicts) = match std::mem::take(&mut self.round) {
+        let round = std::mem::take(&mut self.round);
+        let mut pulled = BTreeSet::new();
+        let (roster, verdicts) = match &round {
             Round::Settled => return Scored::default(),
-            Round::Frozen(roster, _) => (roster.epoch, score::undrawn(&roster, track)),
+            Round::Frozen(roster, _) => (&**roster, score::undrawn(roster, track)),
             Round::Drawn(draw, ballots) => {
-                let verdicts = score::epoch(params, &draw, |relay, group| {
+                let verdicts = score::epoch(draw, |relay, group| {
                     let ballots = &ballots[relay * params.committee_seats as usize..];
                     let before = track(draw.roster().relays[relay].id);
                     let mut evidence = Evidence { before, ..Evidence::default() };
                     for (place, seat) in draw.committee(group).enumerate() {
                         let Some(ballot) = ballots[place] else { continue };
                         evidence.votes.push(ballot.by(seat));
+                        // A pull that got nothing cost nothing.
+                        if ballot.pull_bps > Some(Rate::ZERO) {
+                            pulled.insert((group.tag, place));
+                        }
                         if ballot.pull_bps.is_some() && !group.orders_pull(place) {
                             evidence.tickets.push((seat, lotteries[&seat].ticket()));
                         }
                     }
                     evidence
                 });
-                (draw.roster().epoch, verdicts)
+                (draw.roster(), verdicts)
             }
         };
+        Arc::make_mut(&mut self.budgets).charge(params, pulled.into_iter().map(|(tag, _)| tag));
         let mut scored = Scored::default();
         let mut standings = BTreeMap::new();
-        for (row, track) in verdicts {
-            standings
-                .insert(row.relay, Standing::after(&row, track, self.standings.get(&row.relay)));
-            scored.scores.extend(row.capacity_bps.map(|score| (row.relay, (score, epoch))));
+        for ((row, track), relay) in verdicts.into_iter().zip(&roster.relays) {
+            standings.insert(
+                row.relay,
+                Standing::after(&row, relay.tag, track, self.standings.get(&row.relay)),
+            );
+            scored.scores.extend(row.capacity_bps.map(|score| (row.relay, (score, roster.epoch))));
             scored.measurements.push(row);
         }
         self.standings = Arc::new(standings);

@@ -5,33 +5,74 @@
 //! either it or the old ones. A false rate lasts only if three colluders pull in a row: 1 time in 1,000.
 //! Three are also ordered when short probes are much faster or slower than at the time of the pulls.
 
-use tollgate_protocol::{Params, Pull, Rate, Track};
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{AddressTag, Params, Pull, Rate, Track};
 
 use super::score::majority;
 
 /// A majority of those kept.
-const QUORUM: usize = Track::PULLS / 2 + 1;
-/// The depth of the leaky bucket, in pulls: a first score, and two changes.
-const MAX_BURST: u64 = 3 * QUORUM as u64;
-/// The bucket leaks at this multiple of the routine rate. That bounds what an erratic relay costs, and
-/// how often a cheat can draw again for colluding probers.
-const LEAK: u64 = 2;
-
+pub(super) const QUORUM: u8 = Track::PULLS as u8 / 2 + 1;
 /// Only a prober knows when it has skipped a routine pull, so one is ordered after this many mean
 /// intervals without any. By chance that is 1 interval in 55.
 const OVERDUE: u64 = 4;
 
+/// What a relay's history calls for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Wanted {
+    /// So many pulls, to settle a doubt about its rate.
+    Check(u8),
+    /// So many, without which it has no score or one that may be far too low.
+    Urgent(u8),
+}
+
+/// A leaky bucket for each IP prefix, which limits the pulls that the ledger orders there. A pull takes the
+/// links of all a prefix's relays, so neither a neighbour nor a new key may have a bucket of its own.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Budgets {
+    /// A pull adds `pull_epochs`. Empty buckets are left out.
+    levels: BTreeMap<AddressTag, u64>,
+}
+
+impl Budgets {
+    /// In pulls: a first score, and two changes.
+    const DEPTH: u8 = 3 * QUORUM;
+    /// A bucket leaks at this multiple of the routine rate. That bounds what an erratic relay costs, and
+    /// how often a cheat can draw again for colluding probers.
+    const LEAK: u64 = 2;
+
+    /// Ends an epoch, given the prefix of each pull that carried anything.
+    pub fn charge(&mut self, params: &Params, pulls: impl Iterator<Item = AddressTag>) {
+        self.levels.retain(|_, level| {
+            *level = level.saturating_sub(Self::LEAK);
+            *level > 0
+        });
+        let full = params.pull_epochs.saturating_mul((Self::DEPTH + QUORUM).into());
+        for tag in pulls {
+            let level = self.levels.entry(tag).or_default();
+            *level = level.saturating_add(params.pull_epochs).min(full);
+        }
+    }
+
+    /// How many of the wanted pulls may be ordered. Urgent ones may go a quorum past the depth, so that a
+    /// rate which checks have lowered during a bad spell can rise again at once.
+    pub fn allow(&self, params: &Params, tag: AddressTag, wanted: Wanted) -> u8 {
+        let used = self.levels.get(&tag).map_or(0, |level| level.div_ceil(params.pull_epochs));
+        let (wanted, depth) = match wanted {
+            Wanted::Check(pulls) => (pulls, Self::DEPTH),
+            Wanted::Urgent(pulls) => (pulls, Self::DEPTH + QUORUM),
+        };
+        wanted.min(depth.saturating_sub(u8::try_from(used).unwrap_or(u8::MAX)))
+    }
+}
+
 /// Adds one epoch's pulls.
-pub(super) fn record(params: &Params, track: &mut Track, pulls: impl Iterator<Item = Pull>) {
-    track.pull_debt = track.pull_debt.saturating_sub(LEAK);
+pub(super) fn record(track: &mut Track, pulls: impl Iterator<Item = Pull>) {
     track.epochs_unpulled = track.epochs_unpulled.saturating_add(1);
     for pull in pulls {
         track.epochs_unpulled = 0;
         track.pulls.insert(0, pull);
-        // One that got nothing cost nothing, and a relay that was down must not wait to be measured.
-        if pull.bps > Rate::ZERO {
-            track.pull_debt = track.pull_debt.saturating_add(params.pull_epochs);
-        }
     }
     track.pulls.truncate(Track::PULLS);
 }
@@ -39,7 +80,7 @@ pub(super) fn record(params: &Params, track: &mut Track, pulls: impl Iterator<It
 /// A history in which this rate is settled.
 pub(super) fn settled_at(rate: Rate) -> Track {
     let pull = Pull { bps: rate, prefix_bps: rate, probe_bps: rate };
-    Track { pulls: vec![pull; QUORUM], majority_bps: rate, ..Track::default() }
+    Track { pulls: vec![pull; QUORUM.into()], majority_bps: rate, ..Track::default() }
 }
 
 /// The rate that the relay sustains, or zero.
@@ -52,24 +93,25 @@ pub(super) fn median(track: &Track, figure: impl Fn(&Pull) -> Rate) -> Rate {
     majority(track.pulls.iter().map(figure), track.pulls.len().max(2))
 }
 
-/// How many pulls to order of a relay with this history and this claim.
-pub(super) fn wanted(params: &Params, track: &Track, claim: Rate) -> u8 {
+/// The pulls that a relay with this history and this claim needs.
+pub(super) fn wanted(params: &Params, track: &Track, claim: Rate) -> Wanted {
     let sustained = sustained(track);
-    // Honest pulls err on the low side, so one that is higher says more.
-    let agreeing = sustained.0 / 5 * 4..=sustained.0.saturating_add(sustained.0 / 8);
-    let agrees = |pull: &&Pull| sustained > Rate::ZERO && agreeing.contains(&pull.bps.0);
-    let agreed = track.pulls.iter().take(QUORUM).take_while(agrees).count();
     // Comparing probes with probes keeps a burst allowance from passing for a rise in every epoch.
     let then = median(track, |pull| pull.probe_bps);
     let now = track.majority_bps.min(claim);
-    let has_risen = now.0 / 5 * 4 > then.max(sustained).0;
-    let allowed = MAX_BURST.saturating_sub(track.pull_debt.div_ceil(params.pull_epochs));
-    // Short probes have lowered the score already, if roughly. Pulls follow only if they can follow back.
-    let has_fallen = now > Rate::ZERO
-        && now.0 < then.min(sustained).min(claim).0 / 4 * 3
-        && allowed >= 2 * QUORUM as u64;
+    if sustained == Rate::ZERO || now.0 / 5 * 4 > then.max(sustained).0 {
+        return Wanted::Urgent(QUORUM);
+    }
+    // Short probes have lowered the score already, but they read a slow link high.
+    if now > Rate::ZERO && now.0 < then.min(sustained).min(claim).0 / 4 * 3 {
+        return Wanted::Check(QUORUM);
+    }
+    // Honest pulls err on the low side, so one that is higher says more.
+    let agreeing = sustained.0 / 5 * 4..=sustained.0.saturating_add(sustained.0 / 8);
+    let mut missing = QUORUM;
+    for _ in track.pulls.iter().take_while(|pull| agreeing.contains(&pull.bps.0)) {
+        missing = missing.saturating_sub(1);
+    }
     let is_overdue = track.epochs_unpulled / OVERDUE >= params.pull_epochs;
-    let wanted =
-        if has_risen || has_fallen { QUORUM } else { (QUORUM - agreed).max(is_overdue.into()) };
-    u8::try_from(allowed.min(wanted as u64)).expect("it is at most the quorum")
+    Wanted::Check(missing.max(is_overdue.into()))
 }

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    ByteCount, Measurement, Params, Rate, Reason, RelayId, RosterRelay, Track,
+    AddressTag, ByteCount, Measurement, Params, Rate, Reason, RelayId, RosterRelay, Track,
 };
 
-use super::pulls;
+use super::pulls::{self, Budgets, Wanted};
 
 /// Below this a short probe is too few packets to time. Only a relay's own claim takes it lower.
 const SLOWEST: Rate = Rate::mbps(2);
@@ -27,6 +27,8 @@ pub(super) struct Standing {
     left_out: u8,
     /// Whether the last committee with a quorum got anything through it, if there has been one.
     answered: Option<bool>,
+    /// The IP prefix that it was in at its last pull.
+    pulled_in: Option<AddressTag>,
 }
 
 impl Standing {
@@ -34,7 +36,7 @@ impl Standing {
         Self { track: pulls::settled_at(rate), answered: Some(true), ..Self::default() }
     }
 
-    pub fn after(row: &Measurement, track: Track, before: Option<&Self>) -> Self {
+    pub fn after(row: &Measurement, tag: AddressTag, track: Track, before: Option<&Self>) -> Self {
         let left_out = match row.reason {
             Reason::NoQuorum => before.map_or(0, |standing| standing.left_out).saturating_add(1),
             _ => 0,
@@ -44,7 +46,10 @@ impl Standing {
             Reason::Failed | Reason::Unclosed => Some(false),
             _ => Some(true),
         };
-        Self { track, earned: ByteCount::ZERO, left_out, answered }
+        let was_pulled = row.reports.iter().any(|vote| vote.pull_bps.is_some());
+        let pulled_in =
+            was_pulled.then_some(tag).or(before.and_then(|standing| standing.pulled_in));
+        Self { track, earned: ByteCount::ZERO, left_out, answered, pulled_in }
     }
 }
 
@@ -52,6 +57,7 @@ pub(super) fn fill_in(
     params: &Params,
     relays: &mut [RosterRelay],
     standings: &BTreeMap<RelayId, Standing>,
+    budgets: &Budgets,
 ) {
     let unknown = Standing::default();
     let standing = |relay: &RosterRelay| standings.get(&relay.id).unwrap_or(&unknown);
@@ -64,7 +70,14 @@ pub(super) fn fill_in(
         // a relay that has answered orders one, or a newcomer that has its prefix to itself.
         let may_order = standing.answered.unwrap_or(!occupied.contains(&relay.tag));
         let track = &standing.track;
-        relay.pulls = if may_order { pulls::wanted(params, track, relay.claim) } else { 0 };
+        // Otherwise one fast link could qualify identities for any number of slow ones.
+        let has_moved = standing.pulled_in.is_some_and(|tag| tag != relay.tag);
+        let wanted = if has_moved {
+            Wanted::Urgent(pulls::QUORUM)
+        } else {
+            pulls::wanted(params, track, relay.claim)
+        };
+        relay.pulls = if may_order { budgets.allow(params, relay.tag, wanted) } else { 0 };
 
         let mut found = pulls::sustained(track);
         if found == Rate::ZERO || relay.pulls > 0 {

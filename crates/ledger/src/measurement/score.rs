@@ -52,7 +52,7 @@ pub fn replay_scores(
     if !rows.iter().map(|row| row.relay).eq(draw.roster().relays.iter().map(|relay| relay.id)) {
         return Err(Discrepancy::Roster);
     }
-    let verdicts = epoch(params, draw, |place, group| {
+    let verdicts = epoch(draw, |place, group| {
         let Measurement { reports, tickets, before, .. } = &rows[place];
         let vote = |seat: SeatId| reports.iter().find(|vote| vote.seat == seat).copied();
         let votes = draw.committee(group).filter_map(vote).collect();
@@ -88,7 +88,6 @@ fn was_chosen(params: &Params, draw: &Draw, row: &Measurement, seat: SeatId) -> 
 /// Every relay's row and new track, in the roster's order. `evidence` is given a relay's place in
 /// the roster, and its group.
 pub(super) fn epoch(
-    params: &Params,
     draw: &Draw,
     mut evidence: impl FnMut(usize, &Group) -> Evidence,
 ) -> Vec<(Measurement, Track)> {
@@ -102,7 +101,7 @@ pub(super) fn epoch(
         let prefix_pulls = prefix_pulls(&committee, &rows);
         let first = verdicts.len();
         for (row, relay) in rows.into_iter().zip(draw.members(group)) {
-            verdicts.push(score(params, row, relay.ceiling(), &prefix_pulls));
+            verdicts.push(score(row, relay.ceiling(), &prefix_pulls));
         }
         share_link(&mut verdicts[first..]);
     }
@@ -148,7 +147,6 @@ fn prefix_pulls(committee: &[SeatId], rows: &[Measurement]) -> Vec<(SeatId, Rate
 
 /// Steps 1 to 3. No honest prober reports a figure over the `ceiling`.
 fn score(
-    params: &Params,
     mut row: Measurement,
     ceiling: Rate,
     prefix_pulls: &[(SeatId, Rate)],
@@ -166,7 +164,7 @@ fn score(
             probe_bps: vote.bps.min(ceiling),
         })
     });
-    pulls::record(params, &mut track, new_pulls);
+    pulls::record(&mut track, new_pulls);
     row.sustained_bps = pulls::sustained(&track);
     track.majority_bps = majority(row.reports.iter().map(|vote| vote.bps), probers).min(ceiling);
 
@@ -215,7 +213,8 @@ pub(super) fn majority(figures: impl Iterator<Item = Rate>, voters: usize) -> Ra
 /// Step 4. Without it, identities on one link could each be fast in different pulls, or take turns to
 /// be offline for them.
 fn share_link(group: &mut [(Measurement, Track)]) {
-    let link = group.iter().map(|(_, track)| pulls::median(track, |pull| pull.prefix_bps)).max();
+    let scored = group.iter().filter(|(row, _)| row.capacity_bps.is_some());
+    let link = scored.map(|(_, track)| pulls::median(track, |pull| pull.prefix_bps)).max();
     let link = u128::from(link.unwrap_or_default().0);
     let scores = group.iter().filter_map(|(row, _)| row.capacity_bps);
     let sum: u128 = scores.map(|score| u128::from(score.0)).sum();
