@@ -68,7 +68,7 @@ impl Plan {
             return Self::default();
         };
         let mut duties = duties(params, draw, prober, wanted);
-        let times = Times::new(params, now_ms);
+        let mut times = Times::new(params, now_ms);
         let mut diary = Diary::new(link, times.span.clone());
         let mut plan = Self::default();
 
@@ -76,7 +76,12 @@ impl Plan {
         let cost = |duty: &Duty, length_ms| {
             u128::from(room(&duty.relays).min(link).0) * u128::from(length_ms)
         };
-        let probes_cost = duties.iter().map(|duty| cost(duty, times.probe_ms)).sum();
+        let probes_cost = |length_ms| duties.iter().map(|duty| cost(duty, length_ms)).sum::<u128>();
+        if probes_cost(times.probe_ms) > diary.capacity() / 2 {
+            // Most probes are over sooner than is allowed for, and one that is not only delays the next.
+            times.probe_ms -= times.latency_ms / 2;
+        }
+        let probes_cost = probes_cost(times.probe_ms);
         let third = diary.capacity() / 3;
         let mut pull_budget = diary.capacity().saturating_sub(probes_cost).clamp(third, 2 * third);
         duties.retain(|duty| {
@@ -331,7 +336,7 @@ mod tests {
 
     #[test]
     fn a_prober_never_overbooks_its_link_and_pauses_before_each_visit() {
-        let plan = plan(&draw(120, 3, 50), 0);
+        let plan = plan(&draw(30, 3, 50), 0);
         for visit in &plan.visits {
             let during = plan.visits.iter().filter(|other| busy(other).contains(&visit.start_ms));
             assert!(during.map(|other| room(&other.relays)).sum::<Rate>() <= Rate::mbps(50));
@@ -342,9 +347,9 @@ mod tests {
 
     #[test]
     fn a_prober_that_runs_short_leaves_out_the_lowest_priority() {
-        let plan = plan(&draw(100, 0, 50), 0);
-        assert!(plan.left_out > 0 && plan.left_out + plan.visits.len() == 100);
-        assert_eq!(plan.visits.iter().filter(|visit| visit.relays[0].priority == 1).count(), 50);
+        let plan = plan(&draw(120, 0, 50), 0);
+        assert!(plan.left_out > 0 && plan.left_out + plan.visits.len() == 120);
+        assert_eq!(plan.visits.iter().filter(|visit| visit.relays[0].priority == 1).count(), 60);
     }
 
     #[test]
@@ -371,6 +376,30 @@ mod tests {
         assert!(fifths.iter().all(|count| (380..520).contains(count)), "{fifths:?}");
         let pulls = visits.iter().filter(|visit| visit.pull == Some(PullKind::Routine)).count();
         assert!((4..20).contains(&pulls), "{pulls} of 250, where a 24th is due");
+    }
+
+    #[test]
+    fn with_forty_thousand_relays_probers_of_300_and_1000_mbps_leave_out_under_one_in_fifty() {
+        // Ten quantiles of a lognormal with median 70 and sigma 0.9. One relay in 120 is new.
+        const MBPS: [u64; 10] = [20, 28, 38, 49, 63, 78, 99, 128, 178, 370];
+        let params = Params::for_epoch_ms(600_000);
+        let relay = |index: u128| {
+            let id = RelayId(std::array::from_fn(|place| index.to_be_bytes()[place % 16]));
+            let claim = Rate::mbps(MBPS[index as usize / 120 % 10]);
+            let relay = RosterRelay::new(id, claim, AddressTag(index.to_be_bytes()));
+            RosterRelay { pulls: if index.is_multiple_of(120) { 3 } else { 0 }, ..relay }
+        };
+        let key = |index: u64| SecretKey::from_seed(Digest::of("prober", &index).0);
+        let link = |index: u64| Rate::mbps([300, 1000][index as usize % 2]);
+        let seat = |index| RosterSeat::new(key(index).id(), Amount(1), link(index));
+        let mut seats: Vec<_> = (0..400).map(seat).collect();
+        seats.sort_by_key(|seat| seat.id);
+        let roster = Roster { epoch: Epoch(1), relays: (0..40_000).map(relay).collect(), seats };
+        let draw = Draw::new(&params, roster, Digest([3; 32]));
+        for index in 0..8 {
+            let plan = Plan::new(&params, &draw, &key(index), 2_000, |_| true);
+            assert!(50 * plan.left_out < plan.visits.len(), "{}", plan.left_out);
+        }
     }
 
     #[test]

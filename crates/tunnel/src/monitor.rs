@@ -214,3 +214,15 @@ impl<S: Socket> AsyncWrite for Monitored<S> {
         self.socket.stream().poll_shutdown(cx)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lossy_path_is_not_taken_for_an_overshoot() {
+        let overshot = |sent, lost| Totals { sent, lost, ..Totals::default() }.shows_overshoot();
+        assert!(overshot(600, 200));
+        assert!(!overshot(30, 12) && !overshot(10_000, 600));
+    }
+}
