@@ -87,7 +87,10 @@ async fn pass(seat: &Arc<Seat>, draw: &Arc<Draw>, tip: Checkpoint, done: &mut BT
         let (this, deliver, gathered) = (round.clone(), deliver.clone(), gathered.clone());
         round.seat.spawn(async move {
             let report = |reports: Vec<Report>| {
-                gathered.lock().count(&reports);
+                // Bonds with no relay behind them are cheap, and must not make the prober doubt itself.
+                if planned.relays.iter().any(|relay| !relay.newcomer) {
+                    gathered.lock().count(&reports);
+                }
                 this.seat.status.visited(this.epoch(), &planned, &reports);
                 let _ = { deliver }.try_send(reports);
             };
