@@ -17,7 +17,11 @@ HONEST = {
     "nine turns, end to end": {6: (0.58, 0.16), 12: (0.63, 0.12), 25: (0.74, 0.29)},
 }
 # Seconds of bucket: {claim in Mbps: score over link}, on a link that sustains 19.13 Mbps.
-BUCKETS = MEASURED_BUCKETS
+BUCKETS = {
+    3: {21: 1.09, 22: 0.99, 30: 0.99},
+    10: {22: 1.15, 24: 1.25, 25: 1.30, 26: 1.28, 27: 1.00, 28: 0.99, 40: 0.99},
+    20: {28: 1.46, 31: 1.60, 34: 1.11, 40: 0.99},
+}
 LINK_MBPS = 19.13
 
 
