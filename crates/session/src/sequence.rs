@@ -81,6 +81,8 @@ impl Sequence {
     pub const LEAST_CAPACITY: u64 = 64 << 10;
     /// The most that is ever kept: 130 ms of a gigabit link.
     pub const MOST_CAPACITY: u64 = 16 << 20;
+    /// Half of what an opening fee buys. A peer that has paid nothing gets only its capacity.
+    const REPLAY_ALLOWANCE: u64 = 512 << 10;
     const HEADER_BYTES: usize = 12;
     const FINAL: u32 = 1 << 31;
     /// Small frames share a chunk, so that the buffer's overhead is bounded too.
@@ -197,11 +199,13 @@ impl Sequence {
 
     /// The relay moves to a new leg, unless either end has forgotten bytes that the other lacks.
     ///
-    /// Bytes that are sent again earn nothing, so in all they may be no more than twice the stream.
+    /// Bytes that are sent again earn nothing, so in all they may be no more than twice the stream,
+    /// and an allowance for a young session whose first legs all fail.
     pub fn accept_leg(&mut self, resume: &Resume) -> bool {
         let Some(missing) = self.written.checked_sub(resume.received) else { return false };
         let is_whole = resume.received >= self.kept && resume.resends_from <= self.received;
-        if !is_whole || self.replayed + missing > 2 * self.written {
+        let allowance = self.capacity.min(Self::REPLAY_ALLOWANCE);
+        if !is_whole || self.replayed + missing > 2 * self.written + allowance {
             return false;
         }
         self.replayed += missing;
@@ -351,6 +355,14 @@ mod tests {
         client.write(1);
         client.deliver_all(&mut relay);
         assert_eq!(relay.buffered(), 0);
+    }
+
+    #[test]
+    fn a_young_session_on_an_overloaded_link_survives_many_legs_that_bring_nothing() {
+        let mut client = End::new(Sequence::MOST_CAPACITY);
+        let mut relay = End::new(1 << 20);
+        relay.write(60_000);
+        assert_eq!([(); 10].map(|()| change_leg(&mut client, &mut relay)), [true; 10]);
     }
 
     #[test]
