@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::ErrorKind;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -17,7 +18,8 @@ use super::congestion::{Ack, Controller, RateSample};
 
 pub const MSS: usize = 1448;
 const HEADER_BYTES: usize = 52;
-const RECEIVE_BUFFER: u64 = 2 << 20;
+/// Where the receive buffer starts, and how far autotuning takes it (`tcp_rmem`).
+const RECEIVE_BUFFER: RangeInclusive<u64> = 128 << 10..=6 << 20;
 const SEND_BUFFER: usize = 512 << 10;
 const INITIAL_RTO: Duration = Duration::from_secs(1);
 const RTO_MARGIN: Duration = Duration::from_millis(200);
@@ -144,6 +146,9 @@ pub struct Connection {
     readable: VecDeque<Bytes>,
     has_received_fin: bool,
     bytes_read: u64,
+    receive_buffer: u64,
+    /// When autotuning last looked, and how much had been read by then.
+    tuned: (Duration, u64),
     advertised_window_end: u64,
     owed_echo: Option<Stamp>,
 }
@@ -332,8 +337,9 @@ impl Connection {
             self.handle_timeout(now);
         }
         let segment = self.next_segment(now);
-        let window_end = self.bytes_read + RECEIVE_BUFFER;
-        let has_window_news = window_end - self.advertised_window_end >= RECEIVE_BUFFER / 2;
+        self.tune_receive_buffer(now);
+        let window_end = self.bytes_read + self.receive_buffer;
+        let has_window_news = window_end - self.advertised_window_end >= self.receive_buffer / 4;
         if segment.is_none() && self.owed_echo.is_none() && !has_window_news {
             return None;
         }
@@ -346,6 +352,17 @@ impl Connection {
             window_end,
             is_reset: false,
         })
+    }
+
+    /// Like Linux, it makes room for 4 times the most that the application has read in a round trip.
+    fn tune_receive_buffer(&mut self, now: Duration) {
+        let (since, read_before) = self.tuned;
+        self.receive_buffer = self.receive_buffer.max(*RECEIVE_BUFFER.start());
+        if now - since > self.info.rtt {
+            let wanted = 4 * (self.bytes_read - read_before);
+            self.receive_buffer = self.receive_buffer.max(wanted).min(*RECEIVE_BUFFER.end());
+            self.tuned = (now, self.bytes_read);
+        }
     }
 
     /// When to call [`Self::poll_transmit`] again, if nothing happens before.
