@@ -195,7 +195,7 @@ async fn with_an_empty_wallet_a_download_goes_on_over_what_cancelled_ones_left_o
         let mut cancelled = client.connect("localhost", world.origin.port()).await.unwrap();
         cancelled.write_u64(4_000_000).await.unwrap();
         let carried = || world.relays[0].relay.overview().statement.carried_bytes.0;
-        until("the credit to be used", || carried() > used).await;
+        until("the credit to be used", || carried() > used * 15 / 16).await;
     }
     world.fetch(&client, 1_000_000).await.unwrap();
 }

@@ -140,7 +140,7 @@ async fn a_client_whose_cancelled_downloads_have_left_only_a_trickle_of_credit_i
         let mut cancelled = tunnel.open(&world.target()).await.unwrap();
         cancelled.write_u64(4 * MB).await.unwrap();
         let carried = || relay.overview().statement.carried_bytes.0;
-        until("the credit to be used", || (carried() > MB - left).then_some(())).await;
+        until("the credit to be used", || (carried() > (MB - left) * 15 / 16).then_some(())).await;
     }
     tokio::select! {
         _ = world.download(&tunnel, MB) => panic!("it was left to crawl"),

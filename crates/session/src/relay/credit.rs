@@ -7,7 +7,9 @@
 //! Bytes that were carried and not signed for are *debt*. Most debt is merely in flight. Some is
 //! never paid, because a stream was reset or a connection broke with data on the way. It is never
 //! forgiven either, since a cheat can fake both: it stays with the channel ([`Account`]) and takes
-//! up that much of its window for good.
+//! up that much of its window for good. A dead connection looks like a slow one, and would take the
+//! whole window with it. So a session leaves 1/16 of the free credit that it began with to the next,
+//! which may have no ledger to open another channel on.
 //!
 //! The channels on a connection pool their windows, and a spent one leaves its standing to the next,
 //! so a stream crosses to a successor at full speed. No stream may hold more than seven times the
@@ -127,6 +129,8 @@ pub(super) struct Credit {
 #[derive(Debug, Default)]
 pub(super) struct CreditMeter {
     debt: ByteCount,
+    /// The part of it that came with its channels.
+    inherited: ByteCount,
     /// Paid for debt that had left with a shared channel, and set against it when it comes back.
     prepaid: ByteCount,
     /// The standing of a spent channel whose successor has not come yet.
@@ -140,7 +144,9 @@ impl CreditMeter {
     pub fn attach(&mut self, account: &mut Account) {
         let prepaid = self.prepaid.min(account.debt);
         self.prepaid -= prepaid;
-        self.debt += std::mem::take(&mut account.debt) - prepaid;
+        let inherited = std::mem::take(&mut account.debt) - prepaid;
+        self.debt += inherited;
+        self.inherited += inherited;
         account.standing = account.standing.saturating_add(std::mem::take(&mut self.carried_over));
     }
 
@@ -148,6 +154,7 @@ impl CreditMeter {
     pub fn take_debt(&mut self, most: ByteCount) -> ByteCount {
         let taken = self.debt.min(most);
         self.debt -= taken;
+        self.inherited = self.inherited.min(self.debt);
         taken
     }
 
@@ -185,7 +192,7 @@ impl CreditMeter {
     /// How much may be sent to the client on this stream now.
     pub fn room_to_send(&self, stream: u32, credit: Credit) -> ByteCount {
         const WORTH_A_PACKET: u64 = 1024;
-        let free = credit.window.saturating_sub(self.debt).0;
+        let free = self.most_debt(credit).saturating_sub(self.debt).0;
         let unread = self.unread.get(&stream).map_or(0, |bytes| bytes.0);
         // The largest n with unread + n <= 7 (free - n).
         let share = free.saturating_mul(7).saturating_sub(unread).div_ceil(8);
@@ -195,7 +202,11 @@ impl CreditMeter {
 
     /// How much may be passed on from the client now.
     pub fn room_to_forward(&self, credit: Credit) -> ByteCount {
-        credit.window.min(credit.left).saturating_sub(self.debt)
+        self.most_debt(credit).min(credit.left).saturating_sub(self.debt)
+    }
+
+    fn most_debt(&self, credit: Credit) -> ByteCount {
+        credit.window - ByteCount(credit.window.saturating_sub(self.inherited).0 / 16)
     }
 
     /// Carried and not signed for.
@@ -211,6 +222,6 @@ impl CreditMeter {
     /// Whether that would still be so if every open stream were paid for.
     pub fn is_worn_out(&self, credit: Credit) -> bool {
         let unread = self.unread.values().copied().fold(ByteCount::ZERO, ByteCount::saturating_add);
-        credit.window.saturating_sub(self.debt.saturating_sub(unread)) < credit.useful
+        self.most_debt(credit).saturating_sub(self.debt.saturating_sub(unread)) < credit.useful
     }
 }

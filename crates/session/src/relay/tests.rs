@@ -73,6 +73,18 @@ impl Pair {
         bytes
     }
 
+    fn send_all(&mut self) {
+        for stream in 0..100 {
+            self.send(stream, u64::MAX);
+        }
+    }
+
+    fn reconnect(&mut self, terms: Terms) {
+        self.relay.close(self.id);
+        self.id = self.relay.open(self.now);
+        self.relay.handle_attach(self.id, Ok(&as_opened(terms)), TIME, self.now).unwrap();
+    }
+
     fn take(&mut self, stream: u32, bytes: u64) {
         self.payer.handle_taken(stream, ByteCount(bytes), self.now);
     }
@@ -103,10 +115,22 @@ impl Pair {
 fn a_client_that_never_signs_gets_no_more_than_its_opening_fee_bought() {
     let mut pair = Pair::new();
     pair.attach(1 << 30);
-    for stream in 0..100 {
-        pair.send(stream, u64::MAX);
+    let terms = pair.payer.channels().next().unwrap().terms;
+    for _ in 0..20 {
+        pair.send_all();
+        pair.reconnect(terms);
     }
     assert_eq!(pair.carried, FIRST_WINDOW);
+}
+
+#[test]
+fn a_connection_that_dies_with_all_its_credit_in_flight_leaves_some_to_the_next() {
+    let mut pair = Pair::new();
+    pair.attach(1 << 30);
+    pair.send_all();
+    let terms = pair.payer.channels().next().unwrap().terms;
+    pair.reconnect(terms);
+    assert!(pair.send(1, u64::MAX) > FIRST_WINDOW / 20);
 }
 
 #[test]
@@ -114,15 +138,12 @@ fn reconnecting_brings_no_new_credit_even_to_a_channel_that_only_lent_its_window
     let mut pair = Pair::new();
     pair.attach(1 << 30);
     pair.attach(1 << 30);
-    for stream in 0..100 {
-        pair.send(stream, u64::MAX);
+    pair.send_all();
+    for usage in pair.payer.channels().collect::<Vec<_>>().repeat(20) {
+        pair.reconnect(usage.terms);
+        pair.send_all();
     }
-    for usage in pair.payer.channels().collect::<Vec<_>>() {
-        pair.relay.close(pair.id);
-        pair.id = pair.relay.open(pair.now);
-        pair.relay.handle_attach(pair.id, Ok(&as_opened(usage.terms)), TIME, pair.now).unwrap();
-        assert_eq!(pair.send(1, u64::MAX), 0);
-    }
+    assert_eq!(pair.carried, 2 * FIRST_WINDOW);
 }
 
 #[test]
