@@ -33,6 +33,28 @@ fn a_seed_replays_exactly_with_or_without_logs_and_another_seed_differs() {
     assert_eq!(first.len(), 8);
 }
 
+/// The first properties hold in every seed that has been run. The others, on service, fail in about
+/// one seed in 200, and which seeds those are changes with any change to the data plane. So this
+/// bounds only their number. The program itself fails on any.
+#[test]
+fn under_random_faults_no_seed_loses_money_or_bytes_and_under_3_percent_stall() {
+    const SERVICE: [&str; 5] = ["Stall", "CutOff", "Interruption", "Lockout", "Hang"];
+    let reports = reports(&["0..200"]);
+    assert_eq!(reports.len(), 200);
+    let mut stalled = Vec::new();
+    for report in &reports {
+        let seed = &report["seed"];
+        let violations = report["violations"].as_array().unwrap();
+        for violation in violations {
+            let is_service = SERVICE.iter().any(|name| violation["property"] == *name);
+            assert!(is_service, "seed {seed}: {violation}");
+        }
+        assert!(report["transfers"].as_array().unwrap().len() > 20, "seed {seed} carried nothing");
+        stalled.extend(violations.first().map(|violation| format!("seed {seed}: {violation}")));
+    }
+    assert!(stalled.len() < 6, "{stalled:#?}");
+}
+
 /// Some seed must break the property with the bug, and keep it without.
 fn assert_found(bug: &str, property: &str) {
     let breaks = |arguments: &[&str]| {
