@@ -60,6 +60,18 @@ which it was opened, and on no other. The most that a prober can have for nothin
 We first meant to forfeit an allowance when its prober reported without naming, as the audit suggested. But a prober that restarts within an epoch does just that, honestly,
 and a cheat would only have to name an empty channel.
 
+## What an attacker then found
+
+[A fresh attack](ledger-attacks.md) broke the first version in two ways, and both are fixed.
+
+- `n` and `p` counted relays. Four identities of 1 Mbps beside one honest relay, signing only for an idle friend, got it all 160 MB of the fees. We had read "a tenth of the relays collude" as a
+  tenth of the identities, which cost 1 GB each. Assignments are now weighted by score, and a prefix's scores add up to its link.
+- Change under one note was refunded at a channel's first naming. A prober could name a total of 1, and then sign the odd part away and have it back again: 458,745 units an assignment, with no
+  download. It is now refunded only for a channel that is already closed. For any other it goes to the fees, and comes back as pay.
+
+It also showed that equal weight is not equal places on a small network. A committee seats a prober once, so pay moved into new bonds beats pay left in one. In a model on the real draw, a tenth of the stake held 30% of the
+places after a week among 10 probers, 13.5% among 30, and 10.1% among 400. That is not fixed.
+
 ## What is left
 
 - Opening fees go back for up to eight channels an assignment. Each lends a first credit window, so a prober can take 8 MiB from a relay unsigned, at no cost.

@@ -3,19 +3,20 @@
 //! A prober is paid for probes that it *proves*, with the relay's signed statement of what it sent.
 //! What the prober reported plays no part, so agreeing with others earns nothing.
 //!
-//! Relays that collude can sign for a friend who never came, and refuse to sign for anyone else. So a
-//! prober with `n` assignments at scored relays, of which it proves `p`, has the share
+//! Relays that collude can sign for a friend who never came, and refuse to sign for anyone else. So if
+//! the scores of the relays that a prober was assigned add up to `n`, and those that it proves to `p`,
+//! its share is
 //!
 //! ```text
 //! clamp(p - n/5, 0, 3n/5)
 //! ```
 //!
-//! While under a fifth of the relays collude, they can neither give an idle prober a share nor take any
-//! from a diligent one.
+//! While colluding relays have under a fifth of the measured bandwidth, they can neither give an idle
+//! prober a share nor take any from a diligent one. Counting relays would not do: identities are cheap.
 
 use std::collections::BTreeMap;
 
-use tollgate_protocol::{Amount, SeatId};
+use tollgate_protocol::{Amount, Rate, SeatId};
 
 /// One epoch's assignments and proved probes, for each prober.
 #[derive(Default)]
@@ -28,11 +29,13 @@ struct Work {
 }
 
 impl Shares {
-    /// Counts one assignment.
-    pub fn count(&mut self, prober: SeatId, proved: bool) {
+    /// Counts one assignment, at a relay with this score.
+    pub fn count(&mut self, prober: SeatId, score: Rate, proved: bool) {
         let work = self.0.entry(prober).or_default();
-        work.assigned += 1;
-        work.proved += u128::from(proved);
+        work.assigned += u128::from(score.0);
+        if proved {
+            work.proved += u128::from(score.0);
+        }
     }
 
     /// Each prober's pay. The sum is at most `fees`.
@@ -60,7 +63,9 @@ mod tests {
     fn pay(proved: &[u8], fees: u64) -> Vec<u64> {
         let mut shares = Shares::default();
         for (prober, &proved) in (0..).zip(proved) {
-            (0..100).for_each(|probe| shares.count(SeatId([prober; 32]), probe < proved));
+            (0..100).for_each(|probe| {
+                shares.count(SeatId([prober; 32]), Rate::mbps(50), probe < proved)
+            });
         }
         let mut paid = vec![0; proved.len()];
         for (prober, amount) in shares.divide(Amount(fees)) {
@@ -77,6 +82,20 @@ mod tests {
     #[test]
     fn between_those_bounds_each_probe_earns_the_same() {
         assert_eq!(pay(&[80, 79, 50, 21], 1_500), [600, 590, 300, 10]);
+    }
+
+    #[test]
+    fn many_identities_on_a_slow_link_decide_nothing() {
+        let idle = SeatId([0; 32]);
+        let diligent = SeatId([1; 32]);
+        let mut shares = Shares::default();
+        for prober in [idle, diligent] {
+            shares.count(prober, Rate::mbps(50), prober == diligent);
+            for _ in 0..10 {
+                shares.count(prober, Rate::mbps(1), prober == idle);
+            }
+        }
+        assert_eq!(Vec::from_iter(shares.divide(Amount(1_000))), [(diligent, Amount(1_000))]);
     }
 
     #[test]

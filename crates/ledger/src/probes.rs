@@ -89,7 +89,11 @@ impl Probes {
                     let with_pull = group.orders_pull(place)
                         || vote.is_some_and(|vote| vote.pull_bps.is_some());
                     let least = relay.least_probe(params, score, with_pull);
-                    shares.count(seat, reported && used.is_some_and(|used| used.delivered > least));
+                    shares.count(
+                        seat,
+                        score,
+                        reported && used.is_some_and(|used| used.delivered > least),
+                    );
                 }
             }
         }
@@ -202,9 +206,11 @@ impl Run<'_> {
         if named.first {
             allowance.channels -= 1;
             allowance.delivered = allowance.delivered.saturating_add(delivered);
-            // Change under the smallest note goes to the fees too.
-            let odd = (deposit - channel.saved).price().0 % Denomination::SMALLEST.value().0;
-            let refund = self.params.open_fee.saturating_add(Amount(odd)).min(*fees);
+            // Change under the smallest note has gone to the fees too, if the channel is closed.
+            // Until then the prober could still sign it away, and have it back twice.
+            let change = if channel.closed { (deposit - channel.saved).price().0 } else { 0 };
+            let odd = Amount(change % Denomination::SMALLEST.value().0);
+            let refund = self.params.open_fee.saturating_add(odd).min(*fees);
             *fees -= refund;
             accounts.credit(self.now, seat.account(), refund);
         }

@@ -105,3 +105,24 @@ fn pay_that_was_never_collected_comes_back_with_the_stake() {
     world.skip(params().unbond_epochs + 2);
     assert_eq!(world.balance(&seat(0)), due);
 }
+
+#[test]
+fn change_under_one_note_comes_back_once_at_most() {
+    let note = Denomination::SMALLEST.value();
+    let mut world = World::new();
+    world.draw();
+    add_fees(&mut world, 4);
+    let before = world.balance(&seat(0));
+
+    let (raised, _) = world.open();
+    for total in [1, note.0] {
+        world.submit(world.report(0, 0, SPEED, &[(&raised, total)]));
+    }
+    let spent = note + params().open_fee;
+    assert_eq!(world.balance(&seat(0)), before + spent);
+
+    let (closed, _) = world.open();
+    world.submit(world.claims(&relay(0), vec![world.receipt(&closed, 1)], &[closed.id()]));
+    world.submit(world.report(0, 0, SPEED, &[(&closed, 1)]));
+    assert_eq!(world.balance(&seat(0)), before + spent + spent);
+}

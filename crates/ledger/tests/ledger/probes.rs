@@ -19,8 +19,6 @@ fn unnamed(world: &mut World, bytes: u64) -> SecretKey {
 fn a_probe_that_is_named_twice_and_by_two_seats_goes_back_once() {
     let mut world = World::new();
     let (key, _) = world.open();
-    // Its fee lets the fees cover the change under one note, which brings 5,000 up to 65,536.
-    world.open();
     world.draw();
     world.claim(&key, 3_000).unwrap();
     let report = world.report(0, 0, SPEED, &[(&key, 5_000), (&key, 5_000)]);
@@ -28,7 +26,7 @@ fn a_probe_that_is_named_twice_and_by_two_seats_goes_back_once() {
     let before = [0, 1].map(|index| world.balance(&seat(index)));
     world.block(vec![report.clone(), report, rival]);
     let after = [0, 1].map(|index| world.balance(&seat(index)));
-    assert_eq!(after, [before[0] + Amount(65_536) + params().open_fee, before[1]]);
+    assert_eq!(after, [before[0] + Amount(5_000) + params().open_fee, before[1]]);
     let row = world.row(false).unwrap();
     let figures = [row.signed_bytes, row.probe_bytes, row.held_bytes, row.returned_bytes];
     assert_eq!(figures, [5_000, 5_000, 0, 0].map(ByteCount));
