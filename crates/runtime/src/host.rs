@@ -44,6 +44,7 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Sync + Unpin {
     fn set_zero_linger(&self);
     fn limit_unsent(&self, bytes: u32);
     fn limit_backoff(&self, longest_rto: Duration, give_up_after: Duration);
+    fn keep_alive(&self, interval: Duration, give_up_after: Duration);
     fn set_congestion(&self, algorithm: &str);
     fn info(&self) -> TcpInfo;
 }

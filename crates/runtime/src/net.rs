@@ -135,6 +135,15 @@ impl TcpStream {
         }
     }
 
+    /// Probes the peer after each `interval` of silence. On Linux the connection fails once probes or
+    /// data have gone unanswered for `give_up_after`, and elsewhere after the system's usual count.
+    pub fn keep_alive(&self, interval: Duration, give_up_after: Duration) {
+        match &self.0 {
+            Socket::Real(stream) => socket_options::keep_alive(stream, interval, give_up_after),
+            Socket::Simulated(stream) => stream.keep_alive(interval, give_up_after),
+        }
+    }
+
     /// Uses the first of these congestion controllers that the system allows, if any.
     pub fn set_congestion(&self, algorithms: &[&str]) {
         for algorithm in algorithms {

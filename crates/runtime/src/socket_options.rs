@@ -1,9 +1,22 @@
 //! The TCP options that only some systems have. Each does nothing on the others.
 
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
+
 #[cfg(not(target_os = "linux"))]
 pub(crate) use self::elsewhere::*;
 #[cfg(target_os = "linux")]
 pub(crate) use self::linux::*;
+
+pub(crate) fn keep_alive(stream: &TcpStream, interval: Duration, _give_up_after: Duration) {
+    let socket = SockRef::from(stream);
+    let _ =
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(interval).with_interval(interval));
+    #[cfg(target_os = "linux")]
+    let _ = socket.set_tcp_user_timeout(Some(_give_up_after));
+}
 
 #[cfg(target_os = "linux")]
 mod linux {

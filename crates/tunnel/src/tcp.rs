@@ -11,6 +11,8 @@ use crate::monitor::{Socket, Totals};
 /// Caps the retransmission timeout. Doubling, four losses in a row would be a silence that a client
 /// takes for a dead relay.
 pub const LONGEST_RTO: Duration = Duration::from_millis(1500);
+/// How long a connection may go unanswered.
+pub const GIVE_UP_AFTER: Duration = Duration::from_secs(75);
 
 /// Prepares either end of a tunnel. It does what the system allows, and works without the rest.
 ///
@@ -19,7 +21,7 @@ pub const LONGEST_RTO: Duration = Duration::from_millis(1500);
 pub fn tune(stream: &TcpStream, unsent_bytes: u32) {
     stream.set_congestion(&["bbr"]);
     stream.limit_unsent(unsent_bytes);
-    stream.limit_backoff(LONGEST_RTO, Duration::from_secs(75));
+    stream.limit_backoff(LONGEST_RTO, GIVE_UP_AFTER);
 }
 
 impl Socket for TcpStream {

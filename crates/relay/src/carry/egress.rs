@@ -81,8 +81,11 @@ impl Internet {
         // Or megabytes of an upload would wait here, paid for and out of the scheduler's reach.
         stream.limit_unsent(self.unsent_bytes);
         // It shares the link with the tunnels, and a request that is lost 7 times on an overloaded
-        // one would otherwise wait a minute for its next try. Linux gives up after about as long.
-        stream.limit_backoff(tcp::LONGEST_RTO, Duration::from_secs(15 * 60));
+        // one would otherwise wait a minute for its next try.
+        stream.limit_backoff(tcp::LONGEST_RTO, tcp::GIVE_UP_AFTER);
+        // If this relay's address changes, its users resume their sessions, but this connection is
+        // dead and nobody says so.
+        stream.keep_alive(tcp::GIVE_UP_AFTER / 5, tcp::GIVE_UP_AFTER);
         Ok(stream)
     }
 

@@ -170,6 +170,10 @@ impl host::Stream for Stream {
         }
     }
 
+    fn keep_alive(&self, interval: Duration, give_up_after: Duration) {
+        self.with(|socket| socket.connection.keepalive = Some((interval, give_up_after)));
+    }
+
     fn set_congestion(&self, algorithm: &str) {
         self.with(|socket| socket.connection.congestion.switch_to(algorithm));
     }

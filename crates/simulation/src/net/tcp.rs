@@ -37,6 +37,7 @@ pub struct Packet {
     /// How many bytes its sender has room for, counted from the stream's start.
     window_end: u64,
     pub is_reset: bool,
+    is_keepalive: bool,
 }
 
 #[derive(Clone)]
@@ -114,6 +115,11 @@ pub struct Connection {
     pub unsent_limit: Option<usize>,
     /// The longest retransmission timeout, and how long to go unanswered, if not Linux's defaults.
     pub backoff_limit: Option<(Duration, Duration)>,
+    /// The time between keepalives, and how long to go unanswered.
+    pub keepalive: Option<(Duration, Duration)>,
+    last_heard: Duration,
+    last_keepalive: Duration,
+    owes_keepalive_ack: bool,
 
     unsent: BytesMut,
     is_shut_down: bool,
@@ -228,6 +234,8 @@ impl Connection {
             self.error.get_or_insert(error);
             return;
         }
+        self.last_heard = now;
+        self.owes_keepalive_ack |= packet.is_keepalive;
         self.handle_ack(now, &packet);
         let Some(Segment { stamp, content }) = packet.segment else { return };
         self.owed_echo = Some(stamp);
@@ -336,11 +344,20 @@ impl Connection {
         if self.timer().is_some_and(|due| due <= now) {
             self.handle_timeout(now);
         }
+        let is_keepalive = self.keepalive_timer().is_some_and(|due| due <= now);
+        if is_keepalive {
+            self.last_keepalive = now;
+            if self.keepalive.is_some_and(|(_, limit)| now - self.last_heard >= limit) {
+                self.error = Some(ErrorKind::TimedOut);
+                return None;
+            }
+        }
+        let must_send = std::mem::take(&mut self.owes_keepalive_ack) || is_keepalive;
         let segment = self.next_segment(now);
         self.tune_receive_buffer(now);
         let window_end = self.bytes_read + self.receive_buffer;
         let has_window_news = window_end - self.advertised_window_end >= self.receive_buffer / 4;
-        if segment.is_none() && self.owed_echo.is_none() && !has_window_news {
+        if segment.is_none() && self.owed_echo.is_none() && !has_window_news && !must_send {
             return None;
         }
         self.advertised_window_end = window_end;
@@ -351,6 +368,7 @@ impl Connection {
             echo: self.owed_echo.take(),
             window_end,
             is_reset: false,
+            is_keepalive,
         })
     }
 
@@ -369,7 +387,17 @@ impl Connection {
     pub fn deadline(&self, now: Duration) -> Option<Duration> {
         let has_more = !self.unsent.is_empty() || !self.lost.is_empty() || self.is_shut_down;
         let paced = (has_more && self.next_send > now).then_some(self.next_send);
-        self.timer().into_iter().chain(paced).min().filter(|_| self.error.is_none())
+        [self.timer(), self.keepalive_timer(), paced]
+            .into_iter()
+            .flatten()
+            .min()
+            .filter(|_| self.error.is_none())
+    }
+
+    fn keepalive_timer(&self) -> Option<Duration> {
+        let (interval, _) =
+            self.keepalive.filter(|_| !self.is_shut_down || !self.has_received_fin)?;
+        Some(self.last_heard.max(self.last_keepalive) + interval)
     }
 
     fn may_probe_tail(&self) -> bool {

@@ -120,6 +120,28 @@ fn a_firewall_or_a_killed_peer_ends_a_connection_and_a_rebooted_peer_does_not() 
     }
 }
 
+#[test]
+fn keepalives_keep_an_idle_connection_and_end_one_whose_address_has_gone() {
+    let mut download = Download::start("bbr", 0.0, false);
+    let address = SocketAddr::new(download.network.lock().address(MachineId(0)), 80);
+    download.machines[0].start(async move {
+        let _stream = TcpListener::bind(address).unwrap().accept().await;
+        std::future::pending().await
+    });
+    let received = download.received.clone();
+    download.machines[1].start(async move {
+        let mut stream = TcpStream::connect(address, None).await.unwrap();
+        stream.keep_alive(Duration::from_secs(5), Duration::from_secs(20));
+        let read = stream.read_u8().await;
+        received.lock().1 = read.err().map(|error| error.kind());
+    });
+    download.mbps_over(60);
+    assert_eq!(download.error(), None);
+    download.network.lock().change_address(MachineId(1));
+    download.mbps_over(21);
+    assert_eq!(download.error(), Some(ErrorKind::TimedOut));
+}
+
 /// Goodput in Mbps, and the percentage of segments that are retransmissions, when so many endless
 /// BBR flows share a link with a round trip of 100 ms.
 fn share_link(mbps: f64, queue_ms: u64, flows: u32) -> (f64, f64) {
