@@ -4,13 +4,14 @@ One entry for each decision: the problem and how we knew, the options with their
 guessed wrong. An entry tells how things stood when it was written, so its commits, paths and figures may be old.
 [The documents](../docs/README.md) say how they stand now.
 
-With an hour to spare, read [scoring](scoring.md), [epochs and caps](epochs-and-caps.md),
+With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and caps](epochs-and-caps.md),
 [certified outcomes](certified-outcomes.md) and [the last check](final-check.md).
 
 ## Measuring relays
 
 | Entry | The question |
 | --- | --- |
+| [sustained-scores](sustained-scores.md) | How is a link's lasting rate told from a burst? It replaces most of the next two. ([The model](sustained_scores.py)) |
 | [probing](probing.md) | How is a link probed, and how little of it is enough? |
 | [scoring](scoring.md) | How do nine votes become a score? ([The model](scoring_model.py)) |
 | [probe-money](probe-money.md) | How does a seat get back what its probes paid? |

@@ -1,0 +1,96 @@
+# A score is what a link sustains
+
+Scores here are over the link. In the lab, links count packet headers, so 0.955 is perfect. Each figure is from one run.
+
+## The problem
+
+A probe was half a second of the link, and its figure was the slope of its second half. Outsiders left the relay alone and shaped its link by hand:
+token buckets of 3 s and 10 s scored 4.2 and 7.3, four identities on adjacent addresses 3.9, a forwarder that released bytes in lumps 2.9, and
+holding back one segment in 16 scored 1.4. Our own runs had hidden this, since in short epochs the probes drained the buckets. Honest relays were
+wronged the other way: 0.71 at the 5th percentile with distant probers, for 8.8 link-seconds an epoch, and 0.04 in overload.
+
+One probe was doing two jobs. To be cheap it had to be short, and to be right from far away it had to skip its own start. Both are what a cheat needs.
+
+## The design
+
+Split the jobs. [The reference](../docs/measurement.md) has the rules.
+
+- A **long pull** of 34 s sets the rate, and is strict: bytes over time, counted from the request.
+- Nine **short probes** an epoch can only keep the score there or lower it. So they may be generous, and stop as soon as they confirm the rate. From
+  nearby that takes 0.2 s, and nine of them cost less than four did before.
+
+That made several older defences unnecessary: audits, the starter level, the rule that a rise needs two committees, scaling a group's votes to their
+joint curve, and the hash chain with its slashing. The ledger never checked a probe's time against that chain. What does need proof is *who* pulls,
+or colluders would pull in every epoch and fill each relay's history. That is now one VRF output for each prober and epoch.
+
+There are fewer rules, but not less code: the prober and the scorer grew by about a fifth, mostly for second channels, remote measurers and budgets.
+
+## One long pull by a few probers, or the whole committee's turns end to end
+
+The second was built in "measurement: try the whole committee's turns laid end to end, in place of three long pulls", and removed in the commit that
+begins "measurement: remove the committee's turns". Nine probers each pulled for a ninth of the budget, in consecutive slots. The figure was their mean,
+with none counted above the median; a median alone lets a relay starve four turns to feed five.
+
+![Error against budget](sustained-budget.svg)
+
+| Link-seconds for one measurement | Three pulls: median, 5th percentile | Nine turns: median, 5th percentile |
+| ---: | --- | --- |
+| 6 | 0.92, 0.42 | 0.58, 0.16 |
+| 12 | 0.92, 0.51 | 0.63, 0.12 |
+| 25 | 0.93, 0.69 | 0.74, 0.29 |
+
+Those are first scores of 50 idle relays, with 14 probers of 25 to 120 Mbps up to 240 ms away, and queues of 25 to 700 ms, before the fix to BBR below
+(`--tune params.pull_ms=… --tune params.pulls_in_turn=true`). Every turn pays for a request's round trip and for the end of a slow start, and a prober that
+is late runs into the next one's turn. We did not run turns at the full 102 link-seconds, where that gap should narrow.
+
+The cheat's side is from [a model](sustained_scores.py). With no colluder, turns win: one window of 102 s holds a 10 s bucket to 1.18, against 1.32 for
+three of 34 s. But a colluder takes nothing in its turn and is counted all the same, so with a tenth colluding the mean is 1.33, and one committee in 19 gives 1.77,
+which then stands until the next measurement. A smearing colluder likewise takes a ninth off an honest relay. Turns also need a start time that the whole
+committee knows, and 61% of committees have a colluder to pass it on. A pull needs no agreement with anyone, and a routine one costs a third as much. We chose pulls.
+
+## Token buckets
+
+![A token bucket's gain](sustained-buckets.svg)
+
+| Bucket, in seconds of the link | 1 | 3 | 5 | 10 | 20 | 30 | 60 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Score with the best claim, in the model | 1.04 | 1.12 | 1.18 | 1.32 | 1.62 | 1.91 | 2.79 |
+| Best of the claims that we ran | | 1.09 | | 1.30 | 1.60 | | |
+
+The runs were unmodified relays behind `tc tbf` at 20 Mbps with a peak of eight times that, in ten-minute epochs. They read a pull's last half by its median, which
+is stricter with claims just past the best. The bound is `(34 + 1 + bucket) / 34`, and no estimator can beat it: a relay can spread its bucket evenly over any known
+length. Reading the last half only stops the relay that claims its peak. Tests' short epochs have pulls of a twelfth of an epoch, and a steeper curve.
+
+## Who is believed
+
+The rate is the median of the last five pulls, and pulls are ordered until the newest three agree. With a tenth colluding, two of a newcomer's three pulls
+are false 1 time in 36, which lasts an epoch. A false rate stays only after three in a row: 1 in 1,000, until the next routine pull. We considered stopping at two
+pulls that agree, for two thirds of the cost; a cheat would then find a false pair in 100 new keys.
+
+## What went wrong on the way
+
+- **The old scheduler ended a burst after 3 s of the link.** Busy relays' pulls read low, their pay went over the cap, they slowed down, and the median score fell to 0.02 in
+  four epochs. A pull needs the link for its whole length. We first asked for first come, first served, and then for priority by idle time; both failed in overload. What tells
+  a probe from a crowd is a pause on an open stream.
+- **Pulls of an eighth of an epoch did not fit.** With 100 newcomers and slow probers, 48 were scored in the first epoch, and pulls were still being made in the fourth.
+  A twelfth, in aligned slots, scores 81 in the first and 98 in the second.
+- **A short probe's stretches were too wide.** On recorded traces from 110 to 240 ms away, 59% of first tries confirmed the rate. Slow start fills the link after 1.5 round trips' worth
+  of bytes, and its losses begin less than one later. Stretches of 15% of the fetch confirm 78%, with a fetch a sixth shorter.
+- **Far probers read shallow queues low, and we guessed wrong twice.** Two connections gave nothing (median pull 0.87 against 0.88), and nor did a credit window six times as large,
+  on an overloaded machine. `ss -ti` showed the cause: BBR leaves startup only after three rounds in which it always had data, and the credit window kept denying it those. So it sent
+  at 2.9 times the link for the whole pull, and resent a third of its bytes. After heavy loss the relay now caps the socket's pacing at 1.25 times BBR's own estimate. The worst
+  of 20 first scores went from 0.70 to 0.87, and no pull had to be repeated. Users on such paths have the same fix.
+- **A median of the last half's slots read lumpy pulls low** (lower quartile 0.70 of the relay's best, against 0.79 for the plain mean). The second best of five gives 0.78.
+- **Short probes read a slowed link high.** A relay throttled to 3 Mbps kept 1.4 times that for four epochs, since a few TLS records are then a whole stretch. So a fall of a quarter
+  now orders pulls.
+- **The budget of pulls was each relay's, but a pull takes a whole prefix.** An attacker who had not written this found that one identity in a victim's /24, by dropping its own pulls,
+  cost the victim 102 link-seconds in every epoch, left it unable to recover from one bad epoch for 70, and let a cheat draw again for colluders until it scored 1.6. The budget is
+  now the prefix's. A slow neighbour could also end a busy relay's burst just before the pull, and dead bonds could make a prober doubt and drop its own zeros.
+
+## What is left
+
+- A relay with a fast link on call needs it only in the epochs with ordered pulls, which are public. With a new key after each catch it kept 8 times its link all week, for a fast link in
+  a twentieth of the epochs. Capping a prefix at its last two routine pulls would stop that, but delay every honest rise by four hours, and the relay could still switch links when a pull begins.
+- A score needs a majority of probers that can each take it in. Adding up different probers' simultaneous figures would let a vote exceed what its signer measured.
+- `probe_detection_auc` is still 1.000.
+
