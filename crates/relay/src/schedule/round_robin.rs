@@ -274,10 +274,19 @@ impl RoundRobin {
                 pace = draining_pace;
             }
         }
+        if self.is_burst_starting(now) {
+            // A slow start that meets a full queue ends early, and BBR then takes many seconds to grow.
+            regular = reserved;
+        }
         if let Some(score) = self.limits.score.filter(|_| self.limits.is_over_cap) {
             regular = regular.min(DRAIN_GAIN * bytes_per_second(score));
         }
         Rates { limit, link, pace, reserved, regular: regular.max(reserved) }
+    }
+
+    /// Whether the winning burst began less than a [`PAUSE`] ago.
+    fn is_burst_starting(&self, now: Duration) -> bool {
+        self.bursts.last().is_some_and(|&(began, _)| now < began + PAUSE)
     }
 
     /// The urgent flow of the highest rank, and how long it has to wait. Only the winner is not paced.
