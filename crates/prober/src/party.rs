@@ -166,7 +166,7 @@ impl<'a> Party<'a> {
             let fetched = self.fetch(round, size, timeout).await;
             finding = fetched.finding;
             if fetched.is_whole {
-                probe.record(size, fetched.trace.peak_rate());
+                probe.record(size, fetched.trace.peak_rate(self.relay.expected));
             } else if Instant::now() >= round.ends {
                 // The epoch ended. A score is better withheld than made of such figures.
                 finding = Finding::SeatLimited;

@@ -1,5 +1,6 @@
 //! When a fetch's bytes arrived, and the two rates that can be read from that.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -91,7 +92,10 @@ impl Trace {
     /// bytes arrive late and in lumps, so a line between two arbitrary points can be far steeper than
     /// the link. But bytes are never early. So a stretch's rate is the slope of the line that touches the
     /// curve from above near both of its ends. A relay can still flatter it, which raises no score.
-    pub fn peak_rate(&self) -> Rate {
+    ///
+    /// On a slow link a narrow stretch is a few packets, and can read twice too high. So narrow stretches
+    /// can confirm the `expected` rate, and only a wide one can show more.
+    pub fn peak_rate(&self, expected: Rate) -> Rate {
         let mut curve = vec![(0, 0)];
         let mut total = 0;
         for &(at_us, bytes) in &self.arrivals {
@@ -100,19 +104,18 @@ impl Trace {
         }
         let place =
             |percent: u64| curve.partition_point(|(_, bytes)| bytes * 100 <= total * percent) - 1;
-        let mut peak = Rate::ZERO;
-        // In percent of the bytes: a stretch starts within 20 before this, and ends 15 to 25 after it.
-        for mark in (25..=75).step_by(10) {
+        let stretch = |from: Range<u64>, to: Range<u64>| {
             // Each range reaches back to the last point before it, so that no lump can leave it empty.
-            let starts = &curve[place(mark - 20)..=place(mark)];
-            let ends = &curve[(place(mark + 15) + 1).min(place(mark + 25))..=place(mark + 25)];
-            for (end_us, end_bytes) in ends {
-                let slopes =
-                    starts.iter().map(|(at_us, bytes)| rate(end_bytes - bytes, end_us - at_us));
-                peak = peak.max(slopes.min().unwrap_or_default());
-            }
-        }
-        peak
+            let starts = &curve[place(from.start)..=place(from.end)];
+            let ends = &curve[(place(to.start) + 1).min(place(to.end))..=place(to.end)];
+            let slope = |(end_us, end_bytes): &(u64, u64)| {
+                starts.iter().map(|(at_us, bytes)| rate(end_bytes - bytes, end_us - at_us)).min()
+            };
+            ends.iter().filter_map(slope).max().unwrap_or_default()
+        };
+        // Where each may start and end, in percent of the bytes.
+        let narrow = (25..=75).step_by(10).map(|at| stretch(at - 20..at, at + 15..at + 25));
+        narrow.max().unwrap_or_default().min(expected).max(stretch(30..55, 85..100))
     }
 }
 
@@ -173,21 +176,32 @@ mod tests {
     #[test]
     fn a_short_probe_is_not_lowered_by_a_slow_start() {
         let ramp = trace(100, |piece| if piece <= 40 { 100 * piece } else { 3_600 + 10 * piece });
-        assert_eq!(ramp.peak_rate(), Rate::mbps(10));
+        assert_eq!(ramp.peak_rate(Rate::mbps(100)), Rate::mbps(10));
+    }
+
+    #[test]
+    fn a_moments_catching_up_confirms_a_rate_but_shows_no_rise() {
+        let delay_ms =
+            |piece: u64| if piece < 60 { 200 } else { 200u64.saturating_sub(5 * (piece - 60)) };
+        let recovering = trace(120, |piece| {
+            10 * piece + if (25..100).contains(&piece) { delay_ms(piece) } else { 0 }
+        });
+        assert!(recovering.peak_rate(Rate::mbps(100)) > Rate::mbps(15));
+        assert!(recovering.peak_rate(Rate::mbps(10)) < Rate::mbps(15));
     }
 
     #[test]
     fn machines_add_up_only_where_they_overlap() {
         let first = trace(100, |piece| 10 * piece);
         let second = trace(100, |piece| 1_000 + 10 * piece);
-        assert_eq!(Trace::sum([&first, &second]).peak_rate(), Rate::mbps(10));
-        assert_eq!(Trace::sum([&first, &first]).peak_rate(), Rate::mbps(20));
+        assert_eq!(Trace::sum([&first, &second]).peak_rate(Rate::mbps(100)), Rate::mbps(10));
+        assert_eq!(Trace::sum([&first, &first]).peak_rate(Rate::mbps(100)), Rate::mbps(20));
     }
 
     #[test]
     fn nothing_is_no_rate_and_one_lump_is_timed_from_the_request() {
-        assert_eq!(Trace::default().peak_rate(), Rate::ZERO);
-        assert_eq!(trace(100, |_| 1_000).peak_rate(), Rate::mbps(10));
+        assert_eq!(Trace::default().peak_rate(Rate::mbps(100)), Rate::ZERO);
+        assert_eq!(trace(100, |_| 1_000).peak_rate(Rate::mbps(100)), Rate::mbps(10));
     }
 
     proptest! {
@@ -199,9 +213,9 @@ mod tests {
             let held = from..from + pieces;
             let lumpy =
                 trace(100, |piece| 10 * if held.contains(&piece) { held.end } else { piece });
-            prop_assert!(lumpy.peak_rate() <= Rate::mbps(10));
+            prop_assert!(lumpy.peak_rate(Rate::mbps(100)) <= Rate::mbps(10));
             if pieces < 30 {
-                prop_assert_eq!(lumpy.peak_rate(), Rate::mbps(10));
+                prop_assert_eq!(lumpy.peak_rate(Rate::mbps(100)), Rate::mbps(10));
             }
         }
     }

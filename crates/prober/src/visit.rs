@@ -100,11 +100,11 @@ async fn measure<'a>(round: &'a Round, visit: &Visit, parties: &mut Vec<Party<'a
         pulled = join_all(parties.iter_mut().map(|party| party.pull(round))).await;
     }
     let was_full = fills(probed.iter().flatten().map(|report| report.bps).sum(), room.ceiling);
-    let sustained: Rate = pulled.iter().flatten().copied().sum();
-    let known = present.iter().filter(|relay| !relay.newcomer).map(|relay| relay.expected);
-    if fills(sustained, crew.link()) && sustained < known.sum() {
-        // That is the prober's own rate. It would only outvote pulls by faster ones.
-        pulled.fill(None);
+    if fills(pulled.iter().flatten().copied().sum(), crew.link()) {
+        // A low figure is then the prober's own rate. It would only outvote pulls by faster ones.
+        for (Party { relay, .. }, pull_bps) in parties.iter().zip(&mut pulled) {
+            pull_bps.take_if(|rate| !relay.newcomer && *rate < relay.expected);
+        }
     }
     for (report, pull_bps) in probed.into_iter().zip(pulled) {
         let Some(mut report) = report else { continue };

@@ -119,7 +119,7 @@ document! {
         pub bps: Rate,
         /// What all the relays in its IP prefix sustained together.
         pub prefix_bps: Rate,
-        /// What the short probe just before it read.
+        /// What the short probe just before it read, or the last committee's if that is more.
         pub probe_bps: Rate,
     }
 

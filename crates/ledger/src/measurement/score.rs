@@ -161,7 +161,8 @@ fn score(
         Some(Pull {
             bps: vote.pull_bps?.min(ceiling),
             prefix_bps,
-            probe_bps: vote.bps.min(ceiling),
+            // A rise that this pull refutes must not be tried again, even if its own probe read less.
+            probe_bps: vote.bps.min(ceiling).max(row.before.majority_bps),
         })
     });
     pulls::record(&mut track, new_pulls);

@@ -127,6 +127,13 @@ fn a_burst_allowance_raises_no_score_and_brings_no_more_pulls() {
 }
 
 #[test]
+fn a_rise_that_pulls_have_refuted_is_not_tried_again() {
+    let mut world = World::established();
+    let counts = [200, 110, 200, 200].map(|probe_mbps| pulls(&world.link(probe_mbps, 100)));
+    assert_eq!(counts, [0, 3, 0, 0]);
+}
+
+#[test]
 fn a_real_rise_is_noticed_by_short_probes_and_granted_by_pulls() {
     let mut world = World::established();
     assert_eq!([(); 2].map(|()| verdict(&world.link(300, 300)).0), [Some(100), Some(300)]);
