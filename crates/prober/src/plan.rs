@@ -119,15 +119,13 @@ pub(crate) fn room(relays: &[RosterRelay]) -> Rate {
 }
 
 /// How long to wait between opening a stream and fetching on it. A busy relay gives its link to a new
-/// connection's first download if that comes after a pause of 2.5 s, and to the longer pause first. So a
-/// short probe that falls within another prober's pull interrupts it, and is not starved.
-pub(crate) fn pause_ms(params: &Params, is_pull: bool) -> u64 {
-    let pause_ms = match params.epoch_ms / 10 {
+/// connection's first download if that comes after a pause of over 2 s.
+pub(crate) fn pause_ms(params: &Params) -> u64 {
+    match params.epoch_ms / 10 {
         // Such short epochs are for tests with idle relays.
         ..2_500 => 0,
         tenth => tenth.min(4_000),
-    };
-    if is_pull { pause_ms } else { pause_ms + pause_ms / 8 }
+    }
 }
 
 /// The lengths that a plan is made of, in milliseconds.
@@ -149,7 +147,7 @@ impl Times {
         // What a few round trips take. Tests' short epochs have no long paths.
         let latency_ms = (params.epoch_ms / 40).min(1_300);
         // Connecting, opening a stream to the origin, and pausing.
-        let lead_ms = 2 * latency_ms + pause_ms(params, false);
+        let lead_ms = 2 * latency_ms + pause_ms(params);
         let end_ms = params.epoch_ms - (params.epoch_ms / 20).min(1_000);
         let probe_ms = params.probe_ms + latency_ms;
         Self {
@@ -235,7 +233,7 @@ impl Duty<'_> {
         Visit {
             relays: self.relays.clone(),
             connect_ms: times.connect_ms + self.dice[1] % (spare_ms + 1),
-            open_ms: start_ms - pause_ms(params, pull.is_some()) - times.latency_ms,
+            open_ms: start_ms - pause_ms(params) - times.latency_ms,
             start_ms,
             pull,
             linger_ms: self.dice[2] % (params.epoch_ms / 3),
@@ -371,7 +369,7 @@ mod tests {
         let visits = all_visits(&draw(250, 0, 10_000));
         let mut fifths = [0; 5];
         for visit in &visits {
-            fifths[(visit.start_ms as usize - 8_100) / 10_000] += 1;
+            fifths[(visit.start_ms as usize - 7_600) / 10_000] += 1;
         }
         assert!(fifths.iter().all(|count| (380..520).contains(count)), "{fifths:?}");
         let pulls = visits.iter().filter(|visit| visit.pull == Some(PullKind::Routine)).count();

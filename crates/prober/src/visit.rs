@@ -74,7 +74,7 @@ async fn measure<'a>(round: &'a Round, visit: &Visit, parties: &mut Vec<Party<'a
     join_all(worth_trying.map(Party::connect)).await;
     join_all(parties.iter_mut().map(Party::open_stream)).await;
     if parties.iter().any(Party::is_connected) {
-        let pause = Duration::from_millis(plan::pause_ms(round.params(), visit.pull.is_some()));
+        let pause = Duration::from_millis(plan::pause_ms(round.params()));
         sleep_until(round.at(visit.start_ms).max(Instant::now() + pause)).await;
     }
     let connected = parties.iter().filter(|party| party.is_connected());
