@@ -84,6 +84,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | [attackers](attackers.md) | Are our cheats strong enough to prove anything? |
 | [lab-fairness](lab-fairness.md) | What did the lab pass over, and what did it flatter? |
 | [simulation](simulation.md) | What did seeded storms find? |
+| [data-plane-simulation](data-plane-simulation.md) | How do the real client and relay run from a seed, and what did that find? |
 | [fuzzing](fuzzing.md) | How does a fuzzer get past the signatures? |
 | [crooked-links](crooked-links.md) | Attackers who change their link and not their code, and the truthful control |
 
