@@ -38,6 +38,8 @@ pub(super) struct Budgets {
 impl Budgets {
     /// In pulls: a first score, and two changes.
     const DEPTH: u8 = 3 * QUORUM;
+    /// Two more rises: one that a bad spell cuts short, and the recovery.
+    const URGENT_DEPTH: u8 = Self::DEPTH + 2 * QUORUM;
     /// A bucket leaks at this multiple of the routine rate. That bounds what an erratic relay costs, and
     /// how often a cheat can draw again for colluding probers.
     const LEAK: u64 = 2;
@@ -48,20 +50,20 @@ impl Budgets {
             *level = level.saturating_sub(Self::LEAK);
             *level > 0
         });
-        let full = params.pull_epochs.saturating_mul((Self::DEPTH + QUORUM).into());
+        let full = params.pull_epochs.saturating_mul(Self::URGENT_DEPTH.into());
         for tag in pulls {
             let level = self.levels.entry(tag).or_default();
             *level = level.saturating_add(params.pull_epochs).min(full);
         }
     }
 
-    /// How many of the wanted pulls may be ordered. Urgent ones may go a quorum past the depth, so that a
+    /// How many of the wanted pulls may be ordered. Urgent ones may go past the depth, so that a
     /// rate which checks have lowered during a bad spell can rise again at once.
     pub fn allow(&self, params: &Params, tag: AddressTag, wanted: Wanted) -> u8 {
         let used = self.levels.get(&tag).map_or(0, |level| level.div_ceil(params.pull_epochs));
         let (wanted, depth) = match wanted {
             Wanted::Check(pulls) => (pulls, Self::DEPTH),
-            Wanted::Urgent(pulls) => (pulls, Self::DEPTH + QUORUM),
+            Wanted::Urgent(pulls) => (pulls, Self::URGENT_DEPTH),
         };
         wanted.min(depth.saturating_sub(u8::try_from(used).unwrap_or(u8::MAX)))
     }
@@ -102,8 +104,10 @@ pub(super) fn wanted(params: &Params, track: &Track, claim: Rate) -> Wanted {
     if sustained == Rate::ZERO || now.0 / 5 * 4 > then.max(sustained).0 {
         return Wanted::Urgent(QUORUM);
     }
-    // Short probes have lowered the score already, but they read a slow link high.
-    if now > Rate::ZERO && now.0 < then.min(sustained).min(claim).0 / 4 * 3 {
+    // Short probes have lowered the score already, but they read a slow link high. If some failed, the
+    // relay is more likely overloaded, and pulls would only make its low score outlast the crowd.
+    let is_steady = now > Rate::ZERO && track.failures[0] == 0;
+    if is_steady && now.0 < then.min(sustained).min(claim).0 / 4 * 3 {
         return Wanted::Check(QUORUM);
     }
     // Honest pulls err on the low side, so one that is higher says more.

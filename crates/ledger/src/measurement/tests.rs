@@ -154,6 +154,13 @@ fn pulls_follow_a_fall_that_short_probes_understate_and_then_the_recovery() {
 }
 
 #[test]
+fn an_erratic_fall_orders_no_pulls() {
+    let mut world = World::established();
+    world.vote(&[80, 70, 60, 60, 50, 40, 30, 10, 5]);
+    assert_eq!(pulls(&world.link(100, 100)), 0);
+}
+
+#[test]
 fn short_probes_lower_a_score_at_once_and_give_it_back_at_once() {
     let mut world = World::established();
     assert_eq!(world.vote(&[25; 9]), (Some(25), Reason::Majority));
@@ -200,7 +207,7 @@ fn an_erratic_relay_costs_at_most_twice_the_routine_pulls() {
         pulls(&scored.measurements[0])
     };
     let count: usize = (0..240).map(&mut erratic).sum();
-    assert!((10..=12 + 2 * 240 / 24).contains(&count), "{count}");
+    assert!((10..=15 + 2 * 240 / 24).contains(&count), "{count}");
 }
 
 #[test]
@@ -279,7 +286,7 @@ fn a_neighbour_that_drops_its_pulls_or_changes_its_key_cannot_overspend_the_pref
         count += pulls(&scored.measurements[0]);
         assert_eq!(verdict(&scored.measurements[0]).0, Some(100));
     }
-    assert!(count <= 9 + 2 * 240 / 24, "{count}");
+    assert!(count <= 12 + 2 * 240 / 24, "{count}");
 }
 
 #[test]
