@@ -86,9 +86,17 @@ pulls that agree, for two thirds of the cost; a cheat would then find a false pa
 - **The budget of pulls was each relay's, but a pull takes a whole prefix.** An attacker who had not written this found that one identity in a victim's /24, by dropping its own pulls,
   cost the victim 102 link-seconds in every epoch, left it unable to recover from one bad epoch for 70, and let a cheat draw again for colluders until it scored 1.6. The budget is
   now the prefix's. A slow neighbour could also end a busy relay's burst just before the pull, and dead bonds could make a prober doubt and drop its own zeros.
+- **Probes of two sizes were compared.** On a slow link a narrow stretch is a few packets, and read up to 2.3 times too high. That passed for a rise, whose larger probes read
+  right, and so on in every second epoch. Narrow stretches now only confirm the expected rate.
+- **In overload a probe's slow start met a full queue**, ended early, and read a tenth of the link. Holding users to their reserved share for a burst's first 2 s took
+  `stampede`'s 5th percentile from 0.08 to 0.64. Pulls made in the worst of it then kept two relays low after the crowd had gone, with their budgets spent. So an erratic fall orders
+  no pulls, and more of the budget is kept for rises.
+- **Allowing 1.5 s for every short probe** would have had 300 Mbps probers leave out up to a quarter of their relays at 40,000. A prober that is over half full allows 0.85 s.
 
 ## What is left
 
+- A user can earn a burst as a probe does. One that started a new one every 5 s held a 12 Mbps relay to 3. Letting the oldest burst win is worse, since one channel a minute would do.
+  One burst for each source prefix and epoch would make it dearer, and is not built.
 - A relay with a fast link on call needs it only in the epochs with ordered pulls, which are public. With a new key after each catch it kept 8 times its link all week, for a fast link in
   a twentieth of the epochs. Capping a prefix at its last two routine pulls would stop that, but delay every honest rise by four hours, and the relay could still switch links when a pull begins.
 - A score needs a majority of probers that can each take it in. Adding up different probers' simultaneous figures would let a vote exceed what its signer measured.
