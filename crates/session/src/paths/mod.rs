@@ -277,6 +277,8 @@ struct Session {
     resumes: Option<SessionId>,
     /// The ways that have failed since it went silent. `None` is the direct one.
     failed_ways: Vec<Option<SessionId>>,
+    /// When it was lately resumed by the way that it already had.
+    redials: Vec<Instant>,
     /// `via` has ended.
     has_lost_first_hop: bool,
     /// It was resumed by another way than was planned for it, and is closed once it is idle.
@@ -520,6 +522,7 @@ impl Pool {
             was_dialled,
             resumes,
             failed_ways: Vec::new(),
+            redials: Vec::new(),
             has_lost_first_hop: false,
             is_detour: false,
             extension: Backoff::default(),

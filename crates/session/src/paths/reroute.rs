@@ -19,6 +19,8 @@ const STRAINED_GRACE: u32 = 3;
 
 impl Pool {
     pub(super) fn reroute(&mut self, id: SessionId, clock: &Clock) {
+        let is_recent = |at: &Instant| clock.now < *at + Liveness::IDLE_TIMEOUT;
+        self.update(id, |session| session.redials.retain(is_recent));
         let session = &self.sessions[&id];
         let is_cut = |hop| {
             let session = &self.sessions[&hop];
@@ -56,6 +58,9 @@ impl Pool {
             self.close(behind, Closing::Stale, now);
         }
         self.update(id, |session| {
+            if session.via == via {
+                session.redials.push(now);
+            }
             session.is_detour |= session.via != via;
             session.via = via;
             session.has_lost_first_hop = false;
@@ -139,8 +144,10 @@ impl Session {
         self.status.remaining.0 == 0 || self.status.is_starved
     }
 
-    /// How many timeouts it may miss before another way is tried.
+    /// How many timeouts it may miss before another way is tried. It doubles with each recent redial,
+    /// since on an overloaded link every handshake and replay adds to the trouble.
     fn grace(&self) -> u32 {
-        if self.status.is_strained { STRAINED_GRACE } else { 1 }
+        let first = if self.status.is_strained { STRAINED_GRACE } else { 1 };
+        first << self.redials.len().min(2)
     }
 }

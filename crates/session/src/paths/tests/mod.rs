@@ -208,6 +208,18 @@ fn a_download_outlives_its_first_hop_and_the_clients_address() {
 }
 
 #[test]
+fn a_connection_that_keeps_going_silent_is_redialled_less_and_less_often() {
+    let mut world = busy(Hops::One, &[exit(20.0)], 0);
+    world.download("video.example", 100 * MB);
+    world.dials.clear();
+    for _ in 0..300 {
+        world.change_address();
+        world.run(SECOND / 10);
+    }
+    assert!((3..=8).contains(&world.dials.len()), "{} dials in 30 s", world.dials.len());
+}
+
+#[test]
 fn a_download_whose_exit_cannot_be_reached_by_any_way_is_ended_so_that_it_can_begin_again() {
     let mut world = busy(Hops::One, &[exit(20.0); 3], 0);
     world.download("video.example", 10 * MB);
