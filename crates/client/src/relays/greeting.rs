@@ -28,7 +28,7 @@ pub(super) async fn greet(
     links: &Links,
     spares_exits: bool,
 ) -> Result<Greeting, StartError> {
-    const PATIENCE: Duration = Duration::from_secs(15);
+    const PATIENCE: Duration = Liveness::MAX_TIMEOUT.saturating_mul(3);
     const RETRIES: usize = 4;
     let persist = async |contact: &Contact, turn: u32| {
         if spares_exits && turn > 0 {

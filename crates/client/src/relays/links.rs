@@ -13,6 +13,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture, Shared};
 use parking_lot::Mutex;
 use tollgate_protocol::{Contact, RelayId};
+use tollgate_session::Liveness;
 use tollgate_tunnel::{Link, TunnelError};
 
 /// Clones share their connections.
@@ -31,7 +32,7 @@ struct Call {
 
 impl Links {
     /// Long enough for a run of requests, and short enough that a liar is soon replaced.
-    const KEPT_FOR: Duration = Duration::from_secs(8);
+    const KEPT_FOR: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
 
     pub fn new(source: Option<IpAddr>) -> Self {
         Self { source, calls: Arc::default() }
