@@ -1,5 +1,7 @@
 # Choosing relays, and leaving them
 
+This is the first design. [Several paths](paths.md) replaced its choice of relays and its rules for leaving them, and removed the example that it names.
+
 ## Scores count twice
 
 "Pick relays by score" looked like one line. But a client chooses among the four that its pass shows,

@@ -1,0 +1,74 @@
+# Several paths, chosen by what they deliver
+
+## The problem
+
+The client rested on one path, chosen by a score that can be faked, and left it by twelve rules with fixed deadlines of 1.2 to 40 s. Three things followed.
+A relay that slowed its users to 0.3 kept 0.9 of their traffic. Users gave up funded channels after 6.6 s of silence in a plain partition, which breaks promise 5.
+And each failed run had been answered with one more rule ([overload](overload.md), [stalls](stalls.md)), none of which could be replayed.
+
+## What we built
+
+One state machine, the `Pool`, with no sockets or clocks. [The reference](../docs/client.md#paths) has its rules. Four choices carry the design.
+
+**Sessions, not lanes.** Each lane used to own its relays while it built a path, so two lanes could each hold what the other needed
+([prepaid-paths](prepaid-paths.md)). The pool keeps only a set of sessions, each direct or through another, and plans afresh after every event.
+
+**Leaving a relay is not giving up its channel.** The old client released a channel whenever it left a relay, so every wrong verdict cost money and, without the
+ledger, service. Now a verdict only moves traffic. That is why the deadlines can be short: being wrong is nearly free. The price is capital, since a slow relay's
+deposit stays locked until expiry.
+
+**One allowance for all optional fees.** A standby, a third path and a trial of a new relay each had, or would have needed, a timer of its own. They now share a
+budget that is computed from the wallet's list of channels, so a restart does not refill it. It is also what keeps a crowd from stampeding to the ledger.
+
+**A greedy choice, not a lottery.** The plan was to draw a path with chance `(speed / (1 + load))^3`, and 6% at random. By arithmetic, three downloads that start together on three
+equal paths then land on all three only two times in three. Taking the best share is exact there. It explores by optimism instead: a path that has not been timed
+counts as equal to the best, and evidence expires after three epochs. We did not build the lottery.
+
+## What the model found
+
+`cargo test --release -p tollgate-session paths` drives the real pool through a week, or through 300 seeds of blocking with no ledger, in seconds. It found these before any socket was opened.
+
+| Finding | Remedy |
+| --- | --- |
+| With two hops, both first hops were renewed each day, each as "the only path": 3.9 MB a day in fees. | A path counts as provided for as soon as either hop's channel is granted. |
+| A first hop that was waiting for the ledger counted as about to take the only exit, so no prepaid route was tried. It is the old livelock in a new form. | Only prepaid first hops compete in a search for prepaid routes. |
+| Two dead exits were redrawn at random, every 2 s, ahead of a live one. | Relays that have not failed come first, and the rest take turns. |
+| Six sites that began on two paths stayed there when the third opened: 39 Mbps of 60. | Sites that download in bulk may move once to a path that is newer than their placement. |
+| A relay that was down for 2 s cost a new channel. | Prepaid relays are retried every 2 s while fees are held back. |
+
+A test over real relays found one more: a user of a single site never left a relay that trickled, since there was nothing to compare it with. An untimed path is now expected to give at least 2 Mbps.
+
+| A light user (20 MB a day), over a week of virtual time | Fees, MB a day |
+| --- | ---: |
+| One hop or a mixture, restarted every hour or not | 2.4 |
+| Two hops | 2.8 |
+| A mixture, with 5% of relays leaving each hour (20 seeds) | mean 2.9, from 2.4 to **3.6** |
+
+Under that churn even one path loses 12 relays in a mean week, so we can hold the mean under 3 and not every week. Our first allowance, 3 and then 2 a day, gave 2.8 to 3.4 on four of those seeds
+against 2.5 to 3.6, which is no clear difference. Passes beyond the first are not in the model.
+
+In the model, a relay with 6 Mbps beside two with 20 kept 2% of a user's bytes. A client whose eight known relays were all blocked dialled 99 times in ten minutes, or 270 with a user waiting.
+
+## Two hops, against promise 5
+
+"Never dial the exit" and "any prepaid relay may take either place" conflict when the first hops are blocked and the ledger is away. We chose privacy: a relay that has seen
+the client's address does not become its exit. A prepaid exit may still become a first hop for good, if another remains.
+
+We first allowed that whenever no path worked. The model then went offline, dialled its exit as a last resort, and had none left when the network came back. We forbade it
+altogether, and the seeded simulation stalled users whose first hops were blocked while two prepaid exits stood unused. It is now allowed once every prepaid first hop has failed. A user who is only offline can still lose one of two exits that way.
+
+## Measured
+
+Live runs, on hosts of 8 cores whose speeds differ, one run to a figure unless two are given.
+
+| | Before | After |
+| --- | --- | --- |
+| A calm `market` (600 users, 80 relays, no adversaries): 95th-percentile transfer time, on the same host in turn | 12.7 s | 4.7 s |
+| The same on a second host | 12.1 s, in a void run | 5.3 s |
+| Its median, on the first host | 1.28 s | 0.90 s |
+| 6 to 12 parallel downloads from different sites, over three relays of 20 Mbps | | 40 Mbps for a new client's first batch, and 60 after that |
+| Two hops, no quorum, and the clients restart | 63 to 117 s | under 1 s |
+| Exits blocked, no quorum, and every relay restarts | 7 to 37 s for 12 of 32 | 1 to 4 s for all 32 |
+
+"Before" in the first three rows is the last commit with the first client that could time transfers. So the gain also includes the new scheduler and the new dealing, and we have not told them apart.
+
