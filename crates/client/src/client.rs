@@ -78,7 +78,9 @@ impl Client {
             tasks: tasks.clone(),
         };
 
-        // Relays are dialled while the gift is being taken.
+        // Relays are dialled while the gift is being taken. Which of them have seen this address is
+        // saved even if the start then fails.
+        tasks.serve(access.clone().keep_saved(paths.clone()));
         tasks.serve(Arc::new(supervisor).run());
         if let Some(gift) = config.invite.as_ref().and_then(|invitation| invitation.gift) {
             treasury.take_gift(gift).await?;
@@ -86,7 +88,6 @@ impl Client {
         treasury.open();
         paths.wake();
         tasks.serve(directory.clone().run());
-        tasks.serve(access.clone().keep_saved(paths.clone()));
         if let Some(listener) = api {
             let routes = site::routes(paths.clone(), wallet.clone());
             tasks.serve(web::serve(listener, routes, tasks.stopping.clone()));
