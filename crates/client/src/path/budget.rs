@@ -43,7 +43,9 @@ impl Budget {
     pub fn record(&mut self, bytes: ByteCount, span: Duration) {
         let (seconds, carried) = (span.as_secs_f64().max(1e-3), bytes.0 as f64);
         self.used = self.used.saturating_add(bytes.0);
-        self.recent = (carried / seconds).max(self.recent * (-seconds).exp());
+        // A sample weighs as much as its span, or one receipt that is seen at once would read as
+        // hundreds of megabytes a second.
+        self.recent += (carried / seconds - self.recent) * (1.0 - (-seconds).exp());
         self.usual = carried + self.usual * (-seconds / self.epoch.as_secs_f64()).exp();
     }
 
@@ -110,6 +112,13 @@ mod tests {
             assert!(sizes.is_sorted() && sizes.len() < 12, "at {mbps} Mbps: {sizes:?}");
             assert!(sizes.last() > Some(&ChannelSize::FIRST));
         }
+    }
+
+    #[test]
+    fn one_receipt_that_is_seen_at_once_is_not_taken_for_a_fast_link() {
+        let mut budget = Budget::new(ChannelSize::FIRST, EPOCH);
+        budget.record(ByteCount(500_000), Duration::ZERO);
+        assert!(budget.speed() <= Rate::mbps(4));
     }
 
     #[test]
