@@ -57,6 +57,7 @@ impl Access {
         hook: Option<RouteHook>,
     ) -> Result<Self, StartError> {
         let spares_exits = config.hops == Hops::Two;
+        let dialled = Mutex::default();
         let saved = Self::load(&config.data)?;
         let given = match (given, &config.network) {
             // A client that knows relays reaches the ledger through them, and need not wait for seeds.
@@ -75,9 +76,10 @@ impl Access {
                 network
             }
             (None, Some((network, _)), _) => network.clone(),
-            (None, None, Some(invitation)) => {
-                greeting.insert(greet(invitation, &links, spares_exits).await?).network.clone()
-            }
+            (None, None, Some(invitation)) => greeting
+                .insert(greet(invitation, &links, spares_exits, &dialled).await?)
+                .network
+                .clone(),
             (None, None, None) => return Err(StartError::NoNetwork),
         };
         let known = saved.filter(|(saved, _)| saved.id() == network.id()).map(|(_, known)| known);
@@ -90,7 +92,7 @@ impl Access {
             invitation.relays.iter().for_each(|relay| roster.introduce(relay.clone()));
         }
         for (relay, entry) in &mut roster.known.relays {
-            entry.history.is_dialled |= spares_exits && links.has_called(*relay);
+            entry.history.is_dialled |= spares_exits && dialled.lock().contains(relay);
         }
 
         let (roster, uplink) = (Arc::new(Mutex::new(roster)), Uplink::new(network, Vec::new()));

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{self, Request, Response};
-use tollgate_protocol::{Certified, Checkpoint, Contact, GatewayKey, Network, NetworkId};
+use tollgate_protocol::{Certified, Checkpoint, Contact, GatewayKey, Network, NetworkId, RelayId};
 use tollgate_session::Liveness;
 use tollgate_uplink::Backoff;
 
@@ -27,6 +28,7 @@ pub(super) async fn greet(
     invitation: &Invitation,
     links: &Links,
     spares_exits: bool,
+    dialled: &Mutex<Vec<RelayId>>,
 ) -> Result<Greeting, StartError> {
     const PATIENCE: Duration = Liveness::MAX_TIMEOUT.saturating_mul(3);
     const RETRIES: usize = 4;
@@ -34,6 +36,7 @@ pub(super) async fn greet(
         if spares_exits && turn > 0 {
             sleep(turn * Liveness::MAX_TIMEOUT).await;
         }
+        dialled.lock().push(contact.relay);
         let (mut backoff, mut retries) = (Backoff::default(), 0..RETRIES);
         loop {
             let answer = ask(contact, invitation.network, links).await;

@@ -67,10 +67,6 @@ impl Links {
         up.min_by_key(|(taken, ..)| *taken).map(|(_, relay, link)| (relay, link))
     }
 
-    pub fn has_called(&self, relay: RelayId) -> bool {
-        self.calls.lock().contains_key(&relay)
-    }
-
     pub fn forget(&self, relay: RelayId) {
         self.calls.lock().remove(&relay);
     }
