@@ -24,7 +24,7 @@ let one connection use several first hops, but it needs a common exit, which dou
 - **The ticket is the first leg's TLS exporter, hashed.** Both ends have it already, and no first hop can.
 - **A new leg takes no extra round trip.** The client sends again all that it has kept, and says from where. The relay drops what it already has.
 
-Replayed bytes pass neither the meter nor the scheduler. A client could have asked for the same megabytes for ever, so replays are limited to twice what the session has sent.
+Replayed bytes pass neither the meter nor the scheduler. A client could have asked for the same megabytes for ever, so replays are limited to about twice what the session has sent.
 
 It also removed code. The redial that told an overloaded relay from a blocked one, and the check of the device's own address, are both just an attempt to resume.
 That attempt is dropped if the old connection recovers first, so it can begin after one timeout.
@@ -57,4 +57,4 @@ We take the copy to cost the relay about a tenth, though these runs do not isola
 ## What overload showed
 
 In `stampede`, on a relay whose link had collapsed, sessions went silent again and again, and each silence brought a handshake and a replay. Three sessions ended with "the relay no longer has this
-session". We read that as short streams meeting the limit on replays, which is likely and not shown. Redials now back off, and replays of under 64 KiB are not counted.
+session". Smaller overloaded worlds showed the same error when young sessions met the limit on replays, so that limit now has a fixed allowance on top, and redials back off.

@@ -45,7 +45,7 @@ fn a_client_that_is_frozen_while_an_answer_comes_does_not_blame_its_relay() {
         sleep(Duration::from_millis(2500)).await;
         std::thread::sleep(Duration::from_secs(7));
         assert_eq!(connection.read_u8().await.unwrap(), 1);
-        assert_eq!(*world.departures.lock(), []);
+        world.assert_nobody_is_blamed(&client);
     });
 }
 
@@ -73,7 +73,7 @@ async fn a_relay_that_answered_a_ping_before_its_line_went_quiet_is_not_taken_to
     sleep(Duration::from_secs(3)).await;
     *world.relays[0].wire.hiccup.lock() = Duration::from_secs(5);
     assert_eq!(connection.read_u8().await.unwrap(), 1);
-    assert_eq!(stalls(&world), []);
+    world.assert_nobody_is_blamed(&client);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -92,7 +92,7 @@ async fn a_request_that_waits_for_the_ledger_to_open_a_successor_is_not_held_aga
     assert_eq!(signed(&client, None), prepaid);
     world.ledger_up.send_replace(true);
     assert_eq!(connection.read_to_end(&mut Vec::new()).await.unwrap(), 10);
-    assert_eq!(stalls(&world), []);
+    world.assert_nobody_is_blamed(&client);
 }
 
 /// A client that comes back, with this many channels, to a relay that has restarted meanwhile and so
@@ -112,7 +112,7 @@ async fn return_to_a_restarted_relay(channels: usize, trouble: impl FnOnce(&Worl
     trouble(&world);
     let client = world.client(config, 1).await;
     world.fetch(&client, 1000).await.unwrap();
-    assert_eq!(*world.departures.lock(), []);
+    world.assert_nobody_is_blamed(&client);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -190,7 +190,7 @@ async fn a_relay_that_has_been_slow_to_answer_is_given_longer_the_next_time() {
         connection.write_u64(10).await.unwrap();
         assert_eq!(connection.read_to_end(&mut Vec::new()).await.unwrap(), 10);
     }
-    assert_eq!(*world.departures.lock(), []);
+    world.assert_nobody_is_blamed(&client);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -201,7 +201,7 @@ async fn a_relay_that_is_still_passing_on_a_slow_upload_is_not_taken_to_be_stall
     let mut connection = client.connect("localhost", 1).await.unwrap();
     connection.write_all(&[0; 300_000]).await.unwrap();
     assert_eq!(connection.read_u8().await.unwrap(), 1);
-    assert_eq!(*world.departures.lock(), []);
+    world.assert_nobody_is_blamed(&client);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -240,7 +240,7 @@ async fn one_pause_that_holds_up_many_streams_is_held_against_a_relay_once() {
     let client = world.client(world.config(), 2).await;
     *world.exit_of(&client).conduct.act.lock() = Act::Hesitate;
     futures::future::try_join_all((0..6).map(|_| world.fetch(&client, 1000))).await.unwrap();
-    assert_eq!(*world.departures.lock(), []);
+    world.assert_nobody_is_blamed(&client);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -251,7 +251,7 @@ async fn a_dead_destination_is_not_held_against_any_relay() {
         let error = client.connect("localhost", 1).await.err().unwrap();
         assert_eq!(error.to_string(), TunnelError::from(Denial::Refused).to_string());
     }
-    assert_eq!(*world.departures.lock(), []);
+    world.assert_nobody_is_blamed(&client);
 }
 
 #[tokio::test(flavor = "multi_thread")]

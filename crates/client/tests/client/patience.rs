@@ -91,9 +91,10 @@ async fn a_relay_that_says_it_is_strained_has_longer_to_bring_an_answer() {
     let world = World::new(&[true, true]).await;
     let (client, relay) = with_a_strained_relay(&world, Act::Ponder(LONG_SILENCE)).await;
     let mut connection = client.connect("localhost", 1).await.unwrap();
+    assert_eq!(connection.relays(), [relay.id()]);
     connection.write_u8(0).await.unwrap();
     assert_eq!(connection.read_u8().await.unwrap(), 1);
-    assert_eq!(world.why_left(relay), None);
+    world.assert_nobody_is_blamed(&client);
 }
 
 #[tokio::test(flavor = "multi_thread")]

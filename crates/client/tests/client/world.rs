@@ -222,6 +222,13 @@ impl World {
         until("its path to be poor", || !client.status().paths.iter().any(is_good)).await;
     }
 
+    /// Fails if a relay has been left, or has had so much held against it that its path is poor.
+    pub fn assert_nobody_is_blamed(&self, client: &Client) {
+        assert_eq!(*self.departures.lock(), []);
+        let paths = client.status().paths;
+        assert!(paths.iter().all(|path| path.health != Health::Poor), "{paths:?}");
+    }
+
     pub fn why_left(&self, member: &Member) -> Option<Departure> {
         self.departures.lock().iter().rfind(|it| it.0 == member.id()).map(|it| it.1.clone())
     }

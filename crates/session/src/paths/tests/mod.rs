@@ -170,6 +170,18 @@ fn an_unused_client_keeps_one_path() {
 }
 
 #[test]
+fn a_cheat_is_not_forgiven_for_moving_or_for_being_the_only_relay() {
+    let mut world = World::new(Hops::Auto, &[exit(20.0)], 0);
+    world.download("video.example", 100 * MB);
+    world.run(5 * SECOND);
+    world.catch_cheating();
+    world.dials.clear();
+    world.run(SECOND);
+    world.relays[0].port = 8443;
+    assert_eq!((world.finish(HOUR), world.dials.len()), (None, 0));
+}
+
+#[test]
 fn a_short_outage_costs_no_fee() {
     for state in [State::Down, State::Blocked] {
         let mut world = busy(Hops::Auto, &[exit(20.0); 8], 0);

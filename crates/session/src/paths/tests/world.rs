@@ -28,10 +28,11 @@ pub struct Relay {
     pub mbps: f64,
     pub state: State,
     pub is_known: bool,
+    pub port: u16,
 }
 
 pub fn exit(mbps: f64) -> Relay {
-    Relay { is_exit: true, mbps, state: State::Up, is_known: true }
+    Relay { is_exit: true, mbps, state: State::Up, is_known: true, port: 443 }
 }
 
 pub fn volunteer(mbps: f64) -> Relay {
@@ -133,6 +134,13 @@ impl World {
         }
     }
 
+    /// The oldest download's exit is caught cheating.
+    pub fn catch_cheating(&mut self) {
+        let path = self.downloads[0].place.as_ref().unwrap().0.path;
+        self.links.remove(&path);
+        self.pool.handle_ended(path, Fault::Cheated, self.now);
+    }
+
     /// The relays of the oldest download, nearest first.
     pub fn route(&self) -> Vec<usize> {
         self.hops(self.downloads[0].place.as_ref().unwrap().0.path)
@@ -199,7 +207,7 @@ impl World {
         known.map(|(number, relay)| {
             let candidate = Candidate {
                 id: id(number),
-                address: ([10, 0, 0, number as u8], 443).into(),
+                address: ([10, 0, 0, number as u8], relay.port).into(),
                 exit: relay.is_exit.then(ExitPolicy::default),
                 is_behind_nat: false,
                 weight: 1.0,
