@@ -10,7 +10,7 @@ use tollgate_protocol::{ByteCount, Rate};
 
 use super::assign::Connection;
 use super::backoff::Clock;
-use super::{Closing, Delivery, Hops, Pool, Relay, SessionId, Stall};
+use super::{Action, Closing, Delivery, Hops, Pool, Relay, SessionId, Stall};
 
 /// A path whose quality is no more than this is not good.
 pub(super) const POOR: f64 = 0.5;
@@ -197,6 +197,8 @@ impl Pool {
             && clock.has_reached(since + allowed)
         {
             self.handle_failure(id, Stall::Unanswered, since, clock.now);
+            // The last pong is old by now, and the way may have gone silent since.
+            self.actions.push_back(Action::Ping(id));
             self.update(id, |session| session.stalled_since = Some(clock.now));
             clock.has_reached(clock.now + allowed);
         }
