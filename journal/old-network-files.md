@@ -24,8 +24,8 @@ address to an evicted founder at every start.
 | Reuse the founders' host names | Connections are pinned to a validator's id, so a name cannot pass to a successor. |
 | **Seeds: names in the file that someone keeps pointed at any sitting validator** | Chosen. Bitcoin and Ethereum bootstrap the same way. |
 
-A seed cannot forge the ledger's answers, but a false validator would be told relays' addresses. So seeds are asked only when no known
-validator answers, and an endpoint needs a majority of all the seeds listed, silent ones included.
+A seed cannot forge the ledger's answers, but a false validator would be told relays' addresses. At first an endpoint needed a majority of
+the seeds, or over a third of the validators who answered. We knew that someone on a node's path could answer for the seeds, and reckoned that it
+could cut the node off anyway. That was wrong: [three seconds on the path captured a relay for good](ledger-attacks.md#false-validators).
 
-**Left open.** Seeds are fetched over plain HTTP, so someone on a node's path who also blocks its validators can feed it false ones. That
-attacker already sees the node's address and can already cut it off. A list of validators under the network's threshold signature would close this.
+So the validators now certify their list in every epoch, and seeds only say where to ask for it.

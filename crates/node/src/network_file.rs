@@ -10,7 +10,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::{Digest, Endpoint, Genesis, Network};
+use tollgate_protocol::{Digest, Endpoint, Epoch, Genesis, Network};
 
 use crate::config;
 use crate::files::{FileError, Problem};
@@ -20,7 +20,7 @@ use crate::files::{FileError, Problem};
 #[serde(deny_unknown_fields)]
 pub struct Contents {
     /// `host:port` of web servers that list the sitting validators at `/v1/endpoints`, as every
-    /// validator does. Like Bitcoin's DNS seeds, they are asked only when no known validator answers.
+    /// validator does. Like Bitcoin's DNS seeds, they are asked only when no known validator has news.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub seeds: Vec<String>,
     /// What is trusted.
@@ -37,6 +37,10 @@ pub struct LocalNetwork {
     pub network: Network,
     /// The newest validators known on this machine.
     pub endpoints: Vec<Endpoint>,
+    /// The epoch of the certified list that they came from, or zero if they are the file's own.
+    pub epoch: Epoch,
+    /// The validators that the file itself names.
+    pub original: Vec<Endpoint>,
     /// As in [`Contents`].
     pub seeds: Vec<String>,
     update_path: PathBuf,
@@ -48,6 +52,7 @@ pub struct LocalNetwork {
 struct Update {
     /// The network file's genesis and endpoints. An operator who edits them overrules this list.
     replaces: Digest,
+    epoch: Epoch,
     endpoints: Vec<Endpoint>,
 }
 
@@ -66,13 +71,15 @@ impl LocalNetwork {
         let newest = paths
             .filter_map(|path| config::load::<Update>(path).ok())
             .find(|update| update.replaces == digest);
-        let endpoints = newest.map_or(endpoints, |update| update.endpoints);
-        Ok(Self { network, endpoints, seeds, update_path, fallback_path, digest })
+        let original = endpoints.clone();
+        let (epoch, endpoints) =
+            newest.map_or((Epoch(0), endpoints), |update| (update.epoch, update.endpoints));
+        Ok(Self { network, endpoints, epoch, original, seeds, update_path, fallback_path, digest })
     }
 
     /// Writes a newer list beside the network file. Several processes may do so at once.
-    pub fn save_endpoints(&self, endpoints: &[Endpoint]) -> Result<(), FileError> {
-        let update = Update { replaces: self.digest, endpoints: endpoints.to_vec() };
+    pub fn save_endpoints(&self, epoch: Epoch, endpoints: &[Endpoint]) -> Result<(), FileError> {
+        let update = Update { replaces: self.digest, epoch, endpoints: endpoints.to_vec() };
         let write = |path: &Path| {
             let folder = std::path::absolute(path)?.with_file_name("");
             let mut draft = tempfile::NamedTempFile::new_in(folder)?;
@@ -113,7 +120,10 @@ mod tests {
         let genesis = Authority::default().network().genesis().clone();
         let mut contents = Contents { seeds: Vec::new(), genesis, endpoints: validator("old:1") };
         config::save(&path, &contents).unwrap();
-        LocalNetwork::load(&path, None).unwrap().save_endpoints(&validator("new:1")).unwrap();
+        LocalNetwork::load(&path, None)
+            .unwrap()
+            .save_endpoints(Epoch(1), &validator("new:1"))
+            .unwrap();
         assert_eq!(LocalNetwork::load(&path, None).unwrap().endpoints[0].api, "new:1");
 
         contents.endpoints = validator("edited:1");

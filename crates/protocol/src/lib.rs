@@ -34,6 +34,7 @@ mod signed;
 pub mod testing;
 mod transaction;
 mod units;
+mod validator_list;
 mod work;
 
 pub use account::BadAccount;
@@ -56,4 +57,5 @@ pub use report::*;
 pub use signed::*;
 pub use transaction::*;
 pub use units::*;
+pub use validator_list::*;
 pub use work::*;

@@ -9,9 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::codec::{self, DecodeError};
 use crate::{
     BlindSignature, Blinded, Certified, Challenge, Checkpoint, Descriptor, Discover, DrawProof,
-    Epoch, EpochSummary, GatewayKey, Generation, Line, Listing, Locate, Measurement, Meet,
-    NetworkFile, Payout, Prefix, Proof, ProofOfWork, Refusal, RelayId, RowProof, Sealed, Signed,
-    Transaction,
+    Endpoint, Epoch, EpochSummary, GatewayKey, Generation, Line, Listing, Locate, Measurement,
+    Meet, NetworkFile, Payout, Prefix, Proof, ProofOfWork, Refusal, RelayId, RowProof, Sealed,
+    Signed, Transaction, ValidatorList,
 };
 
 /// Where requests are posted.
@@ -64,6 +64,8 @@ message! {
         GatewayKey,
         /// A user's request, which a relay forwards.
         Sealed(Sealed),
+        /// The newest certified list of validators, and where this validator believes them to be.
+        Validators,
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -87,6 +89,7 @@ message! {
         GatewayKey(Certified<GatewayKey>),
         /// A [`Reply`] that only the user can open.
         Sealed(Vec<u8>),
+        Validators(Box<Certified<ValidatorList>>, Vec<Endpoint>),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.

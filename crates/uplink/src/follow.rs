@@ -1,24 +1,69 @@
 //! Keeping up with validators as they join and leave.
 //!
 //! A node's network file names the validators of the day that it was copied. So a node that runs for
-//! long asks them, once an epoch, who sits now. Addresses are only hints, since every answer is still
-//! checked; the danger is a liar who talks a node out of the honest ones.
+//! long asks them, once an epoch, who sits now. Relays announce their addresses to every validator that
+//! they know, and depend on them for their pay, so only a certified [`ValidatorList`] changes whom a
+//! node knows. An address that the list does not give is taken only once the member has answered there.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use tokio::time::timeout;
 use tollgate_node::files::FileError;
 use tollgate_node::network_file::LocalNetwork;
-use tollgate_protocol::Endpoint;
-use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::rpc::{self, Request, Response};
+use tollgate_protocol::{Endpoint, Epoch, Network, ValidatorList};
 
 use crate::seeds::ask_seeds;
+use crate::uplink::exchange;
 use crate::{Direct, Route, Uplink};
 
-/// Twice the largest committee.
-const MAX_KNOWN: usize = 64;
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// Polls come at least half an epoch apart, so a live network gives a newer list within this many.
+const POLLS_PER_LIST: u32 = 3;
+
+/// Makes a route that only the endpoint's validator can answer.
+type Dial = Box<dyn Fn(&Endpoint) -> Arc<dyn Route> + Send + Sync>;
+
+/// The validators that a node knows.
+struct Follower {
+    network: Network,
+    dial: Dial,
+    /// Of the list that they came from.
+    epoch: Epoch,
+    known: BTreeMap<Endpoint, Arc<dyn Route>>,
+    /// How many polls in a row have brought no newer list.
+    polls_without_news: u32,
+}
+
+struct Answer {
+    from: Endpoint,
+    list: ValidatorList,
+    hints: Vec<Endpoint>,
+}
+
+/// Reads a network file. If it lists seeds and none of its validators answers, it looks for others
+/// through the seeds, and saves them beside the file.
+pub async fn find_validators(
+    path: &Path,
+    source: Option<IpAddr>,
+) -> Result<(Network, Vec<Endpoint>), FileError> {
+    let file = LocalNetwork::load(path, None)?;
+    if file.seeds.is_empty() {
+        return Ok((file.network, file.endpoints));
+    }
+    let uplink = Uplink::direct(file.network.clone(), &file.endpoints, source);
+    if let Ok(Ok(_)) = timeout(TIMEOUT, uplink.tip()).await {
+        return Ok((file.network, file.endpoints));
+    }
+    let mut follower = Follower::of(&file, source);
+    follower.update(&file, source).await;
+    Ok((file.network, follower.endpoints()))
+}
 
 impl Uplink {
     /// Like [`Uplink::direct`], for a node that outlives its network file. From now on it follows
@@ -29,29 +74,14 @@ impl Uplink {
         data: &Path,
     ) -> Result<Self, FileError> {
         let file = LocalNetwork::load(network_file, Some(data))?;
-        let mut known = file.endpoints.clone();
-        let id = file.network.id();
-        let routes = move |known: &[Endpoint]| -> Vec<Arc<dyn Route>> {
-            known.iter().map(|endpoint| Arc::new(Direct::new(id, endpoint, source)) as _).collect()
-        };
+        let mut follower = Follower::of(&file, source);
         let epoch = Duration::from_millis(file.network.params().epoch_ms);
-        let uplink = Self::new(file.network.clone(), routes(&known));
-        let follower = uplink.clone();
+        let uplink = Self::new(file.network.clone(), follower.routes());
+        let steered = uplink.clone();
         tokio::spawn(async move {
-            while !follower.is_last() {
-                let responses = follower.ask_all(&Request::Network).await.unwrap_or_default();
-                let answers: Vec<_> = responses.into_iter().filter_map(endpoints).collect();
-                let revised = if answers.is_empty() {
-                    joined(known.clone(), ask_seeds(&file.seeds, source).await)
-                } else {
-                    revise(&known, answers)
-                };
-                if revised != known {
-                    known = revised;
-                    follower.set_routes(routes(&known));
-                    if let Err(error) = file.save_endpoints(&known) {
-                        tracing::warn!(%error, "the new validators' addresses were not saved");
-                    }
+            while !steered.is_last() {
+                if follower.update(&file, source).await {
+                    steered.set_routes(follower.routes());
                 }
                 tokio::time::sleep(epoch.mul_f32(tollgate_runtime::random_range(0.5..1.0))).await;
             }
@@ -60,52 +90,105 @@ impl Uplink {
     }
 }
 
-fn endpoints(response: Response) -> Option<Vec<Endpoint>> {
-    let Response::Network(file) = response else { return None };
-    Some(joined(Vec::new(), file.endpoints))
-}
+impl Follower {
+    fn new(network: Network, epoch: Epoch, endpoints: &[Endpoint], dial: Dial) -> Self {
+        let known = endpoints.iter().map(|endpoint| (endpoint.clone(), dial(endpoint))).collect();
+        Self { network, dial, epoch, known, polls_without_news: 0 }
+    }
 
-/// Takes up each address that over a third of the answers name. Others are dropped only when over
-/// two thirds of those asked have answered, since a few who answer may all be liars.
-fn revise<T: Clone + PartialEq>(known: &[T], answers: Vec<Vec<T>>) -> Vec<T> {
-    let votes = |entry: &T| answers.iter().filter(|answer| answer.contains(entry)).count();
-    let named = answers.iter().flatten().filter(|entry| 3 * votes(entry) > answers.len());
-    let named = joined(Vec::new(), named.cloned().collect());
-    let is_decisive = 3 * answers.len() > 2 * known.len() && !named.is_empty();
-    let kept = known.iter().filter(|entry| !is_decisive || named.contains(entry));
-    joined(kept.cloned().collect(), named)
-}
+    fn of(file: &LocalNetwork, source: Option<IpAddr>) -> Self {
+        let id = file.network.id();
+        let dial = move |endpoint: &Endpoint| Arc::new(Direct::new(id, endpoint, source)) as _;
+        Self::new(file.network.clone(), file.epoch, &file.endpoints, Box::new(dial))
+    }
 
-pub(crate) fn joined<T: PartialEq>(mut first: Vec<T>, more: Vec<T>) -> Vec<T> {
-    for entry in more {
-        if first.len() < MAX_KNOWN && !first.contains(&entry) {
-            first.push(entry);
+    fn endpoints(&self) -> Vec<Endpoint> {
+        self.known.keys().cloned().collect()
+    }
+
+    fn routes(&self) -> Vec<Arc<dyn Route>> {
+        self.known.values().cloned().collect()
+    }
+
+    fn route(&self, endpoint: &Endpoint) -> Arc<dyn Route> {
+        self.known.get(endpoint).cloned().unwrap_or_else(|| (self.dial)(endpoint))
+    }
+
+    /// Polls once, saves any change, and says whether there was one.
+    async fn update(&mut self, file: &LocalNetwork, source: Option<IpAddr>) -> bool {
+        let before = self.endpoints();
+        let had_list = self.epoch > Epoch(0);
+        let seeds = ask_seeds(&file.seeds, source);
+        self.poll(async { [file.original.clone(), seeds.await].concat() }).await;
+        let after = self.endpoints();
+        // The saved epoch keeps a restarted node from taking a list that is older than its file.
+        let is_first_list = !had_list && self.epoch > Epoch(0);
+        if (after != before || is_first_list)
+            && let Err(error) = file.save_endpoints(self.epoch, &after)
+        {
+            tracing::warn!(%error, "the new validators' addresses were not saved");
+        }
+        after != before
+    }
+
+    /// Takes up the newest list. It asks `elsewhere` too if the known validators are silent, or keep
+    /// giving an old list, as one that has been evicted might.
+    async fn poll(&mut self, elsewhere: impl Future<Output = Vec<Endpoint>>) {
+        let mut answers = self.ask(self.endpoints()).await;
+        if answers.is_empty() || self.polls_without_news >= POLLS_PER_LIST {
+            let mut others = elsewhere.await;
+            others.retain(|endpoint| !self.known.contains_key(endpoint));
+            answers.extend(self.ask(others).await);
+        }
+        self.polls_without_news = self.polls_without_news.saturating_add(1);
+        let lists = answers.iter().map(|answer| &answer.list);
+        let newest = lists.filter(|list| list.epoch >= self.epoch).max_by_key(|list| list.epoch);
+        let Some(list) = newest.cloned() else { return };
+        if list.epoch > self.epoch {
+            self.epoch = list.epoch;
+            self.polls_without_news = 0;
+        }
+        let hints = self.hints(&list, &answers);
+        answers.extend(self.ask(hints).await);
+
+        let answering = answers.iter().map(|answer| &answer.from);
+        let best_first: Vec<_> =
+            answering.chain(&list.endpoints).chain(self.known.keys()).collect();
+        let locate = |&member| best_first.iter().find(|endpoint| endpoint.id == member);
+        let endpoints = list.members.iter().filter_map(locate);
+        let known: BTreeMap<_, _> =
+            endpoints.map(|&endpoint| (endpoint.clone(), self.route(endpoint))).collect();
+        if !known.is_empty() {
+            self.known = known;
         }
     }
-    first
+
+    /// New addresses to try for the members who have not answered: one from each answer.
+    fn hints(&self, list: &ValidatorList, answers: &[Answer]) -> Vec<Endpoint> {
+        let mut hints = Vec::new();
+        for &member in &list.members {
+            if answers.iter().all(|answer| answer.from.id != member) {
+                let is_its = |hint: &&Endpoint| hint.id == member;
+                hints.extend(answers.iter().filter_map(|answer| answer.hints.iter().find(is_its)));
+            }
+        }
+        hints.into_iter().filter(|hint| !self.known.contains_key(hint)).cloned().collect()
+    }
+
+    /// The answers whose lists are genuine.
+    async fn ask(&self, endpoints: Vec<Endpoint>) -> Vec<Answer> {
+        let ask = async |from: Endpoint| {
+            let route = self.route(&from);
+            let reply = exchange(&*route, rpc::encode(&Request::Validators).into());
+            let Ok(Ok(Response::Validators(list, hints))) = timeout(TIMEOUT, reply).await else {
+                return None;
+            };
+            Some(Answer { from, list: list.verify(&self.network).ok()?.clone(), hints })
+        };
+        let distinct: BTreeSet<_> = endpoints.into_iter().collect();
+        join_all(distinct.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
 }
 
 #[cfg(test)]
-mod tests {
-    /// Each letter is an address, and each word an answer.
-    fn revise(known: &str, answers: &str) -> String {
-        let list = |letters: &str| letters.chars().map(String::from).collect::<Vec<_>>();
-        super::revise(&list(known), answers.split_whitespace().map(list).collect()).concat()
-    }
-
-    #[test]
-    fn a_newcomer_is_taken_up_and_a_leaver_dropped() {
-        assert_eq!(revise("abcd", "bcde bcde bcde"), "bcde");
-    }
-
-    #[test]
-    fn one_liar_among_honest_answers_changes_nothing_however_often_it_repeats_itself() {
-        assert_eq!(revise("abcd", "abcd abcd xxxx"), "abcd");
-    }
-
-    #[test]
-    fn a_lone_answer_can_add_addresses_and_never_take_one_away() {
-        assert_eq!(revise("abcd", "wxyz"), "abcdwxyz");
-        assert_eq!(revise("abcd", ""), "abcd");
-    }
-}
+mod tests;

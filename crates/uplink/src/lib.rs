@@ -23,8 +23,8 @@ mod work;
 pub use backoff::Backoff;
 pub use calls::{Answer, CallError};
 pub use direct::Direct;
+pub use follow::find_validators;
 pub use oblivious::{GatewayKeys, Oblivious};
-pub use seeds::find_validators;
 pub use uplink::{Route, Uplink};
 
 #[cfg(test)]

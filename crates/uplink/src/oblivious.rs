@@ -79,7 +79,13 @@ impl GatewayKeys {
 impl<Relay: Route> Oblivious<Relay> {
     async fn ask_relay(&self, request: &Request) -> Reply {
         let reply = self.relay.exchange(rpc::encode(request).into()).await?;
-        rpc::decode_reply(&reply).map_err(|_| RpcError::Unreachable)?
+        match rpc::decode_reply(&reply) {
+            // Validators seal their refusals, so the relay has made these up.
+            Ok(Err(RpcError::NotAdmitted(_) | RpcError::NotFound)) | Err(_) => {
+                Err(RpcError::Unreachable)
+            }
+            Ok(reply) => reply,
+        }
     }
 
     async fn fetch_key(&self) -> Result<GatewayKey, RpcError> {

@@ -147,6 +147,22 @@ async fn nothing_is_sealed_to_a_key_that_is_not_certified_or_is_known_to_be_old(
     assert_eq!(reply, Err(RpcError::StaleKey));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_relay_cannot_pass_off_a_refusal_as_a_validators() {
+    struct Refusing;
+    #[async_trait]
+    impl Route for Refusing {
+        async fn exchange(&self, _: Bytes) -> Result<Bytes, RpcError> {
+            let refusal = rpc::Reply::Err(RpcError::NotAdmitted(Refusal::Malformed));
+            Ok(rpc::encode(&refusal).into())
+        }
+    }
+    let keys = GatewayKeys::new(Authority::default().network().clone());
+    keys.learn(&gateway_key(0));
+    let reply = keys.through(Refusing).exchange(rpc::encode(&Request::Tip).into()).await;
+    assert_eq!(reply, Err(RpcError::Unreachable));
+}
+
 fn checkpoint(height: u64, time_ms: u64) -> Checkpoint {
     Checkpoint {
         height,

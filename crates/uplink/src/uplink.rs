@@ -239,7 +239,7 @@ fn is_denial(error: &CallError) -> bool {
     matches!(error, CallError::Unanswered(NotFound | Forbidden | NotAdmitted(_)))
 }
 
-async fn exchange(route: &dyn Route, request: Bytes) -> Result<Response, CallError> {
+pub(crate) async fn exchange(route: &dyn Route, request: Bytes) -> Result<Response, CallError> {
     let send = |request| async {
         let reply = tokio::time::timeout(Uplink::GIVE_UP, route.exchange(request)).await;
         reply.unwrap_or(Err(RpcError::Unreachable))

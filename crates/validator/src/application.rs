@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tollgate_directory::DirectorySecret;
 use tollgate_engine::{Application, Block, Subject, Watch};
-use tollgate_protocol::{Beacon, Checkpoint, EpochSummary, Statement};
+use tollgate_protocol::{Beacon, Checkpoint, EpochSummary, Statement, ValidatorList};
 
 use crate::Validator;
 use crate::batch::Payload;
@@ -56,6 +56,8 @@ impl Application for Deputy {
                 validator.draws.endorses(beacon).await
             } else if let Some(seal) = subject.statement(network) {
                 validator.snapshots.endorses(seal)
+            } else if let Some(list) = subject.statement(network) {
+                validator.list_signer.endorses(&list)
             } else if let Some(secret) = subject.statement(network) {
                 validator.gateway.endorses_secret(secret)
             } else if let Some(key) = subject.statement(network) {
@@ -67,12 +69,18 @@ impl Application for Deputy {
         validator.context.host.within(ENDORSE_WITHIN, endorses).await.unwrap_or(false)
     }
 
-    /// All but what it takes to follow the log. The rest includes the directory's secret and relays'
-    /// IP prefixes, of which even a hash is easily searched for.
+    /// All but what it takes to follow the log and the committee. The rest includes the directory's
+    /// secret and relays' IP prefixes, of which even a hash is easily searched for.
     fn is_confidential(&self, subject: &Subject) -> bool {
         let Subject::Statement { domain, .. } = subject else { return false };
-        ![Checkpoint::DOMAIN, EpochSummary::DOMAIN, Beacon::DOMAIN, Seal::DOMAIN]
-            .contains(&domain.as_str())
+        ![
+            Checkpoint::DOMAIN,
+            EpochSummary::DOMAIN,
+            Beacon::DOMAIN,
+            Seal::DOMAIN,
+            ValidatorList::DOMAIN,
+        ]
+        .contains(&domain.as_str())
     }
 
     fn is_ready_to_sit(&self) -> bool {

@@ -8,7 +8,7 @@ use tokio_util::sync::CancellationToken;
 use tollgate_engine::{Committee, Engine, Host, Watch};
 use tollgate_ledger::Ledger;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Checkpoint, Network, ValidatorId};
+use tollgate_protocol::{Checkpoint, Network, ValidatorId, ValidatorList};
 
 use crate::Disk;
 use crate::charges::{Charges, Origin, Payment, Pool};
@@ -39,6 +39,8 @@ pub struct Progress {
     pub committee: Committee,
     /// The members and the nominees: those who may put batches in the log.
     pub admitted: Arc<[ValidatorId]>,
+    /// The committee, as nodes are to be told of it.
+    pub list: Arc<ValidatorList>,
     /// When the tip was executed, by [`Host::uptime`].
     pub executed_at: Duration,
 }

@@ -6,11 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_engine::{Block, Bookmark, Log, Stop};
+use tollgate_engine::{Block, Bookmark, Committee, Log, Stop};
 use tollgate_ledger::{Event, Executed, Ledger, Lookup, Membership, Recalled};
 use tollgate_protocol::{
     Body, Checked, Checkpoint, Digest, Epoch, RelayId, Role, Timestamp, Transaction, ValidatorId,
-    Verified,
+    ValidatorList, Verified,
 };
 
 use crate::Validator;
@@ -46,6 +46,17 @@ pub fn tip_of(ledger: &Ledger) -> Checkpoint {
         settled: None,
         outcomes: Digest::ZERO,
     })
+}
+
+/// Relays announce their addresses to whoever is listed, so nominees are not.
+pub fn list_of(ledger: &Ledger, committee: &Committee) -> ValidatorList {
+    let mut members = ledger.validators();
+    members.retain(|candidate| committee.contains(candidate.id));
+    ValidatorList {
+        epoch: tip_of(ledger).epoch,
+        members: committee.members().to_vec(),
+        endpoints: members.into_iter().filter_map(|member| member.endpoint).collect(),
+    }
 }
 
 /// Runs the block that follows `before` through the ledger.
@@ -216,7 +227,8 @@ impl Executor {
         intake.backlog(|backlog| {
             backlog.follow(closing, Duration::from_millis(params.grace_ms), now)
         });
-        context.progress.set(Progress { tip, committee, admitted, executed_at: now });
+        let list = Arc::new(list_of(ledger, &committee));
+        context.progress.set(Progress { tip, committee, admitted, list, executed_at: now });
     }
 
     /// Lets members and nominees connect, and returns who they are. Applicants may not.

@@ -46,6 +46,7 @@ mod intake;
 mod json;
 mod lane;
 mod letter;
+mod list_signer;
 mod metrics;
 mod mint;
 mod peers;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tollgate_node::limit::Limit;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
-    Blinded, DrawProof, Epoch, Generation, Line, Measurement, NetworkFile, Note, Sealed,
+    Blinded, DrawProof, Endpoint, Epoch, Generation, Line, Measurement, NetworkFile, Note, Sealed,
     Transaction,
 };
 
@@ -50,7 +50,9 @@ impl Validator {
         let can_serve = context.engine.status().caught_up && context.is_admitted(context.me);
         // Every relay has a request waiting at an epoch's end, so the larger, rarer kinds are boxed.
         let reply = match request {
-            _ if !can_serve && request != Request::Network => Some(Err(RpcError::CatchingUp)),
+            _ if !can_serve && !matches!(request, Request::Network | Request::Validators) => {
+                Some(Err(RpcError::CatchingUp))
+            }
             Request::Sealed(sealed) => {
                 context.host.within(limit, Box::pin(self.open(sealed, from))).await
             }
@@ -82,7 +84,10 @@ impl Validator {
             self.context.charge(Pool::Directory, origin, request.cost_us())?;
         }
         Ok(match request {
-            Request::Network => Response::Network(Box::new(self.network_file(from).await?)),
+            Request::Network => Response::Network(Box::new(self.network_file(from)?)),
+            Request::Validators => {
+                Response::Validators(Box::new(self.list_signer.newest().await), self.endpoints())
+            }
             Request::Tip => Response::Tip(self.certifier.newest().await),
             Request::Submit(sent) => Response::Proof(self.intake.submit(sent, origin).await?),
             Request::GatewayKey => Response::GatewayKey(self.gateway.current().await),
@@ -142,18 +147,18 @@ impl Validator {
         })
     }
 
-    async fn network_file(&self, from: Line) -> Result<NetworkFile, RpcError> {
+    fn network_file(&self, from: Line) -> Result<NetworkFile, RpcError> {
         let genesis = self.context.network.genesis();
         self.charge_rows(from, genesis.accounts.len())?;
-        // Relays announce their addresses to whoever is listed, so nominees are not.
-        let mut members = self.context.ledger.read().await.validators();
-        let committee = self.context.committee();
-        members.retain(|candidate| committee.contains(candidate.id));
-        let configured = |id| self.endpoints.iter().find(|endpoint| endpoint.id == id).cloned();
-        let endpoints = members
-            .into_iter()
-            .filter_map(|member| member.endpoint.or_else(|| configured(member.id)));
-        Ok(NetworkFile { genesis: genesis.clone(), endpoints: endpoints.collect() })
+        Ok(NetworkFile { genesis: genesis.clone(), endpoints: self.endpoints() })
+    }
+
+    /// Where the members are, by the ledger or else by this validator's network file.
+    fn endpoints(&self) -> Vec<Endpoint> {
+        let list = self.context.progress.read(|progress| progress.list.clone());
+        let known = || list.endpoints.iter().chain(&self.endpoints);
+        let locate = |&member| known().find(|endpoint| endpoint.id == member).cloned();
+        list.members.iter().filter_map(locate).collect()
     }
 
     async fn mint(&self, notes: &[(Generation, Blinded)], origin: Origin) -> Reply {

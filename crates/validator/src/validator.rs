@@ -20,6 +20,7 @@ use crate::draws::Draws;
 use crate::executor::{self, Executor};
 use crate::gateway::GatewayKeys;
 use crate::intake::Intake;
+use crate::list_signer::ListSigner;
 use crate::metrics::Metrics;
 use crate::mint::Mint;
 use crate::peers::Peers;
@@ -67,6 +68,7 @@ pub struct Validator {
     pub(crate) draws: Arc<Draws>,
     pub(crate) addresses: Arc<Addresses>,
     pub(crate) gateway: Arc<GatewayKeys>,
+    pub(crate) list_signer: Arc<ListSigner>,
     pub(crate) mint: Mint,
     pub(crate) barrier: Barrier,
     pub(crate) limits: Limits,
@@ -119,8 +121,10 @@ impl Validator {
         let (tip, awaited) = (executor::tip_of(&ledger), ledger.awaited_beacon());
         let committee = log.bookmark().committee().clone();
         let admitted = committee.members().into();
+        let list = Arc::new(executor::list_of(&ledger, &committee));
+        let progress = Progress { tip, committee, admitted, list, executed_at: host.uptime() };
         let context = Arc::new(Context {
-            progress: Watch::new(Progress { tip, committee, admitted, executed_at: host.uptime() }),
+            progress: Watch::new(progress),
             ledger: Arc::new(RwLock::new(ledger)),
             workers: Semaphore::new(workers.max(1)),
             charges: Charges::new(allowance, network.params(), host.random()),
@@ -150,6 +154,7 @@ impl Validator {
             draws: Draws::start(&context, intake.clone()),
             addresses: Addresses::start(context.clone(), archive.clone(), workers),
             gateway: GatewayKeys::start(context.clone()),
+            list_signer: ListSigner::start(context.clone()),
             mint: Mint::new(context.clone(), register.clone()),
             barrier: Barrier::new(context.clone(), intake.clone()),
             limits: Limits::new(allowance),

@@ -1,0 +1,20 @@
+//! Who the validators are, in a form that a node can check with nothing but the genesis.
+
+use crate::{Endpoint, Epoch, Statement, ValidatorId};
+
+message! {
+    /// The sitting committee. It is certified in every epoch, and whenever it changes.
+    #[derive(Default)]
+    pub struct ValidatorList {
+        /// A list from a later epoch replaces it.
+        pub epoch: Epoch,
+        /// In order of id.
+        pub members: Vec<ValidatorId>,
+        /// Of the members who have put an address in the ledger. Founders need not.
+        pub endpoints: Vec<Endpoint>,
+    }
+}
+
+impl Statement for ValidatorList {
+    const DOMAIN: &'static str = "tollgate/validator-list/1";
+}

@@ -1,0 +1,108 @@
+//! Each validator is a letter, and listens at the address of that name.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::testing::Authority;
+use tollgate_protocol::{Allocation, Params, ValidatorId};
+
+use super::*;
+
+/// What is answered at each address that is up.
+#[derive(Clone, Default)]
+struct Internet(Arc<Mutex<BTreeMap<Endpoint, Response>>>);
+
+struct Connection(Internet, Endpoint);
+
+#[async_trait]
+impl Route for Connection {
+    async fn exchange(&self, _: Bytes) -> Result<Bytes, RpcError> {
+        let response = self.0.0.lock().get(&self.1).cloned().ok_or(RpcError::Unreachable)?;
+        Ok(rpc::encode(&rpc::Reply::Ok(response)).into())
+    }
+}
+
+impl Internet {
+    fn serve(&self, validators: &str, response: &Response) {
+        self.0.lock().extend(endpoints(validators).into_iter().map(|at| (at, response.clone())));
+    }
+
+    fn node(&self, known: &str) -> Follower {
+        let internet = self.clone();
+        let dial = move |to: &Endpoint| Arc::new(Connection(internet.clone(), to.clone())) as _;
+        let network = Authority::default().network().clone();
+        Follower::new(network, Epoch(0), &endpoints(known), Box::new(dial))
+    }
+}
+
+fn endpoints(letters: &str) -> Vec<Endpoint> {
+    let endpoint = |letter: u8| Endpoint {
+        id: ValidatorId([letter; 32]),
+        peers: String::new(),
+        api: char::from(letter).into(),
+    };
+    letters.bytes().map(endpoint).collect()
+}
+
+/// A list of founders, whose addresses are not in the ledger.
+fn list(epoch: u64, members: &str) -> ValidatorList {
+    let members = endpoints(members).iter().map(|endpoint| endpoint.id).collect();
+    ValidatorList { epoch: Epoch(epoch), members, endpoints: Vec::new() }
+}
+
+fn genuine(list: ValidatorList, hints: Vec<Endpoint>) -> Response {
+    Response::Validators(Box::new(Authority::default().certify(list)), hints)
+}
+
+/// The addresses that a node knows after a poll in which its seeds would name these.
+async fn poll(node: &mut Follower, seeds: &str) -> String {
+    node.poll(async { endpoints(seeds) }).await;
+    node.endpoints().into_iter().map(|endpoint| endpoint.api).collect()
+}
+
+#[tokio::test]
+async fn a_newcomer_is_taken_up_and_a_leaver_dropped_and_an_older_list_does_not_undo_it() {
+    let internet = Internet::default();
+    let mut node = internet.node("abcd");
+    let new = ValidatorList { endpoints: endpoints("e"), ..list(2, "bcde") };
+    internet.serve("b", &genuine(new, Vec::new()));
+    assert_eq!(poll(&mut node, "").await, "bcde");
+    internet.serve("ab", &genuine(list(1, "abcd"), endpoints("abcd")));
+    assert_eq!(poll(&mut node, "a").await, "bcde");
+}
+
+#[tokio::test]
+async fn neither_false_seeds_nor_the_only_validator_that_answers_can_change_the_list() {
+    let internet = Internet::default();
+    let mut node = internet.node("abcd");
+    let forger = Authority::new(Params::for_epoch_ms(1_000), Vec::<Allocation>::new());
+    let forged = Response::Validators(Box::new(forger.certify(list(9, "wxyz"))), endpoints("wxyz"));
+    internet.serve("dwxyz", &forged);
+    assert_eq!(poll(&mut node, "wxyz").await, "abcd");
+
+    let misplace = |endpoint| Endpoint { api: "?".into(), ..endpoint };
+    let hints = endpoints("abc").into_iter().map(misplace).chain(endpoints("wxyz")).collect();
+    internet.serve("dwxyz", &genuine(list(1, "abcd"), hints));
+    assert_eq!(poll(&mut node, "wxyz").await, "abcd");
+}
+
+#[tokio::test]
+async fn a_founders_address_is_taken_from_a_hint_once_it_answers_there() {
+    let internet = Internet::default();
+    let mut node = internet.node("a");
+    internet.serve("abc", &genuine(list(1, "abcd"), endpoints("abcd")));
+    assert_eq!(poll(&mut node, "").await, "abc");
+}
+
+#[tokio::test]
+async fn a_former_validator_that_repeats_its_last_list_cannot_keep_a_node_from_the_seeds() {
+    let internet = Internet::default();
+    let mut node = internet.node("abcd");
+    internet.serve("d", &genuine(list(1, "abcd"), Vec::new()));
+    internet.serve("efgh", &genuine(list(9, "efgh"), endpoints("efgh")));
+    for _ in 0..4 {
+        assert_eq!(poll(&mut node, "e").await, "abcd");
+    }
+    assert_eq!(poll(&mut node, "e").await, "efgh");
+}
