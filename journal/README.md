@@ -89,6 +89,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [epochs and
 | [data-plane-simulation](data-plane-simulation.md) | How do the real client and relay run from a seed, and what did that find? |
 | [fuzzing](fuzzing.md) | How does a fuzzer get past the signatures? |
 | [crooked-links](crooked-links.md) | Attackers who change their link and not their code, and the truthful control |
+| [ledger-attacks](ledger-attacks.md) | What did a fresh attack on admission, fees, encryption and probers' pay find? |
 
 ## What the runs showed
 
