@@ -135,7 +135,8 @@ impl LinkEstimator {
         self.overhead_rate += (overhead_rate - self.overhead_rate) / f64::from(CYCLE_PERIODS);
         self.grant_rate = self.grant_rate.midpoint(grant_rate);
         // Acknowledgements come in lumps, and show no rate higher than the one that was sent at.
-        let shown = self.delivery_rate.min(self.grant_rate + self.overhead_rate.max(0.0));
+        let sending_rate = self.grant_rate + self.overhead_rate.max(0.0);
+        let shown = self.delivery_rate.min(sending_rate);
         let is_growing = shown > PROBE_GAIN * self.capacity;
         self.capacity = self.capacity.max(shown);
 
@@ -149,6 +150,10 @@ impl LinkEstimator {
                     share(period.backlogged) * (self.capacity - self.delivery_rate).max(0.0);
             }
             let phase = self.congested_periods % CYCLE_PERIODS;
+            if phase == 0 && self.congested_periods > 0 && sending_rate > self.capacity {
+                // The trial sent more and delivered no more, so this is all that the link carries now.
+                self.capacity = self.capacity.min(self.delivery_rate);
+            }
             if phase < TRIAL_PHASE {
                 self.gain = DRAIN_GAIN;
             } else if phase == TRIAL_PHASE {

@@ -69,6 +69,15 @@ fn a_link_with_next_to_no_queue_is_learnt_from_its_losses() {
 }
 
 #[test]
+fn a_crowded_link_that_slows_a_little_is_learnt_too() {
+    let mut world = busy(48, 12.0, 600, 60);
+    world.link_mbps = 10.3;
+    world.run(20.0);
+    let outcome = world.run(20.0);
+    assert!(outcome.link_use > 0.93 && outcome.queue_ms < 100.0, "{outcome:?}");
+}
+
+#[test]
 fn a_link_that_slows_is_learnt_and_so_is_its_recovery() {
     let mut world = busy(16, 16.0, 1000, 8);
     world.link_mbps = 4.0;
