@@ -15,7 +15,8 @@ user's rate went unused at all times. And probes waited in one queue with all th
 
 ## The design
 
-Two state machines, with 13 constants between them. A test fails if any one is tripled or divided by three.
+Two state machines, with 12 named constants between them. A test fails if any one is tripled or divided by three. Four more are
+derived from those. A few plain fractions, and the least sizes of two buffers, are not pinned.
 
 - **A link estimator** paces the relay at its link's true rate. With the queue in the relay, priority needs no room made for it.
 - **Round-robin**, with one exception that a probe can earn and a user rarely does.
@@ -39,6 +40,15 @@ Those figures are with the first design's probes of 0.45 link-seconds. [overload
 
 The price: a relay can see that a stream is open and idle, a few seconds before the probe. It could already tell probes from users
 without fail. And a user with two hops looks the same to its first hop, so a standby path of that kind earns a burst too.
+Overload with two-hop users has not been run, and should look like the table's first row.
+
+Three rules came from a probe competing with one greedy user on a link shaped by hand, where it read 0.68 of 20 Mbit/s:
+
+| What was wrong | Now |
+| --- | --- |
+| A socket takes its turns in lumps, and the others were given the gaps. The model gave 0.67 once it had lumps too. | The burst's rate is held at its peak for half a second, and 1 KiB waits in each HTTP/2 stream, not 256. |
+| A burst ended at a pause of 2 s. In the model a socket that is full when a token bucket runs out pauses for longer. | A pause only suspends it. |
+| The longest pause won, and a user's accidental pause can be far longer than a probe's. | The newest burst wins. |
 
 ## The estimator
 
@@ -47,10 +57,14 @@ without fail. And a user with two hops looks the same to its first hop, so a sta
 | Connections vote, and it takes 70% | The link is the only part of their paths that they share. A mean would let a few lossy users slow the rest. |
 | Capacity is what was acknowledged, not what was granted | Grants run ahead while queues fill, so each try at a higher pace would raise the estimate for good. |
 | It falls only for connections that are backlogged | A few chat users on mobile networks show delay on an idle link. |
-| And only while they take less than the pace | The first version lacked this. When every user showed delay, a few slow ones wore the estimate down at each vote: to 0.57 of a link in the lab, and 0.17 in the model. We had loosened the model's test five times before the lab showed that it was right. |
+| And only while the network holds them up, not the pace | The first version lacked this. When every user showed delay, a few slow ones wore the estimate down at each vote: to 0.57 of a link in the lab, and 0.17 in the model. We had loosened the model's test five times before the lab showed that it was right. |
 | The pace is tried higher every 6 s, whatever the vote | Users behind one congested border all show loss. In the model that costs a saturated link about a twentieth. |
+| A try that delivers no more lowers the capacity | In a crowd someone is always waiting for the pace, so the last rule alone left the capacity at its highest ever, and 7/8 of that was still the whole link. |
 | The winning burst is not paced | Anyone who pays for a few connections can stage a vote. |
 | Bytes that take no turns are subtracted | QUIC counts its headers and acknowledgements as sent. Without this, 7/8 of capacity was still over the link, and NAT relays lost 35 to 39% of their packets. |
+
+Quinn's BBR estimates bandwidth from pairs of acknowledgements and never lowers it, so a relay now bounds its window by what is
+acknowledged. Counting those bytes too, `rush` at half size with NAT went from 0.58-0.66 of its links in its last two epochs to 0.70-0.78.
 
 The switch to CUBIC, QUIC's window cut and sending newcomers away from a crowded relay all went. The last made users pay for new
 channels to relays that were as full.
