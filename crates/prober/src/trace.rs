@@ -75,11 +75,17 @@ impl Trace {
         let slot_us = (end_us / 2 / SLOTS).max(1);
         let mut slots = [0; SLOTS as usize];
         let mut total = 0;
+        let mut previous_us = 0;
         for &(at_us, bytes) in self.arrivals.iter().take_while(|(at_us, _)| *at_us <= end_us) {
             total += bytes;
-            if let Some(slot) = slots.get_mut(((end_us - at_us) / slot_us) as usize) {
-                *slot += bytes;
+            // Bytes count as spread over the wait for them. On a slow link one TLS record is much of a part.
+            for (back, slot) in (0..).zip(&mut slots) {
+                let slot_end_us = end_us.saturating_sub(back * slot_us);
+                let from_us = previous_us.max(slot_end_us.saturating_sub(slot_us));
+                let overlap_us = at_us.min(slot_end_us).saturating_sub(from_us);
+                *slot += bytes.saturating_mul(overlap_us) / (at_us - previous_us).max(1);
             }
+            previous_us = at_us;
         }
         slots.sort_unstable();
         let late = slots[slots.len() - 2];
@@ -161,6 +167,14 @@ mod tests {
         };
         assert_eq!((11..80).map(bucket).max(), Some(132));
         assert_eq!([15, 20, 70].map(bucket), [103; 3]);
+    }
+
+    #[test]
+    fn whole_tls_records_do_not_make_a_slow_link_look_faster() {
+        let params = Params::for_epoch_ms(90_000);
+        let bucket_then_one_mbps = trace(400, |piece| piece.max(100 * piece.saturating_sub(100)));
+        let rate = bucket_then_one_mbps.sustained_rate(&params, ByteCount(u64::MAX));
+        assert!((1_000_000..1_035_000).contains(&rate.0), "{rate}");
     }
 
     #[test]
