@@ -35,15 +35,18 @@ Both were **measured** in the ledger. [Probers' pay](prober-pay.md) has the reme
 **Odd change, refunded twice.** Naming a channel refunded its opening fee, and the part of its change that was under the smallest note. Named at a total of 1, that
 part is 65,535. Named again at 65,536, those bytes came back too, and the change was whole. With no download and no relay's help, eight channels gained
 458,745 units for one assignment. For a tenth of the stake at Driftway that would be 17 GB an epoch, over a quarter of its honest share of the 2% fee.
+After the fix, the same steps lose 65,535.
 
 **"A fifth of the relays" counted identities**, which cost 1 GB each and can share one slow link. Beside one honest relay we put identities of 1 Mbps on one
 IP prefix. They served every prober, and signed delivery statements only for one that was idle.
 
-| Identities | The idle prober's pay | Each of eight working probers' |
-| ---: | ---: | ---: |
-| 0 | 0 | 23.7 MB |
-| 1 | 20.3 MB | 20.3 MB |
-| 4 | 160.4 MB | 0 |
+| Identities | The idle prober's pay | Each of eight working probers' | The same two, weighted by score |
+| ---: | ---: | ---: | --- |
+| 0 | 0 | 23.7 MB | 0, and 23.7 MB |
+| 1 | 20.3 MB | 20.3 MB | 0, and 22.8 MB |
+| 4 | 160.4 MB | 0 | 5.5 MB, and 19.4 MB |
+
+In the last row the identities were reported at 1 Mbps each beside an honest relay of 8, so they may hold more than the fifth that the rule bears.
 
 ### Growth by splitting
 
