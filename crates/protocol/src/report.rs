@@ -119,7 +119,7 @@ document! {
         pub bps: Rate,
         /// What all the relays in its IP prefix sustained together.
         pub prefix_bps: Rate,
-        /// What the short probe just before it read, or the last committee's if that is more.
+        /// What the short probe just before it read, or the last committee's if that is more and the pull found no fall.
         pub probe_bps: Rate,
     }
 

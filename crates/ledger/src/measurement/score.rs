@@ -158,12 +158,14 @@ fn score(
     }
     let new_pulls = prefix_pulls.iter().filter_map(|&(seat, prefix_bps)| {
         let vote = row.reports.iter().find(|vote| vote.seat == seat)?;
-        Some(Pull {
-            bps: vote.pull_bps?.min(ceiling),
-            prefix_bps,
-            // A rise that this pull refutes must not be tried again, even if its own probe read less.
-            probe_bps: vote.bps.min(ceiling).max(row.before.majority_bps),
-        })
+        let bps = vote.pull_bps?.min(ceiling);
+        let mut probe_bps = vote.bps.min(ceiling);
+        // A rise that this pull refutes must not be tried again, even if its own probe read less. But
+        // the end of a fall must look like a rise.
+        if bps.0 >= row.sustained_bps.0 / 5 * 4 {
+            probe_bps = probe_bps.max(row.before.majority_bps);
+        }
+        Some(Pull { bps, prefix_bps, probe_bps })
     });
     pulls::record(&mut track, new_pulls);
     row.sustained_bps = pulls::sustained(&track);

@@ -134,6 +134,16 @@ fn a_rise_that_pulls_have_refuted_is_not_tried_again() {
 }
 
 #[test]
+fn a_bad_spell_that_hits_only_the_pullers_ends_when_short_probes_say_so() {
+    let mut world = World::established();
+    world.link(200, 100);
+    let spoiled =
+        world.epoch(|_, place| Some(if place < 3 { report(20, 20) } else { report(100, 100) }));
+    assert_eq!(verdict(&spoiled.measurements[0]).0, Some(20));
+    assert_eq!(verdict(&world.link(100, 100)).0, Some(100));
+}
+
+#[test]
 fn a_real_rise_is_noticed_by_short_probes_and_granted_by_pulls() {
     let mut world = World::established();
     assert_eq!([(); 2].map(|()| verdict(&world.link(300, 300)).0), [Some(100), Some(300)]);
