@@ -1,6 +1,6 @@
 # An overloaded relay
 
-The ceiling and the switch to CUBIC that this page begins with have been replaced by [a link estimator](scheduler.md).
+The ceiling and the switch to CUBIC that this page begins with have been replaced by [a link estimator](scheduler.md). [The last section](#with-the-link-estimator) has its figures.
 
 ## The problem
 
@@ -143,3 +143,33 @@ and a ceiling was in force for at most a twentieth of that time, so we have no c
 
 Patience has a price. A firewall that freezes one connection and lets the next shake hands holds up the streams on it for 28 s, not 7, and a black hole that says it is
 strained is left after 20 s, not 6. New streams leave a silent path after 3 s, as before. That a change of the device's address skips the redial has no test.
+
+## With the link estimator
+
+Under `stampede` only half of the links carried payload. The cause was [the first scheduler](scheduler.md#the-problem), which held everyone
+back for whoever was newest. With the estimator the shapers of `rush` were 0.96 to 1.00 busy. These are `stampede --scale 0.2 --epochs 7` on 8 cores,
+one run a row. The client and the probes changed between rows too, and processors were up to 85% busy.
+
+| | Mbit/s in the four overloaded epochs | `link_use_share` (0.8) | Scores: p5 (0.7), p50 | Pay (0.99), p1 (0.95) | First byte, s (10) | Cut-offs |
+| --- | ---: | ---: | --- | --- | ---: | ---: |
+| The first scheduler | 72 | | 0.004, 0.76 | 0.971, 0.965 | 8.9 | 0 |
+| The estimator, with the old client | 95 | | 0.57, 0.79 | 0.967, 0.942 | 8.6 | 0 |
+| Several paths for each client | 99 | 0.74 | 0.20, 0.84 | 0.977, 0.964 | 12.1 | 0 |
+| Resumption, and shorter queues | 93 | 0.70 | 0.09, 0.82 | 0.978, 0.975 | 12.8 | 2 |
+| An allowance for replays | 89 | 0.67 | 0.21, 0.85 | 0.975, 0.967 | 11.8 | 0 |
+| **A failed try lowers the estimate** (void) | 89 | 0.67 | 0.63, 0.84 | 0.978, 0.952 | 10.0 | 0 |
+| Not kept: 8 timeouts before resuming at a strained relay, not 3 (void) | 90 | 0.68 | 0.41, 0.85 | 0.979, 0.969 | 11.3 | 2 |
+
+So the links are full, and the targets for payload, the fifth percentile of scores and pay are missed. The fall from 99 to 89 is not explained:
+resumption and several changes to the scheduler came together.
+
+**What fills the rest.** A capture on the uplinks of 6 to 13 Mbit/s, each with some 200 connections, showed 2 to 4% sent to users who had vanished, 4 to 7% in
+acknowledgements and tiny segments, 1 to 3% for the ledger, and retransmissions of 4 to 9% on most links. Headers and probes come on top. None of that takes a turn, so a probe cannot
+displace it. The lowest scores are all on relays of about 6 Mbit/s with 40 ms queues, where short probes end before other sockets have emptied.
+
+**`collapse` is worse than it was.** It carries 3.5 to 3.9 Mbit/s against 4.3 to 4.5, and the 99th percentile of stalls is 13 to 17 s against 9. Clients resume about 160 times in 50 s,
+and each new connection replays bytes outside the scheduler. Before resumption it carried 4.1. The limit on those replays also refused young sessions, which cut off 0 to 4 channels a run.
+With an allowance, six runs had none. `overload` carries 7.5 to 8.3 Mbit/s against 5.9, but pays 0.56 to 0.84 against 0.96: probes do not pause in its 20 s epochs, so they get one user's share.
+
+**`busy-honest --scale 0.3 --epochs 6`** meets 0.998 of demand, with scores of 0.88 and 0.92. A download waits over a second 0.65 times a minute during probes and 0.14 times
+outside them, and the longest wait during a probe was 2.5 s. "Never over a second" is still missed.
