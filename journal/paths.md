@@ -72,3 +72,21 @@ Live runs, on hosts of 8 cores whose speeds differ, one run to a figure unless t
 
 "Before" in the first three rows is the last commit with the first client that could time transfers. So the gain also includes the new scheduler and the new dealing, and we have not told them apart.
 
+| Scenario | Result |
+| --- | --- |
+| `long-split`, twice | No breach of promise 5, where there had been 2, and no relay was left for silence in the run whose log we read. Catch-up 0.35. Pay was 0.93 in the first run, made while the prober did not yet suit the new scheduler, and 1.00 in the second. |
+| `behind-walls`, before and after resumption | Every target met. Recovery from a block took 5.3 and 4.6 s, a newcomer's first byte 3.6 and 4.0 s, and 0.97 of relays behind NAT earned. |
+| `bad-night`, with no control | No breach, and every target that needs no control met. |
+| `stampede`, on three hosts | Void. 10 or more cut-offs. |
+| `stampede`, on seven | **Fails.** 62 cut-offs; links 0.69 full; a newcomer's first byte 10.7 s; pay 0.979, and 0.52 at the first percentile; scores 0.14 at the fifth. Recovery from a block, 6.3 s, met its target. |
+
+## What is left
+
+In `stampede` nearly all the cut-offs are at three relays. The worst has a link of 5.8 Mbps, claims 23, and is five times as popular as most. Its link collapses so far that it cannot reach the validators, and
+connections to it time out. Users keep their channels there, but a funded channel that carries nothing is still a breach of promise 5, and there are more of them than the first client had (1).
+
+We have not shown the cause. The likely one is ours: each busy user now holds three connections where it held two, small relays are drawn as often as large ones, and nothing makes a user who is getting nothing
+hang up an idle session. The next things to try are closing idle sessions with a relay that says it is overloaded, and a relay that turns away users with no channel once it is.
+
+The tests of blame went blind when blame stopped being a departure: with a failure counted every 200 ms they all still passed. They now assert that the path is not poor, and four of them fail under that change. One
+failed without it too, which showed that a connection waiting for a slow answer was never pinged again.

@@ -40,7 +40,7 @@ That attempt is dropped if the old connection recovers first, so it can begin af
 
 | | |
 | --- | --- |
-| Three first hops killed in turn under one 128 MiB download, on loopback | Every byte right; longest stall under 0.1 s |
+| Three first hops killed in turn under one 128 MiB download, on loopback | Every byte right; longest stall under 0.1 s in one run, and 0.6 s in another |
 | The pool's model, with round trips of 100 ms: a reset, a silent drop, a change of address | Stalls of at most 1, 4 and 3 s |
 | 100 simulated seeds, the 95th percentile of each seed's longest stall | 24.9 s before, and 9.4 s after, with other fixes between |
 
