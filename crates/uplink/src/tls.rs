@@ -38,6 +38,8 @@ pub fn acceptor(network: NetworkId, identity: &SecretKey) -> TlsAcceptor {
     let key = rcgen::KeyPair::generate_for(algorithm).expect(OURS);
     let signature = identity.sign(network, &TlsKey(&key.subject_public_key_info()));
     let mut params = rcgen::CertificateParams::default();
+    // The default is a hash of the key, whose encoding is a byte shorter for 1 key in 256.
+    params.serial_number = Some(1.into());
     let uri = format!("{URI_SCHEME}{signature}").try_into().expect(OURS);
     params.subject_alt_names.push(rcgen::SanType::URI(uri));
     let certificate = params.self_signed(&key).expect(OURS).der().clone();
