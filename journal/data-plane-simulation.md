@@ -58,6 +58,7 @@ Each row is a run from seed 0 or in blocks of consecutive seeds. The checker cha
 | With resumption, now also held to `Interruption` | 2,000 | 1.5% | 10.6 s, 17.9 s |
 | With the fixes to rerouting below | 1,998 | 1.0% | 10.6 s, 16.7 s |
 | With credit kept for the next session, and the model's receive buffer autotuned | 2,914 | 0.55% | 8.6 s, 12.1 s |
+| With keepalives to sites (`c896db7`) | 10,000 | 0.26% | 8.7 s, 12.6 s |
 
 | Cause | Fix |
 | --- | --- |
@@ -106,8 +107,19 @@ faster. The relay's scheduler also differs between the rows.
 
 ## What is left
 
-The goal was 10,000 clean seeds, and it is not met. No seed has broken a property on money or bytes. The failures that we
-read to the end have these causes:
+The goal was 10,000 clean seeds, and it is not met: at `c896db7`, 26 of seeds 0 to 9,999 fail.
+
+| Property | Seeds |
+| --- | --- |
+| `Stall` | 3160, 3429, 4901, 5041, 7174 |
+| `CutOff` | 1265, 3525, 4165, 4901, 9677 |
+| `Interruption` | 960, 1609, 3581, 4798, 5397, 6918, 7020, 7133, 7642 |
+| `Lockout` | 1919, 4600, 4901, 6354, 9592 |
+| `Hang` | 3241, 3429, 7583, 7947 |
+| `Metering` | 1428 |
+
+In seed 1428 a user that uploads over two hops signs for 24.6 MB, where the checker allows 23.5. We have not found why, nor
+read most of the others. The failures that we did read, in this run and earlier ones, have these causes:
 
 - A stampede of 27 users on one funded relay of 2 Mbps, where some handshakes lose to the queue for over 30 s.
 - With two hops: a newcomer whose only first hop cannot reach the ledger; a user whose switch to its prepaid exit takes just
@@ -118,5 +130,6 @@ read to the end have these causes:
 The test command runs 200 seeds. It holds every one to the properties on money and bytes, and only counts those that fail on
 service, since any change to the data plane draws them anew.
 
-In 1 to 2% of seeds a user with two hops exits through a relay that it had dialled: the client forgets a call that failed,
-though the relay saw it. The simulation counts these, and does not yet fail them.
+In 122 of the 10,000 a user with two hops exited through a relay that it had dialled: the client forgot a call that failed,
+though the relay saw it. The simulation counts these, and does not yet fail them. The client has since learnt to remember
+greetings that fail; that was not run at scale.

@@ -33,9 +33,9 @@ fn a_seed_replays_exactly_with_or_without_logs_and_another_seed_differs() {
     assert_eq!(first.len(), 8);
 }
 
-/// The first properties hold in every seed that has been run. The others, on service, fail in about
-/// one seed in 200, and which seeds those are changes with any change to the data plane. So this
-/// bounds only their number. The program itself fails on any.
+/// The properties on service fail in about one seed in 400, and which seeds those are changes with
+/// any change to the data plane. So this bounds only their number. The program itself fails on any.
+/// Of the others, only `Metering` failed in a run of 10,000 seeds, and only once.
 #[test]
 fn under_random_faults_no_seed_loses_money_or_bytes_and_under_3_percent_stall() {
     const SERVICE: [&str; 5] = ["Stall", "CutOff", "Interruption", "Lockout", "Hang"];
