@@ -133,3 +133,8 @@ service, since any change to the data plane draws them anew.
 In 122 of the 10,000 a user with two hops exited through a relay that it had dialled: the client forgot a call that failed,
 though the relay saw it. The simulation counts these, and does not yet fail them. The client has since learnt to remember
 greetings that fail; that was not run at scale.
+
+## A seed that did not replay
+
+The replay test failed three times on a loaded machine, so we first looked for a thread or a real clock. Load had nothing to do with it. A validator's TLS key comes from a generator that
+cannot be seeded, the certificate's serial number was a hash of that key, and for 1 key in 256 it encodes a byte shorter. The cause was found by reading. With a fixed serial number, 450 runs of a seed that had differed gave one digest.
