@@ -14,7 +14,8 @@ use crate::{Entry, Question, Source};
 pub(crate) fn sent(request: &Request) -> Vec<Entry> {
     match request.transaction() {
         Some(Transaction::Reports(signed)) => {
-            let (seat, epoch) = (signed.signer(), signed.unverified().epoch);
+            let seat = signed.signer();
+            let epoch = signed.unverified().epoch;
             let named = signed.unverified().channels.iter();
             let reports = signed.unverified().reports.iter();
             reports
@@ -104,8 +105,9 @@ fn outcomes(sent: &Transaction, fact: &Fact, block: &Checkpoint, asked: Timestam
             entries
         }
         (Transaction::Query { query: Query::Channels(ids), .. }, Fact::Channels(channels)) => {
-            let (epoch, by, question) =
-                (block.epoch, Source::Log(height), Some(Question::of(sent)));
+            let epoch = block.epoch;
+            let by = Source::Log(height);
+            let question = Some(Question::of(sent));
             let mut entries = Vec::new();
             for (&channel, state) in ids.iter().zip(channels) {
                 let saved = state.map(|it| it.saved);

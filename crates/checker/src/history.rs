@@ -180,8 +180,10 @@ impl History {
         let acks: usize = self.channels.values().map(|it| it.acks.len()).sum();
         let reads: usize = self.channels.values().map(|it| it.reads.len()).sum();
         let accounts: usize = self.accounts.values().map(BTreeMap::len).sum();
-        let (channels, notes) = (self.channels.len(), self.notes.len());
-        let (blocks, epochs) = (self.checkpoints.len(), self.paid_epochs().count());
+        let channels = self.channels.len();
+        let notes = self.notes.len();
+        let blocks = self.checkpoints.len();
+        let epochs = self.paid_epochs().count();
         format!(
             "{acks} acknowledgements and {reads} reads of {channels} channels, {notes} notes, \
              {accounts} reads of accounts, {blocks} blocks and {epochs} epochs"

@@ -150,7 +150,8 @@ impl Reader {
         struct Shown {
             saved_bytes: ByteCount,
         }
-        let (asked, by) = (self.recorder.now(), Source::Validator(validator.id));
+        let asked = self.recorder.now();
+        let by = Source::Validator(validator.id);
         if let Some(shown) = self.json::<Shown>(validator, &format!("/v1/channels/{channel}")).await
         {
             let saved = shown.map(|shown| shown.saved_bytes);
@@ -186,7 +187,8 @@ impl Reader {
 
     async fn read_epoch(&self, validator: &Endpoint, epoch: Epoch) {
         for part in Part::ALL {
-            let (by, path) = (validator.id, part.path(epoch));
+            let by = validator.id;
+            let path = part.path(epoch);
             let Some(json) = self.get(validator, &path).await else { continue };
             let Some(json) = json else {
                 let why = "it had called that epoch settled, and now has no such thing".into();
@@ -210,7 +212,9 @@ impl Reader {
     async fn json<T: DeserializeOwned>(&self, from: &Endpoint, path: &str) -> Option<Option<T>> {
         let Some(json) = self.get(from, path).await? else { return Some(None) };
         let garbled = |why: &serde_json::Error| {
-            let (by, path, why) = (from.id, path.into(), why.to_string());
+            let by = from.id;
+            let path = path.into();
+            let why = why.to_string();
             self.recorder.note(Entry::Garbled { by, path, why });
         };
         serde_json::from_slice(&json).inspect_err(garbled).ok().map(Some)

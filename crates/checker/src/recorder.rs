@@ -175,7 +175,8 @@ impl Disk {
         for file in fs::read_dir(&self.folder)? {
             let path = file?.path();
             if path.extension().is_some_and(|extension| extension == EXTENSION) {
-                let (file, next) = (File::open(&path)?, Pen(read.len() as u32));
+                let file = File::open(&path)?;
+                let next = Pen(read.len() as u32);
                 let (pen, offset) = read.entry(path).or_insert((next, 0));
                 read_frames(file, *pen, offset, history)?;
             }

@@ -17,7 +17,8 @@ fn sources(folder: &Path, all: &mut String) {
 
 #[test]
 fn every_test_that_guards_a_promise_exists() {
-    let (root, mut code) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."), String::new());
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let mut code = String::new();
     sources(&root.join("crates"), &mut code);
     let page = fs::read_to_string(root.join("docs/promises.md")).unwrap();
     let quoted = page.split('`').skip(1).step_by(2);

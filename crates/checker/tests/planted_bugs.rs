@@ -139,7 +139,8 @@ impl World {
         let note = self.authority.note(&self.client, Generation(0), size);
         let notes = [(note, self.client.clone())];
         let spend = |purpose| Transaction::Spend(Spend::new(self.network(), &notes, purpose));
-        let (open, again) = (spend(Purpose::Channel(self.relay.id())), spend(Purpose::Pass));
+        let open = spend(Purpose::Channel(self.relay.id()));
+        let again = spend(Purpose::Pass);
         self.submit(Epoch(0), open, Fact::Channels(vec![Some(self.state(0))]));
         let fact = match self.bug {
             Bug::TakesNoteTwice => Fact::Pass(note.key),
@@ -163,7 +164,8 @@ impl World {
     }
 
     fn close(&mut self) {
-        let (epoch, channel) = (Epoch(3), self.client.id());
+        let epoch = Epoch(3);
+        let channel = self.client.id();
         let receipt = *Receipt::sign(self.network(), &self.client, ByteCount(self.saved + 500));
         let (asker, receipts, close, refused) = match self.bug {
             Bug::ClosesForClient => (&self.client, vec![], vec![channel], vec![]),
@@ -190,7 +192,8 @@ impl World {
         self.query(epoch, Query::Channels(vec![channel]), Fact::Channels(vec![state]));
 
         let saved = Some(ByteCount(self.saved - u64::from(self.bug == Bug::AnswersStale)));
-        let (asked, by) = (self.recorder.now().plus_ms(10_000), Source::Validator(VALIDATOR));
+        let asked = self.recorder.now().plus_ms(10_000);
+        let by = Source::Validator(VALIDATOR);
         if epoch == Epoch(2) {
             self.recorder.note_at(
                 asked,
@@ -330,7 +333,8 @@ impl World {
     }
 
     fn partition(&self) {
-        let (channel, from) = (self.client.id(), self.recorder.now().plus_ms(2_000));
+        let channel = self.client.id();
+        let from = self.recorder.now().plus_ms(2_000);
         let span = Span { from, until: from.plus_ms(EPOCH_MS) };
         let mut late = vec![Entry::Partition(span)];
         match self.bug {
@@ -360,7 +364,8 @@ impl World {
 
     fn state(&self, saved: u64) -> ChannelState {
         let deposit = ByteCount(if self.bug == Bug::IgnoresDeposit { 2_999_999 } else { DEPOSIT });
-        let (id, relay) = (self.client.id(), self.relay.id());
+        let id = self.client.id();
+        let relay = self.relay.id();
         let terms = Terms { id, relay, deposit, expires: Epoch(144) };
         ChannelState { terms, saved: ByteCount(saved), closed: self.closed }
     }

@@ -11,7 +11,8 @@ use tollgate_protocol::*;
 
 #[test]
 fn a_read_that_a_relay_forwards_late_dates_from_when_its_user_asked() {
-    let (run, question) = (Run::new(), question());
+    let run = Run::new();
+    let question = question();
     send(&run.user, &question, ACKNOWLEDGED_MS - 2_500);
     run.read(&run.relay, &question, ACKNOWLEDGED_MS + 600);
     run.read(&run.relay, &question, ACKNOWLEDGED_MS + 1_000);
@@ -29,7 +30,8 @@ fn a_new_question_that_gets_the_old_answer_has_lost_a_receipt() {
 
 #[test]
 fn a_node_that_reuses_an_answered_question_has_lost_a_receipt() {
-    let (run, question) = (Run::new(), question());
+    let run = Run::new();
+    let question = question();
     run.read(&run.user, &question, ACKNOWLEDGED_MS - 100);
     assert!(!run.lost_a_receipt());
     run.read(&run.user, &question, ACKNOWLEDGED_MS + 600);
@@ -38,7 +40,8 @@ fn a_node_that_reuses_an_answered_question_has_lost_a_receipt() {
 
 #[test]
 fn an_early_question_answered_low_from_a_later_block_has_lost_a_receipt() {
-    let (mut run, question) = (Run::new(), question());
+    let mut run = Run::new();
+    let question = question();
     send(&run.user, &question, ACKNOWLEDGED_MS - 2_500);
     run.answers_at += 1;
     run.read(&run.relay, &question, ACKNOWLEDGED_MS + 600);
@@ -65,7 +68,9 @@ impl Run {
         let folder = tempfile::tempdir().expect("there is room");
         let pen = |name| Recorder::create(folder.path(), name, || Timestamp(NOW_MS.get()));
         let [user, relay] = ["user", "relay"].map(|name| pen(name).expect("there is room"));
-        let (channel, total, height) = (CHANNEL, ByteCount(2_000), 831);
+        let channel = CHANNEL;
+        let total = ByteCount(2_000);
+        let height = 831;
         user.signed(channel, total);
         let saved = Entry::Saved { channel, total, epoch: Epoch(0), height };
         relay.note_at(Timestamp(ACKNOWLEDGED_MS), vec![saved]);
@@ -75,7 +80,8 @@ impl Run {
 
     /// Sends the question, and is told the total from before the acknowledgement.
     fn read(&self, by: &Recorder, question: &Transaction, at_ms: u64) {
-        let (id, relay) = (CHANNEL, RelayId([2; 32]));
+        let id = CHANNEL;
+        let relay = RelayId([2; 32]);
         let terms = Terms { id, relay, deposit: ByteCount(5_000), expires: Epoch(144) };
         let state = ChannelState { terms, saved: ByteCount(1_000), closed: false };
         let fact = Fact::Channels(vec![Some(state)]);

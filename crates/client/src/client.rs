@@ -59,7 +59,9 @@ impl Client {
             return Err(StartError::RelaysAtOnce);
         }
         let listen = |address: Option<SocketAddr>| address.map(web::listen).transpose();
-        let (socks, http, api) = (listen(config.socks)?, listen(config.http)?, listen(config.api)?);
+        let socks = listen(config.socks)?;
+        let http = listen(config.http)?;
+        let api = listen(config.api)?;
         let local = |it: &Option<TcpListener>| it.as_ref().and_then(|it| it.local_addr().ok());
         let addresses = Addresses { socks: local(&socks), http: local(&http), api: local(&api) };
 

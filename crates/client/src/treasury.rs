@@ -64,7 +64,8 @@ impl Treasury {
     pub async fn take_gift(&self, gift: Gift) -> Result<(), WalletError> {
         const ATTEMPTS: usize = 10;
         self.expect(self.wallet.balance().total().saturating_add(gift.amount()));
-        let (mut backoff, mut outcome) = (Backoff::default(), self.wallet.redeem(gift).await);
+        let mut backoff = Backoff::default();
+        let mut outcome = self.wallet.redeem(gift).await;
         for _ in 1..ATTEMPTS {
             if !matches!(outcome, Err(WalletError::Ledger(_))) {
                 break;

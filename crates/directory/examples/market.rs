@@ -222,7 +222,8 @@ impl Run {
             busy: Vec::new(),
         };
         let users = (0..count as usize).map(user).collect();
-        let (transfers, durations) = (Vec::new(), Vec::new());
+        let transfers = Vec::new();
+        let durations = Vec::new();
         Self { world, ring, dice, dealer, links, relays, users, transfers, durations }
     }
 
@@ -395,7 +396,9 @@ fn figures(world: World) -> Vec<(&'static str, f64)> {
     let share = |ring| runs(ring).ring_percent();
     let honest = runs(Ring::Honest);
     let throttles = runs(Ring::Throttles);
-    let (shares, splits, whole) = (share(Ring::Shares), share(Ring::Splits), share(Ring::Whole));
+    let shares = share(Ring::Shares);
+    let splits = share(Ring::Splits);
+    let whole = share(Ring::Whole);
     let busy = Runs::of(World { load: 0.7, relays: 300, epoch_s: 120.0, ..world }, Ring::Honest);
     let total_mbps = honest.mean(|outcome| outcome.fill_of_all)
         * Run::new(world, Ring::Honest, 0).links.iter().sum::<f64>();

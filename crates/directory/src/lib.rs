@@ -132,7 +132,8 @@ impl Directory {
         now: Timestamp,
     ) -> Result<Vec<Signed<Descriptor>>, RpcError> {
         let dealer = self.dealer()?;
-        let (params, owner) = (self.network.params(), request.signer());
+        let params = self.network.params();
+        let owner = request.signer();
         let Discover { pass } = request.verify(self.network.id()).or(Err(RpcError::Forbidden))?;
         let (outcome, proved) = pass.verify(&self.network).or(Err(RpcError::Forbidden))?;
         let life_ms = params.channel_epochs.saturating_mul(params.epoch_ms);

@@ -123,7 +123,8 @@ mod tests {
 
     #[test]
     fn asking_again_as_scores_wobble_reveals_little_more() {
-        let (ring, mut revealed) = (ring(2_000), 0);
+        let ring = ring(2_000);
+        let mut revealed = 0;
         for pass in 0..20 {
             let wobble = |epoch: u32| {
                 let weight = move |relay| 900 + u64::from(Digest::of("", &(epoch, relay)).0[0]);

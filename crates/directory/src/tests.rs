@@ -65,7 +65,8 @@ impl World {
 
 #[test]
 fn a_pass_proved_again_reveals_the_same_relays_and_only_to_its_owner_while_it_lasts() {
-    let (world, owner) = (World::new(), SecretKey::generate());
+    let world = World::new();
+    let owner = SecretKey::generate();
     let ask = |asker, height, now| {
         world.directory.discover(&world.sign(asker, world.pass(&owner, height)), now)
     };
@@ -78,7 +79,8 @@ fn a_pass_proved_again_reveals_the_same_relays_and_only_to_its_owner_while_it_la
 
 #[test]
 fn a_seat_locates_only_the_relays_that_it_is_drawn_for() {
-    let (world, seat) = (World::new(), SecretKey::generate());
+    let world = World::new();
+    let seat = SecretKey::generate();
     let relays: Vec<RelayId> = world.relays.iter().map(SecretKey::id).collect();
     let request = world.sign(&seat, Locate { epoch: Epoch(3), relays: relays.clone() });
     let drawn = |by, epoch, relay| (by, epoch, relay) == (seat.id(), Epoch(3), relays[5]);
@@ -89,7 +91,8 @@ fn a_seat_locates_only_the_relays_that_it_is_drawn_for() {
 #[test]
 fn nobody_can_announce_for_another_relay_from_another_prefix_or_without_stake() {
     let mut world = World::new();
-    let (relay, other) = (world.relays[0].clone(), world.relays[1].clone());
+    let relay = world.relays[0].clone();
+    let other = world.relays[1].clone();
     let honest = Descriptor { serial: 2, ..world.descriptor(&relay) };
     let elsewhere = world.authority.certify(Prefix::of([198, 51, 100, 2].into()));
     for (signer, descriptor, bonded) in [
@@ -114,7 +117,8 @@ fn relays_that_leave_or_go_quiet_are_forgotten() {
 
 #[test]
 fn repeating_a_departed_relays_descriptor_does_not_keep_it_listed() {
-    let (mut world, later) = (World::new(), Timestamp(u64::MAX));
+    let mut world = World::new();
+    let later = Timestamp(u64::MAX);
     for (relay, serial) in world.relays.clone().iter().zip(0..3) {
         let descriptor = world.sign(relay, Descriptor { serial, ..world.descriptor(relay) });
         world.directory.announce(descriptor, |_| true, later).unwrap();

@@ -62,7 +62,9 @@ impl Application for Load {
 
 impl Courier for Delay {
     fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
-        let (delay, to, wire) = (Duration::from_millis(self.0), to.to_vec(), wire.clone());
+        let delay = Duration::from_millis(self.0);
+        let to = to.to_vec();
+        let wire = wire.clone();
         tokio::spawn(async move {
             tokio::time::sleep(delay).await;
             wire.send(lane, &to, body);
@@ -91,7 +93,9 @@ async fn main() -> anyhow::Result<()> {
         .map(|(key, address)| Endpoint { id: key.id(), peers: address.to_string(), api: "".into() })
         .collect();
 
-    let (folder, load, mut engines) = (tempfile::tempdir()?, Arc::new(Load::default()), Vec::new());
+    let folder = tempfile::tempdir()?;
+    let load = Arc::new(Load::default());
+    let mut engines = Vec::new();
     for (index, identity) in identities.into_iter().enumerate() {
         let config = Config {
             network: network.clone(),
@@ -129,11 +133,14 @@ async fn main() -> anyhow::Result<()> {
 }
 
 async fn execute(engine: Engine, mut log: Log, record: Option<Arc<Load>>) {
-    let (host, validators) = (TokioHost::current(), engine.status().committee);
+    let host = TokioHost::current();
+    let validators = engine.status().committee;
     while let Ok(block) = log.next().await {
         log.acknowledge(&validators);
         engine.prune(block.height / 256 * 256);
-        let (engine, host, record) = (engine.clone(), host.clone(), record.clone());
+        let engine = engine.clone();
+        let host = host.clone();
+        let record = record.clone();
         tokio::spawn(async move {
             engine.sign(Height(block.height)).await;
             if let Some(load) = record {
@@ -144,7 +151,8 @@ async fn execute(engine: Engine, mut log: Log, record: Option<Arc<Load>>) {
 }
 
 async fn watch(name: &str, load: &Load, validators: usize) -> anyhow::Result<()> {
-    let (started, cpu) = (Instant::now(), cpu_seconds()?);
+    let started = Instant::now();
+    let cpu = cpu_seconds()?;
     load.certified.lock().clear();
     tokio::time::sleep(WINDOW).await;
     let cores = (cpu_seconds()? - cpu) / WINDOW.as_secs_f64() / validators as f64;
@@ -172,12 +180,14 @@ async fn mint(network: &Network, engines: &[Engine], notes_each: usize) -> anyho
         (NoteRequest { denomination, blinded: blank.blind(network.id()) }, blank)
     };
     let (requests, blanks): (Vec<_>, Vec<_>) = (0..16_384).into_par_iter().map(blank).unzip();
-    let (started, cpu) = (Instant::now(), cpu_seconds()?);
+    let started = Instant::now();
+    let cpu = cpu_seconds()?;
     let withdrawals = requests.chunks(notes_each).zip(engines.iter().cycle());
     let minted =
         stream::iter(withdrawals).map(|(notes, engine)| engine.mint(notes.into(), Vec::new()));
     let signed = minted.buffered(512).collect::<Vec<_>>().await.into_iter().flatten().flatten();
-    let (seconds, cpu) = (started.elapsed().as_secs_f64(), cpu_seconds()? - cpu);
+    let seconds = started.elapsed().as_secs_f64();
+    let cpu = cpu_seconds()? - cpu;
 
     let signed: Vec<_> = signed.collect();
     let notes: Vec<_> =

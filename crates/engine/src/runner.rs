@@ -46,7 +46,8 @@ pub fn start(
         .map_err(|cause| StartError::Folder { path: folder.into(), cause })?;
     claim_panics();
     let shared = Shared::start(config, application)?;
-    let (inner, folder) = (shared.clone(), folder.to_owned());
+    let inner = shared.clone();
+    let folder = folder.to_owned();
     let thread = std::thread::Builder::new().name(THREAD_NAME.into()).spawn(move || {
         let why = supervise(&inner, listen, &folder);
         if why != Stop::Requested {
@@ -125,7 +126,8 @@ fn run(shared: &Arc<Shared>, listen: SocketAddr, log: PathBuf) -> Result<(), Fai
             shared.network.genesis_hash().0,
             shared.host.clone(),
         );
-        let (context, switchboard) = (Steady::new(context, door), shared.switchboard.clone());
+        let context = Steady::new(context, door);
+        let switchboard = shared.switchboard.clone();
         let (transport, connections) = tcp::start(
             &context,
             &shared.identity,

@@ -111,7 +111,8 @@ impl Shared {
     }
 
     pub fn status(&self) -> Status {
-        let (at, progress) = (self.position.get(), self.progress.get());
+        let at = self.position.get();
+        let progress = self.progress.get();
         let finalized = progress.finalized.max(progress.heard).max(at.height());
         // One liar can have a snapshot looked for, but must not take this validator out of service.
         let stranded = progress.needs_snapshot && finalized > at.height();
@@ -156,7 +157,8 @@ impl Shared {
         loop {
             let newer =
                 |at: &Bookmark| (Some(at.keys().round_number()) != open).then(|| at.keys().clone());
-            let (keys, identity) = (self.position.find(newer).await, self.identity.clone());
+            let keys = self.position.find(newer).await;
+            let identity = self.identity.clone();
             let ring = self.host.compute(move || keys.open(&identity)).await;
             open = Some(ring.round);
             self.signer.ring.set(Some(Arc::new(ring)));

@@ -79,7 +79,8 @@ fn credentials(owner: u8) -> Credentials {
 /// Whatever a relay says, a client must never sign for more than it sent.
 pub fn from_relay(bytes: &[u8]) {
     const SENT: ByteCount = ByteCount(3 << 19);
-    let (mut payer, now) = (Payer::default(), Instant::now());
+    let mut payer = Payer::default();
+    let now = Instant::now();
     (1..=2)
         .for_each(|it| payer.attach(network().id(), key(it).clone(), terms(it), ByteCount::ZERO));
     payer.handle_sent(SENT);
@@ -99,7 +100,8 @@ pub fn from_relay(bytes: &[u8]) {
 }
 
 pub fn messages<T: BorshDeserialize>(bytes: &[u8]) -> Vec<T> {
-    let (mut deframer, mut messages) = (Deframer::default(), Vec::new());
+    let mut deframer = Deframer::default();
+    let mut messages = Vec::new();
     for piece in bytes.chunks(1 + bytes.len() % 61) {
         deframer.push(piece);
         loop {
@@ -115,7 +117,8 @@ pub fn messages<T: BorshDeserialize>(bytes: &[u8]) -> Vec<T> {
 
 pub fn client_sessions() -> Vec<Vec<u8>> {
     let attach = |it| {
-        let (Receipt { channel, signature, .. }, proof) = (receipt(it, 0), channel_proof(it));
+        let Receipt { channel, signature, .. } = receipt(it, 0);
+        let proof = channel_proof(it);
         FromClient::Attach(Box::new(Attach { channel, proof, signature, receipt: None }))
     };
     let pay = |it, total| {

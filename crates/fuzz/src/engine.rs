@@ -17,7 +17,8 @@ pub fn message(bytes: &[u8]) {
 }
 
 pub fn messages() -> Vec<Vec<u8>> {
-    let (time, proposer) = (Timestamp(5), ValidatorId([1; 32]));
+    let time = Timestamp(5);
+    let proposer = ValidatorId([1; 32]);
     let block = Block { height: 3, time, proposer, payload: vec![1; 9].into() };
     let framed =
         Framed { block, parent: [2; 32].into(), greetings: vec![[3; 16]], dealing: vec![4].into() };

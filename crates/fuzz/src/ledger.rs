@@ -55,7 +55,8 @@ pub fn sample() -> Run {
     static SAMPLE: LazyLock<Run> = LazyLock::new(|| {
         let run = Run { sent: Vec::new(), settled: None, draw: None, snapshot: Vec::new() };
         let mut driver = Driver { ledger: Ledger::new(network()), run, awaited: None, drawn: None };
-        let (params, claim) = (network().params(), Rate::mbps(50));
+        let params = network().params();
+        let claim = Rate::mbps(50);
         let bond = |it: u8| match it {
             0..3 => {
                 Action::Relay { stake: params.relay_stake, claim, tag: AddressTag([it / 2; 16]) }
@@ -95,9 +96,10 @@ impl Driver {
     }
 
     fn step(&mut self, input: &mut Unstructured) -> Result<()> {
-        let (who, other) =
-            (input.int_in_range(0..=KEYS - 1)?, input.int_in_range(0..=KEYS + NOTES - 1)?);
-        let (amount, rate) = (Amount(number(input)?), Rate(number(input)?));
+        let who = input.int_in_range(0..=KEYS - 1)?;
+        let other = input.int_in_range(0..=KEYS + NOTES - 1)?;
+        let amount = Amount(number(input)?);
+        let rate = Rate(number(input)?);
         let transaction = match input.int_in_range(0..=13)? {
             0 => self.order(who, Action::Transfer { to: key(other).id(), amount }),
             1 => {
@@ -170,7 +172,8 @@ impl Driver {
     }
 
     fn reports(&self, seat: u8, rates: [Rate; 3], receipts: Vec<Receipt>) -> Transaction {
-        let (id, epoch) = (network().id(), self.epoch());
+        let id = network().id();
+        let epoch = self.epoch();
         let probe = Probe { seat: key(seat).id(), epoch };
         let own = |&receipt: &Receipt| {
             let owner = (0..KEYS + NOTES)

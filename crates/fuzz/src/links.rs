@@ -30,8 +30,8 @@ pub fn texts() -> Vec<Vec<u8>> {
 }
 
 fn links() -> Vec<String> {
-    let (gift, relays) =
-        (Gift::new(Amount(5)), vec![Introduction { contact: contact(), exit: true }]);
+    let gift = Gift::new(Amount(5));
+    let relays = vec![Introduction { contact: contact(), exit: true }];
     let invitation = Invitation { network: network().id(), relays, gift: Some(gift) };
     vec![gift.to_string(), invitation.to_string()]
 }

@@ -10,7 +10,8 @@ use crate::control::messages;
 use crate::world::contact;
 
 pub fn datagram(bytes: &[u8]) {
-    let (contact, datagram) = (contact(), &bytes[..bytes.len().min(stun::LONGEST_MESSAGE)]);
+    let contact = contact();
+    let datagram = &bytes[..bytes.len().min(stun::LONGEST_MESSAGE)];
     if let Some(answer) = stun::answer(datagram, contact.address, contact.knock) {
         assert!(answer.len() <= datagram.len(), "it could be used to amplify a flood");
     }

@@ -20,7 +20,8 @@ use crate::world::*;
 
 static RELAY: LazyLock<(Runtime, Relay, tempfile::TempDir)> = LazyLock::new(|| {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let (runtime, data) = (runtime.expect("a runtime"), tempfile::tempdir().expect("a folder"));
+    let runtime = runtime.expect("a runtime");
+    let data = tempfile::tempdir().expect("a folder");
     let listen = ([127, 0, 0, 1], 0).into();
     let config = Config { data: data.path().into(), listen, claim_mbps: 1e4, ..Config::default() };
     let parts = Parts { dial: Some(Arc::new(Nowhere)), ..Parts::default() };
@@ -42,24 +43,28 @@ pub fn visit(bytes: &[u8]) {
 
 async fn misbehave(relay: &Relay, mut input: Unstructured<'_>) -> Result<()> {
     static VISITS: AtomicU64 = AtomicU64::new(0);
-    let (id, visit) = (network().id(), VISITS.fetch_add(1, Relaxed));
+    let id = network().id();
+    let visit = VISITS.fetch_add(1, Relaxed);
     let keys = [0u8, 1, 2].map(|it| SecretKey::from_seed(key(it).derive("visit", &visit)));
-    let (mut ends, mut streams) = (Vec::new(), Vec::new());
+    let mut ends = Vec::new();
+    let mut streams = Vec::new();
     for _ in 0..2 {
         let link = Link::connect(&relay.contact(), None).await.expect("the relay should listen");
         ends.push((link.session().await.expect("a new link has room"), link));
     }
     for _ in 0..24 {
         let ((_, control), link) = &mut ends[input.choose_index(2)?];
-        let (key, total) = (input.choose(&keys)?, ByteCount(number(&mut input)?));
-        let (channel, receipt) = (key.id(), *Receipt::sign(id, key, total));
+        let key = input.choose(&keys)?;
+        let total = ByteCount(number(&mut input)?);
+        let channel = key.id();
+        let receipt = *Receipt::sign(id, key, total);
         let message = match input.int_in_range(0..=8)? {
             0 | 1 => {
                 let deposit = ByteCount(1 << (16 + key.public().0[0] % 40));
                 let proof =
                     proof_of(Terms { id: channel, deposit, expires: Epoch(u64::MAX), ..terms(0) });
-                let (signature, receipt) =
-                    (key.sign(id, &link.binding()), input.arbitrary::<bool>()?.then_some(receipt));
+                let signature = key.sign(id, &link.binding());
+                let receipt = input.arbitrary::<bool>()?.then_some(receipt);
                 wire::frame(&FromClient::Attach(Box::new(Attach {
                     channel,
                     proof,

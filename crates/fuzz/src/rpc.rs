@@ -60,7 +60,8 @@ pub fn reply(bytes: &[u8]) {
 }
 
 pub fn requests() -> Vec<Vec<u8>> {
-    let (epoch, relay) = (Epoch(1), key(0).id());
+    let epoch = Epoch(1);
+    let relay = key(0).id();
     let gateway = Gateway::new(&AUTHORITY.certify(GatewaySecret { from: Epoch(0) }));
     let others = [
         Request::Tip,
@@ -82,7 +83,8 @@ pub fn requests() -> Vec<Vec<u8>> {
 
 pub fn replies() -> Vec<Vec<u8>> {
     let sample = ledger::sample();
-    let (settled, draw) = (sample.settled.expect("it settles"), sample.draw.expect("it draws"));
+    let settled = sample.settled.expect("it settles");
+    let draw = sample.draw.expect("it draws");
     let summary = AUTHORITY.certify(settled.summary);
     let path = settled.payout_tree.path(0).expect("its relay is scored");
     let row = RowProof::new(settled.payouts[0], path, summary.clone());

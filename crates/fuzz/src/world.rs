@@ -78,7 +78,9 @@ pub fn proof_of(terms: Terms) -> Proof {
 }
 
 pub fn contact() -> Contact {
-    let (address, pin, knock) = (([192, 0, 2, 1], 443).into(), Digest::ZERO, Knock([7; 16]));
+    let address = ([192, 0, 2, 1], 443).into();
+    let pin = Digest::ZERO;
+    let knock = Knock([7; 16]);
     Contact { relay: key(0).id(), address, pin, knock, via: Some(Meeting { address, pin, knock }) }
 }
 

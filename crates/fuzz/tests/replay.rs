@@ -22,7 +22,8 @@ fn nothing_that_was_found_comes_back() {
 #[test]
 fn every_target_takes_its_seeds_garbled_and_cut() {
     for target in TARGETS {
-        let (seeds, mut dice) = ((target.seeds)(), Xoshiro256PlusPlus::seed_from_u64(1));
+        let seeds = (target.seeds)();
+        let mut dice = Xoshiro256PlusPlus::seed_from_u64(1);
         seeds.iter().for_each(|seed| (target.run)(seed));
         for _ in 0..200 {
             let mut input = seeds.choose(&mut dice).unwrap().clone();

@@ -146,7 +146,8 @@ impl<'a> Outages<'a> {
 impl Healing<'_> {
     /// The longest of the relays' catch-ups. It is printed, since the report has only a run's worst.
     pub fn slowest(&self, catch_ups: impl Iterator<Item = f64>) -> Option<f64> {
-        let (name, at) = (&self.event.name, self.at);
+        let name = &self.event.name;
+        let at = self.at;
         let say = |slowest: &f64| eprintln!("{at:6.2}  {name} healed; caught up in {slowest:.2}");
         catch_ups.reduce(f64::max).inspect(say)
     }

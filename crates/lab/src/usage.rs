@@ -21,7 +21,8 @@ impl Usage {
     pub fn of(pid: u32) -> Option<Self> {
         const TICKS_PER_S: f64 = 100.0;
         let read = |file| std::fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
-        let (status, stat) = (read("status")?, read("stat")?);
+        let status = read("status")?;
+        let stat = read("stat")?;
         let bytes = |name| {
             let line = status.lines().find_map(|line| line.strip_prefix(name))?;
             Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)

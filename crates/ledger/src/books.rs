@@ -107,7 +107,8 @@ impl Books {
         let mut rows = Vec::with_capacity(scores.len());
         self.folios.retain(|relay, folio| {
             let book = &mut self.books[folio.0 as usize];
-            let (score, staked) = (scores.get(relay).copied(), has_stake(*relay));
+            let score = scores.get(relay).copied();
+            let staked = has_stake(*relay);
             let idle = score.is_none() && book.signed == ByteCount::ZERO && book.held.0.is_empty();
             // What is taken from a debtor's account must show in a row.
             let idle = idle && !debtors.contains(relay);
@@ -156,7 +157,8 @@ impl Book {
             let lasts = self.age.saturating_add(params.cap_epochs);
             self.spare_cap.add(lasts, capacity.over_ms(length_ms));
         }
-        let (signed_bytes, probe_bytes) = (self.signed, self.probe);
+        let signed_bytes = self.signed;
+        let probe_bytes = self.probe;
         (self.signed, self.probe) = Default::default();
         let grouped = self.age.next_multiple_of(params.hold_epochs.div_ceil(Self::HELD_LOTS));
         self.held.add(grouped.saturating_add(params.hold_epochs), signed_bytes - probe_bytes);

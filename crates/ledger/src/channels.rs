@@ -125,7 +125,8 @@ impl Channels {
         } else if closed {
             return Err(Refusal::ClosedChannel);
         }
-        let (channel, rise) = (self.table.at_mut(place), receipt.total - saved);
+        let channel = self.table.at_mut(place);
+        let rise = receipt.total - saved;
         let fresh = u64::from(channel.fresh_in(epoch)).saturating_add(rise.0);
         channel.fresh = u32::try_from(fresh).unwrap_or(u32::MAX);
         channel.touched = epoch.0 as u16;
@@ -153,8 +154,8 @@ impl Channels {
     ) -> Option<Change> {
         let place = self.table.find(&id)?;
         let channel = self.table.at(place);
-        let (allowed, change) =
-            (!channel.closed && books.relay(channel.relay) == relay, channel.change());
+        let allowed = !channel.closed && books.relay(channel.relay) == relay;
+        let change = channel.change();
         allowed.then(|| {
             self.escrow -= change.amount;
             self.shut(params, epoch, place);

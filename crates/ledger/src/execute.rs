@@ -27,7 +27,8 @@ impl Ledger {
     ///
     /// If its height is not above the last, an answer is missing, or money has appeared or vanished.
     pub fn execute_with(&mut self, block: &Block, recalled: Recalled) -> Executed {
-        let (params, state) = (self.network.params(), &mut self.state);
+        let params = self.network.params();
+        let state = &mut self.state;
         let last = state.checkpoint;
         assert!(last.is_none_or(|last| block.height > last.height), "a block came twice");
         let time = state.clock.advance(params, block.time);

@@ -62,7 +62,8 @@ impl Ledger {
     /// The ledger before the first block. A network whose genesis names a snapshot starts from
     /// [`Self::inherit`] instead.
     pub fn new(network: &Network) -> Self {
-        let (genesis, mut state) = (network.genesis(), State::default());
+        let genesis = network.genesis();
+        let mut state = State::default();
         let now = Now { params: network.params(), epoch: Epoch(0) };
         for allocation in &genesis.accounts {
             state.accounts.credit(now, allocation.account, allocation.amount);

@@ -100,7 +100,8 @@ impl Notes {
 impl Lookup {
     /// All that these transactions could ask about, if they run after a block of this epoch.
     pub fn all(params: &Params, epoch: Epoch, transactions: &[Verified<Checked>]) -> Vec<Self> {
-        let (now, mut all) = (Now { params, epoch }, Vec::new());
+        let now = Now { params, epoch };
+        let mut all = Vec::new();
         for body in transactions.iter().flat_map(|checked| &checked.body) {
             match body {
                 Body::Spend { notes, purpose } => {

@@ -20,7 +20,8 @@ impl Run<'_> {
 
     fn act(&mut self, id: AccountId, action: &Action) -> Result<(), Refusal> {
         let returns = self.unbonding_ends();
-        let (now, state) = (self.now, &mut *self.state);
+        let now = self.now;
+        let state = &mut *self.state;
         match *action {
             // Orders that take no money would let anyone fill the ledger with accounts.
             Action::Transfer { amount: Amount::ZERO, .. } => Err(Refusal::Malformed),

@@ -228,12 +228,14 @@ impl Run<'_> {
     /// and before any order can take them out.
     pub fn collect_debts(&mut self, payouts: &mut [Payout]) {
         let State { probes, accounts, stakes, .. } = self.state;
-        let (now, kept_ppm) = (self.now, u128::from(1_000_000 - self.params.fee_ppm));
+        let now = self.now;
+        let kept_ppm = u128::from(1_000_000 - self.params.fee_ppm);
         probes.debts.retain(|&relay, debts| {
             let row = payouts.binary_search_by_key(&relay, |row| row.relay);
             let row = &mut payouts[row.expect("every debtor has a row")];
             // Bytes that are held or burned have earned it nothing, and may be these.
-            let (held, mut burned) = (row.held_bytes, row.burned_bytes);
+            let held = row.held_bytes;
+            let mut burned = row.burned_bytes;
             let mut due = debts.values().copied().sum::<ByteCount>().saturating_sub(held + burned);
             due = due.min(accounts.balance(relay.account()).buys());
             row.returned_bytes = due;

@@ -130,7 +130,8 @@ impl Stakes {
     pub fn roster(&self, epoch: Epoch) -> Roster {
         let mut roster = Roster { epoch, relays: Vec::new(), seats: Vec::new() };
         for (id, member) in self.serving(Role::Relay).chain(self.serving(Role::Seat)) {
-            let (key, stake) = (id.key(), member.worth());
+            let key = id.key();
+            let stake = member.worth();
             match member.entry {
                 Entry::Relay { claim, tag } => {
                     roster.relays.push(RosterRelay::new(key.into(), claim, tag));

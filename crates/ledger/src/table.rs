@@ -324,41 +324,42 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig::with_cases(24))]
+            #![proptest_config(ProptestConfig::with_cases(24))]
 
-        #[test]
-        fn a_table_acts_like_a_map_and_its_clone_stays_as_it_was(
-            steps in prop::collection::vec((0..6000u16, 0..3u64, 0..4000u32), 1..9000),
-        ) {
-            let (mut table, mut model) = (Table::default(), BTreeMap::new());
-            let mut frozen = None;
-            for (step, &(key, epoch, value)) in steps.iter().enumerate() {
-                if value == 0 {
-                    while let Some((key, value)) = table.pop_due(Epoch(epoch)) {
-                        let (due, expected) = model.remove(&key).unwrap();
-                        prop_assert!(due <= epoch && value == expected);
+            #[test]
+            fn a_table_acts_like_a_map_and_its_clone_stays_as_it_was(
+                steps in prop::collection::vec((0..6000u16, 0..3u64, 0..4000u32), 1..9000),
+            ) {
+    let mut table = Table::default();
+    let mut model = BTreeMap::new();
+                let mut frozen = None;
+                for (step, &(key, epoch, value)) in steps.iter().enumerate() {
+                    if value == 0 {
+                        while let Some((key, value)) = table.pop_due(Epoch(epoch)) {
+                            let (due, expected) = model.remove(&key).unwrap();
+                            prop_assert!(due <= epoch && value == expected);
+                        }
+                        prop_assert!(model.values().all(|&(due, _)| due > epoch));
                     }
-                    prop_assert!(model.values().all(|&(due, _)| due > epoch));
-                }
-                match table.find(&key) {
-                    Some(place) => {
-                        table.at_mut(place).1 = value;
-                        table.refile(place, Epoch(epoch).into());
+                    match table.find(&key) {
+                        Some(place) => {
+                            table.at_mut(place).1 = value;
+                            table.refile(place, Epoch(epoch).into());
+                        }
+                        None => table.insert(Epoch(epoch).into(), (key, value)),
                     }
-                    None => table.insert(Epoch(epoch).into(), (key, value)),
+                    model.insert(key, (epoch, value));
+                    if step == steps.len() / 2 {
+                        frozen = Some((table.clone(), model.clone()));
+                    }
                 }
-                model.insert(key, (epoch, value));
-                if step == steps.len() / 2 {
-                    frozen = Some((table.clone(), model.clone()));
-                }
-            }
-            let decoded = borsh::from_slice(&borsh::to_vec(&table).unwrap()).unwrap();
-            for (table, model) in [frozen.unwrap(), (decoded, model.clone()), (table, model)] {
-                prop_assert_eq!(table.len(), model.len());
-                for (key, (_, value)) in model {
-                    prop_assert_eq!(table.get(&key), Some(&(key, value)));
+                let decoded = borsh::from_slice(&borsh::to_vec(&table).unwrap()).unwrap();
+                for (table, model) in [frozen.unwrap(), (decoded, model.clone()), (table, model)] {
+                    prop_assert_eq!(table.len(), model.len());
+                    for (key, (_, value)) in model {
+                        prop_assert_eq!(table.get(&key), Some(&(key, value)));
+                    }
                 }
             }
         }
-    }
 }

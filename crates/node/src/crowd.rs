@@ -55,7 +55,9 @@ impl Crowd {
             room.change(line, |spots| spots.remove(&oldest).inspect(|it| it.cancel()));
         }
         room.arrivals += 1;
-        let (line, number, evicted) = (Line::of(address), room.arrivals, CancellationToken::new());
+        let line = Line::of(address);
+        let number = room.arrivals;
+        let evicted = CancellationToken::new();
         room.change(line, |spots| spots.insert(number, evicted.clone()));
         Spot { room: self.room.clone(), line, number, evicted }
     }

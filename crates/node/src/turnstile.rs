@@ -64,7 +64,8 @@ impl Turnstile {
 
     /// Lets in a connection that has paid for so much time of its own.
     pub fn enter_prepaid(self: &Arc<Self>, line: Line, time: Duration) -> Visit {
-        let (turnstile, balance_ns) = (self.clone(), nanoseconds(time).into());
+        let turnstile = self.clone();
+        let balance_ns = nanoseconds(time).into();
         Visit(Arc::new(Account { turnstile, line, balance_ns, over: CancellationToken::new() }))
     }
 
@@ -125,7 +126,8 @@ impl Visit {
         let Account { turnstile, line, balance_ns, over } = &*self.0;
         if balance_ns.fetch_sub(work_ns, Relaxed) < work_ns {
             let drawn_ns = ADVANCE_NS - balance_ns.swap(ADVANCE_NS, Relaxed);
-            let (limit, now) = (&turnstile.limit, turnstile.opened.elapsed());
+            let limit = &turnstile.limit;
+            let now = turnstile.opened.elapsed();
             if !limit.is_open(*line, now) {
                 over.cancel();
             }
@@ -174,7 +176,8 @@ mod tests {
     async fn a_line_that_has_had_its_time_gets_only_what_it_pays_for_and_others_lose_nothing() {
         let turnstile = Turnstile::new(1, 1_000_000);
         let [greedy, other] = [1, 2].map(|last| Line::of([192, 0, 2, last].into()));
-        let (mut free_ms, mut paid_ms) = (0, 0);
+        let mut free_ms = 0;
+        let mut paid_ms = 0;
         assert_eq!(turnstile.enter(greedy).unwrap().run(spin(&mut free_ms)).await, None);
         assert!(turnstile.is_strained(greedy) && turnstile.enter(greedy).is_none());
         let paid = turnstile.enter_prepaid(greedy, Duration::from_millis(20));

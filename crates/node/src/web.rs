@@ -53,7 +53,8 @@ pub fn common_routes(
     health: impl Fn() -> Result<(), String> + Send + Sync + 'static,
 ) -> Router {
     const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    let (metrics, health) = (Arc::new(metrics), Arc::new(health));
+    let metrics = Arc::new(metrics);
+    let health = Arc::new(health);
     let metrics = async move || {
         let mut text = String::new();
         match prometheus_client::encoding::text::encode(&mut text, &metrics) {
@@ -89,7 +90,8 @@ pub fn guard(routes: Router, audience: Audience) -> Router {
 
 /// Serves guarded routes to the node's operator until `stop`.
 pub async fn serve(listener: TcpListener, routes: Router, stop: CancellationToken) {
-    let (routes, crowd) = (guard(routes, Audience::Operator), Crowd::new(MAX_CONNECTIONS));
+    let routes = guard(routes, Audience::Operator);
+    let crowd = Crowd::new(MAX_CONNECTIONS);
     let mut server = http1::Builder::new();
     // With a timer, it hangs up on whoever asks nothing for 30 s.
     server.timer(TokioTimer::new()).max_buf_size(64 << 10);

@@ -101,7 +101,8 @@ impl<'a> Crew<'a> {
     /// Waits for so much room, or for all that it has, shared among its machines by their links.
     /// Every crew takes machines in the same order, so none can deadlock.
     pub async fn room(&self, wanted: Rate) -> Room<'a> {
-        let (taken, mut permits) = (wanted.min(self.link()), Vec::new());
+        let taken = wanted.min(self.link());
+        let mut permits = Vec::new();
         for machine in &self.0 {
             let share = machine.link.part(taken, self.link());
             permits.extend(machine.free.acquire_many(kbps(share)).await);
@@ -155,7 +156,8 @@ mod tests {
     #[tokio::test]
     async fn a_fetch_waits_until_the_link_has_room_for_it() {
         let fleet = fleet(&[100]);
-        let (crew, wanted) = (fleet.crew(Rate::mbps(60)), Rate::mbps(60));
+        let crew = fleet.crew(Rate::mbps(60));
+        let wanted = Rate::mbps(60);
         let room = crew.room(wanted).await;
         assert_eq!(room.ceiling, Rate::mbps(100));
         assert!(crew.room(wanted).now_or_never().is_none());

@@ -54,7 +54,8 @@ impl Host {
         key: &SecretKey,
         local: Arc<Local>,
     ) -> Result<Self, StartError> {
-        let (address, stop) = (address_of(&listener)?, CancellationToken::new());
+        let address = address_of(&listener)?;
+        let stop = CancellationToken::new();
         let accepting = accept(listener, Badge::of(key), local, stop.clone());
         tokio::spawn(stop.clone().run_until_cancelled_owned(accepting));
         Ok(Self { address, _running: stop.drop_guard() })
@@ -79,7 +80,9 @@ async fn accept(listener: TcpListener, badge: Badge, local: Arc<Local>, stop: Ca
             tokio::time::sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let (badge, local, spot) = (badge.clone(), local.clone(), strangers.enter(from.ip()));
+        let badge = badge.clone();
+        let local = local.clone();
+        let spot = strangers.enter(from.ip());
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
             let greeted = spot.during(timeout(GREETING_TIME, admit(stream, &badge))).await;
             let (mut stream, purpose) = greeted.ok_or(io::ErrorKind::ConnectionAborted)???;

@@ -74,7 +74,8 @@ fn notices(seat: &Seat, view: &View) -> Markup {
 
 fn summary(seat: &Seat, view: &View) -> Markup {
     let now = view.epochs.back().cloned().unwrap_or_default();
-    let (stake, wallet) = (bond(view).map_or(Amount::ZERO, |it| it.stake), seat.wallet.balance());
+    let stake = bond(view).map_or(Amount::ZERO, |it| it.stake);
+    let wallet = seat.wallet.balance();
     let earned = bond(view).map_or(Amount::ZERO, |bond| bond.earned);
     let stake_remark = match bond(view).and_then(|bond| bond.returns) {
         Some(epoch) => html! { "returns in epoch " (epoch) },
@@ -136,7 +137,8 @@ fn reports(view: &View) -> Markup {
             Finding::Corrupt => badge(Tone::Bad, "corrupt"),
         };
         let pull = report.pull_bps.map(text).unwrap_or_default();
-        let (expected, found) = (text(report.expected_bps), text(report.bps));
+        let expected = text(report.expected_bps);
+        let found = text(report.bps);
         [text(report.epoch), page::id(report.relay), expected, found, pull, finding]
     });
     section(

@@ -124,7 +124,8 @@ impl<'a> Party<'a> {
                 self.lacks_money = true;
                 return;
             };
-            let (epoch, channel) = (round.epoch(), fare.key.id());
+            let epoch = round.epoch();
+            let channel = fare.key.id();
             round.seat.conduct.before_visit(&Notice { epoch, relay: self.relay.id, channel });
             paid.channels.push(Spent::new(fare.key.clone()));
             paid.funds += funds;

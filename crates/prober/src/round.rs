@@ -39,10 +39,12 @@ pub struct Round {
 
 /// Does a seat's part in the epoch of this draw.
 pub async fn work(seat: Arc<Seat>, draw: Arc<Draw>) {
-    let (epoch, first_hops) = (draw.roster().epoch, seat.first_hops.iter().map(|it| it.relay));
+    let epoch = draw.roster().epoch;
+    let first_hops = seat.first_hops.iter().map(|it| it.relay);
     seat.unnamed.adopt(&seat.wallet, epoch, &first_hops.collect());
     seat.send(epoch, None, &[]);
-    let (mut done, mut planned_for) = (BTreeSet::new(), Timestamp(0));
+    let mut done = BTreeSet::new();
+    let mut planned_for = Timestamp(0);
     // Overtime is short, and all of it is needed.
     let pause = Duration::from_millis((seat.uplink.network().params().epoch_ms / 80).min(1_000));
     loop {
@@ -84,7 +86,9 @@ async fn pass(seat: &Arc<Seat>, draw: &Arc<Draw>, tip: Checkpoint, done: &mut BT
     let (deliver, mut delivered) = mpsc::channel(plan.visits.len().max(1));
     let gathered = Arc::new(Mutex::new(Gathered::default()));
     for planned in plan.visits {
-        let (this, deliver, gathered) = (round.clone(), deliver.clone(), gathered.clone());
+        let this = round.clone();
+        let deliver = deliver.clone();
+        let gathered = gathered.clone();
         round.seat.spawn(async move {
             let report = |reports: Vec<Report>| {
                 // Bonds with no relay behind them are cheap, and must not make the prober doubt itself.
@@ -232,7 +236,8 @@ impl Seat {
         names: Names,
     ) {
         let Self { uplink, key, status, wallet, .. } = &*self;
-        let (network, count) = (uplink.network().id(), reports.len());
+        let network = uplink.network().id();
+        let count = reports.len();
         let channels = names.sign(network, self.id, epoch);
         let reports = Reports { epoch, ticket, reports, channels };
         let signed = Transaction::Reports(Signed::new(network, key, reports));

@@ -31,7 +31,8 @@ pub fn start(
     let api = config.api.map(web::listen).transpose()?;
     let listener = config.listen.map(web::listen).transpose()?;
     let listening = listener.as_ref().map(address_of).transpose()?;
-    let (network, hosts_key) = (uplink.network().clone(), host_key(&key));
+    let network = uplink.network().clone();
+    let hosts_key = host_key(&key);
     let mut machines = Vec::new();
     let mut host = None;
     if rate(config.measurer.link_mbps) > Rate::ZERO || listener.is_some() {
@@ -64,7 +65,8 @@ pub fn start(
     let interrupted = open.map(|channel| wallet.network().params().opening(channel.expires)).max();
     let unnamed = Unnamed::default();
     unnamed.adopt(&wallet, Epoch(u64::MAX), &first_hops.iter().map(|it| it.relay).collect());
-    let (stop, status) = (CancellationToken::new(), Status::default());
+    let stop = CancellationToken::new();
+    let status = Status::default();
     let conduct = hooks.conduct.unwrap_or(Arc::new(Plain));
     let seat = Arc::new(Seat {
         id: key.id(),
@@ -185,7 +187,8 @@ impl Seat {
             backoff.pause().await;
         }
         self.status.set_problem(None);
-        let (mut next, mut backoff) = (Epoch(0), Backoff::default());
+        let mut next = Epoch(0);
+        let mut backoff = Backoff::default();
         loop {
             match self.follow(next).await {
                 Ok(epoch) => (next, backoff) = (epoch.next(), Backoff::default()),
@@ -215,7 +218,8 @@ impl Seat {
     async fn follow(self: &Arc<Self>, next: Epoch) -> Result<Epoch, CallError> {
         let unsettled = self.uplink.tip().await?.settled.map_or(Epoch(0), Epoch::next);
         let epoch = next.max(unsettled);
-        let (proof, network) = (self.uplink.draw(epoch).await?, self.uplink.network().clone());
+        let proof = self.uplink.draw(epoch).await?;
+        let network = self.uplink.network().clone();
         // With 40,000 relays this takes long enough to spoil the timing of a fetch.
         let draw = tollgate_runtime::spawn_blocking(move || proof.verify(&network)).await;
         let draw = draw.ok().and_then(Result::ok).ok_or(CallError::Forged)?;

@@ -31,7 +31,8 @@ const RELAY: Rate = Rate::mbps(8);
 #[tokio::test(flavor = "multi_thread")]
 async fn an_exit_and_a_non_exit_are_scored_earn_nothing_from_it_and_an_impostor_is_withheld() {
     let world = World::new();
-    let (exit, non_exit) = (world.relay(10, true).await, world.relay(11, false).await);
+    let exit = world.relay(10, true).await;
+    let non_exit = world.relay(11, false).await;
     let tag = world.uplink().prefix(None).await.unwrap().tag();
     let impostor = Action::Relay { stake: Amount(1 << 30), claim: Rate::mbps(1000), tag };
     world
@@ -110,7 +111,8 @@ async fn two_slow_hosts_pull_together_and_one_carries_on_when_the_other_dies() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_visit_by_way_of_a_first_hop_is_measured_and_pays_the_hop() {
     let world = World::new();
-    let (far, hop) = (world.relay(10, true).await, world.relay(11, false).await);
+    let far = world.relay(10, true).await;
+    let hop = world.relay(11, false).await;
     let relays = vec![Introduction { contact: hop.contact(), exit: false }];
     let first_hops = Some(Invitation { network: world.network.id(), relays, gift: None });
     let config = Config { first_hops, ..alone() };
@@ -192,8 +194,8 @@ async fn a_relay_is_not_blamed_for_a_visit_that_failed_while_the_seat_was_cut_of
         Direct::new(world.network.id(), &world.endpoints[0], None),
         OnceLock::new(),
     ));
-    let (said, uplink) =
-        (Arc::new(Said::default()), Uplink::new(world.network.clone(), vec![way.clone()]));
+    let said = Arc::new(Said::default());
+    let uplink = Uplink::new(world.network.clone(), vec![way.clone()]);
     let hooks = Hooks { origin: Some(way), conduct: Some(said.clone()), signed: None };
     let config = Config { data: world.folder.path().join("20"), ..alone() };
     let _seat = tollgate_prober::start(&config, key(20), uplink, hooks).unwrap();
@@ -314,7 +316,8 @@ impl World {
         &self,
         wanted: impl Fn(&[Measurement], &[Payout]) -> bool,
     ) -> (Vec<Measurement>, Vec<Payout>) {
-        let (uplink, mut last) = (self.uplink(), Default::default());
+        let uplink = self.uplink();
+        let mut last = Default::default();
         let watch = async {
             let mut epoch = uplink.tip().await.map_or(Epoch(0), |tip| tip.epoch);
             loop {
@@ -357,7 +360,8 @@ async fn a_host_answers_at_once_however_many_strangers_keep_silent() {
     let Config { network, key: file, .. } = Config::default();
     let MeasurerConfig { sources, origins, files, .. } = MeasurerConfig::default();
     let config = HostConfig { network, key: file, listen: loopback(), sources, origins, files };
-    let (key, authority) = (host_key(&key(0)), testing::Authority::default());
+    let key = host_key(&key(0));
+    let authority = testing::Authority::default();
     let host = Host::start(&config, &key, authority.network().clone()).unwrap();
     let mut silent = Vec::new();
     for _ in 0..STRANGERS {

@@ -338,7 +338,8 @@ mod tests {
         let seat = |(it, (stake, mbps))| {
             RosterSeat::new(SeatId(name(it)), Amount(stake), Rate::mbps(mbps))
         };
-        let (relays, seats) = ((0..relays).map(relay), (0..).zip(seats).map(seat));
+        let relays = (0..relays).map(relay);
+        let seats = (0..).zip(seats).map(seat);
         Roster { epoch: Epoch(3), relays: relays.collect(), seats: seats.collect() }
     }
 
@@ -411,7 +412,8 @@ mod tests {
 
     #[test]
     fn a_beacon_proves_the_draw_of_its_own_roster_only() {
-        let (authority, roster) = (Authority::default(), roster(2, [(10, 500); 12]));
+        let authority = Authority::default();
+        let roster = roster(2, [(10, 500); 12]);
         let mut proof = DrawProof { beacon: authority.certify(roster.beacon()), roster };
         assert!(proof.clone().verify(authority.network()).is_ok());
         proof.roster.seats[0].stake = Amount(11);

@@ -67,7 +67,8 @@ mod tests {
 
     #[test]
     fn a_ticket_holds_only_for_its_own_prober_and_draw() {
-        let (prober, other) = (SecretKey::generate(), SecretKey::generate());
+        let prober = SecretKey::generate();
+        let other = SecretKey::generate();
         let lottery = Lottery::enter(&prober, Digest([1; 32]));
         let ticket = lottery.ticket();
         assert_eq!(Lottery::verify(prober.id(), Digest([1; 32]), ticket), Some(lottery));

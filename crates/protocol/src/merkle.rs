@@ -74,7 +74,9 @@ message! {
 impl Path {
     /// Whether this path leads from the item to the root.
     pub fn leads<T: BorshSerialize>(&self, from: &T, to: Digest) -> bool {
-        let (mut index, mut width, mut hash) = (self.index, self.leaves, leaf(from));
+        let mut index = self.index;
+        let mut width = self.leaves;
+        let mut hash = leaf(from);
         let mut siblings = self.siblings.iter();
         while width > 1 {
             if index ^ 1 < width {

@@ -140,7 +140,8 @@ impl Statement for Serial {
 
 impl Serial {
     fn point(&self, network: NetworkId) -> G1 {
-        let (domain, message) = (Self::DOMAIN.as_bytes(), self.message(network));
+        let domain = Self::DOMAIN.as_bytes();
+        let message = self.message(network);
         ops::hash_with_namespace::<MinSig>(MinSig::MESSAGE, domain, &message)
     }
 }
@@ -223,7 +224,8 @@ fn mark_signed(network: &Network, size: Denomination, notes: &[Candidate], valid
     let sum = |part: fn(&Candidate) -> G1| {
         G1::msm(&notes.iter().map(part).collect::<Vec<_>>(), &weights, &Sequential)
     };
-    let (serials, signatures) = (sum(|note| note.serial), sum(|note| note.signature));
+    let serials = sum(|note| note.serial);
+    let signatures = sum(|note| note.signature);
     if MinSig::verify(network.mint_key(size), &serials, &signatures).is_ok() {
         notes.iter().for_each(|note| valid[note.place] = true);
     } else if notes.len() > 1 {
@@ -259,7 +261,8 @@ mod tests {
     fn two_forgeries_that_add_up_to_a_valid_pair_both_fail() {
         let authority = Authority::default();
         let note = || authority.note(&SecretKey::generate(), Generation(0), Denomination(1));
-        let (a, b) = (note(), note());
+        let a = note();
+        let b = note();
         let swapped = [Note { signature: b.signature, ..a }, Note { signature: a.signature, ..b }];
         assert_eq!(Note::verify_all(authority.network(), &swapped), [false, false]);
     }

@@ -245,7 +245,8 @@ impl Measurement {
         if rates.is_empty() {
             return "No prober has made a long download yet.".to_owned();
         }
-        let (rates, median) = (rates.join(", "), self.sustained_bps);
+        let rates = rates.join(", ");
+        let median = self.sustained_bps;
         format!("The last long downloads ran at {rates}, newest first; most reached {median}.")
     }
 

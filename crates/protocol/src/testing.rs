@@ -47,7 +47,8 @@ impl Authority {
 
     /// Signs as a quorum would.
     pub fn certify<T: Statement>(&self, statement: T) -> Certified<T> {
-        let (key, message) = (secret(Denomination::COUNT), statement.message(self.network.id()));
+        let key = secret(Denomination::COUNT);
+        let message = statement.message(self.network.id());
         let signature = ops::sign_message::<MinSig>(&key, T::DOMAIN.as_bytes(), &message);
         Certified::new(statement, signature.into())
     }

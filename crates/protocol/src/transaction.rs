@@ -249,7 +249,8 @@ impl Transaction {
     /// state, so it can run ahead of the ledger and on any number of threads. The answer does not
     /// depend on how transactions are grouped.
     pub fn check_all(network: &Network, transactions: Vec<Self>) -> Vec<Verified<Checked>> {
-        let (mut batch, mut notes) = (SignatureBatch::new(network.id()), Vec::new());
+        let mut batch = SignatureBatch::new(network.id());
+        let mut notes = Vec::new();
         let mut shapes = Vec::with_capacity(transactions.len());
         for transaction in &transactions {
             let shape = transaction.check_shape();
@@ -277,7 +278,8 @@ impl Transaction {
         }
         let mut receipts = batch.verify().into_iter();
         let check = |transaction: Self| {
-            let (digest, claimed) = (transaction.digest(), transaction.claimed().len());
+            let digest = transaction.digest();
+            let claimed = transaction.claimed().len();
             let mut signatures =
                 once(true).chain(receipts.by_ref().take(claimed)).chain(repeat(true));
             let body = transaction.judge(network, &mut signatures, &mut repeat(true));
@@ -324,10 +326,12 @@ impl Transaction {
         let mut signed = |count| all_of(signatures, count);
         let (authentic, body) = match self {
             Self::Claims(claims) => {
-                let (authentic, Claims { receipts, close }) = (signed(1), claims.unverified());
+                let authentic = signed(1);
+                let Claims { receipts, close } = claims.unverified();
                 let receipts = receipts.iter().map(|it| signed(1).then_some(Verified(*it)));
-                let (sender, receipts, close) =
-                    (claims.signer(), receipts.collect(), close.clone());
+                let sender = claims.signer();
+                let receipts = receipts.collect();
+                let close = close.clone();
                 (authentic, Body::Claims { sender, receipts, close })
             }
             Self::Spend(Spend { notes: spent, purpose, .. }) => {
@@ -338,11 +342,13 @@ impl Transaction {
                 (authentic, Body::Spend { notes: spent, purpose })
             }
             Self::Order(order) => {
-                let (account, order) = (order.signer(), order.unverified().clone());
+                let account = order.signer();
+                let order = order.unverified().clone();
                 (signed(1), Body::Order { account, order })
             }
             Self::Reports(reports) => {
-                let (seat, reports) = (reports.signer(), reports.unverified().clone());
+                let seat = reports.signer();
+                let reports = reports.unverified().clone();
                 (signed(1 + reports.signature_count()), Body::Reports { seat, reports })
             }
             Self::Beacon(beacon) => (beacon.verify(network).is_ok(), Body::Beacon(beacon)),
@@ -401,7 +407,8 @@ mod tests {
     #[test]
     fn each_bad_transaction_is_refused_by_name_and_the_good_ones_around_it_pass() {
         let authority = Authority::default();
-        let (id, key) = (authority.network().id(), SecretKey::generate());
+        let id = authority.network().id();
+        let key = SecretKey::generate();
         let size = Denomination::SMALLEST;
         let note = authority.note(&key, Generation(0), size);
         let spend = |note| Spend::new(id, &[(note, key.clone())], Purpose::Pass);

@@ -24,7 +24,8 @@ use tollgate_tunnel::{Funding, Link, Options, Tunnel, poll_drained, tcp};
 const ORIGIN_PORT: u16 = 7001;
 const BLOCK: usize = 251 * 256;
 static PATTERN: [u8; 2 * BLOCK] = {
-    let (mut pattern, mut at) = ([0; _], 0);
+    let mut pattern = [0; _];
+    let mut at = 0;
     while at < pattern.len() {
         (pattern[at], at) = ((at % 251) as u8, at + 1);
     }
@@ -49,10 +50,12 @@ async fn main() -> anyhow::Result<()> {
     if let Ok(fee) = std::env::var("OPEN_FEE") {
         params.open_fee = Amount(fee.parse()?);
     }
-    let (authority, started) = (Authority::new(params, Vec::new()), Instant::now());
+    let authority = Authority::new(params, Vec::new());
+    let started = Instant::now();
     let bytes = match Command::parse() {
         Command::Serve { folder, relay, unmetered, mbps } => {
-            let (genesis, endpoints) = (authority.network().genesis().clone(), Vec::new());
+            let genesis = authority.network().genesis().clone();
+            let endpoints = Vec::new();
             let exit = ExitConfig { enabled: true, allow_private: true, ..ExitConfig::default() };
             let relay = Config { listen: relay, claim_mbps: mbps, exit, ..Config::default() };
             config::save(&folder.join("network.toml"), &NetworkFile { genesis, endpoints })?;
@@ -93,16 +96,20 @@ async fn client(
     authority: &Authority,
     relay: SocketAddr,
 ) -> anyhow::Result<tollgate_tunnel::Stream> {
-    let (owner, deposit, zero) = (SecretKey::generate(), ByteCount(1 << 40), ByteCount::ZERO);
+    let owner = SecretKey::generate();
+    let deposit = ByteCount(1 << 40);
+    let zero = ByteCount::ZERO;
     let terms = Terms { id: owner.id(), relay: key().id(), deposit, expires: Epoch(100) };
     let fact = Fact::Channels(vec![Some(ChannelState { terms, saved: zero, closed: false })]);
-    let (time, epoch_ends, outcomes) = (Timestamp(0), Timestamp(60_000), Digest::ZERO);
+    let time = Timestamp(0);
+    let epoch_ends = Timestamp(60_000);
+    let outcomes = Digest::ZERO;
     let checkpoint =
         Checkpoint { height: 1, time, epoch: Epoch(0), epoch_ends, settled: None, outcomes };
     let proof = authority.prove(Outcome { transaction: Digest::ZERO, fact }, checkpoint);
     let tunnel = Tunnel::connect(&contact(relay), &Options::default()).await?;
-    let (network, funding) =
-        (authority.network().clone(), Funding { key: owner, proof, signed: zero });
+    let network = authority.network().clone();
+    let funding = Funding { key: owner, proof, signed: zero };
     let stream = tunnel.open_early(&SocketAddr::from(([127, 0, 0, 1], ORIGIN_PORT)).into()).await?;
     tokio::spawn(async move { tunnel.attach(&network, funding).await });
     Ok(stream)
@@ -133,7 +140,8 @@ async fn fetch_unmetered(server: SocketAddr, bytes: u64) -> anyhow::Result<u64> 
     let link = Link::connect(&contact(server), None).await?;
     let (answer, mut send) = link.stream(&server.into()).await?;
     send.send_data(bytes.to_be_bytes().to_vec().into(), true)?;
-    let (mut body, mut got) = (Link::granted(answer.await?)?, 0);
+    let mut body = Link::granted(answer.await?)?;
+    let mut got = 0;
     while got < bytes {
         let chunk = body.data().await.context("the download ended early")??;
         body.flow_control().release_capacity(check(&chunk, &mut got)?)?;

@@ -161,14 +161,16 @@ impl Enroller {
             Some(door) if door.still_serves(line) => door,
             old => old.insert(Door::open(&self.host, self.listening, line).await?),
         };
-        let (contact, reach) = (door.contact.clone(), door.reach);
+        let contact = door.contact.clone();
+        let reach = door.reach;
         self.enrolment.send_modify(|enrolment| {
             if enrolment.reach.replace(reach) != Some(reach) {
                 tracing::info!("users reach the relay {reach}");
             }
             enrolment.contact = Some(contact.clone());
         });
-        let (exit, serial) = (config.exit.published(), ledger_time(uplink).now.0);
+        let exit = config.exit.published();
+        let serial = ledger_time(uplink).now.0;
         let descriptor = Descriptor { contact, exit, prefix: certificate, serial };
         uplink.announce(Signed::new(uplink.network().id(), key, descriptor)).await?;
         Ok(())

@@ -35,7 +35,8 @@ impl FromStr for Hours {
     fn from_str(text: &str) -> Result<Self, BadHours> {
         let time = |text: &str| Time::strptime("%H:%M", text.trim()).map_err(|_| BadHours);
         let (from, until) = text.split_once('-').ok_or(BadHours)?;
-        let (from, until) = (time(from)?, time(until)?);
+        let from = time(from)?;
+        let until = time(until)?;
         (from != until).then_some(Self { from, until }).ok_or(BadHours)
     }
 }

@@ -337,7 +337,8 @@ mod tests {
     #[test]
     fn messages_survive_arriving_a_byte_at_a_time() {
         let sent = [FromRelay::Forwarded(ByteCount(7)), FromRelay::Ended(Ending::Idle)];
-        let (mut deframer, mut got) = (Deframer::<FromRelay>::default(), Vec::new());
+        let mut deframer = Deframer::<FromRelay>::default();
+        let mut got = Vec::new();
         for byte in sent.iter().flat_map(frame) {
             deframer.push(&[byte]);
             got.extend(deframer.pop().unwrap());

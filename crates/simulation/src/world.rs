@@ -137,7 +137,8 @@ impl World {
             let address = self.network.lock().address(member.machine.id);
             match *node {
                 Node::Relay(place) => {
-                    let (id, plan) = (member.key.public(), &self.plan.relays[place]);
+                    let id = member.key.public();
+                    let plan = &self.plan.relays[place];
                     self.trace(format_args!("{node:?} {address} {id:.8} {plan}"));
                 }
                 Node::User(place) => {

@@ -78,7 +78,9 @@ impl Home {
                 let folder =
                     self.dir.clone().or_else(usual).context("no home folder; use --dir")?;
                 let local = |port| Some(SocketAddr::from(([127, 0, 0, 1], port)));
-                let (socks, http, api) = (local(1080), local(1081), local(1082));
+                let socks = local(1080);
+                let http = local(1081);
+                let api = local(1082);
                 match config::load(&folder.join(FILE)) {
                     Err(error) if error.is_missing() => {
                         (folder, Config { socks, http, api, ..Config::default() })

@@ -54,7 +54,8 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let stop = process::stop_signal()?;
     let (folder, _lock) = claim_folder(&arguments.dir)?;
-    let (mut fleet, mut ports) = (Fleet::default(), Ports::default());
+    let mut fleet = Fleet::default();
+    let mut ports = Ports::default();
     let result = tokio::select! {
         () = stop => Ok(()),
         result = operate(&arguments, &folder, &mut ports, &mut fleet, output) => result,

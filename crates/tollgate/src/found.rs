@@ -100,7 +100,8 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     };
     let plan = Plan::load(&plan)?;
     let draft = plan.draft()?;
-    let (network_file, founding_file) = (out.join("network.toml"), out.join("founding.bin"));
+    let network_file = out.join("network.toml");
+    let founding_file = out.join("founding.bin");
     for file in [&network_file, &founding_file] {
         ensure!(!file.exists(), "{} exists, and would be replaced", file.display());
     }
@@ -109,7 +110,8 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let ceremony =
         Ceremony::new(identity, &draft.validators, Digest::of("tollgate/plan/1", &draft))?;
     let listen = listen.map_or_else(|| plan.listen_address(me), Ok)?;
-    let (scratch, progress) = (tempfile::tempdir_in(&out)?, ProgressBar::new_spinner());
+    let scratch = tempfile::tempdir_in(&out)?;
+    let progress = ProgressBar::new_spinner();
     let founding = ceremony.hold(listen, &plan.founders, scratch.path(), wait, |awaited| {
         let awaited: Vec<_> = awaited.iter().map(|founder| format!("{founder:.8}")).collect();
         progress.set_message(format!("waiting for {}", awaited.join(", ")));

@@ -71,7 +71,8 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
             config.api = api.or(config.api);
             config.measurer.link_mbps = link_mbps.unwrap_or(config.measurer.link_mbps);
             let uplink = Uplink::following(&config.network, config.source, &config.data)?;
-            let (key, stop) = (files::read_key(&config.key)?, process::stop_signal()?);
+            let key = files::read_key(&config.key)?;
+            let stop = process::stop_signal()?;
             let prober = tollgate_prober::start(&config, key, uplink, Hooks::default())?;
             let page = prober.api().map(|api| format!("http://{api}/"));
             tracing::info!(seat = %prober.id(), page, "the seat is running");
@@ -82,7 +83,8 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
             Ok(wallet.stop().await?)
         }
         Command::Host { config } => {
-            let (config, stop) = (HostConfig::load(&config)?, process::stop_signal()?);
+            let config = HostConfig::load(&config)?;
+            let stop = process::stop_signal()?;
             let (network, _) = config::load_network(&config.network)?;
             let host = Host::start(&config, &files::read_key(&config.key)?, network)?;
             tracing::info!(address = %host.address(), "the host is running");

@@ -41,8 +41,8 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let (network, endpoints) = tollgate_uplink::find_validators(&arguments.network, None).await?;
     let uplink = Uplink::direct(network.clone(), &endpoints, None);
     let epochs = settled_epochs(&uplink).await?;
-    let (mut books, mut verdict) =
-        (Books::new(network.clone()), Verdict { epochs, ..Verdict::default() });
+    let mut books = Books::new(network.clone());
+    let mut verdict = Verdict { epochs, ..Verdict::default() };
     let progress = ProgressBar::new(epochs);
     for epoch in (0..epochs).map(Epoch) {
         let missing = || format!("no validator could prove epoch {epoch}");

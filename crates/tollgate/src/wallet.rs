@@ -413,7 +413,8 @@ where
     F: Future<Output = Result<T, CallError>>,
 {
     const PATIENCE: Duration = Duration::from_secs(20);
-    let (progress, mut backoff) = (spinner(doing), Backoff::default());
+    let progress = spinner(doing);
+    let mut backoff = Backoff::default();
     loop {
         match call().await {
             Err(CallError::Unanswered(_) | CallError::Forged) if progress.elapsed() < PATIENCE => {

@@ -148,9 +148,11 @@ impl Link {
     pub async fn exchange(&self, path: &str, request: Bytes) -> Result<Bytes, TunnelError> {
         let (response, mut body) = self.post(path).await?;
         body.send_data(request, true)?;
-        let (mut body, mut reply) = (Self::granted(response.await?)?, BytesMut::new());
+        let mut body = Self::granted(response.await?)?;
+        let mut reply = BytesMut::new();
         while let Some(chunk) = body.data().await.transpose()? {
-            let (size, limit) = (reply.len() + chunk.len(), wire::MAX_LEDGER_REPLY_BYTES);
+            let size = reply.len() + chunk.len();
+            let limit = wire::MAX_LEDGER_REPLY_BYTES;
             if size > limit {
                 return Err(DecodeError::Oversized { size, limit }.into());
             }

@@ -46,7 +46,9 @@ impl Identity {
         let mut params = rcgen::CertificateParams::new([name.clone()]).expect(OURS);
         // The library's default subject and dates would mark every relay alike.
         let [age, month, day, life, ..] = key.derive("tollgate/tls-dates/1", &());
-        let (year, month, day) = (2024 + i32::from(age % 3), 1 + month % 12, 1 + day % 28);
+        let year = 2024 + i32::from(age % 3);
+        let month = 1 + month % 12;
+        let day = 1 + day % 28;
         params.not_before = rcgen::date_time_ymd(year, month, day);
         params.not_after = rcgen::date_time_ymd(year + 10 * (1 + i32::from(life % 2)), month, day);
         params.distinguished_name = rcgen::DistinguishedName::new();
@@ -269,7 +271,8 @@ mod tests {
     #[test]
     fn a_relay_that_keeps_its_key_keeps_its_contact() {
         let key = SecretKey::generate();
-        let (before, after) = (Identity::of(&key), Identity::of(&key));
+        let before = Identity::of(&key);
+        let after = Identity::of(&key);
         assert_eq!((before.pin, before.knock), (after.pin, after.knock));
     }
 }

@@ -16,7 +16,8 @@ use tollgate_protocol::Digest;
 #[tokio::test]
 async fn our_hello_differs_from_chromiums_only_where_chromiums_differ_from_each_other() {
     let theirs = tokio::time::timeout(Duration::from_secs(120), chromium()).await.unwrap();
-    let (mut orders, mut lengths) = (BTreeSet::new(), BTreeSet::new());
+    let mut orders = BTreeSet::new();
+    let mut lengths = BTreeSet::new();
     for _ in 0..100 {
         let ours = ours().await;
         assert_eq!((&ours.fixed, &ours.extensions), (&theirs.fixed, &theirs.extensions));
@@ -44,8 +45,8 @@ async fn ours() -> Hello {
 }
 
 async fn chromium() -> Hello {
-    let (listener, profile) =
-        (TcpListener::bind("127.0.0.1:0").await.unwrap(), tempfile::tempdir().unwrap());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let profile = tempfile::tempdir().unwrap();
     let _browser = tokio::process::Command::new("chromium")
         .args(["--headless", "--no-sandbox", "--disable-gpu", "--no-proxy-server", "--dump-dom"])
         .arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
@@ -67,7 +68,8 @@ async fn read(mut stream: impl AsyncRead + Unpin) -> Hello {
     let mut record = vec![0; stream.read_u16().await.unwrap().into()];
     stream.read_exact(&mut record).await.unwrap();
 
-    let (version, rest) = (record[4..6].to_vec(), &mut &record[38..]);
+    let version = record[4..6].to_vec();
+    let rest = &mut &record[38..];
     let session = vec![0; counted(rest, 1).len()];
     let fixed = vec![
         header.to_vec(),
@@ -83,7 +85,8 @@ async fn read(mut stream: impl AsyncRead + Unpin) -> Hello {
         let mut body = counted(rest, 2);
         let body = match kind {
             KEY_SHARE => {
-                let (shares, mut shape) = (&mut counted(&mut body, 2), Vec::new());
+                let shares = &mut counted(&mut body, 2);
+                let mut shape = Vec::new();
                 while !shares.is_empty() {
                     shape.extend(degrease(shares.split_off(..2).unwrap()));
                     shape.extend(counted(shares, 2).len().to_be_bytes());

@@ -29,15 +29,16 @@ async fn main() {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let number = |place: usize| arguments.get(place).and_then(|it| it.parse().ok()).expect(USAGE);
     let [seconds, addresses, items]: [u32; 3] = [1, 2, 3].map(number);
-    let (manner, items) = (arguments.get(4).expect(USAGE).as_str(), items as usize);
+    let manner = arguments.get(4).expect(USAGE).as_str();
+    let items = items as usize;
     let (network, endpoints) =
         tollgate_node::config::load_network(Path::new(&arguments[0])).expect(USAGE);
     let source = |line| Ipv4Addr::from_bits(Ipv4Addr::new(127, 9, 0, 1).to_bits() + line).into();
     let pairs: Vec<(Endpoint, IpAddr)> = (0..addresses)
         .flat_map(|line| endpoints.iter().map(move |it| (it.clone(), source(line))))
         .collect();
-    let (ends, mut flooders) =
-        (Instant::now() + Duration::from_secs(seconds.into()), JoinSet::new());
+    let ends = Instant::now() + Duration::from_secs(seconds.into());
+    let mut flooders = JoinSet::new();
     if manner == "blurt" {
         for (to, source) in pairs.iter().cycle().take(BLURTERS.max(pairs.len())) {
             flooders.spawn(blurt(network.id(), to.clone(), *source, items, ends));
@@ -93,7 +94,8 @@ async fn blurt(
 ) -> (u64, u64) {
     let body = rpc::encode(&Request::Submit(read(items)));
     let head = format!("POST {} HTTP/1.1\r\nContent-Length: {}\r\n\r\n", rpc::PATH, body.len());
-    let (copies, mut sent) = (1 + 16_384 / (head.len() + body.len()), 0);
+    let copies = 1 + 16_384 / (head.len() + body.len());
+    let mut sent = 0;
     let volley = [head.as_bytes(), &body].concat().repeat(copies);
     let mut call = async || -> io::Result<()> {
         let socket = TcpSocket::new_v4()?;

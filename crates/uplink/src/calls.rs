@@ -60,7 +60,8 @@ impl Uplink {
 
     /// Logs a transaction, and returns its certified outcome.
     pub async fn submit(&self, transaction: Transaction) -> Result<Answer, CallError> {
-        let (digest, request) = (transaction.digest(), Request::Submit(transaction));
+        let digest = transaction.digest();
+        let request = Request::Submit(transaction);
         let proven = |response| {
             let Response::Proof(proof) = response else { return None };
             let (outcome, &checkpoint) = proof.verify(self.network()).ok()?;

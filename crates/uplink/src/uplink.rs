@@ -127,16 +127,20 @@ impl Uplink {
         let is_claims = matches!(request.transaction(), Some(Transaction::Claims(_)));
         let growth = if is_claims { 2 } else { 1 };
         let mut patience = self.patience;
-        let (request, routes) = (Bytes::from(rpc::encode(request)), self.routes());
+        let request = Bytes::from(rpc::encode(request));
+        let routes = self.routes();
         let first = self.shared.favourite.load(Relaxed) + skip;
         let mut untried = (first..first + routes.len()).map(|place| place % routes.len());
         let ask = |place: usize| {
             let reply = exchange(&*routes[place], request.clone());
             async move { (place, reply.await) }
         };
-        let (mut asked, mut asked_again) = (FuturesUnordered::new(), FuturesUnordered::new());
-        let (mut failure, mut unready) = (CallError::Unanswered(RpcError::Unreachable), Vec::new());
-        let (mut denials, mut last_call) = (0, None);
+        let mut asked = FuturesUnordered::new();
+        let mut asked_again = FuturesUnordered::new();
+        let mut failure = CallError::Unanswered(RpcError::Unreachable);
+        let mut unready = Vec::new();
+        let mut denials = 0;
+        let mut last_call = None;
         loop {
             asked.extend(untried.next().map(ask));
             let (place, reply) = tokio::select! {
@@ -188,7 +192,8 @@ impl Uplink {
     /// Asks every route at once, for when one honest answer must not be hidden by a faster lie.
     /// Once one has responded, the others get twice the usual patience.
     pub async fn ask_all(&self, request: &Request) -> Result<Vec<Response>, CallError> {
-        let (request, routes) = (Bytes::from(rpc::encode(request)), self.routes());
+        let request = Bytes::from(rpc::encode(request));
+        let routes = self.routes();
         let mut asked: FuturesUnordered<_> =
             routes.iter().map(|route| exchange(&**route, request.clone())).collect();
         let mut failure = CallError::Unanswered(RpcError::Unreachable);

@@ -83,7 +83,8 @@ impl Addresses {
     }
 
     pub async fn announce(&self, descriptor: Signed<Descriptor>) -> Result<(), RpcError> {
-        let (bonded, now) = (self.is_bonded(descriptor.signer()).await, self.context.tip().time);
+        let bonded = self.is_bonded(descriptor.signer()).await;
+        let now = self.context.tip().time;
         let mut directory = self.directory.clone().write_owned().await;
         self.context.host.compute(move || directory.announce(descriptor, |_| bonded, now)).await?;
         self.unsaved.notify_one();
@@ -105,7 +106,8 @@ impl Addresses {
     }
 
     pub async fn meet(&self, request: Signed<Meet>) -> Result<Vec<Listing>, RpcError> {
-        let (bonded, now) = (self.is_bonded(request.signer()).await, self.context.tip().time);
+        let bonded = self.is_bonded(request.signer()).await;
+        let now = self.context.tip().time;
         self.list(move |directory| directory.meet(&request, |_| bonded, now)).await
     }
 
@@ -132,8 +134,8 @@ impl Addresses {
         let gap = Duration::from_millis(self.context.network.params().epoch_ms / SAVES_PER_EPOCH);
         loop {
             self.unsaved.notified().await;
-            let (directory, disk) =
-                (self.directory.clone().read_owned().await, self.context.disk.clone());
+            let directory = self.directory.clone().read_owned().await;
+            let disk = self.context.disk.clone();
             let write = move || {
                 let content = codec::encode(&(VERSION, directory.heard()));
                 drop(directory);

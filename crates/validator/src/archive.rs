@@ -77,13 +77,15 @@ impl Archive {
             settlement;
         let payouts = Table::with_tree(payouts, payout_tree);
         let probes = Table::with_tree(measurements, measurement_tree);
-        let (this, epoch) = (self.clone(), summary.epoch);
+        let this = self.clone();
+        let epoch = summary.epoch;
         self.state.update(|state| {
             state.pending.insert(epoch, summary.clone());
             state.next = epoch.next();
         });
         self.context.spawn(async move {
-            let (context, host) = (&this.context, &this.context.host);
+            let context = &this.context;
+            let host = &this.context.host;
             let summary = match host.compute(this.summary_reader(epoch)).await {
                 Some(stored) => {
                     assert_eq!(*stored.unverified(), summary, "a settled epoch changed");
@@ -134,7 +136,8 @@ impl Archive {
         if let Some(settled) = self.cached(epoch).await? {
             return Ok(settled);
         }
-        let (disk, network) = (self.context.disk.clone(), self.context.network.clone());
+        let disk = self.context.disk.clone();
+        let network = self.context.network.clone();
         let read = move || {
             Settled::from_file(&network, epoch, &disk.read(&name(epoch), 0, Settled::MAX_BYTES)?)
         };
@@ -151,7 +154,8 @@ impl Archive {
         if let Some(settled) = self.cached(epoch).await? {
             return Ok(settled.summary.clone());
         }
-        let (turn, read) = (self.older.clone().lock_owned().await, self.summary_reader(epoch));
+        let turn = self.older.clone().lock_owned().await;
+        let read = self.summary_reader(epoch);
         let (read, _turn) = self.context.host.compute(move || (read(), turn)).await;
         read.ok_or_else(|| self.damaged(epoch))
     }
@@ -168,7 +172,8 @@ impl Archive {
 
     /// Answers [`Want::Epoch`].
     pub async fn serve(&self, epoch: Epoch, chunk: u32) -> Option<Vec<u8>> {
-        let (disk, offset) = (self.context.disk.clone(), u64::from(chunk) * CHUNK_BYTES as u64);
+        let disk = self.context.disk.clone();
+        let offset = u64::from(chunk) * CHUNK_BYTES as u64;
         self.context.host.compute(move || disk.read(&name(epoch), offset, CHUNK_BYTES)).await
     }
 
@@ -187,7 +192,8 @@ impl Archive {
         &self,
         epoch: Epoch,
     ) -> impl FnOnce() -> Option<Certified<EpochSummary>> + use<> {
-        let (disk, network) = (self.context.disk.clone(), self.context.network.clone());
+        let disk = self.context.disk.clone();
+        let network = self.context.network.clone();
         move || {
             Settled::summary_of(&network, epoch, &disk.read(&name(epoch), 0, Settled::HEAD_BYTES)?)
         }
@@ -225,7 +231,8 @@ impl Archive {
                 break;
             }
         }
-        let (disk, network) = (self.context.disk.clone(), self.context.network.clone());
+        let disk = self.context.disk.clone();
+        let network = self.context.network.clone();
         let keep = move || {
             let settled = Settled::from_file(&network, epoch, &file)?;
             disk.write(&name(epoch), &settled.to_file());

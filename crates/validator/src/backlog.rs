@@ -200,7 +200,8 @@ mod tests {
     #[test]
     fn in_congestion_claims_that_came_late_count_too() {
         let mut backlog = closing();
-        let (early, late) = (backlog.arrive(ms(900)), backlog.arrive(ms(1100)));
+        let early = backlog.arrive(ms(900));
+        let late = backlog.arrive(ms(1100));
         backlog.served_first(early, ms(1500));
         backlog.leave(early);
         assert_eq!(backlog.drained(1, ms(2000)), None);
@@ -224,7 +225,8 @@ mod tests {
 
     /// When an epoch of 10,000 relays drains, if these are executed every 100 ms and no queue is slow.
     fn drained_ms(claimants: impl Fn(u32) -> std::ops::Range<u32>) -> u32 {
-        let (mut backlog, relay) = (closing(), |it| RelayId(Digest::of("relay", &it).0));
+        let mut backlog = closing();
+        let relay = |it| RelayId(Digest::of("relay", &it).0);
         let drained = (0..250).find(|&tick| {
             let now = ms(100) * tick;
             let claimants: Vec<_> = claimants(tick).map(|it| (relay(it), false)).collect();

@@ -79,7 +79,8 @@ mod tests {
 
     #[test]
     fn greedy_lines_leave_room_for_a_newcomer_and_give_all_back() {
-        let (budget, line) = (Budget::new(1000), |last: u8| Line::of([10, 0, 0, last].into()));
+        let budget = Budget::new(1000);
+        let line = |last: u8| Line::of([10, 0, 0, last].into());
         let grants: Vec<_> =
             (0..9000).filter_map(|it| budget.take(line((it % 9) as u8), 1)).collect();
         assert!(budget.is_tight() && budget.take(line(0), 1).is_none());

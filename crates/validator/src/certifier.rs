@@ -93,9 +93,11 @@ impl Certifier {
         if replies.is_empty() && !self.context.engine.status().caught_up {
             return;
         }
-        let (this, awaited) = (self.clone(), self.remember(&outcomes));
+        let this = self.clone();
+        let awaited = self.remember(&outcomes);
         self.context.spawn(async move {
-            let (context, limit) = (&this.context, Duration::from_millis(rpc::WAIT_MS));
+            let context = &this.context;
+            let limit = Duration::from_millis(rpc::WAIT_MS);
             let Some(certified) = context.host.within(limit, context.engine.sign(checkpoint)).await
             else {
                 return;
@@ -140,14 +142,17 @@ impl Certifier {
 
     /// Keeps a block's acknowledgements, and returns the place for its certificate.
     fn remember(&self, outcomes: &[Outcome]) -> Arc<Watch<Option<CertifiedBlock>>> {
-        let (block, now, mut saved) = (Arc::default(), self.context.now(), self.saved.lock());
+        let block = Arc::default();
+        let now = self.context.now();
+        let mut saved = self.saved.lock();
         if now >= saved.since + ACKNOWLEDGEMENTS_KEPT {
             let older = std::mem::take(&mut saved.newer);
             *saved = Acknowledgements { older, newer: BTreeMap::new(), since: now };
         }
         for (place, outcome) in outcomes.iter().enumerate() {
             if matches!(&outcome.fact, Fact::Saved { refused, .. } if refused.is_empty()) {
-                let (block, outcome) = (Arc::clone(&block), outcome.clone());
+                let block = Arc::clone(&block);
+                let outcome = outcome.clone();
                 saved.newer.insert(outcome.transaction, Acknowledgement { block, place, outcome });
             }
         }

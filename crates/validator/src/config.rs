@@ -182,7 +182,9 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         allowance: config.allowance,
     };
     let launch = |application, resume| {
-        let (network, timing, courier) = (network.clone(), config.timing, hooks.courier);
+        let network = network.clone();
+        let timing = config.timing;
+        let courier = hooks.courier;
         let engine = tollgate_engine::Config {
             network,
             founding,

@@ -140,7 +140,8 @@ impl Executor {
     ) {
         let Validator { context, spread, intake, certifier, snapshots, .. } = &*self.validator;
         let before = context.tip();
-        let (mut ledger, began) = (context.ledger.clone().write_owned().await, context.now());
+        let mut ledger = context.ledger.clone().write_owned().await;
+        let began = context.now();
         let height = block.height;
         let bookmark = self.log.bookmark();
         let claimants = bonded_claimants(&ledger, &batches);
@@ -175,7 +176,8 @@ impl Executor {
         self.unsaved_bytes += payload.size() as u64;
         if snapshots::is_due(context.network.params(), &before, &checkpoint, self.unsaved_bytes) {
             self.unsaved_bytes = 0;
-            let (bookmark, draw) = (self.log.bookmark(), self.validator.draws.current());
+            let bookmark = self.log.bookmark();
+            let draw = self.validator.draws.current();
             snapshots
                 .take(Position { bookmark, draw, ledger: ledger.snapshot() }, checkpoint.settled);
         }
@@ -187,7 +189,8 @@ impl Executor {
             Event::Frozen(_) => draws.set(None, ledger.awaited_beacon()),
             Event::Drawn(proof) => draws.set(Some(Arc::new(proof)), None),
             Event::Settled(settlement) => {
-                let (epoch, relays) = (settlement.summary.epoch, settlement.payouts.len());
+                let epoch = settlement.summary.epoch;
+                let relays = settlement.payouts.len();
                 if context.engine.status().caught_up {
                     tracing::info!(%epoch, relays, "settled");
                 }
@@ -220,8 +223,10 @@ impl Executor {
         let Validator { context, intake, .. } = &*self.validator;
         let tip = tip_of(ledger);
         let admitted = self.admit_peers(ledger);
-        let (committee, now) = (self.log.bookmark().committee().clone(), context.now());
-        let (params, closing) = (context.network.params(), tip.closing());
+        let committee = self.log.bookmark().committee().clone();
+        let now = context.now();
+        let params = context.network.params();
+        let closing = tip.closing();
         // An outage in a grace can put the closing epoch's end ahead again, and its cutoff with it.
         let closing = closing.filter(|_| tip.time.plus_ms(params.epoch_ms) >= tip.epoch_ends);
         intake.backlog(|backlog| {
@@ -244,7 +249,8 @@ impl Executor {
 
 /// The filed marks that the next block may need.
 async fn recall(validator: &Validator, batches: &[Transactions]) -> Recalled {
-    let (params, epoch) = (validator.context.network.params(), validator.context.tip().epoch);
+    let params = validator.context.network.params();
+    let epoch = validator.context.tip().epoch;
     let lookups: Vec<_> = batches.iter().flat_map(|it| Lookup::all(params, epoch, it)).collect();
     let found = validator.register.look_up(&lookups).await;
     lookups.iter().map(|lookup| lookup.fingerprint).zip(found).collect()
@@ -265,7 +271,8 @@ fn bonded_claimants(ledger: &Ledger, batches: &[Transactions]) -> Vec<(RelayId, 
 
 /// Ends with a peer's snapshot, if the log alone cannot take this validator further.
 async fn rescue(validator: &Validator) -> (Manifest, Loaded) {
-    let (context, began) = (&validator.context, validator.context.now());
+    let context = &validator.context;
+    let began = validator.context.now();
     loop {
         context.host.sleep(WATCH_EVERY).await;
         let status = context.engine.status();

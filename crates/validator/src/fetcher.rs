@@ -48,7 +48,8 @@ struct Lookahead {
 
 impl Fetcher {
     pub fn new(context: Arc<Context>, peers: Arc<Peers>) -> Arc<Self> {
-        let (turns, lookahead) = (Semaphore::new(FETCHES_AT_ONCE as usize), Mutex::default());
+        let turns = Semaphore::new(FETCHES_AT_ONCE as usize);
+        let lookahead = Mutex::default();
         Arc::new(Self { context, peers, turns, lookahead })
     }
 
@@ -83,7 +84,8 @@ impl Fetcher {
         self.context.metrics.fetched_batches.inc();
         let mut peers = self.peers.shuffled();
         peers.sort_by_key(|peer| *peer != proposer);
-        let (mut untried, mut asked) = (peers.into_iter(), FuturesUnordered::new());
+        let mut untried = peers.into_iter();
+        let mut asked = FuturesUnordered::new();
         loop {
             asked.extend(
                 untried.next().map(|peer| self.peers.ask(peer, want).map(move |it| (peer, it))),

@@ -29,7 +29,8 @@ pub struct Totals {
 
 impl History {
     pub fn follow(validator: &Validator) -> Self {
-        let (history, archive) = (Self::default(), validator.archive.clone());
+        let history = Self::default();
+        let archive = validator.archive.clone();
         let shared = history.0.clone();
         validator.context.spawn(async move {
             let mut next = Epoch(0);

@@ -78,7 +78,8 @@ impl Intake {
         workers: usize,
     ) -> Arc<Self> {
         let (open, parked, suspects, wary_until, backlog) = Default::default();
-        let (lanes, forgiven) = (Class::ALL.map(Lane::new), Limit::new(1, 10));
+        let lanes = Class::ALL.map(Lane::new);
+        let forgiven = Limit::new(1, 10);
         let state =
             Mutex::new(State { lanes, open, parked, suspects, forgiven, wary_until, backlog });
         let arrivals = Default::default();
@@ -135,7 +136,8 @@ impl Intake {
 
     /// Logs a transaction of this validator's own.
     pub async fn submit_own(&self, transaction: Transaction) -> Result<Proof, RpcError> {
-        let (encoded, digest) = (codec::encode(&transaction), transaction.digest());
+        let encoded = codec::encode(&transaction);
+        let digest = transaction.digest();
         self.wait(
             self.enqueue(Waiting::new(&transaction, encoded, digest, Sender::Validator), None)?,
         )
@@ -205,7 +207,8 @@ impl Intake {
     }
 
     fn enqueue(&self, mut waiting: Waiting, payment: Option<Payment>) -> Result<Awaited, RpcError> {
-        let (now, digest) = (self.context.now(), waiting.digest);
+        let now = self.context.now();
+        let digest = waiting.digest;
         let state = &mut *self.state.lock();
         if let Some(open) = state.open.get(&digest) {
             return Ok(open.answer.clone());
@@ -235,7 +238,8 @@ impl Intake {
     }
 
     async fn work(self: Arc<Self>, class: Class) {
-        let (context, arrivals) = (&self.context, &self.arrivals[class as usize]);
+        let context = &self.context;
+        let arrivals = &self.arrivals[class as usize];
         loop {
             let due_in = self.state.lock().lanes[class as usize].due_in(context.now());
             match due_in {
@@ -265,8 +269,10 @@ impl Intake {
 
     /// Checks transactions, and spreads those that somebody really sent.
     async fn seal(&self, taken: Vec<Waiting>) {
-        let (network, me) = (self.context.network.clone(), self.context.me);
-        let (height, wary) = (self.context.tip().height, self.is_wary());
+        let network = self.context.network.clone();
+        let me = self.context.me;
+        let height = self.context.tip().height;
+        let wary = self.is_wary();
         let seal = move || seal::seal(&network, me, height, taken, wary);
         let Sealed { batch, admitted, offences } = self.context.host.compute(seal).await;
         if !admitted.is_empty() {

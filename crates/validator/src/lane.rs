@@ -133,7 +133,8 @@ impl Lane {
     /// Queues a transaction, unless its sender has had its share of the room.
     pub fn push(&mut self, mut waiting: Waiting) -> bool {
         waiting.first = !self.queue.holds(waiting.sender);
-        let (cost, size) = (waiting.cost_us, waiting.encoded.capacity() + OVERHEAD_BYTES);
+        let cost = waiting.cost_us;
+        let size = waiting.encoded.capacity() + OVERHEAD_BYTES;
         let queued = self.queue.push(waiting.sender, size, cost, waiting).is_ok();
         self.cost_us += if queued { cost } else { 0 };
         queued
@@ -156,7 +157,9 @@ impl Lane {
         mut sift: impl FnMut(Waiting) -> Option<Waiting>,
     ) -> Vec<Waiting> {
         self.next_partial = now + LINGER;
-        let (mut taken, mut bytes, mut cost) = (Vec::new(), 0, 0);
+        let mut taken = Vec::new();
+        let mut bytes = 0;
+        let mut cost = 0;
         while bytes < Batch::TARGET_BYTES
             && cost < BATCH_COST_US
             && taken.len() < Batch::MAX_TRANSACTIONS

@@ -31,7 +31,8 @@ pub struct Mint {
 
 impl Mint {
     pub fn new(context: Arc<Context>, register: Arc<Register>) -> Self {
-        let (signings, signed) = (Semaphore::new(SIGNINGS_AT_ONCE), Mutex::default());
+        let signings = Semaphore::new(SIGNINGS_AT_ONCE);
+        let signed = Mutex::default();
         Self { context, register, signings, signed }
     }
 

@@ -100,16 +100,22 @@ impl<T> Pool<T> {
 
     /// Adds a batch that is not in the pool.
     pub fn insert(&mut self, batch: &Batch, eager: bool, now: Duration, companion: T) {
-        let (origin, size, expires) = (batch.origin, batch.entry().size, batch.expires);
+        let origin = batch.origin;
+        let size = batch.entry().size;
+        let expires = batch.expires;
         let load = self.loads.entry(origin).or_default();
         (load.bytes, load.batches) = (load.bytes + size as usize, load.batches + 1);
         self.arrivals += 1;
-        let (eager, arrival) = (eager && size as usize <= EAGER_BYTES, self.arrivals);
+        let eager = eager && size as usize <= EAGER_BYTES;
+        let arrival = self.arrivals;
         let contents = if origin == self.me { Vec::new() } else { batch.contents() };
         for transaction in &contents {
             self.carriers.entry(*transaction).or_insert(batch.digest);
         }
-        let (durable, checked, arrived, offered) = (false, false, now, now);
+        let durable = false;
+        let checked = false;
+        let arrived = now;
+        let offered = now;
         let pending = Pending {
             origin,
             size,

@@ -29,7 +29,8 @@ struct Share {
 
 impl<Sender: Ord + Copy, T> FairQueue<Sender, T> {
     pub fn new(capacity_bytes: usize) -> Self {
-        let (items, senders) = (BTreeMap::new(), BTreeMap::new());
+        let items = BTreeMap::new();
+        let senders = BTreeMap::new();
         Self { items, senders, free_bytes: capacity_bytes, virtual_now: 0, arrivals: 0 }
     }
 

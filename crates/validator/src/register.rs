@@ -70,7 +70,8 @@ pub type Found = Option<(Generation, Denomination)>;
 
 impl Register {
     pub fn start(context: Arc<Context>, peers: Arc<Peers>, catalogue: Catalogue) -> Arc<Self> {
-        let (kept, (current, pen)) = (Mutex::new(catalogue.filed), Default::default());
+        let kept = Mutex::new(catalogue.filed);
+        let (current, pen) = Default::default();
         let register = Arc::new(Self { context, peers, current, kept, pen });
         register.adopt(catalogue);
         register.context.spawn(register.clone().scrub());
@@ -105,7 +106,8 @@ impl Register {
     /// takes a damaged volume, or a peer's snapshot has overtaken it.
     pub async fn file(&self, filing: Filing) -> Option<Catalogue> {
         let pen = self.pen.clone().lock_owned().await;
-        let (context, before) = (self.context.clone(), self.current());
+        let context = self.context.clone();
+        let before = self.current();
         if before.filed > filing.before {
             return None;
         }
@@ -179,7 +181,9 @@ impl Register {
                 None => catalogue.clone(),
             }
         };
-        let (context, read, asked) = (self.context.clone(), catalogue.clone(), lookups.to_vec());
+        let context = self.context.clone();
+        let read = catalogue.clone();
+        let asked = lookups.to_vec();
         let search = move || {
             let find = |lookup| read.find(context.network.params(), &*context.disk, lookup);
             asked.iter().map(find).collect::<Result<Vec<_>, _>>()
@@ -222,7 +226,9 @@ impl Register {
     /// Whether the peer's file was the right one. Pages of a wrong one must never be read, since a
     /// liar can make their checksums, so it has another name until it is known to be right.
     async fn download(&self, turn: Turn, volume: Volume, pen: &Pen) -> Option<bool> {
-        let (span, mut hasher, mut unsynced) = (volume.span, blake3::Hasher::new(), Vec::new());
+        let span = volume.span;
+        let mut hasher = blake3::Hasher::new();
+        let mut unsynced = Vec::new();
         self.change(pen, |disk| disk.remove(volume::INCOMING)).await;
         let ask = |chunk| self.peers.ask_in(turn, Want::Notes { span, chunk });
         let mut chunks = stream::iter(0..volume.chunks()).map(ask).buffered(CHUNKS_AT_ONCE);
@@ -242,7 +248,8 @@ impl Register {
     }
 
     async fn change(&self, pen: &Pen, change: impl FnOnce(&dyn Disk) + Send + 'static) {
-        let (disk, pen) = (self.context.disk.clone(), pen.clone());
+        let disk = self.context.disk.clone();
+        let pen = pen.clone();
         let change = move || {
             let _pen = pen;
             change(&*disk);
@@ -257,7 +264,8 @@ impl Register {
 
     /// Old generations are hardly ever read, and damage must be found while peers have good copies.
     async fn scrub(self: Arc<Self>) {
-        let (context, host) = (&self.context, &self.context.host);
+        let context = &self.context;
+        let host = &self.context.host;
         // Catching up comes first.
         host.sleep(Duration::from_millis(context.network.params().epoch_ms)).await;
         loop {
@@ -341,7 +349,8 @@ mod tests {
         let params =
             Params { generation_epochs: 6, redeem_generations: 2, ..Params::for_epoch_ms(1000) };
         let file_every = |step: usize, last: u64| {
-            let (disk, mut catalogue) = (MemoryDisk::default(), Catalogue::default());
+            let disk = MemoryDisk::default();
+            let mut catalogue = Catalogue::default();
             for before in (0..last).step_by(step).chain([last]).map(Epoch) {
                 // A ledger that is slow to forget hands some over again.
                 let epochs = (before.0.saturating_sub(step as u64 + 1)..before.0).map(Epoch);

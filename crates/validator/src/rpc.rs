@@ -46,7 +46,8 @@ impl Validator {
 
     /// The same, for a request that may have come with a proof of work.
     pub(crate) async fn answer_from(&self, request: Request, from: Origin) -> Reply {
-        let (context, limit) = (&self.context, Duration::from_millis(rpc::WAIT_MS));
+        let context = &self.context;
+        let limit = Duration::from_millis(rpc::WAIT_MS);
         let can_serve = context.engine.status().caught_up && context.is_admitted(context.me);
         // Every relay has a request waiting at an epoch's end, so the larger, rarer kinds are boxed.
         let reply = match request {

@@ -32,7 +32,9 @@ pub fn seal(
     taken: Vec<Waiting>,
     wary: bool,
 ) -> Sealed {
-    let (mut offences, mut candidates, mut transactions) = (Vec::new(), Vec::new(), Vec::new());
+    let mut offences = Vec::new();
+    let mut candidates = Vec::new();
+    let mut transactions = Vec::new();
     for waiting in taken {
         let transaction = borsh::from_slice(&waiting.encoded).expect("it was encoded here");
         if wary && waiting.unproven && !is_authentic(network, &transaction) {
@@ -43,7 +45,8 @@ pub fn seal(
             candidates.push(waiting);
         }
     }
-    let (mut kept, mut admitted) = (Vec::new(), Vec::new());
+    let mut kept = Vec::new();
+    let mut admitted = Vec::new();
     for (checked, waiting) in
         Transaction::check_all(network, transactions).into_iter().zip(candidates)
     {
@@ -77,7 +80,8 @@ pub fn is_authentic(network: &Network, transaction: &Transaction) -> bool {
 }
 
 fn judge(checked: &Checked, waiting: &Waiting, wary: bool) -> Option<Offence> {
-    let (digest, sender) = (checked.digest, Some(waiting.sender));
+    let digest = checked.digest;
+    let sender = Some(waiting.sender);
     match &checked.body {
         Err(refusal) => {
             let culprit = sender.filter(|_| wary || !waiting.unproven);
@@ -104,8 +108,10 @@ mod tests {
 
     #[test]
     fn a_relay_is_blamed_for_forgeries_that_it_signed_and_not_for_those_in_its_name() {
-        let (authority, relay) = (Authority::default(), SecretKey::generate());
-        let (network, sender) = (authority.network(), Sender::Staked(relay.public()));
+        let authority = Authority::default();
+        let relay = SecretKey::generate();
+        let network = authority.network();
+        let sender = Sender::Staked(relay.public());
         let good = *Receipt::sign(network.id(), &SecretKey::generate(), ByteCount(1));
         let forged = Receipt { total: ByteCount(2), ..good };
         let waiting = |signed_for, receipts| {

@@ -101,8 +101,10 @@ pub async fn serve(
                 let line = Line::of(peer.ip());
                 let Some(grant) = connections.take(line, 1) else { continue };
                 let slate = slates.open(line);
-                let (routes, connections) = (routes.clone(), connections.clone());
-                let (turnstile, shared) = (turnstile.clone(), context.clone());
+                let routes = routes.clone();
+                let connections = connections.clone();
+                let turnstile = turnstile.clone();
+                let shared = context.clone();
                 let tls = tls.clone();
                 context.spawn(async move {
                     shared.metrics.connections.inc();
@@ -132,7 +134,8 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
         _ => Ok(()),
     };
     let common = web::common_routes(validator.context.metrics.registry(), health);
-    let (history, memory) = (History::follow(validator), Budget::new(IN_FLIGHT_BYTES));
+    let history = History::follow(validator);
+    let memory = Budget::new(IN_FLIGHT_BYTES);
     let desk = Desk { validator: validator.clone(), history, memory };
     let pages = json::routes().merge(explorer::routes()).with_state(desk.clone()).merge(common);
     let pages = pages.route_layer(middleware::from_fn_with_state(desk.clone(), show));
@@ -193,15 +196,17 @@ async fn converse(
     routes: Router,
     connections: &Budget,
 ) {
-    let (routes, asked) = (TowerToHyperService::new(routes), Notify::new());
+    let routes = TowerToHyperService::new(routes);
+    let asked = Notify::new();
     let slate = Arc::new(Mutex::new(slate));
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         asked.notify_one();
         request.extensions_mut().insert(line);
         request.extensions_mut().insert(encrypted.clone());
         request.extensions_mut().insert(visit.clone());
-        let (is_head, slate, visit) =
-            (request.method() == Method::HEAD, slate.clone(), visit.clone());
+        let is_head = request.method() == Method::HEAD;
+        let slate = slate.clone();
+        let visit = visit.clone();
         routes.call(request).inspect_ok(move |answer| {
             let is_charged = answer.extensions().get::<Charged>().is_some()
                 && !(is_head || answer.body().is_end_stream());
@@ -288,7 +293,8 @@ async fn read(
     mut body: Body,
 ) -> Result<(Request, Option<ProofOfWork>), RpcError> {
     let malformed = |error: &dyn std::error::Error| RpcError::Malformed(error.to_string());
-    let (mut bytes, mut grant) = (Vec::new(), desk.memory.take(from, 0).ok_or(RpcError::Busy)?);
+    let mut bytes = Vec::new();
+    let mut grant = desk.memory.take(from, 0).ok_or(RpcError::Busy)?;
     while bytes.len() <= rpc::MAX_REQUEST_BYTES
         && let Some(frame) = body.frame().await
     {

@@ -128,7 +128,8 @@ impl Settled {
     /// The epoch in a file, if every row of it is what the network certified for that epoch.
     pub fn from_file(network: &Network, epoch: Epoch, file: &[u8]) -> Option<Self> {
         let (summary, packed) = split(network, epoch, file).filter(|_| Self::is_whole(file))?;
-        let (unpacker, mut rows) = (zstd::Decoder::with_buffer(packed).ok()?, Vec::new());
+        let unpacker = zstd::Decoder::with_buffer(packed).ok()?;
+        let mut rows = Vec::new();
         unpacker.take(Self::MAX_BYTES as u64).read_to_end(&mut rows).ok()?;
         let (payouts, probes, draw): (_, Vec<Measurement>, Option<DrawProof>) =
             codec::decode(&rows, Self::MAX_BYTES).ok()?;
@@ -138,7 +139,8 @@ impl Settled {
             }
             None => probes.iter().all(|row| row.committee.is_empty()),
         };
-        let (payouts, probes) = (Table::new(payouts), Table::new(probes));
+        let payouts = Table::new(payouts);
+        let probes = Table::new(probes);
         let roots = summary.unverified();
         let covered = payouts.is_covered_by(roots) && probes.is_covered_by(roots);
         (covered && drawn).then(|| Self { summary, payouts, probes, draw: draw.map(Arc::new) })
@@ -200,7 +202,8 @@ mod tests {
             supply: Supply::default(),
         });
         let file = |rows| {
-            let (payouts, probes) = (Table::new(rows), Table::new(Vec::new()));
+            let payouts = Table::new(rows);
+            let probes = Table::new(Vec::new());
             Settled { summary: summary.clone(), payouts, probes, draw: None }.to_file()
         };
         let read = |epoch, file: &[u8]| Settled::from_file(authority.network(), Epoch(epoch), file);

@@ -62,7 +62,8 @@ impl Snapshots {
         register: Arc<Register>,
         kept: Vec<Manifest>,
     ) -> Arc<Self> {
-        let (due, kept) = (Watch::new(None), Mutex::new(kept));
+        let due = Watch::new(None);
+        let kept = Mutex::new(kept);
         let this = Arc::new(Self { context, peers, register, due, kept });
         this.context.spawn(this.clone().keep(archive, spread));
         this
@@ -93,7 +94,8 @@ impl Snapshots {
     /// The newest certified snapshot that peers have above this height, once it is durable here.
     /// When `enough` of them have offered one, the rest are not waited for long. It is safe to cancel.
     pub async fn fetch(&self, above: u64, enough: usize) -> Option<(Manifest, Loaded)> {
-        let (context, peers) = (&self.context, self.peers.shuffled());
+        let context = &self.context;
+        let peers = self.peers.shuffled();
         let offers = self.offers(&peers, above, enough).await;
         let silent = peers.iter().copied().filter(|peer| !offers.contains_key(peer)).collect();
         let manifest = offers.into_values().max_by_key(Manifest::height)?;
@@ -101,7 +103,8 @@ impl Snapshots {
         tracing::info!(height, chunks = manifest.chunks.len(), "fetching a snapshot");
         let unfinished = Unfinished::new(context, height);
         self.download(&manifest, &peers, silent).await?;
-        let (disk, network) = (context.disk.clone(), context.network.clone());
+        let disk = context.disk.clone();
+        let network = context.network.clone();
         let load = move || Some((manifest.load(&network, &*disk)?, manifest));
         let (loaded, manifest) = context.host.compute(load).await?;
         self.register.fetch(&loaded.1).await?;
@@ -123,7 +126,8 @@ impl Snapshots {
         above: u64,
         enough: usize,
     ) -> BTreeMap<ValidatorId, Manifest> {
-        let (context, mut offers) = (&self.context, BTreeMap::new());
+        let context = &self.context;
+        let mut offers = BTreeMap::new();
         let ask = async |peer| {
             let offer = self.peers.ask(peer, Want::Manifest).await?;
             let manifest = Manifest::check(&context.network, &offer)?;
@@ -151,7 +155,8 @@ impl Snapshots {
         peers: &[ValidatorId],
         failed: Vec<ValidatorId>,
     ) -> Option<()> {
-        let (height, failed) = (manifest.height(), Mutex::new(failed));
+        let height = manifest.height();
+        let failed = Mutex::new(failed);
         let fetch = async |chunk: usize| {
             let mut turns: Vec<_> =
                 peers.iter().cycle().skip(chunk).take(peers.len()).copied().collect();
@@ -172,12 +177,14 @@ impl Snapshots {
         };
         let disk = self.context.disk.clone();
         self.context.host.compute(move || snapshot::delete(&*disk, height)).await;
-        let (count, mut unsynced) = (manifest.chunks.len(), Vec::new());
+        let count = manifest.chunks.len();
+        let mut unsynced = Vec::new();
         let mut chunks = stream::iter(0..count).map(fetch).buffered(CHUNKS_AT_ONCE).enumerate();
         while let Some((chunk, bytes)) = chunks.next().await {
             unsynced.extend(bytes?);
             if unsynced.len() >= snapshot::SYNC_BYTES || chunk + 1 == count {
-                let (disk, bytes) = (self.context.disk.clone(), std::mem::take(&mut unsynced));
+                let disk = self.context.disk.clone();
+                let bytes = std::mem::take(&mut unsynced);
                 let append = move || disk.append(&snapshot::state_name(height), &bytes);
                 self.context.host.compute(append).await;
             }
@@ -186,12 +193,14 @@ impl Snapshots {
     }
 
     async fn keep(self: Arc<Self>, archive: Arc<Archive>, spread: Arc<Spread>) {
-        let (context, host) = (&self.context, &self.context.host);
+        let context = &self.context;
+        let host = &self.context.host;
         loop {
             self.due.until(Option::is_some).await;
             let Some((mut position, settled)) = self.due.update(Option::take) else { continue };
-            let (height, disk, began) =
-                (position.bookmark.height(), context.disk.clone(), context.now());
+            let height = position.bookmark.height();
+            let disk = context.disk.clone();
+            let began = context.now();
             let file = move || (position.ledger.file_marks(), position);
             let (filing, position) = host.compute(file).await;
             let Some(catalogue) = self.register.file(filing).await else { continue };
@@ -223,7 +232,8 @@ impl Snapshots {
 
     /// Returns the height before which the log is no longer needed.
     async fn finish(&self, manifest: Manifest, filed: Epoch) -> Option<u64> {
-        let (disk, saved) = (self.context.disk.clone(), manifest.clone());
+        let disk = self.context.disk.clone();
+        let saved = manifest.clone();
         self.context.host.compute(move || saved.save(&*disk)).await;
         self.context.metrics.snapshots.inc();
         let (dropped, oldest) = {

@@ -103,7 +103,8 @@ impl Spread {
     /// Waits until this validator may seal another batch.
     pub async fn room(&self) {
         loop {
-            let (opened, committee) = (self.room.notified(), self.context.committee());
+            let opened = self.room.notified();
+            let committee = self.context.committee();
             if self.pool.lock().has_room(&committee) {
                 return;
             }
@@ -113,14 +114,16 @@ impl Spread {
 
     /// Whether a peer's batch will bring this transaction into the log.
     pub fn carries(&self, transaction: Digest) -> bool {
-        let (committee, now) = (self.context.committee(), self.context.now());
+        let committee = self.context.committee();
+        let now = self.context.now();
         self.pool.lock().carries(transaction, &committee, now)
     }
 
     /// Spreads this validator's own batch.
     pub async fn publish(&self, batch: Batch, checked: Vec<Verified<Checked>>) {
         self.register.read_ahead(&checked).await;
-        let (committee, now) = (self.context.committee(), self.context.now());
+        let committee = self.context.committee();
+        let now = self.context.now();
         let mut pool = self.pool.lock();
         if pool.companion(batch.digest).is_some() {
             return;
@@ -136,7 +139,8 @@ impl Spread {
 
     /// Takes a batch from its origin.
     pub fn receive(self: &Arc<Self>, from: ValidatorId, eager: bool, bytes: Bytes) {
-        let (height, now) = (self.context.tip().height, self.context.now());
+        let height = self.context.tip().height;
+        let now = self.context.now();
         let Origin { threads, shunned_until } = self.origin(from, |origin| origin.clone());
         let Some(batch) = Batch::parse(bytes).filter(|batch| batch.origin == from) else { return };
         let mut pool = self.pool.lock();
@@ -154,7 +158,8 @@ impl Spread {
         pool.insert(&batch, eager, now, checks.clone());
         drop(pool);
         self.unwritten.update(|unwritten| unwritten.push(batch.clone()));
-        let (this, digest) = (self.clone(), batch.digest);
+        let this = self.clone();
+        let digest = batch.digest;
         self.context.spawn(async move {
             let _thread = threads.acquire().await;
             let shunned = this.origin(from, |origin| this.context.now() < origin.shunned_until);
@@ -192,7 +197,8 @@ impl Spread {
     pub fn offered(&self, from: ValidatorId, mut digests: Vec<Digest>) {
         digests.truncate(Payload::MAX_BATCHES);
         self.held(from, &digests);
-        let (mut held, mut missing) = (Vec::new(), Vec::new());
+        let mut held = Vec::new();
+        let mut missing = Vec::new();
         for digest in digests {
             let executed = self.store.get(digest).is_some_and(|stored| stored.executed);
             match self.pool.lock().is_ready(digest) {
@@ -298,7 +304,8 @@ impl Spread {
     async fn write(self: Arc<Self>) {
         loop {
             self.unwritten.until(|unwritten| !unwritten.is_empty()).await;
-            let (batches, store) = (self.unwritten.update(std::mem::take), self.store.clone());
+            let batches = self.unwritten.update(std::mem::take);
+            let store = self.store.clone();
             let digests = batches.iter().map(|batch| batch.digest).collect();
             self.context.host.compute(move || store.put(&batches)).await;
             self.unwritten.update(|_| ());
@@ -309,7 +316,8 @@ impl Spread {
     /// Keeps a batch that is too far ahead for the pool, if this validator is behind. Otherwise it
     /// would have to fetch all that came while it was catching up, and might never finish.
     fn stow(&self, batch: Batch) {
-        let (status, size) = (self.context.engine.status(), batch.bytes.len());
+        let status = self.context.engine.status();
+        let size = batch.bytes.len();
         let waiting = self.unwritten.read(|it| it.iter().map(|it| it.bytes.len()).sum::<usize>());
         if self.context.is_behind()
             && Batch::is_live(batch.expires, status.finalized)
@@ -361,8 +369,8 @@ impl Spread {
     }
 
     async fn check(&self, batch: Batch, standing: Standing) -> Option<Transactions> {
-        let (_worker, network) =
-            (self.context.workers.acquire().await, self.context.network.clone());
+        let _worker = self.context.workers.acquire().await;
+        let network = self.context.network.clone();
         let check = move || match standing {
             Standing::Unproven => seal::open(&network, &batch),
             Standing::Final => Some(Transaction::check_vouched(&network, batch.transactions())),

@@ -48,7 +48,8 @@ impl Store {
     /// Reads what earlier runs left. One that was killed may not have synced it, but the engine syncs
     /// the whole file system as it starts, and so before any vote.
     pub fn open(disk: Arc<dyn Disk>) -> Self {
-        let (mut index, mut tail) = (BTreeMap::new(), Tail::default());
+        let mut index = BTreeMap::new();
+        let mut tail = Tail::default();
         let mut segments: Vec<u64> = disk.list(SHELF).iter().flat_map(|it| it.parse()).collect();
         segments.sort_unstable();
         for segment in segments {
@@ -77,10 +78,12 @@ impl Store {
             tail.roll();
         }
         let size = batches.iter().map(|batch| PREFIX_BYTES + batch.bytes.len()).sum();
-        let (mut content, mut added) = (Vec::with_capacity(size), BTreeMap::new());
+        let mut content = Vec::with_capacity(size);
+        let mut added = BTreeMap::new();
         for batch in batches {
             if self.get(batch.digest).is_none() && !added.contains_key(&batch.digest) {
-                let (segment, offset) = (tail.segment, tail.length + content.len() as u64);
+                let segment = tail.segment;
+                let offset = tail.length + content.len() as u64;
                 added.insert(batch.digest, tail.note(segment, offset, batch));
                 content.put_u32_le(batch.bytes.len() as u32);
                 content.put_slice(&batch.digest.0);
@@ -175,7 +178,8 @@ mod tests {
 
     #[test]
     fn a_restart_keeps_whole_records_and_forgets_garbled_and_torn_ones() {
-        let (disk, batches) = (Arc::new(MemoryDisk::default()), [0, 1, 2, 3].map(batch));
+        let disk = Arc::new(MemoryDisk::default());
+        let batches = [0, 1, 2, 3].map(batch);
         Store::open(disk.clone()).put(&batches);
         let mut content = disk.read(&name(0), 0, usize::MAX).unwrap();
         let record = content.len() / 4;
@@ -193,7 +197,8 @@ mod tests {
 
     #[test]
     fn a_run_of_batches_goes_on_into_the_next_segment() {
-        let (disk, batches) = (Arc::new(MemoryDisk::default()), [0, 1, 2, 3].map(batch));
+        let disk = Arc::new(MemoryDisk::default());
+        let batches = [0, 1, 2, 3].map(batch);
         Store::open(disk.clone()).put(&batches[..2]);
         let store = Store::open(disk);
         store.put(&batches[2..]);
@@ -206,7 +211,8 @@ mod tests {
 
     #[test]
     fn a_batch_is_kept_for_as_long_as_an_unpruned_block_could_name_it() {
-        let (disk, batch) = (Arc::new(MemoryDisk::default()), batch(5));
+        let disk = Arc::new(MemoryDisk::default());
+        let batch = batch(5);
         let store = Store::open(disk.clone());
         store.put(std::slice::from_ref(&batch));
         store.prune(batch.expires - 1);

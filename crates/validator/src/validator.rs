@@ -115,10 +115,12 @@ impl Validator {
         let (kept, loaded) = newest_sound(&network, &*disk);
         let (resume, Origin { ledger, carried }) = resume_from(loaded, genesis)?;
         let Carried { draw, catalogue, uncertified } = carried;
-        let (store, deputy) = (Store::open(disk.clone()), Arc::new(Deputy::default()));
+        let store = Store::open(disk.clone());
+        let deputy = Arc::new(Deputy::default());
         let (engine, log, inbox) = launch(deputy.clone(), resume)?;
 
-        let (tip, awaited) = (executor::tip_of(&ledger), ledger.awaited_beacon());
+        let tip = executor::tip_of(&ledger);
+        let awaited = ledger.awaited_beacon();
         let committee = log.bookmark().committee().clone();
         let admitted = committee.members().into();
         let list = Arc::new(executor::list_of(&ledger, &committee));
@@ -172,7 +174,8 @@ impl Validator {
         deputy.stand_for(&validator);
         context.spawn(post::receive(validator.clone(), inbox));
         context.spawn(post::tick(validator.clone()));
-        let (executor, stop) = (Executor::new(validator.clone(), log), context.stop.clone());
+        let executor = Executor::new(validator.clone(), log);
+        let stop = context.stop.clone();
         context.spawn(async move {
             executor.run(uncertified).await;
             stop.cancel();

@@ -59,7 +59,8 @@ impl Span {
     /// So spans only ever merge, a mark is rewritten ten times in all, and there are ten at most.
     pub(crate) fn of(params: &Params, epoch: Epoch, filed: Epoch) -> Self {
         let first = epoch.0 - epoch.0 % params.generation_epochs;
-        let (place, length) = (epoch.0 - first, filed.0 - first);
+        let place = epoch.0 - first;
+        let length = filed.0 - first;
         if length >= params.generation_epochs {
             return Self { start: Epoch(first), end: Epoch(first + params.generation_epochs) };
         }
@@ -86,7 +87,8 @@ impl Span {
     /// The span of a name on the shelf.
     pub(crate) fn parse(name: &str) -> Option<Self> {
         let (start, end) = name.split_once('-')?;
-        let (start, end) = (Epoch(start.parse().ok()?), Epoch(end.parse().ok()?));
+        let start = Epoch(start.parse().ok()?);
+        let end = Epoch(end.parse().ok()?);
         (start < end).then_some(Self { start, end })
     }
 }
@@ -120,7 +122,9 @@ impl Volume {
     /// The mark with this fingerprint, if it has one. It blocks.
     pub fn find(&self, disk: &dyn Disk, wanted: Fingerprint) -> Result<Option<Mark>, Damaged> {
         // No page before `low` can have it, and none from `high` on.
-        let (mut low, mut high, mut stride) = (self.home(wanted), self.pages, 0);
+        let mut low = self.home(wanted);
+        let mut high = self.pages;
+        let mut stride = 0;
         while low < high {
             let page = low + stride.min((high - low) / 2);
             let marks = self.read(disk, page..page + 1)?;
@@ -269,7 +273,8 @@ mod tests {
     fn every_mark_is_found_and_no_other_however_they_pile_up() {
         for (count, ground) in [(1, false), (253, false), (254, true), (9000, false), (9000, true)]
         {
-            let (disk, marks) = (MemoryDisk::default(), (0..2 * count).map(|it| mark(it, ground)));
+            let disk = MemoryDisk::default();
+            let marks = (0..2 * count).map(|it| mark(it, ground));
             let volume = write(&disk, SPAN, marks.clone().step_by(2).collect());
             for (number, mark) in marks.enumerate() {
                 let expected = (number % 2 == 0).then_some(mark);
@@ -280,9 +285,8 @@ mod tests {
 
     #[test]
     fn a_merge_gives_the_same_file_as_writing_everything_at_once() {
-        let (disk, marks) = (MemoryDisk::default(), |range: Range<u32>| {
-            range.map(|it| mark(it, false)).collect::<Vec<_>>()
-        });
+        let disk = MemoryDisk::default();
+        let marks = |range: Range<u32>| range.map(|it| mark(it, false)).collect::<Vec<_>>();
         let both = Span { start: Epoch(0), end: Epoch(2) };
         let at_once = write(&disk, both, marks(0..20_000));
         let first = write(&disk, SPAN, marks(0..19_000));
@@ -294,8 +298,8 @@ mod tests {
 
     #[test]
     fn a_page_that_is_garbled_misplaced_or_gone_is_never_taken_for_an_answer() {
-        let (disk, marks) =
-            (MemoryDisk::default(), Vec::from_iter((0..900).map(|it| mark(it, false))));
+        let disk = MemoryDisk::default();
+        let marks = Vec::from_iter((0..900).map(|it| mark(it, false)));
         let volume = write(&disk, SPAN, marks.clone());
         let sound = disk.read(&SPAN.file(), 0, usize::MAX).unwrap();
         let harms: [fn(&mut Vec<u8>); 4] = [

@@ -60,7 +60,8 @@ fn net_pay(row: &Payout, params: &Params) -> (i128, i128) {
 /// settled one does not say which came first.
 fn unsettled(history: &History, height: u64) -> Option<Epoch> {
     let mut blocks = history.checkpoints.range(..=height).rev().filter_map(|(_, it)| it.first());
-    let (this, earlier) = (blocks.next()?, blocks.next()?);
+    let this = blocks.next()?;
+    let earlier = blocks.next()?;
     (this.settled == earlier.settled).then(|| this.settled.map_or(Epoch(0), Epoch::next))
 }
 

@@ -16,7 +16,8 @@ use crate::history::History;
 pub(super) fn check(history: &History, params: &Params, findings: &mut Findings) {
     let mut relays = HashMap::<RelayId, Standing>::new();
     for (summary, rows) in history.paid_epochs() {
-        let (epoch, length_ms) = (summary.epoch, summary.end_ms.ms_since(summary.start_ms));
+        let epoch = summary.epoch;
+        let length_ms = summary.end_ms.ms_since(summary.start_ms);
         for &Payout { relay, capacity_bps, paid_bytes, held_bytes, burned_bytes, .. } in rows {
             let it = relays.entry(relay).or_default();
             let cap =

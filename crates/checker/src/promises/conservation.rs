@@ -17,14 +17,16 @@ pub(super) fn check(history: &History, network: &Network, findings: &mut Finding
     for summary in history.epochs.values().flat_map(|epoch| &epoch.summaries) {
         let Supply { accounts, notes, escrow, held, staked, fees, burned } = summary.supply;
         let total = sum([accounts, notes, escrow, held, staked, fees, burned]);
-        let (issued, epoch) = (*issued.get_or_insert(total), summary.epoch);
+        let issued = *issued.get_or_insert(total);
+        let epoch = summary.epoch;
         if total != issued {
             let detail = format_args!("epoch {epoch} accounts for {total} of {issued} issued");
             findings.add(Breach::Unconserved, detail);
         }
     }
     for (by, said, parts) in &history.supplies {
-        let (said, total) = (u128::from(said.0), sum(parts.iter().copied()));
+        let said = u128::from(said.0);
+        let total = sum(parts.iter().copied());
         let right = total == said && issued.is_none_or(|issued| issued == said);
         if !right && history.believes(Source::Validator(*by)) {
             let detail =
@@ -50,7 +52,8 @@ fn check_rows(history: &History, fee_ppm: u64, findings: &mut Findings) {
                 findings.add(Breach::DoubleCount, detail);
             }
         }
-        let (owed, kept) = (sum(held.values().map(|it| it.price())), summary.supply.held.0);
+        let owed = sum(held.values().map(|it| it.price()));
+        let kept = summary.supply.held.0;
         if owed != u128::from(kept) {
             let detail =
                 format_args!("epoch {epoch} owes relays {owed}, and keeps {kept} for them");

@@ -23,7 +23,8 @@ pub(super) fn check(history: &History, findings: &mut Findings) {
         }
     }
     for &Span { from, until } in &history.partitions {
-        let (start, end) = (from.0 / 1000, until.0 / 1000);
+        let start = from.0 / 1000;
+        let end = until.0 / 1000;
         let half = end.saturating_sub(start) / 2;
         let busy = |seconds| history.busy_seconds.range(seconds).next().is_some();
         let late = Timestamp((end - half) * 1000);

@@ -54,7 +54,8 @@ fn floors(channel: &Channel, reads: &[&Read]) -> Vec<Floor> {
 }
 
 fn check_ceilings(id: ChannelId, channel: &Channel, saved: ByteCount, findings: &mut Findings) {
-    let (saved, signed) = (saved.0, channel.signed.0);
+    let saved = saved.0;
+    let signed = channel.signed.0;
     if saved > signed {
         let detail = format_args!("channel {id:.12} has {saved} saved, and only {signed} signed");
         findings.add(Breach::Overpayment, detail);

@@ -11,7 +11,8 @@ use crate::Breach;
 use crate::history::{History, Settlement};
 
 pub(super) fn check(history: &History, network: &Network, findings: &mut Findings) {
-    let (mut scores, mut found) = (HashMap::new(), HashMap::new());
+    let mut scores = HashMap::new();
+    let mut found = HashMap::new();
     for (&epoch, settlement) in &history.epochs {
         for row in settlement.measurements.iter().flatten() {
             check_majority(epoch, row, settlement, network.params(), findings);
@@ -52,7 +53,9 @@ fn check_majority(
     // A small network has small committees, but never one that is a minority of a whole one.
     let is_whole = 2 * committee.len() > params.committee_seats as usize;
     if 2 * agree.len() <= row.committee.len() || !is_whole {
-        let (relay, agree, seats) = (row.relay, agree.len(), row.committee.len());
+        let relay = row.relay;
+        let agree = agree.len();
+        let seats = row.committee.len();
         let detail = format_args!(
             "epoch {epoch}: {agree} of {seats} seats signed for {relay:.12}'s score of {score}"
         );
@@ -78,7 +81,8 @@ fn check_pulls(
     let is_known = network.genesis().snapshot.is_none() || pulls.len() == KEPT;
     let reached = pulls.iter().filter(|&&pull| pull >= score).count();
     if score > row.claim_bps || is_known && (reached < 2 || 2 * reached <= pulls.len()) {
-        let (relay, claim) = (row.relay, row.claim_bps);
+        let relay = row.relay;
+        let claim = row.claim_bps;
         let detail = format_args!(
             "epoch {epoch}: {relay:.12} scored {score}, with {claim} claimed and pulls of {pulls:?}"
         );

@@ -17,7 +17,8 @@ pub(super) fn check(history: &History, findings: &mut Findings) {
                 let left = returns.is_some() || history.unbonded.contains(&(account, role));
                 let now = after.bonds.iter().find(|bond| bond.role == role).map(|bond| bond.stake);
                 if now.map_or(!left, |now| now < stake) {
-                    let (was, now) = (stake.0, now.unwrap_or_default().0);
+                    let was = stake.0;
+                    let now = now.unwrap_or_default().0;
                     let detail = format_args!(
                         "{account:.12} had {was} at stake as {role:?}, and {now} at height {height}"
                     );

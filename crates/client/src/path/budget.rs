@@ -41,7 +41,8 @@ impl Budget {
 
     /// Takes note of what was carried in a span of time.
     pub fn record(&mut self, bytes: ByteCount, span: Duration) {
-        let (seconds, carried) = (span.as_secs_f64().max(1e-3), bytes.0 as f64);
+        let seconds = span.as_secs_f64().max(1e-3);
+        let carried = bytes.0 as f64;
         self.used = self.used.saturating_add(bytes.0);
         // A sample weighs as much as its span, or one receipt that is seen at once would read as
         // hundreds of megabytes a second.
@@ -87,9 +88,10 @@ mod tests {
     /// The sizes opened, and the ticks spent stalled, when an opening takes two seconds.
     fn download(rate: Rate, ticks: u32) -> (Vec<ChannelSize>, u32) {
         let mut budget = Budget::new(ChannelSize::FIRST, EPOCH);
-        let (mut left, mut opening) =
-            (ChannelSize::FIRST.value().buys(), None::<(u32, ChannelSize)>);
-        let (mut sizes, mut stalled) = (Vec::new(), 0);
+        let mut left = ChannelSize::FIRST.value().buys();
+        let mut opening = None::<(u32, ChannelSize)>;
+        let mut sizes = Vec::new();
+        let mut stalled = 0;
         for tick in 0..ticks {
             left +=
                 opening.take_if(|it| it.0 == tick).map_or(ByteCount(0), |it| it.1.value().buys());

@@ -121,7 +121,8 @@ mod tests {
     #[test]
     fn a_dropped_or_an_added_byte_is_caught_at_the_next_record() {
         let honest = records(&[100, 1000, 1000]);
-        let (mut dropped, mut padded) = (honest.clone(), honest);
+        let mut dropped = honest.clone();
+        let mut padded = honest;
         dropped.remove(500);
         padded.insert(500, 0);
         assert!(!passes(HELLO, &dropped, 64) && !passes(HELLO, &padded, 64));

@@ -40,7 +40,8 @@ pub(crate) async fn serve(application: TcpStream, dialer: Arc<Dialer>) -> io::Re
 }
 
 async fn answer(request: Request<Incoming>, dialer: Arc<Dialer>) -> Answer {
-    let (uri, tunnel) = (request.uri(), request.method() == Method::CONNECT);
+    let uri = request.uri();
+    let tunnel = request.method() == Method::CONNECT;
     let port = if tunnel {
         uri.port_u16()
     } else {

@@ -31,7 +31,8 @@ pub(super) async fn carry(
     said: &[u8],
 ) -> io::Result<()> {
     let mut reader = BufReader::with_capacity(UPLOAD_BUFFER, reader);
-    let (mut upload, mut download) = (Direction::default(), Direction::default());
+    let mut upload = Direction::default();
+    let mut download = Direction::default();
     let mut framing = Framing::default();
     framing.sent(said);
     let carried = poll_fn(|cx| {

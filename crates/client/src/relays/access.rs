@@ -69,7 +69,9 @@ impl Access {
             }
             (given, _) => given,
         };
-        let (links, mut greeting, mut endpoints) = (Links::new(config.source), None, Vec::new());
+        let links = Links::new(config.source);
+        let mut greeting = None;
+        let mut endpoints = Vec::new();
         let network = match (given, &saved, &config.invite) {
             (Some((network, given)), ..) => {
                 endpoints = given;
@@ -85,7 +87,8 @@ impl Access {
         let known = saved.filter(|(saved, _)| saved.id() == network.id()).map(|(_, known)| known);
         let mut roster = Roster::new(known.unwrap_or_default());
         if let Some(invitation) = &config.invite {
-            let (invited, own) = (invitation.network, network.genesis_hash());
+            let invited = invitation.network;
+            let own = network.genesis_hash();
             if invited != own && !network.succeeds(invited) {
                 return Err(StartError::ForeignInvitation { invited, own });
             }
@@ -95,7 +98,8 @@ impl Access {
             entry.history.is_dialled |= spares_exits && dialled.lock().contains(relay);
         }
 
-        let (roster, uplink) = (Arc::new(Mutex::new(roster)), Uplink::new(network, Vec::new()));
+        let roster = Arc::new(Mutex::new(roster));
+        let uplink = Uplink::new(network, Vec::new());
         greeting.iter().flat_map(|it| it.tip).for_each(|tip| uplink.observe(tip));
 
         let gateway_keys = GatewayKeys::new(uplink.network().clone());
@@ -197,8 +201,8 @@ impl Access {
     fn change_carriers(&self, change: impl FnOnce(&mut Vec<(RelayId, Arc<dyn Route>)>)) {
         let mut carriers = self.carriers.lock();
         change(&mut carriers);
-        let (carriers, validators) =
-            (carriers.iter().map(|(_, route)| route), self.validators.iter());
+        let carriers = carriers.iter().map(|(_, route)| route);
+        let validators = self.validators.iter();
         let routes = carriers.clone().chain(validators.clone()).chain([&self.scout]);
         self.uplink.set_ranked_routes(routes.cloned().collect());
         // Only one validator comes first, since where one is blocked they all are.

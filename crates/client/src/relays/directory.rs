@@ -193,7 +193,8 @@ impl Directory {
         const MOST: usize = 8;
         /// A proof of an older score is genuine, and no longer true.
         const FRESH_EPOCHS: u64 = 4;
-        let (network, epoch) = (self.wallet.network(), self.wallet.epoch().unwrap_or_default());
+        let network = self.wallet.network();
+        let epoch = self.wallet.epoch().unwrap_or_default();
         let mut news = Vec::new();
         for (descriptor, row) in listings.iter().take(MOST).filter_map(|it| it.verify(network).ok())
         {

@@ -37,7 +37,8 @@ pub(super) async fn greet(
             sleep(turn * Liveness::MAX_TIMEOUT).await;
         }
         dialled.lock().push(contact.relay);
-        let (mut backoff, mut retries) = (Backoff::default(), 0..RETRIES);
+        let mut backoff = Backoff::default();
+        let mut retries = 0..RETRIES;
         loop {
             let answer = ask(contact, invitation.network, links).await;
             if answer.is_err() {

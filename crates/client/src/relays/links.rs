@@ -72,9 +72,12 @@ impl Links {
     }
 
     fn call(&self, contact: &Contact) -> Call {
-        let (to, source, calls) = (contact.clone(), self.source, Arc::downgrade(&self.calls));
+        let to = contact.clone();
+        let source = self.source;
+        let calls = Arc::downgrade(&self.calls);
         let link = async move { Link::connect(&to, source).await }.boxed().shared();
-        let (own, relay) = (link.clone(), contact.relay);
+        let own = link.clone();
+        let relay = contact.relay;
         tokio::spawn(async move {
             let kept = if own.clone().await.is_ok() { Self::KEPT_FOR } else { Duration::ZERO };
             tokio::time::sleep(kept).await;

@@ -56,7 +56,8 @@ struct Metrics(Arc<Sources>);
 
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let (status, channels) = (self.0.status(), self.0.wallet.channels());
+        let status = self.0.status();
+        let channels = self.0.wallet.channels();
         let streams: usize = status.paths.iter().map(|path| path.streams).sum();
         let open = channels.iter().filter(|channel| channel.open).count();
         for (name, help, value) in [

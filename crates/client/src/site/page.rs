@@ -12,12 +12,14 @@ const CHANNELS_SHOWN: usize = 20;
 const LOW_CREDIT: Amount = Amount(100_000_000);
 
 pub(super) fn render(status: &Status, wallet: &Wallet) -> Html<String> {
-    let (spending, newest) = (wallet.spending(), status.epoch.unwrap_or_default().0);
+    let spending = wallet.spending();
+    let newest = status.epoch.unwrap_or_default().0;
     let epochs = newest.saturating_sub(EPOCHS_SHOWN - 1)..=newest;
     let labels: Vec<_> = epochs.clone().map(|epoch| epoch.to_string()).collect();
     let spent: Vec<_> =
         epochs.map(|it| spending.get(&Epoch(it)).map_or(0, |bytes| bytes.0)).collect();
-    let (credit, lately) = (status.balance.total(), ByteCount(spent.iter().sum()));
+    let credit = status.balance.total();
+    let lately = ByteCount(spent.iter().sum());
     let streams: usize = status.paths.iter().map(|path| path.streams).sum();
     let body = html! {
         (warning(status))

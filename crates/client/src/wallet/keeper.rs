@@ -180,7 +180,9 @@ impl Keeper<'_> {
 
     /// Asks about each channel alone, since one question about two would link them.
     async fn check_channels(&mut self) -> Result<(), WalletError> {
-        let (now, first_pause, mut due) = (Instant::now(), self.first_pause(), Vec::new());
+        let now = Instant::now();
+        let first_pause = self.first_pause();
+        let mut due = Vec::new();
         for channel in self.core.state.lock().book.channels.values() {
             let id = channel.terms.id;
             if matches!(channel.stage, Stage::Returning(_)) {

@@ -504,7 +504,8 @@ impl Core {
     }
 
     fn likely_epoch(&self) -> Option<Epoch> {
-        let (latest, now) = (self.uplink.latest()?, self.uplink.now()?);
+        let latest = self.uplink.latest()?;
+        let now = self.uplink.now()?;
         let length = self.uplink.network().params().epoch_ms;
         Some(latest.epoch.plus(now.ms_since(latest.epoch_ends).div_ceil(length)))
     }

@@ -173,7 +173,8 @@ mod tests {
 
     #[test]
     fn change_does_not_pile_up_over_a_thousand_channels() {
-        let (mut held, mut next) = (Vec::new(), 0..);
+        let mut held = Vec::new();
+        let mut next = 0..;
         let mut add = |held: &mut Vec<_>, sizes: Vec<Denomination>| {
             let slots = next.by_ref().map(|index| Slot { index, ..FIRST_SLOT });
             held.extend(slots.zip(sizes));
@@ -190,7 +191,8 @@ mod tests {
 
     #[test]
     fn stock_is_bought_in_round_numbers_once_half_is_gone() {
-        let (size, rich) = (ChannelSize::FIRST, Amount(1 << 40));
+        let size = ChannelSize::FIRST;
+        let rich = Amount(1 << 40);
         let order = |count| {
             let held = hand((0..count).flat_map(|_| size.notes()));
             restock(&held, &[(size, 6)].into(), rich).len()

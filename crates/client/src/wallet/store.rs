@@ -86,7 +86,8 @@ impl Core {
         }
         let covered = self.store.asked.load(SeqCst);
         self.unsaved.store(false, SeqCst);
-        let (book, path) = (self.state.lock().book.clone(), file.path.clone());
+        let book = self.state.lock().book.clone();
+        let path = file.path.clone();
         let write = tollgate_runtime::spawn_blocking(move || {
             files::save(&file.path, Store::FORMAT, &book).map(|()| file.covered = covered)
         });

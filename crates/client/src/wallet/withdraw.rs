@@ -226,7 +226,8 @@ impl Core {
         sizes: &[Denomination],
     ) -> Result<Amount, WalletError> {
         let _permit = self.withdrawals.acquire().await;
-        let (network, params) = (self.uplink.network().id(), self.uplink.network().params());
+        let network = self.uplink.network().id();
+        let params = self.uplink.network().params();
         let generation = params.generation(epoch);
         let claim = {
             let state = &mut *self.state.lock();

@@ -52,7 +52,8 @@ fn a_client_that_is_frozen_while_an_answer_comes_does_not_blame_its_relay() {
 #[test]
 fn a_client_that_is_frozen_for_longer_than_its_patience_still_takes_the_relays_answer() {
     on_a_device_of_its_own(async |world, client| {
-        let (relay, options) = (&world.relays[0], Options::default());
+        let relay = &world.relays[0];
+        let options = Options::default();
         let session = Session::connect(client.wallet(), &relay.introduction.contact, &options);
         let session = session.await.unwrap();
         session.tunnel().ping().await.unwrap();
@@ -99,7 +100,8 @@ async fn a_request_that_waits_for_the_ledger_to_open_a_successor_is_not_held_aga
 /// asks the ledger about each of them.
 async fn return_to_a_restarted_relay(channels: usize, trouble: impl FnOnce(&World)) {
     let mut world = World::under(long_epochs(), &[true]).await;
-    let (client, relay) = (world.client(world.config(), 1).await, world.relays[0].id());
+    let client = world.client(world.config(), 1).await;
+    let relay = world.relays[0].id();
     for _ in 1..channels {
         client.wallet().open_channel(relay, ChannelSize::FIRST).await.unwrap();
     }
@@ -141,8 +143,8 @@ async fn with_no_quorum_a_client_finds_a_funded_relay_at_its_new_address() {
     *world.chain.latency.lock() = NEVER;
     // With so many unfunded relays to try, it never runs out of them and looks for more.
     let mut config = world.config();
-    let (known, invitation) =
-        (world.relays.iter().find(|it| it.id() != moved).unwrap(), config.invite.as_mut().unwrap());
+    let known = world.relays.iter().find(|it| it.id() != moved).unwrap();
+    let invitation = config.invite.as_mut().unwrap();
     let alias = |number| {
         let mut alias = known.introduction.clone();
         alias.contact.relay = RelayId([number; 32]);
@@ -185,7 +187,8 @@ async fn come_back_to_three_dead_exits_and_blame_nobody(
 async fn with_an_empty_wallet_a_download_goes_on_over_what_cancelled_ones_left_of_the_window() {
     let world = World::new(&[true, false]).await;
     let client = world.client(Config { hops: Hops::One, ..world.config() }, 1).await;
-    let (wallet, elsewhere) = (client.wallet(), world.relays[1].id());
+    let wallet = client.wallet();
+    let elsewhere = world.relays[1].id();
     while let Some(size) =
         ChannelSize::within(wallet.balance().free()).filter(|it| *it >= wallet.least_size())
     {

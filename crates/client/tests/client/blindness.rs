@@ -110,7 +110,8 @@ async fn no_point_that_a_restart_asks_about_turns_up_in_a_channels_order() {
 async fn paying_for_a_wallets_point_shows_the_payer_that_note_and_no_other() {
     for at_restart in [false, true] {
         let world = World::new(FUNDS).await;
-        let (carrier, bank) = (Snoop::new(&world), Snoop::new(&world));
+        let carrier = Snoop::new(&world);
+        let bank = Snoop::new(&world);
         let mut wallet = open_through(&world, &carrier, &bank).await;
         wallet.expect(SIZE, 8);
         sleep(EPOCH).await;

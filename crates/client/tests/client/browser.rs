@@ -19,7 +19,8 @@ const SCRIPT_BYTES: usize = 2_000_000;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn chromium_loads_an_https_page_through_two_hops_by_either_proxy() {
-    let (mut world, port) = (World::new(&[true]).await, site().await);
+    let mut world = World::new(&[true]).await;
+    let port = site().await;
     world.add_hidden().await;
     let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
     let addresses = client.addresses();
@@ -63,7 +64,8 @@ async fn chromium_loads_an_https_page_through_two_hops_by_either_proxy() {
 
 /// Serves a page that only a whole, long script can complete.
 async fn site() -> u16 {
-    let (listener, tls) = (listen().await, Identity::of(&SecretKey::generate()).acceptor());
+    let listener = listen().await;
+    let tls = Identity::of(&SecretKey::generate()).acceptor();
     let port = listener.local_addr().unwrap().port();
     let answer = async |request: Request<Incoming>| {
         let (kind, body) = match request.uri().path() {
@@ -82,8 +84,8 @@ async fn site() -> u16 {
             let handshake = tls.accept(stream);
             tokio::spawn(async move {
                 let server = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
-                let (stream, service) =
-                    (TokioIo::new(handshake.await?), hyper::service::service_fn(answer));
+                let stream = TokioIo::new(handshake.await?);
+                let service = hyper::service::service_fn(answer);
                 server.serve_connection(stream, service).await.map_err(std::io::Error::other)
             });
         }

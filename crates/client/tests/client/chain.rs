@@ -152,10 +152,8 @@ impl Chain {
                     .iter()
                     .position(|row| row.relay == relay)
                     .ok_or(RpcError::NotFound)?;
-                let (path, summary) = (
-                    settled.payout_tree.path(place).unwrap(),
-                    self.authority.certify(settled.summary),
-                );
+                let path = settled.payout_tree.path(place).unwrap();
+                let summary = self.authority.certify(settled.summary);
                 Response::Payout(Box::new(RowProof::new(settled.payouts[place], path, summary)))
             }
             Request::Line => {

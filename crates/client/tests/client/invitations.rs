@@ -55,7 +55,8 @@ async fn a_spent_invitation_is_named() {
         world.chain.ledger(|it| it.account(world.gift.account())).balance.0 == 0
     })
     .await;
-    let (config, folder) = (world.config(), tempfile::tempdir().unwrap());
+    let config = world.config();
+    let folder = tempfile::tempdir().unwrap();
     world.key = SecretKey::generate();
     let error = world.try_client(Config { data: folder.path().into(), ..config }).await.err();
     assert!(matches!(error, Some(StartError::Wallet(WalletError::SpentGift))), "{error:?}");
@@ -78,7 +79,8 @@ async fn a_foreign_invitation_is_named_and_costs_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_relay_of_another_network_in_the_link_cannot_pass_its_genesis_or_its_ledger_off() {
-    let (world, other) = (World::new(&[true]).await, World::new(&[true]).await);
+    let world = World::new(&[true]).await;
+    let other = World::new(&[true]).await;
     let mut config = world.config();
     config.invite.as_mut().unwrap().relays.insert(0, other.relays[0].introduction.clone());
     let client = world.client(config, 1).await;
@@ -107,7 +109,8 @@ async fn altered_answers_only_delay_a_newcomer() {
     let client = Client::start_with(world.config(), world.key.clone(), None, hooks).await.unwrap();
     world.fetch(&client, 100_000).await.unwrap();
     until("the wallet and the ledger to agree", || {
-        let (balance, supply) = (client.wallet().balance(), world.chain.ledger(|it| it.supply()));
+        let balance = client.wallet().balance();
+        let supply = world.chain.ledger(|it| it.supply());
         balance.notes == supply.notes
             && balance.total() + supply.fees + tollgate_protocol::Amount(100_008) == GIFT
     })

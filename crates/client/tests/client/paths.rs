@@ -313,7 +313,8 @@ async fn dialling_a_blocked_exit_does_not_keep_it_from_being_a_second_hop_withou
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cloned_wallet_works_on_both_devices_and_pays_once() {
     let world = World::new(&[true]).await;
-    let (first, copy) = (world.client(world.config(), 1).await, tempfile::tempdir().unwrap());
+    let first = world.client(world.config(), 1).await;
+    let copy = tempfile::tempdir().unwrap();
     for file in ["wallet", "relays"] {
         let from = world.config().data.join(file);
         until("the file", || std::fs::copy(&from, copy.path().join(file)).is_ok()).await;
@@ -331,7 +332,8 @@ async fn a_cloned_wallet_works_on_both_devices_and_pays_once() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wallet_cloned_without_the_ledger_works_on_both_devices_and_they_part_afterwards() {
     let world = World::new(&[true]).await;
-    let (first, copy) = (world.client(world.config(), 1).await, tempfile::tempdir().unwrap());
+    let first = world.client(world.config(), 1).await;
+    let copy = tempfile::tempdir().unwrap();
     let shared = first.wallet().channels()[0].id;
     world.ledger_up.send_replace(false);
     for file in ["wallet", "relays"] {
@@ -391,7 +393,8 @@ async fn a_connection_outlives_its_channel_and_the_change_comes_home() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_run_of_small_requests_stays_within_the_receipts_that_a_relay_will_check() {
-    let (world, receipts) = (World::new(&[true]).await, Arc::new(AtomicU64::new(0)));
+    let world = World::new(&[true]).await;
+    let receipts = Arc::new(AtomicU64::new(0));
     let count = receipts.clone();
     let observer = move |_: &Terms, _| _ = count.fetch_add(1, Relaxed);
     let hooks = Hooks { signed: Some(Arc::new(observer)), ..Hooks::default() };

@@ -121,8 +121,10 @@ async fn a_strained_relay_that_is_late_with_a_stream_is_not_asked_for_the_next()
 
 /// Makes a client replace a path, trying the first of four relays before the other that is free.
 async fn have_overtaken(world: &World, hinder: impl FnOnce()) -> Client {
-    let (first, is_wanted) = (world.relays[0].id(), Arc::new(AtomicBool::new(false)));
-    let (wanted, departures) = (is_wanted.clone(), world.departures.clone());
+    let first = world.relays[0].id();
+    let is_wanted = Arc::new(AtomicBool::new(false));
+    let wanted = is_wanted.clone();
+    let departures = world.departures.clone();
     let pull =
         move |relay| if relay == first { 1e12 * f64::from(wanted.load(Relaxed)) } else { 1.0 };
     let left = move |relay, why: &Departure| departures.lock().push((relay, why.clone()));

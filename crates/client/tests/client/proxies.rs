@@ -19,8 +19,8 @@ async fn socks(client: &Client, port: u16, early: &[u8]) -> (u8, TcpStream) {
 }
 
 async fn exchange(address: Option<SocketAddr>, request: &[u8]) -> Vec<u8> {
-    let (mut stream, mut answer) =
-        (TcpStream::connect(address.unwrap()).await.unwrap(), Vec::new());
+    let mut stream = TcpStream::connect(address.unwrap()).await.unwrap();
+    let mut answer = Vec::new();
     stream.write_all(request).await.unwrap();
     stream.read_to_end(&mut answer).await.unwrap();
     answer
@@ -36,7 +36,9 @@ async fn both_proxies_carry_bytes_sent_before_their_answer_and_only_payload_is_p
     for optimistic in [true, false] {
         let world = World::new(&[true]).await;
         let client = world.client(Config { optimistic, ..world.config() }, 1).await;
-        let (size, port, mut answer) = (3_000_000u64, world.origin.port(), Vec::new());
+        let size = 3_000_000u64;
+        let port = world.origin.port();
+        let mut answer = Vec::new();
         let (code, mut stream) = socks(&client, port, &size.to_be_bytes()).await;
         stream.shutdown().await.unwrap();
         stream.read_to_end(&mut answer).await.unwrap();
@@ -56,7 +58,8 @@ async fn both_proxies_carry_bytes_sent_before_their_answer_and_only_payload_is_p
 async fn plain_requests_on_one_connection_each_reach_their_own_site_without_the_proxys_headers() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
-    let (mut requests, mut sites) = (String::new(), Vec::new());
+    let mut requests = String::new();
+    let mut sites = Vec::new();
     for (name, last) in [("first", "keep-alive"), ("second", "close")] {
         let site = listen().await;
         let address = site.local_addr().unwrap();
@@ -64,7 +67,8 @@ async fn plain_requests_on_one_connection_each_reach_their_own_site_without_the_
             "GET http://{address}/{name}?q HTTP/1.1\r\nHost: elsewhere\r\nProxy-Authorization: secret\r\nConnection: {last}\r\n\r\n"
         );
         sites.push(tokio::spawn(async move {
-            let (mut stream, mut head) = (site.accept().await.unwrap().0, Vec::new());
+            let mut stream = site.accept().await.unwrap().0;
+            let mut head = Vec::new();
             while !head.ends_with(b"\r\n\r\n") {
                 head.push(stream.read_u8().await.unwrap());
             }
@@ -104,7 +108,8 @@ async fn a_refused_destination_is_a_reset_to_an_optimist_and_a_code_otherwise() 
 async fn padding_inside_tls_is_neither_delivered_nor_paid_for() {
     let world = World::new(&[true, true]).await;
     let client = world.client(world.config(), 2).await;
-    let (cheat, hello) = (world.exit_of(&client), [22, 3, 1, 0, 1, 1]);
+    let cheat = world.exit_of(&client);
+    let hello = [22, 3, 1, 0, 1, 1];
     *cheat.conduct.act.lock() = Act::Send([&[22, 3, 3, 0, 1, 2][..], &[0xaa; 500_000]].concat());
     for _ in 0..2 {
         let mut delivered = Vec::new();
@@ -130,7 +135,8 @@ async fn an_empty_wallet_is_named_by_both_proxies_and_the_health_check() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_port_in_use_is_named_before_the_gift_is_touched() {
-    let (world, taken) = (World::new(&[true]).await, listen().await);
+    let world = World::new(&[true]).await;
+    let taken = listen().await;
     let error = world
         .try_client(Config { socks: taken.local_addr().ok(), ..world.config() })
         .await

@@ -48,7 +48,9 @@ impl World {
     }
 
     pub async fn under(params: Params, funds: Amount) -> Self {
-        let (key, relay, gift) = (SecretKey::generate(), SecretKey::generate(), Gift::new(GIFT));
+        let key = SecretKey::generate();
+        let relay = SecretKey::generate();
+        let gift = Gift::new(GIFT);
         let stake = params.relay_stake;
         let chain =
             Chain::start(params, &[(key.id(), funds), (relay.id(), stake), (gift.account(), GIFT)]);
@@ -165,7 +167,8 @@ async fn a_seat_opens_a_hundred_at_once_and_takes_the_change_into_its_account() 
 
 #[tokio::test(start_paused = true)]
 async fn an_opening_whose_answer_is_lost_is_paid_for_once() {
-    let (world, deaf) = (World::new(FUNDS).await, Arc::new(AtomicBool::new(true)));
+    let world = World::new(FUNDS).await;
+    let deaf = Arc::new(AtomicBool::new(true));
     let is_deaf = deaf.clone();
     let uplink = world.chain.uplink_with(move |request| match request {
         Request::Submit(Transaction::Spend(_)) if is_deaf.load(Relaxed) => Fate::LoseAnswer,
@@ -187,7 +190,8 @@ async fn the_phrase_alone_brings_back_notes_open_channels_and_change() {
     let mut world = World::new(FUNDS).await;
     let wallet = world.wallet().await;
     wallet.expect(SIZE, 8);
-    let (open, closed) = (world.open(&wallet).await.unwrap(), world.open(&wallet).await.unwrap());
+    let open = world.open(&wallet).await.unwrap();
+    let closed = world.open(&wallet).await.unwrap();
     drop(wallet);
     world.claim(&open, 3 << 20, false).await;
     world.claim(&closed, 7 << 20, true).await;
@@ -319,7 +323,8 @@ async fn a_gift_is_taken_whole_and_once() {
 #[tokio::test(start_paused = true)]
 async fn a_folder_serves_one_key_and_one_process() {
     let world = World::new(FUNDS).await;
-    let (wallet, folder) = (world.wallet().await, world.folder.path());
+    let wallet = world.wallet().await;
+    let folder = world.folder.path();
     let other = || Wallet::open(SecretKey::generate(), folder, world.chain.uplink()).err();
     assert!(matches!(other(), Some(WalletError::File(_))));
     wallet.stop().await.unwrap();
@@ -338,8 +343,8 @@ async fn crashes_and_a_lying_route_lose_nothing() {
         let mut signed = Amount::ZERO;
         let mut seen = BTreeSet::new();
         for _ in 0..10 {
-            let (dice, fates) =
-                (dice.clone(), [Fate::LoseRequest, Fate::LoseAnswer, Fate::HideNotes]);
+            let dice = dice.clone();
+            let fates = [Fate::LoseRequest, Fate::LoseAnswer, Fate::HideNotes];
             let fate = move |_: &Request| {
                 *fates.get(dice.lock().random_range(0..12)).unwrap_or(&Fate::Answer)
             };
@@ -382,7 +387,8 @@ async fn no_route_carries_both_the_account_and_a_channel() {
         });
         (uplink, move |key: &SecretKey| seen.lock().windows(32).any(|it| it == key.public().0))
     };
-    let ((uplink, relay_saw), (bank, bank_saw)) = (tapped(), tapped());
+    let (uplink, relay_saw) = tapped();
+    let (bank, bank_saw) = tapped();
     let wallet = Wallet::open_apart(world.key.clone(), world.folder.path(), uplink, bank).unwrap();
     wallet.expect(SIZE, 4);
     wallet.redeem(world.gift).await.unwrap();

@@ -83,7 +83,8 @@ impl World {
     }
 
     pub async fn under(params: Params, exits: &[bool]) -> Self {
-        let (gift, stake) = (Gift::new(GIFT), params.relay_stake);
+        let gift = Gift::new(GIFT);
+        let stake = params.relay_stake;
         let stakes = (0..MAX_RELAYS).map(|number| (relay_key(gift, number).id(), stake));
         let accounts: Vec<_> = stakes.chain([(gift.account(), GIFT)]).collect();
         let mut world = Self {
@@ -122,7 +123,8 @@ impl World {
     }
 
     pub async fn add_wired(&mut self, number: usize, exit: bool) {
-        let (wire, inner) = (listen().await, listen().await.local_addr().unwrap());
+        let wire = listen().await;
+        let inner = listen().await.local_addr().unwrap();
         let member = self.add(number, exit, inner, wire.local_addr().ok());
         tokio::spawn(carry(wire, inner, member.reachable.subscribe(), member.wire.clone()));
         member.introduction.contact = member.relay.listed().await;
@@ -135,7 +137,8 @@ impl World {
         listen: SocketAddr,
         public: Option<SocketAddr>,
     ) -> &mut Member {
-        let (key, up) = (relay_key(self.gift, number), self.ledger_up.subscribe());
+        let key = relay_key(self.gift, number);
+        let up = self.ledger_up.subscribe();
         let config = tollgate_relay::Config {
             data: self.folder.path().join(key.public().to_string()),
             listen,
@@ -150,7 +153,9 @@ impl World {
             },
             ..tollgate_relay::Config::default()
         };
-        let (honest, act, targets) = (Internet::new(&config), Mutex::default(), Mutex::default());
+        let honest = Internet::new(&config);
+        let act = Mutex::default();
+        let targets = Mutex::default();
         let conduct = Arc::new(Conduct { honest, act, targets });
         let fate = move |_: &_| if *up.borrow() { Fate::Answer } else { Fate::LoseRequest };
         let is_congested = Arc::<AtomicBool>::default();
@@ -398,15 +403,16 @@ async fn carry(
         if *state.barred.lock() == Some(from.ip()) {
             continue;
         }
-        let (mut reachable, state) = (reachable.clone(), state.clone());
+        let mut reachable = reachable.clone();
+        let state = state.clone();
         tokio::spawn(async move {
             if *state.blackholed.lock() == Some(from.ip()) {
                 return tokio::io::copy(&mut outer, &mut tokio::io::sink()).await.map(drop);
             }
             let mut inner = TcpStream::connect(relay).await?;
             [&outer, &inner].into_iter().try_for_each(|stream| stream.set_nodelay(true))?;
-            let ((mut from_user, mut to_user), (mut from_relay, mut to_relay)) =
-                (outer.split(), inner.split());
+            let (mut from_user, mut to_user) = outer.split();
+            let (mut from_relay, mut to_relay) = inner.split();
             let up = async {
                 tokio::io::copy(&mut from_user, &mut to_relay).await?;
                 to_relay.shutdown().await

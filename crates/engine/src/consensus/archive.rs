@@ -88,10 +88,8 @@ pub(super) async fn open<E: Runtime>(
         marshal::core::Actor::init(context.child("marshal"), finalizations, blocks, config).await;
 
     let public_key = signing_key(&shared.identity).public_key();
-    let (proposals, backfill) = (
-        Link::new(&shared.switchboard, Lane::Blocks),
-        Link::new(&shared.switchboard, Lane::Backfill),
-    );
+    let proposals = Link::new(&shared.switchboard, Lane::Blocks);
+    let backfill = Link::new(&shared.switchboard, Lane::Backfill);
     let config = buffered::Config {
         public_key: public_key.clone(),
         mailbox_size: MAILBOX,
@@ -130,7 +128,8 @@ pub(super) async fn deliver(run: &Run, marshal: &Marshal) -> Failure {
     let shared = &run.shared;
     loop {
         let at = shared.position.get();
-        let (height, before) = (at.height() + 1, at.height());
+        let height = at.height() + 1;
+        let before = at.height();
         let offer = async {
             shared.progress.until(|progress| progress.stored >= height).await;
             let Some(next) = marshal.get_block(Height::new(height)).await else {
@@ -167,7 +166,8 @@ pub(super) async fn deliver(run: &Run, marshal: &Marshal) -> Failure {
 
 /// Drops what the application will never need again.
 pub(super) async fn prune(run: &Run, marshal: &Marshal) -> Infallible {
-    let (shared, mut done) = (&run.shared, 0);
+    let shared = &run.shared;
+    let mut done = 0;
     loop {
         done = shared.prunable.find(|&height| (height > done).then_some(height)).await;
         // A peer that jumps to that snapshot needs a finalization at or before it, and only the

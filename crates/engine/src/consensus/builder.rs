@@ -87,7 +87,8 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
         let (Some(framed), Some(parent)) = (ancestry.next().await, ancestry.next().await) else {
             return std::future::pending().await;
         };
-        let (block, parent) = (&framed.inner().block, &parent.inner().block);
+        let block = &framed.inner().block;
+        let parent = &parent.inner().block;
         if block.proposer != validator_id(&context.leader) || block.time < parent.time {
             return false;
         }
@@ -111,7 +112,8 @@ impl Builder {
     }
 
     async fn await_work(&self, ancestors: &[Block], parent_time: Timestamp) -> Bytes {
-        let (shared, host) = (&self.run.shared, &self.run.shared.host);
+        let shared = &self.run.shared;
+        let host = &self.run.shared.host;
         let parent_age = Duration::from_millis(shared.now().0.saturating_sub(parent_time.0));
         let idle_at = host.uptime() + shared.timing.idle_block.saturating_sub(parent_age);
         if parent_age < shared.timing.busy_block {

@@ -109,9 +109,11 @@ pub(super) async fn gossip(run: &Run, marshal: &Marshal) -> Infallible {
         }
     };
     let speak = async {
-        let (mut reached, mut since) = ((0, 0), shared.host.uptime());
+        let mut reached = (0, 0);
+        let mut since = shared.host.uptime();
         for tick in 0_usize.. {
-            let (at, progress) = (shared.position.get(), shared.progress.get());
+            let at = shared.position.get();
+            let progress = shared.progress.get();
             let now = shared.host.uptime();
             if reached != (progress.stored, at.height()) {
                 (reached, since) = ((progress.stored, at.height()), now);
@@ -216,8 +218,8 @@ async fn give_floor(run: &Run, marshal: &Marshal, to: ValidatorId, at_most: u64)
         if let Some(finalization) = marshal.get_finalization(height).await
             && let Some(block) = marshal.get_block(height).await
         {
-            let (finalization, block) =
-                (finalization.encode().into(), block.inner().encode().into());
+            let finalization = finalization.encode().into();
+            let block = block.inner().encode().into();
             return send(run, to, &Gossip::Floor { finalization, block });
         }
     }
@@ -231,7 +233,8 @@ fn lacks_floor(run: &Run) -> bool {
 /// A floor must be checked here: the marshal panics at a bad one, and skips blocks for a high one.
 fn take_floor(run: &Run, marshal: &Marshal, finalization: Vec<u8>, block: Vec<u8>) -> Option<()> {
     let shared = &run.shared;
-    let (position, progress) = (shared.position.read(Bookmark::height), shared.progress.get());
+    let position = shared.position.read(Bookmark::height);
+    let progress = shared.progress.get();
     lacks_floor(run).then_some(())?;
     let finalization = Finalization::decode_cfg(finalization, &MAX_VALIDATORS).ok()?;
     let framed = Framed::decode(block).ok()?;

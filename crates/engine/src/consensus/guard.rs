@@ -129,7 +129,8 @@ impl Standstill {
         last_era: u64,
         answers: usize,
     ) -> Option<Duration> {
-        let (progress, now) = (run.shared.progress.get(), run.shared.host.uptime());
+        let progress = run.shared.progress.get();
+        let now = run.shared.host.uptime();
         let behind = at.height() < progress.finalized.max(progress.heard) || at.era() < last_era;
         let heard = !behind && answers + 1 >= at.committee().quorum();
         if !heard || at.height() != self.height {
@@ -183,7 +184,8 @@ fn is_mine(run: &Run, vote: &Vote) -> bool {
     let Some(alone) = Committee::new(&[run.shared.me]) else { return false };
     // The vote may be from an era whose committee is not known here.
     let scheme = Scheme::verifier(run.shared.network.genesis_hash(), &alone);
-    let (rng, first) = (&mut rand::rng(), Participant::new(0));
+    let rng = &mut rand::rng();
+    let first = Participant::new(0);
     match &signed_as(vote.clone(), first) {
         Vote::Notarize(vote) => vote.verify(rng, &scheme, &Sequential),
         Vote::Nullify(vote) => vote.verify::<_, Digest>(rng, &scheme, &Sequential),

@@ -62,7 +62,8 @@ impl Outbox {
         body: Bytes,
     ) {
         let vote = Vote::decode(body.slice(size_of::<u64>()..)).expect("simplex encoded it");
-        let (place, mut state) = (Place::from(vote.round()), self.0.lock());
+        let place = Place::from(vote.round());
+        let mut state = self.0.lock();
         state.standing.note(&vote);
         match vote {
             Vote::Finalize(_) => {

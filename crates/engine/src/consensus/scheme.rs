@@ -44,7 +44,8 @@ impl Scheme {
 
     /// Signs votes too, if this identity is a member.
     pub fn signer(network: NetworkId, committee: &Committee, identity: &SecretKey) -> Option<Self> {
-        let (namespace, key) = (vote_namespace(network), signing_key(identity));
+        let namespace = vote_namespace(network);
+        let key = signing_key(identity);
         let inner = Generic::signer(&namespace, committee.keys(), key)?;
         Some(Self { inner, forgotten: Arc::default(), leash: None })
     }

@@ -87,11 +87,13 @@ pub(super) async fn vote<E: Runtime>(
 /// Ends once views have been going by with nothing final, for more than faulty leaders can explain.
 /// In a partition no views go by. Returns how long each of those took.
 async fn too_hasty(run: &Run, committee: &Committee, timeout: Duration) -> Vec<Duration> {
-    let (shared, views) = (&run.shared, committee.max_faults() as u64 + 3);
+    let shared = &run.shared;
+    let views = committee.max_faults() as u64 + 3;
     loop {
         let (finalized, first) = shared.progress.read(|now| (now.finalized, now.round.1));
         let time_views = async {
-            let (mut view, mut lengths) = (first, Vec::new());
+            let mut view = first;
+            let mut lengths = Vec::new();
             while view.abs_diff(first) < views {
                 let began = shared.host.uptime();
                 shared.progress.until(|now| now.round.1 != view).await;
@@ -142,10 +144,11 @@ fn start<E: Runtime>(
     floor: Floor<Scheme, Digest>,
     leader_timeout: Duration,
 ) -> Handle<()> {
-    let (shared, era) = (&run.shared, at.era());
+    let shared = &run.shared;
+    let era = at.era();
     let link = |lane| Link::in_era(&shared.switchboard, lane, era);
-    let (builder, eras) =
-        (Builder { run: run.clone(), leash: scheme.leash() }, FixedEpocher::new(at.era_blocks()));
+    let builder = Builder { run: run.clone(), leash: scheme.leash() };
+    let eras = FixedEpocher::new(at.era_blocks());
     let automaton = Inline::new(context.child("inline"), builder, marshal.clone(), eras);
     let rotation = RoundRobin::<Sha256>::default();
     let reporter = Follower {
@@ -155,7 +158,9 @@ fn start<E: Runtime>(
         elector: elector::Config::<Scheme>::build(rotation.clone(), &at.committee().keys()),
         round: Arc::default(),
     };
-    let (sender, committee, leash) = (run.clone(), at.committee().clone(), scheme.leash());
+    let sender = run.clone();
+    let committee = at.committee().clone();
+    let leash = scheme.leash();
     let votes = link(Lane::Votes).through(move |to, body| {
         sender.outbox.post(&sender.shared.switchboard, (&committee, leash.as_ref()), to, body);
     });

@@ -123,7 +123,8 @@ impl Ceremony {
             let (wire, connections) =
                 tcp::start(&context, &self.identity, &self.terms.0, listen, &addresses, receive);
             let mut connections = std::pin::pin!(connections);
-            let (mut deadline, mut ticks) = (Instant::now() + patience, tokio::time::interval(SPEAK_EVERY));
+let mut deadline = Instant::now() + patience;
+let mut ticks = tokio::time::interval(SPEAK_EVERY);
             let mut heard = BTreeSet::from([me]);
             loop {
                 tokio::select! {
@@ -249,7 +250,8 @@ mod tests {
     }
 
     fn tell(all: &mut [Ceremony], from: usize, to: usize) -> Result<(), CeremonyError> {
-        let (speaker, turn) = (all[from].identity.id(), all[from].turn(all[to].identity.id()));
+        let speaker = all[from].identity.id();
+        let turn = all[from].turn(all[to].identity.id());
         all[to].hear(speaker, turn)
     }
 
@@ -303,7 +305,8 @@ mod tests {
         let mut all = founders();
         talk(&mut all, &[0, 1, 2, 3], 3).unwrap();
         let [dealer, other, victim] = [0, 1, 2].map(|place| all[place].identity.id());
-        let (round, honest) = (&all[0].round, Dealing::clone(&all[0].dealings[&dealer]));
+        let round = &all[0].round;
+        let honest = Dealing::clone(&all[0].dealings[&dealer]);
         assert!(round.admits(dealer, &honest) && !round.admits(other, &honest));
         let mut cheating = honest;
         cheating.envelopes.remove(&victim);

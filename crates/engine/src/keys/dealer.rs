@@ -35,7 +35,8 @@ impl Dealer {
         seed: [u8; 32],
     ) -> Option<Self> {
         let mut rng = StdRng::from_seed(seed);
-        let (mut by_key, mut commitments) = (Vec::new(), Vec::new());
+        let mut by_key = Vec::new();
+        let mut commitments = Vec::new();
         let mut secrets = BTreeMap::<_, Vec<_>>::new();
         for (key, info) in round.infos()?.into_iter().enumerate() {
             let share = shares.map(|shares| shares[key].clone());

@@ -37,7 +37,8 @@ pub(crate) async fn reshare(shared: Arc<Shared>) {
 async fn take_part(shared: &Arc<Shared>, round: &Arc<Round>) {
     let host = &shared.host;
     let mut dealer = start_dealing(shared, round).await;
-    let (started, mut next_repeat) = (host.uptime(), host.uptime());
+    let started = host.uptime();
+    let mut next_repeat = host.uptime();
     loop {
         let now = host.uptime();
         let may_miss = if now - started < PATIENCE { 0 } else { round.players().max_faults() };
@@ -66,7 +67,8 @@ async fn take_part(shared: &Arc<Shared>, round: &Arc<Round>) {
                 if !round.dealers().contains(shared.me) && !is_ready {
                     continue;
                 }
-                let (terms, identity) = (round.clone(), shared.identity.clone());
+                let terms = round.clone();
+                let identity = shared.identity.clone();
                 let answer = host.compute(move || terms.accept(&identity, from, &offer));
                 if let Some(acceptance) = answer.await {
                     send(shared, round, from, Message::Acceptance(acceptance));
@@ -87,7 +89,9 @@ async fn start_dealing(shared: &Arc<Shared>, round: &Arc<Round>) -> Option<Deale
     if !at.awaits_dealing(round.number(), shared.me) || !round.dealers().contains(shared.me) {
         return None;
     }
-    let (round, identity, seed) = (round.clone(), shared.identity.clone(), shared.host.random());
+    let round = round.clone();
+    let identity = shared.identity.clone();
+    let seed = shared.host.random();
     let deal = move || {
         let shares = at.keys().open(&identity).shares?;
         Dealer::new(&round, &identity, Some(&shares), seed)

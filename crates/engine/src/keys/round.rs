@@ -180,8 +180,10 @@ impl Round {
                 None => None,
             };
             let namespace = Digest::of("tollgate/dealing/1", &(self.label, key as u64));
-            let (mode, reveal) = (Mode::NonZeroCounter, dkg::Reveal::V1);
-            let (dealers, players) = (self.dealers.keys(), self.players.keys());
+            let mode = Mode::NonZeroCounter;
+            let reveal = dkg::Reveal::V1;
+            let dealers = self.dealers.keys();
+            let players = self.players.keys();
             Info::new::<N3f1>(&namespace.0, self.number, previous, mode, reveal, dealers, players)
                 .ok()
         };
@@ -203,8 +205,9 @@ impl Round {
             for (key, (player, acks)) in players.iter_mut().enumerate() {
                 let commitment = Decode::decode_cfg(Copying(&commitments[key]), &MAX_PLAYERS);
                 let secret = Decode::decode_cfg(Copying(&secrets[key]), &());
-                let (dealer, commitment, secret) =
-                    (peer_key(dealer)?, commitment.ok()?, secret.ok()?);
+                let dealer = peer_key(dealer)?;
+                let commitment = commitment.ok()?;
+                let secret = secret.ok()?;
                 acks.extend(player.dealer_message::<N3f1>(dealer, commitment, secret).ok()?);
             }
         }

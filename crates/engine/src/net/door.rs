@@ -126,7 +126,8 @@ impl Door {
                 sleep(Duration::from_millis(10)).await;
                 continue;
             };
-            let (door, inside) = (self.clone(), inside.clone());
+            let door = self.clone();
+            let inside = inside.clone();
             waiting.push_back(tokio::spawn(timeout(PATIENCE, async move {
                 let frame = recv_frame(&mut stream, Password::BYTES).await.ok()?.coalesce();
                 let password = Password::decode(frame.as_ref())?;
@@ -137,7 +138,8 @@ impl Door {
     }
 
     fn password(&self, to: ValidatorId, time: Timestamp) -> Option<Password> {
-        let (caller, secret) = (self.identity.id(), self.peers.lock().get(&to)?.secret);
+        let caller = self.identity.id();
+        let secret = self.peers.lock().get(&to)?.secret;
         Some(Password { caller, time, hash: self.hash(secret, caller, time) })
     }
 
@@ -255,7 +257,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_password_opens_only_the_door_that_it_was_made_for_and_only_to_a_peer() {
-        let ([door, peer, other, stranger], now) = (doors(), Duration::ZERO);
+        let [door, peer, other, stranger] = doors();
+        let now = Duration::ZERO;
         let good = password(&peer, &door, 5);
         for bad in [
             password(&stranger, &door, 5),
@@ -274,7 +277,8 @@ mod tests {
 
     #[tokio::test]
     async fn neither_an_eavesdropper_nor_a_greedy_peer_takes_another_peers_turn() {
-        let ([door, peer, greedy, _], mut taken) = (doors(), 0);
+        let [door, peer, greedy, _] = doors();
+        let mut taken = 0;
         for ms in 0..PATIENCE.as_millis() as u64 {
             let now = Duration::from_millis(ms);
             if ms % 400 == 0 {

@@ -113,7 +113,8 @@ mod tests {
 
     #[test]
     fn a_flood_crowds_out_only_its_own_sender_until_it_is_handled() {
-        let (flooder, other) = (ValidatorId([1; 32]), ValidatorId([2; 32]));
+        let flooder = ValidatorId([1; 32]);
+        let other = ValidatorId([2; 32]);
         let queue = Queue::new(3 * OVERHEAD_BYTES);
         let drain = || std::iter::from_fn(|| queue.pop().now_or_never()).collect::<Vec<_>>();
         (0..100).for_each(|_| queue.push(flooder, Bytes::new()));

@@ -110,7 +110,8 @@ impl Switchboard {
         if body.len() > lane.max_bytes() || !self.courier.as_ref().is_none_or(passes) {
             return;
         }
-        let (now, mut state) = (self.host.uptime(), self.state.lock());
+        let now = self.host.uptime();
+        let mut state = self.state.lock();
         let Some(peer) = state.peers.get_mut(&from) else { return };
         peer.heard = Some(now);
         if now < peer.shunned_until && lane <= Lane::Backfill {
@@ -149,7 +150,8 @@ impl Switchboard {
 
     /// The peers heard from lately.
     pub fn reachable(&self) -> Vec<ValidatorId> {
-        let (now, state) = (self.host.uptime(), self.state.lock());
+        let now = self.host.uptime();
+        let state = self.state.lock();
         let lately = |peer: &Peer| peer.heard.is_some_and(|heard| now < heard + SILENCE);
         state.peers.iter().filter(|(_, peer)| lately(peer)).map(|(&id, _)| id).collect()
     }
@@ -186,7 +188,8 @@ impl Switchboard {
     fn admit(&self, state: &mut State) {
         let endpoints = || state.located.iter().chain(&state.configured);
         let candidates = state.involved.iter().copied().chain(endpoints().map(|known| known.id));
-        let (mut peers, mut addresses) = (BTreeMap::new(), BTreeMap::new());
+        let mut peers = BTreeMap::new();
+        let mut addresses = BTreeMap::new();
         for id in candidates.filter(|&id| id != self.me) {
             if peers.len() < MAX_PEERS
                 && !peers.contains_key(&id)

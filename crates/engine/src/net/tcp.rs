@@ -76,7 +76,8 @@ where
         (Mutex::new(sender), Budget::new(lane.budget_bytes()))
     });
     let tcp = Arc::new(Tcp { lanes: lanes.into(), keys: Mutex::default() });
-    let (transport, running) = (tcp.clone(), network.start());
+    let transport = tcp.clone();
+    let running = network.start();
     let follow = async move {
         let mut known = None;
         for version in 0.. {

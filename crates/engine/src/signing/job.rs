@@ -169,7 +169,9 @@ impl Job {
 
     /// Whether each value is its point times the secret behind `public` of its key.
     fn holds(&self, values: &[G1], public: impl Fn(usize) -> Option<G2>) -> bool {
-        let (mut keys, mut points, mut signatures) = (Vec::new(), Vec::new(), Vec::new());
+        let mut keys = Vec::new();
+        let mut points = Vec::new();
+        let mut signatures = Vec::new();
         for key in 0..KEY_COUNT {
             let (of_key, signed): (Vec<G1>, Vec<G1>) = (self.points.iter().zip(values))
                 .filter(|((signer, _), _)| *signer == key)

@@ -108,7 +108,8 @@ impl Signer {
             answering: BTreeSet::new(),
             turns: BTreeMap::new(),
         });
-        let (ring, mint_threads) = (Watch::default(), Semaphore::new(MINT_THREADS));
+        let ring = Watch::default();
+        let mint_threads = Semaphore::new(MINT_THREADS);
         Self { me, host, switchboard, application, ring, state, mint_threads }
     }
 
@@ -215,7 +216,8 @@ impl Signer {
         let mut liars = BTreeSet::new();
         loop {
             let attempt = replies.find(|got| job::attempt(ring, got, &liars, self.me)).await;
-            let (work, ring) = (job.clone(), ring.clone());
+            let work = job.clone();
+            let ring = ring.clone();
             match self.compute(job.is_notes(), move || work.combine(&ring, &attempt)).await {
                 Ok(signatures) => return signatures,
                 Err(culprits) => {
@@ -272,7 +274,8 @@ impl Signer {
     }
 
     async fn part(&self, job: &Arc<Job>, ring: &Arc<Ring>) -> Option<Reply> {
-        let (work, ring) = (job.clone(), ring.clone());
+        let work = job.clone();
+        let ring = ring.clone();
         self.compute(job.is_notes(), move || work.part(&ring)).await
     }
 

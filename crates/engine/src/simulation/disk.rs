@@ -225,7 +225,8 @@ impl Blob for OpenFile {
     }
 
     async fn start_sync(&self) -> Handle<()> {
-        let (file, covered) = (self.file.clone(), self.file.lock().changes);
+        let file = self.file.clone();
+        let covered = self.file.lock().changes;
         let delay = self.host.sleep(self.disk.0.lock().sync_time);
         let (done, synced) = tokio::sync::oneshot::channel();
         self.host.spawn(Box::pin(async move {

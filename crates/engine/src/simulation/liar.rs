@@ -29,7 +29,8 @@ impl Courier for Liar {
                 wire.send(lane, &[peer], body.clone());
             }
             if (1..=3).contains(&pace) {
-                let (host, wire) = (self.0.host(), wire.clone());
+                let host = self.0.host();
+                let wire = wire.clone();
                 let delay = host.sleep(Duration::from_millis(self.0.roll(0..2500)));
                 host.spawn(Box::pin(async move {
                     delay.await;

@@ -168,7 +168,8 @@ impl Boot {
         config: Config,
         application: Arc<dyn Application>,
     ) -> Result<(Engine, Log, Inbox), StartError> {
-        let (shared, machine) = (Shared::start(config, application)?, &self.machine);
+        let shared = Shared::start(config, application)?;
+        let machine = &self.machine;
         let ends = handle::ends(&shared);
         let Some(inner) = self.life.context() else { return Ok(ends) };
         let wire = Wire { simulation: machine.0.simulation.clone(), from: machine.clone() };

@@ -121,7 +121,8 @@ impl Simulation {
         limit: Duration,
         mut holds: impl FnMut() -> bool,
     ) -> Duration {
-        let (host, started) = (&self.0.host, self.0.host.uptime());
+        let host = &self.0.host;
+        let started = self.0.host.uptime();
         while !holds() {
             if host.uptime() - started > limit {
                 panic!("waited {limit:?} for {what}:\n{}", self.describe());

@@ -52,7 +52,8 @@ pub(super) struct Wire {
 
 impl Default for Weather {
     fn default() -> Self {
-        let (delay, jitter) = (Duration::from_millis(10), Duration::from_millis(5));
+        let delay = Duration::from_millis(10);
+        let jitter = Duration::from_millis(5);
         Self { delay, jitter, loss_per_mille: 0 }
     }
 }
@@ -112,14 +113,16 @@ impl Simulation {
 
 impl Transport for Wire {
     fn send(&self, lane: Lane, to: &[ValidatorId], body: Bytes) {
-        let (host, from) = (&self.simulation.0.host, self.from.id());
+        let host = &self.simulation.0.host;
+        let from = self.from.id();
         for machine in self.simulation.machines().into_iter().filter(|it| to.contains(&it.id())) {
             // A message belongs to one connection, so no later life of its recipient gets it.
             let Some(connection) = machine.switchboard() else { continue };
             let Some(due) = self.simulation.arrival((self.from.place(), machine.place())) else {
                 continue;
             };
-            let (delay, body) = (host.sleep(due - host.uptime()), body.clone());
+            let delay = host.sleep(due - host.uptime());
+            let body = body.clone();
             let simulation = self.simulation.clone();
             host.spawn(Box::pin(async move {
                 delay.await;

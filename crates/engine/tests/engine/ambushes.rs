@@ -34,7 +34,8 @@ impl Courier for Muffler {
 }
 
 async fn ambush(stage: &Stage, muffler: &Muffler) {
-    let (simulation, members) = (&stage.simulation, stage.actors.len());
+    let simulation = &stage.simulation;
+    let members = stage.actors.len();
     let pause =
         async |longest| simulation.wait(Duration::from_millis(simulation.roll(0..longest))).await;
     let orders = (0..40).map(|_| Order::Note(simulation.roll(..u64::MAX).to_le_bytes().into()));
@@ -43,7 +44,8 @@ async fn ambush(stage: &Stage, muffler: &Muffler) {
 
     let mut others = stage.machines(1..members);
     others.rotate_left(simulation.roll(0..members - 1));
-    let (victim, (doomed, rest)) = (&stage.actors[0].machine, others.split_at((members - 1) / 3));
+    let victim = &stage.actors[0].machine;
+    let (doomed, rest) = others.split_at((members - 1) / 3);
     let backup = victim.image();
     *muffler.votes_reach_only.lock() = Some(doomed.iter().map(Machine::id).collect());
     if simulation.roll(0..2) == 0 {
@@ -78,8 +80,8 @@ fn a_lost_vote_that_reached_only_the_dead_is_not_contradicted_and_the_log_goes_o
     let story = |seed| {
         Simulation::run(seed, async |simulation| {
             let founders = if seed % 4 == 3 { 7 } else { 4 };
-            let (mut stage, muffler) =
-                (Stage::new(&simulation, founders), Arc::<Muffler>::default());
+            let mut stage = Stage::new(&simulation, founders);
+            let muffler = Arc::<Muffler>::default();
             stage.enter(0, Some(muffler.clone()));
             (1..founders).for_each(|identity| stage.enter(identity, None));
             stage.all_well(seconds(5)).await;

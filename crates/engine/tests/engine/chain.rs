@@ -190,9 +190,11 @@ impl Chain {
     }
 
     fn publish(&self, state: &Snapshot) {
-        let (height, encoded) = (state.link.height, codec::encode(&state.bookmark));
+        let height = state.link.height;
+        let encoded = codec::encode(&state.bookmark);
         assert_eq!(codec::decode(&encoded, encoded.len()), Ok(state.bookmark.clone()));
-        let (digest, mut record) = (Digest::of("bookmark", &encoded), self.world.record.lock());
+        let digest = Digest::of("bookmark", &encoded);
+        let mut record = self.world.record.lock();
         assert_eq!(*record.bookmarks.entry(height).or_insert(digest), digest, "bookmarks differ");
         if record.newest.as_ref().is_none_or(|newest| newest.link.height < height) {
             record.newest = Some(state.clone());

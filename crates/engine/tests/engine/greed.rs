@@ -41,7 +41,8 @@ impl Courier for Padder {
 #[test]
 fn a_report_far_longer_than_any_honest_one_is_dropped_unread() {
     Simulation::run(1, async |simulation| {
-        let (mut stage, padder) = (Stage::new(&simulation, 4), Arc::<Padder>::default());
+        let mut stage = Stage::new(&simulation, 4);
+        let padder = Arc::<Padder>::default();
         stage.enter(0, Some(padder.clone()));
         (1..4).for_each(|identity| stage.enter(identity, None));
         stage.all_well(seconds(5)).await;
@@ -57,10 +58,12 @@ fn a_report_far_longer_than_any_honest_one_is_dropped_unread() {
 #[test]
 fn a_peer_has_three_questions_in_hand_at_a_time_and_delays_nobody_elses() {
     Simulation::run(1, async |simulation| {
-        let (stage, host) = (Stage::founded(&simulation, 4).await, simulation.host());
+        let stage = Stage::founded(&simulation, 4).await;
+        let host = simulation.host();
         // An application waits for a block that it has not reached, as it might for its disk.
         let far = |height| Link { height, time: Timestamp(0), digest: Digest::ZERO };
-        let (greedy, modest) = (stage.actors[0].engine(), stage.actors[1].engine());
+        let greedy = stage.actors[0].engine();
+        let modest = stage.actors[1].engine();
         let questions = join_all((1_000..1_050).map(|height| greedy.sign(far(height))));
         let question = async {
             simulation.wait(Duration::from_millis(200)).await;

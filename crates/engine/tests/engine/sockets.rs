@@ -70,7 +70,8 @@ impl Cluster {
             peers: address.to_string(),
             api: String::new(),
         };
-        let (host, slot) = (TokioHost::current(), self.snapshots[index].clone());
+        let host = TokioHost::current();
+        let slot = self.snapshots[index].clone();
         let resume = slot.lock().clone();
         let config = Config {
             network: self.world.network.clone(),
@@ -173,7 +174,8 @@ fn files(folder: &Path) -> Vec<PathBuf> {
 async fn four_validators_order_certify_mint_and_write_to_each_other() {
     let mut cluster = Cluster::start().await;
     cluster.advance(70).await;
-    let (engine, network) = (cluster.nodes[0].engine.clone(), cluster.world.network.clone());
+    let engine = cluster.nodes[0].engine.clone();
+    let network = cluster.world.network.clone();
 
     let sizes: Vec<_> = Denomination::all().cycle().take(10).collect();
     let blanks = sizes.iter().map(|_| Blank::new(&SecretKey::generate(), Generation(0)));
@@ -239,7 +241,8 @@ async fn the_log_goes_on_after_everyone_restarts_and_a_wiped_validator_is_soon_n
 async fn a_restarted_validator_rejoins_while_strangers_crowd_every_port() {
     let files = 16 * SIEGE_CALLS as u64;
     assert!(rlimit::increase_nofile_limit(files).unwrap() >= files, "too few files are allowed");
-    let (mut cluster, mut strangers) = (Cluster::start().await, JoinSet::new());
+    let mut cluster = Cluster::start().await;
+    let mut strangers = JoinSet::new();
     let calls = [(); 4].map(|()| Arc::new(AtomicUsize::new(0)));
     for (&port, calls) in cluster.addresses.iter().zip(&calls) {
         strangers.spawn(besiege(port, calls.clone()));
@@ -250,7 +253,8 @@ async fn a_restarted_validator_rejoins_while_strangers_crowd_every_port() {
         cluster.stop(index).await;
         cluster.restart(index);
         // Counted in blocks, which are slower too on a slow machine. It takes a handful.
-        let (engine, too_late) = (&cluster.nodes[index].engine, cluster.world.height() + 40);
+        let engine = &cluster.nodes[index].engine;
+        let too_late = cluster.world.height() + 40;
         eventually("every connection", || {
             assert!(cluster.world.height() < too_late, "validator {index} is kept out");
             engine.status().reachable.len() == 3

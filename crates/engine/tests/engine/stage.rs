@@ -57,9 +57,11 @@ impl Stage {
     pub fn enter(&mut self, identity: usize, courier: Option<Arc<dyn Courier>>) {
         let nowhere = |key: &SecretKey| Endpoint { id: key.id(), peers: "".into(), api: "".into() };
         let endpoints: Vec<_> = self.identities.iter().map(nowhere).collect();
-        let (world, identity) = (self.world.clone(), self.identities[identity].clone());
+        let world = self.world.clone();
+        let identity = self.identities[identity].clone();
         let running = Arc::new(Mutex::new(None));
-        let (id, slot) = (identity.id(), running.clone());
+        let id = identity.id();
+        let slot = running.clone();
         let machine = self.simulation.machine(id, move |boot: Boot| {
             let saved = boot.disk.read("snapshot");
             let resume: Option<Snapshot> =

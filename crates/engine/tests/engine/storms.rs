@@ -22,7 +22,8 @@ struct Tale {
 fn weather(seed: u64) -> (Tale, String) {
     Simulation::run(seed, async |simulation| {
         let founders = if seed % 4 == 3 { 7 } else { 4 };
-        let (has_liar, changes_committee) = (seed.is_multiple_of(3), seed % 5 < 2);
+        let has_liar = seed.is_multiple_of(3);
+        let changes_committee = seed % 5 < 2;
         let mut stage = Stage::new(&simulation, founders);
         let liar = || Some(Arc::new(Liar(simulation.clone())) as _).filter(|_| has_liar);
         stage.enter(0, liar());

@@ -20,7 +20,8 @@ impl WallClock {
         if std::env::var_os(ALONE).is_some() {
             return Some(Self(()));
         }
-        let (program, test) = (std::env::current_exe().expect("a path"), std::thread::current());
+        let program = std::env::current_exe().expect("a path");
+        let test = std::thread::current();
         let mut again = Command::new(program);
         again.args(["--exact", test.name().expect("a test's thread has its name")]).env(ALONE, "1");
         let said = String::from_utf8(again.output().expect("it runs").stdout).expect("text");

@@ -44,7 +44,8 @@ struct Lap {
 /// Starts timing a block.
 fn stopwatch() -> impl FnOnce() -> Lap {
     let cpu_s = || Usage::of(std::process::id()).map_or(0.0, |usage| usage.cpu_s);
-    let (before, start) = (cpu_s(), Instant::now());
+    let before = cpu_s();
+    let start = Instant::now();
     move || Lap { wall: start.elapsed(), cpu_s: cpu_s() - before }
 }
 

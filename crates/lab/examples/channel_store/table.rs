@@ -17,16 +17,20 @@ use crate::Figures;
 use crate::traffic::{BLOCK, DEPOSIT, RELAYS, Traffic};
 
 pub fn run(traffic: &Traffic, dir: &Path) -> anyhow::Result<Figures> {
-    let (network, file) = (Authority::default().network().clone(), dir.join("snapshot"));
+    let network = Authority::default().network().clone();
+    let file = dir.join("snapshot");
     save(preload(&network, traffic), &file)?;
     let (mut ledger, _) = Ledger::restore(&network, File::open(&file)?)?;
-    let (mut blocks, mut writer) = (Vec::new(), None);
+    let mut blocks = Vec::new();
+    let mut writer = None;
     for (height, receipts) in (1..).zip(traffic.receipts.chunks(BLOCK)) {
         let transactions = &sign(&network, traffic, receipts);
-        let (time, proposer) = (Timestamp(height), network.genesis().validators[0]);
+        let time = Timestamp(height);
+        let proposer = network.genesis().validators[0];
         let lap = crate::stopwatch();
         if height == 10 {
-            let (snapshot, file) = (ledger.snapshot(), file.clone());
+            let snapshot = ledger.snapshot();
+            let file = file.clone();
             writer = Some(std::thread::spawn(move || save(snapshot, &file)));
         }
         ledger.execute(&Block {
@@ -70,7 +74,8 @@ fn preload(network: &Network, traffic: &Traffic) -> Snapshot {
 }
 
 fn sign(network: &Network, traffic: &Traffic, receipts: &[(u32, u64)]) -> Vec<Verified<Checked>> {
-    let (id, sender) = (network.id(), traffic.key(usize::MAX));
+    let id = network.id();
+    let sender = traffic.key(usize::MAX);
     let sign = |&(channel, total): &(u32, u64)| {
         *Receipt::sign(id, &traffic.key(channel as usize), ByteCount(total))
     };

@@ -18,7 +18,8 @@ pub struct Traffic {
 
 impl Traffic {
     pub fn new(channels: usize, blocks: usize) -> Self {
-        let (mut dice, mut totals) = (rand::rng(), vec![0; channels]);
+        let mut dice = rand::rng();
+        let mut totals = vec![0; channels];
         let receipt = |_| {
             let rank = match dice.random() {
                 true => dice.random_range(0..channels),

@@ -66,8 +66,8 @@ impl Censor {
                 let listed = rows.iter().filter(|row| known.contains(&row.relay));
                 let capacity: Rate = listed.filter_map(|row| row.capacity_bps).sum();
                 let credit = Amount(params.pass_fee.0 * bought as u64);
-                let (count, capacity) =
-                    (percent(known.len() as u64, scores.len() as u64), percent(capacity.0, all.0));
+                let count = percent(known.len() as u64, scores.len() as u64);
+                let capacity = percent(capacity.0, all.0);
                 println!("{bought:>11}  {credit:>11}  {count:>12}  {capacity:>11}");
             }
         }

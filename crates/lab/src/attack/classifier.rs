@@ -124,7 +124,8 @@ pub fn auc(all: &[Glimpse], signals: &[Signal], pooled: impl Fn(usize) -> bool) 
         let kind = flows.iter().filter(|((_, is_probe), _)| *is_probe == probe);
         kind.map(|(_, (sum, count))| sum / count).collect::<Vec<_>>()
     };
-    let (probes, mut users) = (scores(true), scores(false));
+    let probes = scores(true);
+    let mut users = scores(false);
     users.sort_by(f64::total_cmp);
     let beaten = |&probe: &f64| {
         users.partition_point(|&it| it < probe) + users.partition_point(|&it| it <= probe)
@@ -224,7 +225,8 @@ mod tests {
             (Signal::TimeInEpoch, |it| it.epoch = it.epoch.floor() + 0.5),
         ];
         for (place, (signal, tell)) in tells.into_iter().enumerate() {
-            let (flows, other) = (flows(tell), tells[(place + 1) % tells.len()].0);
+            let flows = flows(tell);
+            let other = tells[(place + 1) % tells.len()].0;
             assert!(auc(&flows, &[signal], |_| true).unwrap() > 0.95, "{signal:?}");
             assert!(auc(&flows, &[other], |_| true).unwrap() < 0.6, "{other:?}");
         }

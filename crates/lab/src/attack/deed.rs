@@ -194,8 +194,8 @@ fn ring_net_gain(
     let rebate = ratio(stake(true), stake(true) + stake(false)).unwrap_or(0.0);
     let in_ring = |index: &usize| all.relays[*index].traits.ring || dealt.contains_key(index);
     let gain = |index: usize| {
-        let (history, (bytes, spent)) =
-            (&seen[index], dealt.get(&index).copied().unwrap_or_default());
+        let history = &seen[index];
+        let (bytes, spent) = dealt.get(&index).copied().unwrap_or_default();
         let earned: u64 = history.epochs.iter().map(|epoch| epoch.earned_bytes).sum();
         let paid: u64 = history.epochs.iter().map(|epoch| epoch.paid_bytes).sum();
         let farmed = bytes + history.unnamed_probe_bytes as f64;

@@ -16,8 +16,10 @@ const AT_ONCE: usize = 32;
 
 /// `channels_each_epoch` is the whole group's.
 pub(super) async fn round(rogue: &Rogue, channels_each_epoch: Option<usize>) -> anyhow::Result<()> {
-    let (began, marks) = (Instant::now(), (rogue.marks)());
-    let (relays, validators) = (&rogue.quarry.relays, &rogue.quarry.validators);
+    let began = Instant::now();
+    let marks = (rogue.marks)();
+    let relays = &rogue.quarry.relays;
+    let validators = &rogue.quarry.validators;
     let mark = match relays.choose(&mut rand::rng()) {
         Some(&id) => marks.into_iter().find(|it| it.id == id).unwrap_or(Mark { id, way: None }),
         None => marks.into_iter().min_by_key(|mark| mark.id).context("it knows no relay")?,

@@ -9,7 +9,8 @@ use super::Rogue;
 use super::hand::Hand;
 
 pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
-    let (mark, uplink) = (rogue.mark()?, rogue.uplink());
+    let mark = rogue.mark()?;
+    let uplink = rogue.uplink();
     let channel = rogue.open(mark.id, 1 << 20).await?;
     let receipt = rogue.sign(&channel, 1_000);
     let mut hand = None;

@@ -101,7 +101,8 @@ impl Dial for Exit {
             Target::Host { host, port } => format!("{host}:{port}"),
             Target::Relay(next) => next.address.to_string(),
         };
-        let (shared, now) = (self.shared.clone(), Instant::now());
+        let shared = self.shared.clone();
+        let now = Instant::now();
         let mut state = self.shared.state.lock();
         let share = state.posture.spared_share;
         let flow =
@@ -177,8 +178,8 @@ impl Tampered {
                 ready!(pause.as_mut().poll(cx));
                 self.pause[way] = None;
             }
-            let (State { posture, baton, flows, .. }, now) =
-                (&mut *self.shared.state.lock(), Instant::now());
+            let State { posture, baton, flows, .. } = &mut *self.shared.state.lock();
+            let now = Instant::now();
             if way == DOWN
                 && self.takes_turns
                 && baton.as_mut().is_some_and(|baton| !baton.take(now))
@@ -199,7 +200,8 @@ impl Tampered {
     }
 
     fn moved(&mut self, way: usize, bytes: usize, pace: f64) {
-        let (shared, now) = (self.shared.clone(), Instant::now());
+        let shared = self.shared.clone();
+        let now = Instant::now();
         let state = &mut *shared.state.lock();
         if way == DOWN {
             self.judge(state, now);
@@ -241,7 +243,8 @@ impl Tampered {
         if self.held.is_gathering() {
             let (pace, _) = ready!(self.poll_turn(DOWN, cx));
             let (bytes, began) = ready!(self.held.poll_gather(&mut self.inner, pace < 1.0, cx))?;
-            let (queued, link_bps) = (self.shared.state.lock().free, self.shared.link_bps);
+            let queued = self.shared.state.lock().free;
+            let link_bps = self.shared.link_bps;
             self.moved(DOWN, bytes, pace);
             if let Some(pause) = &mut self.pause[DOWN] {
                 let sending = Duration::from_secs_f64(bytes as f64 * 8.0 / link_bps);

@@ -15,7 +15,8 @@ pub fn life(adversary: &Adversary, epoch: f64) -> u64 {
 
 /// Stakes the key for this life, and takes the last one off the roster.
 pub(super) async fn rejoin(part: &Part, life: u64) {
-    let (uplink, key) = (part.uplink(), |life| part.cast.later_key(part.member, life));
+    let uplink = part.uplink();
+    let key = |life| part.cast.later_key(part.member, life);
     let stake =
         Action::Transfer { to: key(life).id(), amount: part.cast.network.params().relay_stake };
     for (signer, action) in [(key(0), stake), (key(life - 1), Action::Unbond(Role::Relay))] {

@@ -15,7 +15,8 @@ const GOOD: u64 = 1_000;
 pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
     let mark = rogue.mark()?;
     let channel = rogue.open(mark.id, 1 << 20).await?;
-    let (good, odd) = (rogue.sign(&channel, GOOD), oddities(rogue.network.id(), &channel));
+    let good = rogue.sign(&channel, GOOD);
+    let odd = oddities(rogue.network.id(), &channel);
 
     let batch = odd.iter().map(|(_, receipt)| *receipt).chain([good]).collect();
     let verdicts = rogue.claim(batch).await?;

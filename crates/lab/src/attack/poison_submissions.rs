@@ -38,8 +38,8 @@ pub(super) async fn round(
             let total = ByteCount(rand::random_range(BATCH as u64 + 1..1 << 20));
             if forged { Receipt { total, ..*receipt } } else { *receipt }
         };
-        let (claims, rogue) =
-            (rogue.claims(signed.iter().enumerate().map(spoil).collect()), rogue.clone());
+        let claims = rogue.claims(signed.iter().enumerate().map(spoil).collect());
+        let rogue = rogue.clone();
         sent.spawn(async move { rogue.broadcast(&claims).await });
     }
     (rogue.tell)(rogue.flooded(batches * BATCH));

@@ -28,7 +28,8 @@ impl Quarry {
         key: impl Fn(usize) -> SecretKey,
     ) -> Self {
         let bytes = |mbps: f64| mbps * 1e6 / 8.0 * scenario.size.epoch_s;
-        let (mut members, mut quarry) = (Vec::new(), Self::default());
+        let mut members = Vec::new();
+        let mut quarry = Self::default();
         match (&scenario.adversaries[place].kind, member) {
             (Attack::DustChannels { aim: Some(Aim::At(target)), .. }, _) => {
                 members = all.aim(*target)

@@ -18,7 +18,8 @@ impl Rogue {
     pub(super) async fn of_part(part: &Part) -> Option<Self> {
         let teller = part.clone();
         let tell = Arc::new(move |deed| teller.note(&Note::Deed(deed)));
-        let (timetable, recorder) = (part.timetable().await, part.recorder.clone());
+        let timetable = part.timetable().await;
+        let recorder = part.recorder.clone();
         Self::of(&part.cast, part.member, timetable, recorder, part.routes(), tell)
     }
 
@@ -31,9 +32,11 @@ impl Rogue {
 
     /// A user, if it cheats. It knows every exit on its host.
     pub fn of_user(stage: &Arc<Stage>, user: usize, routes: Vec<Arc<dyn Route>>) -> Option<Self> {
-        let (teller, guide) = (stage.clone(), stage.clone());
+        let teller = stage.clone();
+        let guide = stage.clone();
         let tell = Arc::new(move |deed| teller.note(Note::Deed(deed)));
-        let (member, recorder) = (Member::User(user), stage.recorder.clone());
+        let member = Member::User(user);
+        let recorder = stage.recorder.clone();
         let rogue = Self::of(&stage.cast, member, stage.timetable(), recorder, routes, tell)?;
         let marks = move || {
             let is_exit = |it: &Contact| {

@@ -30,7 +30,8 @@ pub struct Operator {
 impl Operator {
     /// The operator of the relay in this place.
     pub async fn new(part: &Part, relay: usize) -> anyhow::Result<Self> {
-        let (timetable, ring) = (part.timetable().await, Ring::under(&part.cast.memory())?);
+        let timetable = part.timetable().await;
+        let ring = Ring::under(&part.cast.memory())?;
         let posture = posture(part, relay, timetable, None);
         let link_bps = part.cast.all.relays[relay].up_mbps * 1e6;
         let state = Mutex::new(State::new(posture));
@@ -45,7 +46,9 @@ impl Operator {
         mut routes: Vec<Arc<dyn Route>>,
         mut parts: Parts,
     ) -> anyhow::Result<Relay> {
-        let (cast, relay, life) = (&self.part.cast, self.shared.relay, self.life());
+        let cast = &self.part.cast;
+        let relay = self.shared.relay;
+        let life = self.life();
         let key: SecretKey = cast.later_key(self.part.member, life);
         let honest = parts.dial.take().unwrap_or_else(|| Arc::new(Internet::new(&config)));
         parts.dial = Some(Arc::new(Exit { honest, shared: self.shared.clone() }));
@@ -94,8 +97,8 @@ impl Operator {
     }
 
     async fn steer(&self, relay: &Relay) {
-        let (Shared { relay: index, link_bps, timetable, state, .. }, born) =
-            (&*self.shared, self.life());
+        let Shared { relay: index, link_bps, timetable, state, .. } = &*self.shared;
+        let born = self.life();
         while self.life() == born {
             let posture = posture(&self.part, *index, *timetable, *self.score_mbps.lock());
             let before = std::mem::replace(&mut state.lock().posture, posture);
@@ -149,8 +152,9 @@ impl Operator {
         };
         let Shared { timetable, state, .. } = &*self.shared;
         loop {
-            let (epoch, ring, signals) =
-                (timetable.now().floor(), self.shared.ring.clone(), signals.clone());
+            let epoch = timetable.now().floor();
+            let ring = self.shared.ring.clone();
+            let signals = signals.clone();
             let train = move || Classifier::train(&ring.glimpses(epoch).ok()?, &signals, |_| true);
             let trained = tokio::task::spawn_blocking(train).await.ok().flatten();
             state.lock().classifier = trained.map(Arc::new);
@@ -181,7 +185,8 @@ impl Operator {
     }
 
     fn offered(&self, span: f64, share: f64) {
-        let (relay, epoch) = (self.shared.relay, self.shared.timetable.now() as usize);
+        let relay = self.shared.relay;
+        let epoch = self.shared.timetable.now() as usize;
         self.tell(Deed::Offered { relay, epoch, span, share });
     }
 
@@ -192,7 +197,8 @@ impl Operator {
 
 fn posture(part: &Part, relay: usize, timetable: Timetable, score_mbps: Option<f64>) -> Posture {
     let relay = &part.cast.all.relays[relay];
-    let (link_mbps, claim_mbps) = (relay.up_mbps, relay.claim_mbps);
+    let link_mbps = relay.up_mbps;
+    let claim_mbps = relay.claim_mbps;
     let sight =
         Sight { form: Form::Live, epoch: timetable.now(), link_mbps, claim_mbps, score_mbps };
     Posture::of(part.adversary(), sight)

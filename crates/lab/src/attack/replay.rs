@@ -18,7 +18,8 @@ pub(super) async fn round(rogue: &Rogue, stash: &Stash) -> anyhow::Result<()> {
     receipts.shuffle(&mut rand::rng());
     receipts.truncate(Transaction::MAX_ITEMS / 2);
     receipts.extend_from_within(..);
-    let (channel, verdicts) = (receipts[0].channel, rogue.claim(receipts.clone()).await?);
+    let channel = receipts[0].channel;
+    let verdicts = rogue.claim(receipts.clone()).await?;
     let saved = rogue.read(channel).await?.saved;
     let replayed =
         receipts.iter().zip(verdicts).filter(|(it, no)| it.channel == channel && no.is_none());

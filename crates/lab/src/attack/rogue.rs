@@ -152,7 +152,8 @@ impl Rogue {
         &self,
         receipts: Vec<Receipt>,
     ) -> Result<Vec<Option<Refusal>>, CallError> {
-        let (uplink, mut verdicts) = (self.uplink(), vec![None; receipts.len()]);
+        let uplink = self.uplink();
+        let mut verdicts = vec![None; receipts.len()];
         let claims = self.claims(receipts);
         let Fact::Saved { refused, .. } = insist(|| uplink.submit(claims.clone())).await?.fact
         else {

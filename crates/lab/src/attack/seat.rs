@@ -55,7 +55,8 @@ impl Seat {
     fn standing(&self, relay: RelayId) -> Option<(Rate, (usize, usize))> {
         let draw = self.draw.lock();
         let draw = draw.as_ref()?;
-        let (group, roster) = (draw.group_of(relay)?, draw.roster());
+        let group = draw.group_of(relay)?;
+        let roster = draw.roster();
         let friends = draw.committee(group).filter(|seat| self.friends.contains(seat)).count();
         Some((roster.relays[roster.relay_place(relay)?].claim, (friends, group.committee.len())))
     }

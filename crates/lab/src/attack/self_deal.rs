@@ -22,7 +22,9 @@ fn fake_bytes(adversary: &Adversary, epoch: f64, cap_bytes: u64) -> u64 {
 
 pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
     let Member::Relay(relay) = rogue.member else { anyhow::bail!("only a relay can be paid") };
-    let (began, uplink, params) = (Instant::now(), rogue.uplink(), rogue.network.params());
+    let began = Instant::now();
+    let uplink = rogue.uplink();
+    let params = rogue.network.params();
     let id: RelayId = rogue.key.id();
     let score = match uplink.tip().await?.settled {
         Some(epoch) => uplink.payout(epoch, id).await.ok().and_then(|(row, _)| row.capacity_bps),

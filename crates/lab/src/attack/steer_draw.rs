@@ -39,12 +39,15 @@ fn grind(
 
 /// Registers a new relay with the best tag at the last moment, and sees what committee it gets.
 pub(super) async fn round(rogue: &Rogue, tries: Option<u64>) -> anyhow::Result<()> {
-    let (uplink, network, key) = (rogue.uplink(), rogue.network.clone(), SecretKey::generate());
+    let uplink = rogue.uplink();
+    let network = rogue.network.clone();
+    let key = SecretKey::generate();
     let order = async |key, action| uplink.submit(uplink.sign_order(key, action).await?).await;
     let known = uplink.draw(uplink.tip().await?.epoch).await?.verify(&network)?;
-    let (stake, claim) = (network.params().relay_stake, network.params().starter_bps);
-    let (relay, ring) =
-        (RosterRelay::new(key.id(), claim, AddressTag([0; 16])), rogue.ring_seats.clone());
+    let stake = network.params().relay_stake;
+    let claim = network.params().starter_bps;
+    let relay = RosterRelay::new(key.id(), claim, AddressTag([0; 16]));
+    let ring = rogue.ring_seats.clone();
     let search = move || grind(network.params(), &known, relay, &ring, tries.unwrap_or(10_000));
     let (tag, hoped) = tokio::task::spawn_blocking(search).await?.context("it made no tries")?;
 

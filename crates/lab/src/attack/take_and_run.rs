@@ -21,12 +21,14 @@ const TICK: Duration = Duration::from_millis(50);
 const DRY: Duration = Duration::from_secs(2);
 
 pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
-    let (began, length) = (Instant::now(), rogue.epoch_length() / 2);
+    let began = Instant::now();
+    let length = rogue.epoch_length() / 2;
     let mark = rogue.mark()?;
     let (contact, origin) = mark.way.context("it needs a real relay")?;
     let budget = (rogue.demand_bps / 8.0 * length.as_secs_f64()) as u64;
     let channel = rogue.open(mark.id, 4 * budget + (8 << 20)).await?;
-    let (mut taken, mut signed) = (0, 0);
+    let mut taken = 0;
+    let mut signed = 0;
     let outcome = async {
         for visit in 0..3 {
             let mut hand = Hand::connect(&contact, rogue.source).await?;
@@ -53,7 +55,9 @@ pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
 
 /// Pays for the first `budget` bytes and takes the rest. Returns what it signed.
 async fn drain(rogue: &Rogue, hand: &mut Hand, channel: &Channel, budget: u64) -> u64 {
-    let (mut seen, mut signed, mut last_byte) = (0, 0, Instant::now());
+    let mut seen = 0;
+    let mut signed = 0;
+    let mut last_byte = Instant::now();
     while last_byte.elapsed() < DRY {
         sleep(TICK).await;
         if hand.taken() > seen {

@@ -64,7 +64,8 @@ impl Flood {
     /// Runs it, and writes the report.
     pub fn run(self) -> anyhow::Result<ExitCode> {
         ensure!(self.channels > 0 && self.relays > 0, "a flood needs channels and relays");
-        let (keys, epoch_ms) = (self.placement.keys(), self.epoch_s * 1000);
+        let keys = self.placement.keys();
+        let epoch_ms = self.epoch_s * 1000;
         // The epoch is short so that it ends soon, but has the grace of a real one.
         let Params { grace_ms, max_grace_ms, .. } = Params::for_epoch_ms(600_000);
         let params = Params { grace_ms, max_grace_ms, ..Params::for_epoch_ms(epoch_ms) };
@@ -88,7 +89,8 @@ async fn flood(rig: &mut Rig, stock: &Stock, report: &mut Report) -> anyhow::Res
     (0..rig.endpoints.len()).try_for_each(|place| rig.start(place, &Paths::default()))?;
     rig.ready().await?;
     let lines = Lines::to(rig, &recorder);
-    let (observer, progress) = (lines.uplink(0), ProgressBar::new(stock.receipts() as u64));
+    let observer = lines.uplink(0);
+    let progress = ProgressBar::new(stock.receipts() as u64);
     let release = next_end(&observer, &recorder).await?;
     let mut relays = tokio::task::JoinSet::new();
     for (index, claims) in claims.into_iter().enumerate().filter(|(_, it)| !it.is_empty()) {
@@ -103,7 +105,8 @@ async fn flood(rig: &mut Rig, stock: &Stock, report: &mut Report) -> anyhow::Res
     let after = rig.usage().await;
     progress.finish_and_clear();
 
-    let (measures, receipts) = (&mut report.measures, stock.receipts() as f64);
+    let measures = &mut report.measures;
+    let receipts = stock.receipts() as f64;
     let since = |moment: Instant| (moment - release).as_secs_f64();
     let drained_s = fates.iter().map(|fate| since(fate.acknowledged)).reduce(f64::max);
     let waits: Vec<_> = fates.iter().map(|fate| since(fate.paid)).collect();
@@ -159,7 +162,9 @@ async fn relay(
     persist(|| uplink.tip()).await?;
     tokio::time::sleep_until(release).await;
     let impatient = uplink.with_patience(tollgate_relay::CLAIM_PATIENCE);
-    let (mut id, mut last, mut refusals) = (None, Epoch(0), 0);
+    let mut id = None;
+    let mut last = Epoch(0);
+    let mut refusals = 0;
     for transaction in claims {
         let fact = persist(|| impatient.submit(transaction.clone())).await?.fact;
         if let (Fact::Saved { epoch, refused, .. }, Transaction::Claims(sent)) = (fact, transaction)
@@ -168,8 +173,8 @@ async fn relay(
             progress.inc(sent.unverified().receipts.len() as u64);
         }
     }
-    let (id, acknowledged) =
-        (id.context("claims were answered as something else")?, Instant::now());
+    let id = id.context("claims were answered as something else")?;
+    let acknowledged = Instant::now();
     let patient =
         uplink.with_patience(Duration::from_millis(uplink.network().params().grace_ms + 700));
     persist(|| patient.payout(last, id)).await?;
@@ -178,7 +183,8 @@ async fn relay(
 
 /// Returns only when a validator has died, or nothing has been acknowledged for two minutes.
 async fn watch(rig: &mut Rig, progress: &ProgressBar) -> anyhow::Error {
-    let (mut saved, mut since) = (0, Instant::now());
+    let mut saved = 0;
+    let mut since = Instant::now();
     while since.elapsed() < Duration::from_secs(120) {
         if let Err(failure) = rig.check() {
             return failure;

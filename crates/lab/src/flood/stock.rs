@@ -45,7 +45,8 @@ impl Stock {
     pub fn new(keys: &Keys, channels: usize, relays: usize, receipts: Option<usize>) -> Self {
         let dice =
             Dice(u64::from_le_bytes(std::array::from_fn(|it| keys.of("dice", 0).seed()[it])));
-        let (stream, receipts) = (&mut dice.stream("pull", 0), receipts.unwrap_or(channels));
+        let stream = &mut dice.stream("pull", 0);
+        let receipts = receipts.unwrap_or(channels);
         let pulls: Vec<_> = (0..relays).map(|_| lognormal(1.0, stream)).collect();
         let pull = WeightedIndex::new(pulls).expect("there are relays, and each has some pull");
         let mut dealt = vec![Vec::new(); relays];
@@ -95,12 +96,14 @@ impl Stock {
     /// Each relay's transactions, with its receipts in any order.
     pub fn sign(&self, network: NetworkId, recorder: &Recorder) -> Vec<Vec<Transaction>> {
         let sign = |(index, Holdings { key, channels }): (usize, &Holdings)| {
-            let (mut receipts, mut entries) = (Vec::new(), Vec::new());
+            let mut receipts = Vec::new();
+            let mut entries = Vec::new();
             for channel in channels.iter().filter(|channel| channel.receipts > 0) {
                 let payer = self.keys.of("channel", channel.index);
                 let totals = (1..=channel.receipts).map(|nth| ByteCount(nth * channel.step));
                 receipts.extend(totals.map(|total| *Receipt::sign(network, &payer, total)));
-                let (terms, saved) = (channel.terms(key.id()), ByteCount::ZERO);
+                let terms = channel.terms(key.id());
+                let saved = ByteCount::ZERO;
                 entries.push(Entry::Preloaded(ChannelState { terms, saved, closed: false }));
                 entries.push(Entry::Signed { channel: channel.id, total: channel.total() });
             }

@@ -83,7 +83,8 @@ impl Bank {
 
     /// The notes for a channel, once there are any.
     pub async fn take(&self, world: &World, size: ChannelSize) -> Option<Vec<Cash>> {
-        let (mut notes, usual) = (Vec::new(), size == ChannelSize::FIRST);
+        let mut notes = Vec::new();
+        let usual = size == ChannelSize::FIRST;
         for size in size.notes() {
             let drawer = &self.drawers[size.index()];
             let soon = world.cast.params.generation(world.ledger_time().epoch.next());
@@ -104,8 +105,10 @@ impl Bank {
 }
 
 async fn restock(world: Arc<World>, denomination: Denomination, teller: usize) {
-    let (key, uplink) = (world.cast.keys.of("teller", teller), world.lines.uplink(teller));
-    let (network, mut nonce) = (world.network.id(), 0);
+    let key = world.cast.keys.of("teller", teller);
+    let uplink = world.lines.uplink(teller);
+    let network = world.network.id();
+    let mut nonce = 0;
     let drawer = &world.bank.drawers[denomination.index()];
     while let Ok(room) = drawer.room.acquire_many(Bank::NOTES_AT_ONCE as u32).await {
         let epoch = world.ledger_time().epoch;

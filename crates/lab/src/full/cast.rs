@@ -51,8 +51,8 @@ impl Cast {
 
     pub fn posture(&self, relay: usize, epoch: f64, score_bps: Option<f64>) -> Posture {
         let it = &self.all.relays[relay];
-        let (link_mbps, score_mbps) =
-            (self.all.relays[it.link].up_mbps, score_bps.map(|s| s / 1e6));
+        let link_mbps = self.all.relays[it.link].up_mbps;
+        let score_mbps = score_bps.map(|s| s / 1e6);
         let form = self.scenario.form;
         let sight = Sight { form, epoch, link_mbps, claim_mbps: it.claim_mbps, score_mbps };
         Posture::of(self.adversary(Member::Relay(relay)), sight)
@@ -116,7 +116,8 @@ impl Cast {
         }
         for (index, &relay) in (0..self.scenario.size.idle_channels as u64).zip(ids.iter().cycle())
         {
-            let (id, deposit) = (ChannelId(Digest::of("idle", &index).0), ByteCount(63 << 20));
+            let id = ChannelId(Digest::of("idle", &index).0);
+            let deposit = ByteCount(63 << 20);
             let expires = Epoch(1 + index % self.params.channel_epochs);
             preload.channel(Terms { id, relay, deposit, expires });
         }

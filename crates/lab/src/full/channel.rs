@@ -50,8 +50,10 @@ impl Channel {
     ///
     /// The payer is set up for the occasion, since three million of them would not fit in memory.
     pub fn pay(&mut self, world: &World, bytes: ByteCount) -> Option<Receipt> {
-        let (Account { terms, paid, .. }, bytes) = (self.account, bytes.min(self.account.left()));
-        let (mut payer, now) = (Payer::default(), Instant::now());
+        let Account { terms, paid, .. } = self.account;
+        let bytes = bytes.min(self.account.left());
+        let mut payer = Payer::default();
+        let now = Instant::now();
         payer.attach(world.network.id(), self.key.clone(), terms, paid);
         payer.handle_taken(0, bytes, now);
         payer.hurry();

@@ -40,7 +40,8 @@ pub async fn conduct(
     report: &mut Report,
 ) -> anyhow::Result<Histories> {
     let recorder = Recorder::in_memory_by(true_time);
-    let (size, epochs) = (&cast.scenario.size, cast.scenario.epochs as usize + 2);
+    let size = &cast.scenario.size;
+    let epochs = cast.scenario.epochs as usize + 2;
     recorder.reserve(2 * cast.all.users.len() + epochs * (9 * size.relays + size.users / 4));
     recorder.note_all(founders.iter().flatten().map(Heirloom::entry).collect());
     for (place, _) in faults::liars(&cast) {
@@ -51,7 +52,8 @@ pub async fn conduct(
     let world =
         Arc::new(create(cast, first, recorder, goodput, crews.foreman(), rig, report).await?);
     let reader = || Reader::new(rig.network.clone(), rig.endpoints.clone(), world.recorder.clone());
-    let (watcher, auditor) = (reader(), reader());
+    let watcher = reader();
+    let auditor = reader();
     tokio::spawn(async move { watcher.watch().await });
     let (settle, mut settlements) = mpsc::channel(4);
     tokio::spawn(keep_time(world.clone()));
@@ -59,7 +61,8 @@ pub async fn conduct(
     let audits = tokio::spawn(audit(world.clone(), rig.endpoints.clone()));
     populate(&world, founders);
 
-    let (mut judge, mut faults) = (Judge::new(world.clone()), Faults::new(&world.cast, rig));
+    let mut judge = Judge::new(world.clone());
+    let mut faults = Faults::new(&world.cast, rig);
     let mut ticks = tokio::time::interval(faults::TICK);
     let events = world.cast.scenario.events.iter();
     let last_event =
@@ -196,7 +199,8 @@ async fn keep_time(world: Arc<World>) {
 
 /// Sets the seats to work on each draw. They share one copy of it, where real ones each fetch theirs.
 async fn follow_draws(world: Arc<World>, seats: Vec<Arc<Seat>>, ring: Arc<BTreeSet<SeatId>>) {
-    let (mut ended, params) = (world.ended.subscribe(), &world.cast.params);
+    let mut ended = world.ended.subscribe();
+    let params = &world.cast.params;
     for epoch in (0..).map(Epoch) {
         ended.wait_for(|&ended| ended >= epoch.0).await.map(drop).ok();
         let proof = loop {

@@ -89,7 +89,9 @@ pub fn liars(Cast { scenario, all, .. }: &Cast) -> impl Iterator<Item = (usize, 
         let Attack::LyingSettlementNode { acts, victim_share } = adversary.kind.clone() else {
             return None;
         };
-        let (name, from, relays) = (adversary.name.clone(), adversary.from, all.relays.len());
+        let name = adversary.name.clone();
+        let from = adversary.from;
+        let relays = all.relays.len();
         let lies = Lies { name, from, acts, victim_share, relays };
         let count = if adversary.target == Target::Leader { 1 } else { usize::MAX };
         let validators = group.iter().filter(|it| matches!(it, Member::Validator(_))).take(count);
@@ -100,11 +102,13 @@ pub fn liars(Cast { scenario, all, .. }: &Cast) -> impl Iterator<Item = (usize, 
 
 impl Faults {
     pub fn new(Cast { scenario, .. }: &Cast, rig: &Rig) -> Self {
-        let (epoch_s, mut agenda) = (scenario.size.epoch_s, Vec::new());
+        let epoch_s = scenario.size.epoch_s;
+        let mut agenda = Vec::new();
         for (place, event) in
             scenario.events.iter().enumerate().filter(|it| is_hands_on(scenario, it.1))
         {
-            let (starts, undone) = (event.starts(epoch_s), event.undone(epoch_s));
+            let starts = event.starts(epoch_s);
+            let undone = event.undone(epoch_s);
             agenda.extend([(starts, Step::Begin, place), (undone, Step::Undo, place)]);
             agenda.extend(match event.kind {
                 Happening::RollbackDisk { back_epochs } if starts > back_epochs => {
@@ -189,7 +193,8 @@ impl Faults {
         place: usize,
         now: f64,
     ) -> anyhow::Result<()> {
-        let (scenario, victims) = (&cast.scenario, victims(cast, rig, place).await);
+        let scenario = &cast.scenario;
+        let victims = victims(cast, rig, place).await;
         let event = &scenario.events[place];
         eprintln!("{now:6.2}  {}: validators {victims:?}", event.name);
         if matches!(event.kind, Happening::PowerLoss { .. }) {

@@ -48,12 +48,15 @@ struct Desk {
 impl Identity {
     /// Makes it known to the run, and starts its claiming. It may not be bonded yet.
     pub fn start(world: &Arc<World>, index: usize, life: u64) -> Arc<Self> {
-        let (key, params) = (world.cast.relay_key(index, life), &world.cast.params);
-        let (id, speed) = (key.id(), rate(world.cast.all.relays[index].claim_mbps * 1e6));
+        let key = world.cast.relay_key(index, life);
+        let params = &world.cast.params;
+        let id = key.id();
+        let speed = rate(world.cast.all.relays[index].claim_mbps * 1e6);
         let (honest_bytes, foreign, closing, saved_in, paid_at) = Default::default();
         let book = ClaimBook::new(id, params, Vec::new());
         let desk = Mutex::new(Desk { book, honest_bytes, foreign, closing, saved_in, paid_at });
-        let (member, credit) = (Member::Relay(index), CreditRule::new(params, speed));
+        let member = Member::Relay(index);
+        let credit = CreditRule::new(params, speed);
         let mut routes = world.routes(member);
         let kind = world.cast.adversary(member).map(|adversary| &adversary.kind);
         if matches!(kind, Some(Attack::Hoard { .. } | Attack::Replay)) {
@@ -71,7 +74,8 @@ impl Identity {
     }
 
     pub fn take_receipt(&self, world: &World, receipt: Receipt, more: ByteCount, honest: bool) {
-        let (time, mut desk) = (world.ledger_time(), self.desk.lock());
+        let time = world.ledger_time();
+        let mut desk = self.desk.lock();
         desk.book.handle_receipt(receipt, more, time);
         if honest {
             desk.honest_bytes += more.0;
@@ -83,7 +87,8 @@ impl Identity {
 
     pub fn close(&self, world: &World, key: SecretKey, account: Account) {
         let change = Denomination::split(account.left().price()).map(Denomination::value).sum();
-        let (time, mut desk) = (world.ledger_time(), self.desk.lock());
+        let time = world.ledger_time();
+        let mut desk = self.desk.lock();
         desk.book.handle_close(account.terms.id, time);
         desk.closing.insert(account.terms.id, (key, change));
     }
@@ -136,7 +141,8 @@ impl Identity {
             if world.relays[self.index].is_running(&world) {
                 let due = || self.desk.lock().book.poll_claims(time);
                 while let Some(claims) = due() {
-                    let (this, world) = (self.clone(), world.clone());
+                    let this = self.clone();
+                    let world = world.clone();
                     tokio::spawn(async move { this.insist(&world, claims).await });
                 }
             }
@@ -186,7 +192,8 @@ impl Identity {
     /// Verifies each epoch's payout as soon as it can, and then reads how it was measured.
     async fn collect(self: Arc<Self>, world: Arc<World>) {
         let PayoutPace { pause, patience, .. } = PayoutPace::new(&world.cast.params);
-        let (uplink, mut ended) = (self.uplink.with_patience(patience), world.ended.subscribe());
+        let uplink = self.uplink.with_patience(patience);
+        let mut ended = world.ended.subscribe();
         for epoch in (world.ledger_time().epoch.0..).map(Epoch) {
             ended.wait_for(|&ended| ended > epoch.0).await.map(drop).ok();
             sleep(pause + Duration::from_millis(rand::random_range(0..200))).await;

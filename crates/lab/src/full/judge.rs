@@ -88,9 +88,10 @@ impl Judge {
     }
 
     pub fn conclude(self, usage: &[Option<Usage>], report: &mut Report) -> Histories {
-        let (mut seen, World { cast, tally, .. }) = (self.histories(), &*self.world);
-        let (measures, busy_s) =
-            (&mut report.measures, self.world.epochs(self.world.closing_time()));
+        let mut seen = self.histories();
+        let World { cast, tally, .. } = &*self.world;
+        let measures = &mut report.measures;
+        let busy_s = self.world.epochs(self.world.closing_time());
         self.costs(usage, measures);
         measures.set("receipts_per_s", tally.receipts.get() as f64 / busy_s.as_secs_f64());
         measures
@@ -127,8 +128,11 @@ impl Judge {
 
     /// A relay whose backlog was never covered has waited until the end.
     fn catch_up_epochs(&self) -> Option<f64> {
-        let (world, Cast { scenario, all, .. }) = (&*self.world, &self.world.cast);
-        let (outages, now, clock) = (Outages::of(scenario, all), world.now(), world.recorder.now());
+        let world = &*self.world;
+        let Cast { scenario, all, .. } = &self.world.cast;
+        let outages = Outages::of(scenario, all);
+        let now = world.now();
+        let clock = world.recorder.now();
         let at =
             |time: Timestamp| now + (time.0 as f64 - clock.0 as f64) / 1e3 / scenario.size.epoch_s;
         let identities = world.identities.read();
@@ -154,7 +158,8 @@ impl Judge {
 
     /// One who never got a byte has waited until the end.
     fn first_byte_p95_s(&self) -> Option<f64> {
-        let (world, mut waits) = (&self.world, self.world.tally.first_byte_s.lock().clone());
+        let world = &self.world;
+        let mut waits = self.world.tally.first_byte_s.lock().clone();
         let newcomers = world.cast.all.users.iter().skip(world.cast.scenario.size.users);
         let due = newcomers.filter(|user| user.traits.arrives < world.closing_time()).count();
         waits.resize(due.max(waits.len()), world.epochs(world.now()).as_secs_f64());

@@ -68,14 +68,16 @@ impl Volunteer {
 
 /// Lives the life of the relay at this place. A founder has its first identity already.
 pub async fn live(world: Arc<World>, index: usize) {
-    let (me, relay) = (&world.relays[index], &world.cast.all.relays[index]);
+    let me = &world.relays[index];
+    let relay = &world.cast.all.relays[index];
     let adversary = world.cast.adversary(Member::Relay(index));
     world.until(relay.traits.arrives).await;
     let founder = me.state.lock().identity.clone();
     let mut identity = founder.clone().unwrap_or_else(|| begin(&world, index, 0));
-    let (mut registered, mut life) =
-        (founder.map(|_| world.cast.posture(index, 0.0, None).claim_mbps), 0);
-    let (mut departure, phase) = (relay.departure, rand::random_range(0.05..0.15));
+    let mut registered = founder.map(|_| world.cast.posture(index, 0.0, None).claim_mbps);
+    let mut life = 0;
+    let mut departure = relay.departure;
+    let phase = rand::random_range(0.05..0.15);
     loop {
         let now = world.now();
         if let Some(leaving) = departure.take_if(|it| it.at <= now) {
@@ -96,14 +98,16 @@ pub async fn live(world: Arc<World>, index: usize) {
             (identity, registered, life) = (begin(&world, index, next), None, next);
         }
         let posture = me.posture(&world);
-        let (stake, claim) = (world.cast.params.relay_stake, rate(posture.claim_mbps * 1e6));
+        let stake = world.cast.params.relay_stake;
+        let claim = rate(posture.claim_mbps * 1e6);
         let entry = Action::Relay { stake, claim, tag: world.cast.tag(index) };
         if registered != Some(posture.claim_mbps) && identity.order(entry).await {
             registered = Some(posture.claim_mbps);
             me.state.lock().identity = Some(identity.clone());
         }
         if adversary.is_some() {
-            let (epoch, share) = (now as usize, posture.offered());
+            let epoch = now as usize;
+            let share = posture.offered();
             world.tally.deeds.lock().push(Deed::Offered {
                 relay: index,
                 epoch,

@@ -15,7 +15,9 @@ use crate::scenario::Target;
 pub fn start(world: &Arc<World>, ring_seats: &BTreeSet<SeatId>) {
     let Cast { scenario, all, .. } = &world.cast;
     for (member, place) in world.cast.schemers() {
-        let (guide, weather, teller) = (world.clone(), world.weather.clone(), world.clone());
+        let guide = world.clone();
+        let weather = world.weather.clone();
+        let teller = world.clone();
         let marks = move || {
             let known = |_| Some(guide.relays[guide.pick_relay()?].open_to_users(&guide)?.id);
             let distinct: BTreeSet<_> = (0..32).filter_map(known).collect();

@@ -48,7 +48,8 @@ impl Seat {
     pub fn new(world: &World, index: usize) -> Self {
         let key = world.cast.key(Member::Prober(index));
         let bias = Bias::of(&world.cast.scenario, &world.cast.all, index);
-        let (uplink, unnamed) = (world.uplink(Member::Prober(index)), Unnamed::default());
+        let uplink = world.uplink(Member::Prober(index));
+        let unnamed = Unnamed::default();
         Self { index, id: key.id(), key, uplink, bias, unnamed }
     }
 
@@ -70,7 +71,8 @@ impl Seat {
         {
             return;
         }
-        let (mut done, epoch) = (BTreeSet::new(), round.epoch());
+        let mut done = BTreeSet::new();
+        let epoch = round.epoch();
         self.send(&world, &round, &[]);
         loop {
             self.pass(&world, &round, &mut done).await;
@@ -105,8 +107,10 @@ impl Seat {
         drop(turn);
         let gathered = Arc::new(Mutex::new(Vec::new()));
         for visit in plan.visits {
-            let (this, world, round, gathered) =
-                (self.clone(), world.clone(), round.clone(), gathered.clone());
+            let this = self.clone();
+            let world = world.clone();
+            let round = round.clone();
+            let gathered = gathered.clone();
             tokio::spawn(async move {
                 world.sleep_until(round.at(visit.connect_ms)).await;
                 let meet = |relay| this.meet(&world, &round, &visit, relay, &gathered);
@@ -136,9 +140,11 @@ impl Seat {
         listed: &RosterRelay,
         gathered: &Mutex<Vec<Report>>,
     ) -> Option<()> {
-        let (params, epoch) = (&world.cast.params, round.epoch());
+        let params = &world.cast.params;
+        let epoch = round.epoch();
         let identity = world.identities.read().get(&listed.id).cloned()?;
-        let (index, relay) = (identity.index, &world.relays[identity.index]);
+        let index = identity.index;
+        let relay = &world.relays[identity.index];
         let pull_ms = if visit.pull.is_some() { params.pull_ms } else { 0 };
         let bytes = listed.expected.over_ms(params.probe_ms + pull_ms);
         let size = ChannelSize::covering(bytes + params.open_fee.buys()).max(ChannelSize::FIRST);
@@ -184,7 +190,8 @@ impl Seat {
 
     /// What it finds at a relay that shares the seat's attention, and its own link, with others.
     fn time(&self, world: &World, relay: usize, fetch_ms: u64, together: usize) -> (Rate, Finding) {
-        let (seat, now) = (&world.cast.all.probers[self.index], world.now());
+        let seat = &world.cast.all.probers[self.index];
+        let now = world.now();
         let posture = world.relays[relay].posture(world);
         let tipped = if seat.traits.ring { posture.pace(Visitor::RingSeat) } else { 0.0 };
         let allowed =
@@ -211,7 +218,8 @@ impl Seat {
             (ring + usize::from(round.ring.contains(&it)), all + 1)
         });
         let say = |bps: Rate| {
-            let (bps, claim_bps) = (bps.0 as f64, listed.claim.0 as f64);
+            let bps = bps.0 as f64;
+            let claim_bps = listed.claim.0 as f64;
             self.bias.report(round.epoch().0, relay, bps, claim_bps, seats).map(rate)
         };
         let bps = say(found.bps)?;
@@ -228,7 +236,8 @@ impl Seat {
         let ticket = Lottery::enter(&self.key, round.draw.randomness()).ticket();
         let mut batches = reports.chunks(Transaction::MAX_ITEMS);
         loop {
-            let (reports, names) = (batches.next().unwrap_or_default(), self.unnamed.take());
+            let reports = batches.next().unwrap_or_default();
+            let names = self.unnamed.take();
             if reports.is_empty() && names.is_empty() {
                 return;
             }
@@ -250,7 +259,8 @@ impl Seat {
         reports: Vec<Report>,
         names: Names,
     ) {
-        let (network, count) = (world.network.id(), reports.len() as u64);
+        let network = world.network.id();
+        let count = reports.len() as u64;
         let channels = names.sign(network, self.id, epoch);
         let signed = Signed::new(
             network,

@@ -38,7 +38,8 @@ impl Twinned {
 impl Route for Twinned {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         if self.weather.is_cloned(self.member, self.weather.now()) {
-            let (route, request) = (self.twins.clone(), request.clone());
+            let route = self.twins.clone();
+            let request = request.clone();
             tokio::spawn(async move { route.exchange(request).await });
         }
         self.own.exchange(request).await

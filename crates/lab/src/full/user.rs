@@ -42,7 +42,8 @@ const RUNNERS_EPOCHS: f64 = 0.5;
 
 /// Every founding user's channels, in the population's order.
 pub fn founders(cast: &Cast) -> Vec<Vec<Heirloom>> {
-    let (size, relays) = (&cast.scenario.size, &cast.all.relays);
+    let size = &cast.scenario.size;
+    let relays = &cast.all.relays;
     let ids: Vec<RelayId> =
         (0..size.relays).into_par_iter().map(|it| cast.relay_key(it, 0).id()).collect();
     let odds = cast.odds(|it| cast.first_score_bps(it).or((it >= size.relays).then_some(0.0)));
@@ -75,8 +76,8 @@ pub fn founders(cast: &Cast) -> Vec<Vec<Heirloom>> {
         let value = prepaid(cast, two_epochs.0 as f64 / 2.0, stream).unwrap_or(usual).value();
         let heirloom = |(place, relay): (usize, usize)| {
             let key = cast.keys.of(&format!("heirloom/{place}"), user);
-            let (deposit, expires) =
-                ((value - cast.params.open_fee).buys(), Epoch(cast.params.channel_epochs));
+            let deposit = (value - cast.params.open_fee).buys();
+            let expires = Epoch(cast.params.channel_epochs);
             Heirloom {
                 terms: Terms { id: key.id(), relay: ids[relay], deposit, expires },
                 key,
@@ -102,7 +103,8 @@ impl Heirloom {
 /// Lives the life of the user at this place.
 pub async fn live(world: Arc<World>, index: usize, heirlooms: Vec<Heirloom>) {
     let Cast { scenario, all, .. } = &world.cast;
-    let (traits, habits) = (&all.users[index].traits, &scenario.sessions);
+    let traits = &all.users[index].traits;
+    let habits = &scenario.sessions;
     let places =
         heirlooms.last().map_or(0, |it| (it.place + 1).next_multiple_of(hops(&world.cast)));
     let mut channels: Vec<_> = (0..places).map(|_| None).collect();
@@ -110,7 +112,8 @@ pub async fn live(world: Arc<World>, index: usize, heirlooms: Vec<Heirloom>) {
         let identity = world.relays[relay].state.lock().identity.clone();
         channels[place] = identity.map(|identity| Channel::new(key, identity, terms, true));
     }
-    let (stream, online) = (scenario.dice.stream("sessions", index), scenario.traffic.online_share);
+    let stream = scenario.dice.stream("sessions", index);
+    let online = scenario.traffic.online_share;
     let mut user = User { world: &world, index, stream, channels, is_new: traits.arrives > 0.0 };
     world.until(traits.arrives).await;
     if user.is_new {
@@ -144,7 +147,8 @@ struct User<'a> {
 
 impl User<'_> {
     async fn session(&mut self, ends: f64) {
-        let (world, member) = (self.world, Member::User(self.index));
+        let world = self.world;
+        let member = Member::User(self.index);
         let scenario = &world.cast.scenario;
         if self.channels.is_empty() {
             let places = relays_at_once(&world.cast, &mut self.stream) * hops(&world.cast);
@@ -152,7 +156,8 @@ impl User<'_> {
         }
         self.book_all(1.0);
         let epoch_bytes = self.demand_bps() * self.paths() as f64 * scenario.size.epoch_s / 8.0;
-        let (mut last, mut spread) = (world.now(), 0.0..1.0);
+        let mut last = world.now();
+        let mut spread = 0.0..1.0;
         while last < ends {
             for place in 0..self.channels.len() {
                 if !self.needs(place) {
@@ -194,18 +199,21 @@ impl User<'_> {
 
     /// Takes a relay and opens a channel to it, if any will have it.
     async fn connect(&mut self, place: usize, ends: f64) {
-        let (world, demand_bps, second) = (self.world, self.demand_bps(), self.is_second(place));
+        let world = self.world;
+        let demand_bps = self.demand_bps();
+        let second = self.is_second(place);
         let admits = |_| {
             let index = world.pick_relay().filter(|&it| !second || world.cast.all.relays[it].exit);
             let relay = &world.relays[index?];
-            let (identity, link_bps) =
-                (relay.open_to_users(world)?, relay.link_bps(world, world.now()));
+            let identity = relay.open_to_users(world)?;
+            let link_bps = relay.link_bps(world, world.now());
             let claim_bps = world.cast.all.relays[identity.index].claim_mbps * 1e6;
             let limit_bps = link_bps.min(relay.state.lock().score_bps.unwrap_or(claim_bps));
             link(world, identity.index).admit(demand_bps, limit_bps).then_some(identity)
         };
         let Some(relay) = (0..8 << u8::from(second)).find_map(admits) else { return };
-        let (index, uplink) = (relay.index, world.uplink_by(self.index, relay.index));
+        let index = relay.index;
+        let uplink = world.uplink_by(self.index, relay.index);
         let need = demand_bps / 8.0 * world.epochs(ends - world.now()).as_secs_f64();
         let size = prepaid(&world.cast, need, &mut self.stream).unwrap_or(ChannelSize::FIRST);
         world.goodput.needed_a_channel(self.index, world.now());
@@ -223,8 +231,10 @@ impl User<'_> {
     /// Moves bytes on a channel. If that spends it, returns its size and what is still wanted.
     fn fetch(&mut self, place: usize, wanted: f64) -> Option<(ChannelSize, f64)> {
         let second = self.is_second(place);
-        let (world, channel) = (self.world, self.channels[place].as_mut()?);
-        let (relay, now) = (&world.relays[channel.relay.index], world.now());
+        let world = self.world;
+        let channel = self.channels[place].as_mut()?;
+        let relay = &world.relays[channel.relay.index];
+        let now = world.now();
         if !relay.open_to_users(world).is_some_and(|it| Arc::ptr_eq(&it, &channel.relay)) {
             self.leave(place);
             return None;
@@ -268,7 +278,8 @@ impl User<'_> {
     }
 
     fn end_session(&mut self) {
-        let (world, habits) = (self.world, &self.world.cast.scenario.sessions);
+        let world = self.world;
+        let habits = &self.world.cast.scenario.sessions;
         let runs = self.runs_from().is_some_and(|from| from <= world.now());
         let class = &world.cast.scenario.traffic.classes[world.cast.all.users[self.index].class];
         let silent = self.stream.random::<f64>() < habits.silent_end_share;

@@ -21,7 +21,8 @@ const RETRANSMISSION_S: f64 = 0.2;
 /// The fastest that a user could be served just now, whatever its relay: its own link, less what is
 /// lost on it, or what some destination gives a browser.
 pub fn most_bps(world: &World, index: usize) -> f64 {
-    let (user, scenario) = (&world.cast.all.users[index], &world.cast.scenario);
+    let user = &world.cast.all.users[index];
+    let scenario = &world.cast.scenario;
     let class = &scenario.traffic.classes[user.class];
     let factor = world.weather.throttle(Member::User(index), world.now());
     let link = |mbps: f32| match f64::from(mbps) {
@@ -41,7 +42,8 @@ pub fn most_bps(world: &World, index: usize) -> f64 {
 
 /// From a user's first packet to a relay until its first byte, less the ledger's part.
 pub fn first_byte_s(world: &World, user: usize, relay: usize) -> f64 {
-    let (it, link) = (&world.cast.all.relays[relay], world.cast.all.relays[relay].link);
+    let it = &world.cast.all.relays[relay];
+    let link = world.cast.all.relays[relay].link;
     let load = world.links[link].lock().load(world.relays[relay].link_bps(world, world.now()));
     let punched = matches!(it.nat, Nat::Cone | Nat::Symmetric);
     let count = ROUND_TRIPS_TO_FIRST_BYTE + usize::from(punched) * ROUND_TRIPS_TO_PUNCH;

@@ -59,10 +59,12 @@ impl Weather {
     /// to [`Faults`](super::faults::Faults).
     pub fn new(cast: &Cast, first: Timestamp, not_run: &mut Vec<String>) -> Self {
         let Cast { scenario, all, .. } = cast;
-        let (epoch_s, mut spells) = (scenario.size.epoch_s, Vec::new());
+        let epoch_s = scenario.size.epoch_s;
+        let mut spells = Vec::new();
         for (place, event) in scenario.events.iter().enumerate() {
             let who = || all.victims(scenario, place).into_iter().collect();
-            let (from, on_validators) = (event.starts(epoch_s), hits_validators(event.target));
+            let from = event.starts(epoch_s);
+            let on_validators = hits_validators(event.target);
             let until = event.undone(epoch_s);
             let effect = match &event.kind {
                 Happening::AuditFromScratch => continue,
@@ -223,7 +225,8 @@ impl Weather {
 
     /// The round trip to a validator just now, unless either way is cut.
     pub fn round_trip(&self, member: Member, validator: usize) -> Option<Duration> {
-        let (now, other) = (self.now(), Member::Validator(validator));
+        let now = self.now();
+        let other = Member::Validator(validator);
         let open = self.carries(member, other, now) && self.carries(other, member, now);
         open.then(|| self.distance(member, validator))
     }

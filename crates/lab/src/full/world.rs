@@ -122,11 +122,13 @@ impl World {
         member: Member,
         task: impl Future<Output = ()> + Send + 'static,
     ) {
-        let (place, error_s) = (member.index(), self.cast.all.traits(member).clock_error_s);
+        let place = member.index();
+        let error_s = self.cast.all.traits(member).clock_error_s;
         if error_s == 0.0 && !self.weather.ever_skews(member) {
             return self.foreman.spawn(place, task);
         }
-        let (weather, mut task) = (self.weather.clone(), Box::pin(task));
+        let weather = self.weather.clone();
+        let mut task = Box::pin(task);
         self.foreman.spawn(
             place,
             std::future::poll_fn(move |context| {

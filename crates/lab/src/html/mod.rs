@@ -31,7 +31,8 @@ pub fn write(
         let name = name.or(relay.traits.ring.then_some("ring"));
         groups.entry(name).or_default().push((relay, history));
     }
-    let (page, size) = (Page { scenario, groups }, &scenario.size);
+    let page = Page { scenario, groups };
+    let size = &scenario.size;
     let markup = html! {
         html lang="en" {
             meta charset="utf-8";

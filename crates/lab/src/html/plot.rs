@@ -43,7 +43,8 @@ impl Plot {
         let level = if let Some(Guide::Level(level)) = self.guide { level } else { 0.0 };
         let across = ticks(points().map(|point| point.0).fold(0.0, f64::max));
         let up = ticks(points().map(|point| point.1).fold(level, f64::max));
-        let (right, top) = (across[across.len() - 1], up[up.len() - 1]);
+        let right = across[across.len() - 1];
+        let top = up[up.len() - 1];
         let x = |value: f64| (LEFT + value / right * (WIDTH - LEFT - MARGIN)).round();
         let y = |value: f64| (HEIGHT - BOTTOM - value / top * (HEIGHT - BOTTOM - MARGIN)).round();
         let line = |points: &[(f64, f64)]| {

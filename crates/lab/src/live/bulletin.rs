@@ -56,7 +56,8 @@ impl Bulletin {
         let Self::There(first) = *self else { return Ok(0) };
         let mut stream = open(first, TIME, &[])?;
         let mut sample = || {
-            let (asked, mut told) = (clock(), [0; 8]);
+            let asked = clock();
+            let mut told = [0; 8];
             stream.write_all(&[0])?;
             stream.read_exact(&mut told)?;
             let round_trip = clock() - asked;
@@ -126,7 +127,8 @@ impl Bulletin {
     /// Keeps the board here, for these hosts alone.
     fn keep(listener: TcpListener, hosts: &[SocketAddr]) -> Self {
         let notices = Arc::new(Notices::default());
-        let (hosts, board) = (hosts.to_vec(), notices.clone());
+        let hosts = hosts.to_vec();
+        let board = notices.clone();
         std::thread::spawn(move || {
             let known = |peer: SocketAddr| hosts.iter().any(|host| host.ip() == peer.ip());
             for stream in listener.incoming().flatten().filter(|it| it.peer_addr().is_ok_and(known))
@@ -198,7 +200,8 @@ fn send(stream: &mut TcpStream, bytes: &[u8]) -> io::Result<()> {
 fn receive(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
     let mut length = [0; 8];
     stream.read_exact(&mut length)?;
-    let (length, mut bytes) = (u64::from_be_bytes(length), Vec::new());
+    let length = u64::from_be_bytes(length);
+    let mut bytes = Vec::new();
     let read = stream.take(length.min(LONGEST_NOTICE)).read_to_end(&mut bytes)?;
     if read as u64 == length { Ok(bytes) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
 }
@@ -213,8 +216,8 @@ mod tests {
         const HOUR_NS: i64 = 3_600_000_000_000;
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let hosts = [listener.local_addr().unwrap(); 2];
-        let (_board, second) =
-            (Bulletin::keep(listener, &hosts), Bulletin::open(&hosts, 1).unwrap());
+        let _board = Bulletin::keep(listener, &hosts);
+        let second = Bulletin::open(&hosts, 1).unwrap();
         let began = Instant::now();
         let lead = second.first_hosts_lead_ns(|| true_time_ns() - HOUR_NS).unwrap();
         let error = Duration::from_nanos(lead.abs_diff(HOUR_NS));

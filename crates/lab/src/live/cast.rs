@@ -185,7 +185,8 @@ impl Plan {
     /// Writes the files that [`Cast::load`] and the nodes read.
     pub fn save(&self, out: &Path) -> anyhow::Result<()> {
         if self.network.genesis.snapshot.is_some() {
-            let (all, mut bytes) = (Population::of(&self.script.scenario()?), Vec::new());
+            let all = Population::of(&self.script.scenario()?);
+            let mut bytes = Vec::new();
             let accounts = pockets(&SecretKey::from_seed(self.secret), &all, self.hosts);
             write_snapshot(&self.network.genesis, accounts, &mut bytes)?;
             files::write(&out.join(Cast::SNAPSHOT), &bytes)?;

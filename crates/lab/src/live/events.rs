@@ -28,7 +28,8 @@ type Job = Box<dyn FnOnce(&Arc<Stage>) -> anyhow::Result<()> + Send>;
 
 /// Starts a thread for everything that is to happen, but for events that were over by `since`.
 pub fn schedule(stage: &Arc<Stage>, since: f64) {
-    let (scenario, all) = (&stage.cast.scenario, &stage.cast.all);
+    let scenario = &stage.cast.scenario;
+    let all = &stage.cast.all;
     let spawn = |what: String, act: Job| {
         let stage = stage.clone();
         std::thread::spawn(move || {
@@ -82,7 +83,8 @@ struct Act<'a> {
 impl Act<'_> {
     fn perform(&self) -> anyhow::Result<()> {
         let Self { stage, place, event } = *self;
-        let (scenario, epoch_s) = (&stage.cast.scenario, stage.cast.scenario.size.epoch_s);
+        let scenario = &stage.cast.scenario;
+        let epoch_s = stage.cast.scenario.size.epoch_s;
         let starts = event.starts(epoch_s);
         if let Happening::RollbackDisk { back_epochs } = event.kind
             && starts > back_epochs
@@ -194,7 +196,8 @@ impl Act<'_> {
             let relays = victims.iter().filter(|member| matches!(member, Member::Relay(_)));
             let outage = |&relay| Entry::Outage(stage.cast.key(relay).id(), span);
             stage.recorder.note_all(relays.map(outage).collect());
-            let (all, hit) = (&stage.cast.all, HashSet::<_>::from_iter(victims));
+            let all = &stage.cast.all;
+            let hit = HashSet::<_>::from_iter(victims);
             let is_away = |it: Member| hit.contains(&it) || all.traits(it).arrives > ends;
             if (0..all.users.len()).map(Member::User).all(is_away)
                 || (0..all.relays.len()).map(Member::Relay).all(is_away)
@@ -245,7 +248,8 @@ impl Act<'_> {
     }
 
     fn power_loss(&self, victims: &[Member]) -> anyhow::Result<()> {
-        let (stage, cause) = (self.stage, Cause::Event(self.place));
+        let stage = self.stage;
+        let cause = Cause::Event(self.place);
         // A machine without power says no goodbyes, and its node never learns that its disk is gone.
         stage.net.internet.cut(cause, Some(Cut::Offline(victims.iter().copied().collect())));
         let machines = || victims.iter().filter_map(|member| stage.machine(*member));
@@ -308,15 +312,18 @@ impl Act<'_> {
         one_way: bool,
         flap_s: Option<f64>,
     ) -> anyhow::Result<()> {
-        let (stage, timetable) = (self.stage, self.stage.timetable());
+        let stage = self.stage;
+        let timetable = self.stage.timetable();
         let names_leader = sides.iter().flatten().any(|it| *it == Party::Target(Target::Leader));
         let leader = names_leader.then(|| stage.leader(&format!("sides {}", self.place)));
-        let (scenario, all) = (&stage.cast.scenario, &stage.cast.all);
+        let scenario = &stage.cast.scenario;
+        let all = &stage.cast.all;
         let sides = deal(scenario, all, self.place, sides, leader.transpose()?);
         let cut = Cut::Partition { sides, one_way };
         let ends = self.event.undone(timetable.epoch_s);
         let step = flap_s.map_or(f64::MAX, |flap_s| flap_s.max(0.01) / timetable.epoch_s);
-        let (mut now, mut apart) = (self.event.starts(timetable.epoch_s), true);
+        let mut now = self.event.starts(timetable.epoch_s);
+        let mut apart = true;
         while now < ends {
             stage.net.internet.cut(Cause::Event(self.place), apart.then(|| cut.clone()));
             (now, apart) = (ends.min(now + step), !apart);
@@ -329,7 +336,8 @@ impl Act<'_> {
 
     fn disconnect(&self, victims: &[Member], return_within_s: Option<f64>) -> anyhow::Result<()> {
         const WAVES: usize = 50;
-        let (stage, cause) = (self.stage, Cause::Event(self.place));
+        let stage = self.stage;
+        let cause = Cause::Event(self.place);
         let offline = |members: &[Member]| {
             Some(Cut::Offline(self.lines_of(members.iter().copied().collect())))
         };
@@ -338,7 +346,8 @@ impl Act<'_> {
             self.until_undone()?;
         }
         let timetable = stage.timetable();
-        let (began, spread) = (timetable.now(), return_within_s.unwrap_or(0.0) / timetable.epoch_s);
+        let began = timetable.now();
+        let spread = return_within_s.unwrap_or(0.0) / timetable.epoch_s;
         for wave in 1..=WAVES {
             stage.reach(began + spread * wave as f64 / WAVES as f64)?;
             let [first, next] = [wave - 1, wave].map(|it| victims.len() * it / WAVES);
@@ -356,7 +365,8 @@ impl Act<'_> {
 /// Starts everyone but the founding validators, each in its time. The founding users trickle
 /// in during the warm-up, behind the relays that they need.
 fn arrive(stage: &Arc<Stage>) -> anyhow::Result<()> {
-    let (scenario, all) = (&stage.cast.scenario, &stage.cast.all);
+    let scenario = &stage.cast.scenario;
+    let all = &stage.cast.all;
     let at_a_crowds_pace = scenario.size.users as f64 / FOUNDERS_A_SECOND / scenario.size.epoch_s;
     let trickle = at_a_crowds_pace.min(0.75 * scenario.warmup_epochs as f64).max(0.25);
     let when = |machine: &Machine| match (machine.member, all.traits(machine.member).arrives) {
@@ -377,7 +387,8 @@ fn arrive(stage: &Arc<Stage>) -> anyhow::Result<()> {
 }
 
 fn depart(stage: &Arc<Stage>, index: usize, departure: Departure) -> anyhow::Result<()> {
-    let (member, timetable) = (Member::Relay(index), stage.timetable());
+    let member = Member::Relay(index);
+    let timetable = stage.timetable();
     let Some(machine) = stage.machine(member) else { return Ok(()) };
     stage.reach(departure.at)?;
     let until = timetable.moment(departure.returns.unwrap_or(Event::NEVER));

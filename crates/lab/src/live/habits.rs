@@ -56,8 +56,9 @@ impl Wish {
 
 /// A user's sessions, in order. A clone of its wallet has a life of its own.
 pub fn sessions(scenario: &Scenario, all: &Population, user: usize, clone: bool) -> Vec<Session> {
-    let (habits, online, end) =
-        (&scenario.sessions, scenario.traffic.online_share, scenario.epochs as f64);
+    let habits = &scenario.sessions;
+    let online = scenario.traffic.online_share;
+    let end = scenario.epochs as f64;
     let stream =
         &mut scenario.dice.stream(if clone { "clone's sessions" } else { "sessions" }, user);
     let arrives = all.users[user].traits.arrives;
@@ -108,13 +109,15 @@ fn wishes(
     span: std::ops::Range<f64>,
     stream: &mut Stream,
 ) -> Vec<Wish> {
-    let (traffic, user) = (&scenario.traffic, &all.users[user]);
+    let traffic = &scenario.traffic;
+    let user = &all.users[user];
     let class = &traffic.classes[user.class];
     let peak = traffic.load.iter().map(|(_, load)| *load).reduce(f64::max).unwrap_or(1.0);
     let mean_bytes = class.object_kb * 1e3;
     let each_epoch =
         user.demand_bps / 8.0 / traffic.online_share * scenario.size.epoch_s * peak / mean_bytes;
-    let (mut at, mut wishes) = (span.start, Vec::new());
+    let mut at = span.start;
+    let mut wishes = Vec::new();
     loop {
         at += stream.sample::<f64, _>(Exp1) / each_epoch;
         if !span.contains(&at) {

@@ -61,7 +61,8 @@ pub fn act(
     let timetable = set_up(&stage)?;
 
     if resumed {
-        let (at, there) = (began, stage.machines().filter(|it| it.pid().is_some()));
+        let at = began;
+        let there = stage.machines().filter(|it| it.pid().is_some());
         there.for_each(|machine| stage.note(Note::Restarted { member: machine.member, at }));
     }
     events::schedule(&stage, if resumed { timetable.now() } else { f64::MIN });
@@ -128,7 +129,9 @@ fn set_up(stage: &Arc<Stage>) -> anyhow::Result<Timetable> {
         stage.recorder.note_all(keys.into_iter().map(Entry::Dishonest).collect());
         stage.observer.follow(all.lead_ms());
     }
-    let (relays, probers, users) = (all.relays.len(), all.probers.len(), all.users.len());
+    let relays = all.relays.len();
+    let probers = all.probers.len();
+    let users = all.users.len();
     stage.say(format!("{}: {relays} relays, {probers} probers and {users} users", scenario.name));
     stage.progress.set_length(((scenario.epochs + 1) as f64 * scenario.size.epoch_s) as u64);
     stage.progress.set_style(ProgressStyle::with_template("{wide_bar} {pos}/{len} s")?);
@@ -145,7 +148,8 @@ fn meet(stage: &Stage, point: &str, time: Duration) -> anyhow::Result<Vec<usize>
 /// Waits for a quiet epoch to settle, and for a second if honest relays' pay is still held.
 fn drain(stage: &Stage) -> anyhow::Result<()> {
     let Cast { scenario, all, .. } = &stage.cast;
-    let (timetable, last) = (stage.timetable(), scenario.epochs as f64);
+    let timetable = stage.timetable();
+    let last = scenario.epochs as f64;
     let to_be_paid = |row: &tollgate_protocol::Payout| {
         let honest = stage.relays.get(&row.relay).is_some_and(|&it| all.relays[it].traits.honest());
         honest && row.held_bytes > ByteCount::ZERO && row.capacity_bps.is_some()
@@ -174,7 +178,8 @@ fn read_saved(stage: &Stage) -> anyhow::Result<()> {
 /// Tends the machines twice a second, and takes stock at each epoch's end.
 fn watch(stage: &Arc<Stage>) -> anyhow::Result<()> {
     let timetable = stage.timetable();
-    let (mut stock, mut told) = (Stock::new(stage), 0);
+    let mut stock = Stock::new(stage);
+    let mut told = 0;
     for epoch in timetable.now() as usize.. {
         let end = (epoch + 1) as f64;
         while !timetable.until(end).is_zero() {
@@ -202,10 +207,12 @@ fn describe(stage: &Stage, Settled { summary, payouts, measurements, .. }: &Sett
     let shares =
         payouts.iter().filter_map(|row| Some(row.capacity_bps?.0 as f64 / link(&row.relay)?));
     let shares: Vec<_> = shares.collect();
-    let (scored, median) = (shares.len(), quantile(&shares, 0.5).unwrap_or(0.0));
+    let scored = shares.len();
+    let median = quantile(&shares, 0.5).unwrap_or(0.0);
     let paid: ByteCount = payouts.iter().map(|row| row.paid_bytes).sum();
     let held: ByteCount = payouts.iter().map(|row| row.held_bytes).sum();
-    let (epoch, relays) = (summary.epoch, measurements.len());
+    let epoch = summary.epoch;
+    let relays = measurements.len();
     format!(
         "epoch {epoch} settled: {scored} of {relays} relays scored, the median at {median:.2} of its \
          link; {paid} paid, {held} held"
@@ -248,7 +255,8 @@ impl Stock {
     }
 
     fn take(&mut self, stage: &Stage, epoch: usize) {
-        let (internet, epoch_s) = (&stage.net.internet, stage.timetable().epoch_s);
+        let internet = &stage.net.internet;
+        let epoch_s = stage.timetable().epoch_s;
         for (relay, before) in self.probed.iter_mut().enumerate() {
             let bytes = internet.probed_bytes(relay) - *before;
             *before += bytes;
@@ -259,7 +267,8 @@ impl Stock {
         for (relay, before) in self.delivered.iter_mut().enumerate() {
             let now = stage.tally.delivered(relay);
             if now != *before {
-                let (delivered, direct) = (now.0 - before.0, now.1 - before.1);
+                let delivered = now.0 - before.0;
+                let direct = now.1 - before.1;
                 stage.note(Note::Delivered { relay, epoch, delivered, direct });
             }
             *before = now;
@@ -275,7 +284,8 @@ impl Stock {
                 });
             }
         }
-        let (lag, ticks) = (internet.lag(), processor_ticks());
+        let lag = internet.lag();
+        let ticks = processor_ticks();
         let lagging = (lag - self.lag).as_secs_f64() / epoch_s;
         let starved = self.starved_us.swap(0, Relaxed) as f64 / 1e6 / epoch_s;
         let busy = (ticks.0 - self.ticks.0) / (ticks.1 - self.ticks.1).max(1.0);

@@ -15,7 +15,8 @@ const OPENED_AT_ONCE: usize = 64;
 /// Opens this host's share of them, to the relays that are here. They have until the warm-up ends, or
 /// the first epoch if there is none.
 pub fn open(stage: &Arc<Stage>) -> anyhow::Result<()> {
-    let (scenario, timetable) = (&stage.cast.scenario, stage.timetable());
+    let scenario = &stage.cast.scenario;
+    let timetable = stage.timetable();
     let founders = scenario.size.relays;
     let here = |place: &usize| stage.layout.has(&stage.cast.all, Member::Relay(place % founders));
     let places: Vec<_> =
@@ -26,7 +27,8 @@ pub fn open(stage: &Arc<Stage>) -> anyhow::Result<()> {
     let relay = |index| stage.cast.key(Member::Relay(index)).id();
     let relays: Vec<RelayId> = (0..founders).map(relay).collect();
     let key = stage.cast.idle_key(stage.layout.here);
-    let (folder, uplink) = (stage.cast.memory().join("idle"), stage.observer.uplink());
+    let folder = stage.cast.memory().join("idle");
+    let uplink = stage.observer.uplink();
     let deadline = timetable.until(scenario.warmup_epochs.max(1) as f64);
     let opened = stage.observer.run(async move {
         let wallet = &Wallet::open(key, &folder, uplink)?;

@@ -177,7 +177,8 @@ impl<'a> Judge<'a> {
             }
             users
         };
-        let (here, there) = (moved(self), moved(calm));
+        let here = moved(self);
+        let there = moved(calm);
         for (name, dry_too) in
             [("partition_goodput_share", false), ("partition_goodput_share_all_users", true)]
         {
@@ -280,10 +281,12 @@ impl<'a> Judge<'a> {
     fn apply_postures(&self, histories: &mut Histories) {
         let Cast { scenario, all, .. } = self.cast;
         for (relay, history) in all.relays.iter().zip(histories) {
-            let (adversary, mut score_mbps) = (relay.traits.adversary_in(scenario), None);
+            let adversary = relay.traits.adversary_in(scenario);
+            let mut score_mbps = None;
             for (epoch, seen) in history.epochs.iter_mut().enumerate() {
-                let (epoch, link_mbps, claim_mbps) =
-                    (epoch as f64 + 0.5, seen.link_bps / 1e6, relay.claim_mbps);
+                let epoch = epoch as f64 + 0.5;
+                let link_mbps = seen.link_bps / 1e6;
+                let claim_mbps = relay.claim_mbps;
                 let sight = Sight { form: Form::Live, epoch, link_mbps, claim_mbps, score_mbps };
                 seen.offered_bps = seen.link_bps * Posture::of(adversary, sight).offered();
                 score_mbps = seen.score_bps.map(|score| score / 1e6);
@@ -295,7 +298,8 @@ impl<'a> Judge<'a> {
         let lead_ms = self.cast.all.lead_ms();
         let relays = self.cast.relays_by_id();
         for settled in &self.seen.settled {
-            let (summary, epoch) = (&settled.summary, self.epoch_of(settled.ended));
+            let summary = &settled.summary;
+            let epoch = self.epoch_of(settled.ended);
             for &index in settled.payouts.iter().filter_map(|row| relays.get(&row.relay)) {
                 // A relay that is down just after an epoch is not waiting for the ledger.
                 let epochs = &mut histories[index].epochs;
@@ -324,8 +328,11 @@ impl<'a> Judge<'a> {
     }
 
     fn users(&self, report: &mut Report) {
-        let (mut first_bytes, mut recoveries, mut stalls) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut transfers, mut failures) = (0.0, 0.0);
+        let mut first_bytes = Vec::new();
+        let mut recoveries = Vec::new();
+        let mut stalls = Vec::new();
+        let mut transfers = 0.0;
+        let mut failures = 0.0;
         let mut restorations = Vec::new();
         let mut transfer_times = Vec::new();
         for note in &self.seen.notes {
@@ -342,7 +349,8 @@ impl<'a> Judge<'a> {
                 _ => {}
             }
         }
-        let (scenario, (asked, moved)) = (&self.cast.scenario, self.goodput());
+        let scenario = &self.cast.scenario;
+        let (asked, moved) = self.goodput();
         let judged_s = (scenario.epochs - scenario.warmup_epochs) as f64 * scenario.size.epoch_s;
         let measures = &mut report.measures;
         measures.set("new_user_first_byte_p95_s", quantile(&first_bytes, 0.95));
@@ -358,9 +366,11 @@ impl<'a> Judge<'a> {
     }
 
     fn recoveries(&self, histories: &Histories, report: &mut Report) {
-        let (Cast { scenario, all, .. }, timetable) = (self.cast, self.seen.timetable);
+        let Cast { scenario, all, .. } = self.cast;
+        let timetable = self.seen.timetable;
         let epoch_s = scenario.size.epoch_s;
-        let (outages, mut catch_ups) = (Outages::of(scenario, all), Vec::new());
+        let outages = Outages::of(scenario, all);
+        let mut catch_ups = Vec::new();
         for healing in outages.healings() {
             let there = |index: usize| {
                 let mut later = histories[index].epochs.iter().skip(healing.at as usize + 1);
@@ -450,9 +460,11 @@ impl<'a> Judge<'a> {
             }
         }
         let worst = |place: usize| hosts.values().map(|means| means[place]).fold(0.0, f64::max);
-        let (behind, busy) = (worst(0).max(worst(1)), worst(2));
+        let behind = worst(0).max(worst(1));
+        let busy = worst(2);
         if behind > TOLERATED_STRAIN || busy > 1.0 - TOLERATED_STRAIN {
-            let (behind, busy) = (behind * 100.0, busy * 100.0);
+            let behind = behind * 100.0;
+            let busy = busy * 100.0;
             report.void(format!("a host's processors were {busy:.0}% busy, and it was behind {behind:.0}% of the time"));
         }
         if self.cast.script.control.is_none() {

@@ -71,8 +71,9 @@ impl Observer {
     /// From now on, collects each epoch as it settles, and shows the checker what validators serve.
     /// `lead_ms` is how far ahead the ledger's time is when no clock has jumped.
     pub fn follow(&self, lead_ms: u64) {
-        let (uplink, settled, reader) =
-            (self.uplink.clone(), self.settled.clone(), self.reader.clone());
+        let uplink = self.uplink.clone();
+        let settled = self.settled.clone();
+        let reader = self.reader.clone();
         self.runtime.spawn(async move { reader.watch().await });
         self.runtime.spawn(async move {
             loop {
@@ -134,7 +135,8 @@ impl Observer {
     /// Has a new reader, with nothing but the network file, ask these validators for every epoch.
     pub fn audit(&self, file: &Path, asked: &[Member]) -> anyhow::Result<Result<u64, String>> {
         let (network, endpoints) = tollgate_node::config::load_network(file)?;
-        let (epochs, asked) = (self.settled().len() as u64, asked.to_vec());
+        let epochs = self.settled().len() as u64;
+        let asked = asked.to_vec();
         let recorder = self.recorder.clone();
         self.run(async move { audit(&network, &endpoints, &asked, &recorder, epochs).await })
     }

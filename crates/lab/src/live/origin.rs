@@ -149,7 +149,8 @@ async fn answer<S>(stream: S, origin: Origin, credit: Credit) -> Result<()>
 where
     S: AsyncRead + AsyncWrite + Unpin,
 {
-    let (mut stream, mut heard) = (BufReader::with_capacity(CHUNK, stream), Instant::now());
+    let mut stream = BufReader::with_capacity(CHUNK, stream);
+    let mut heard = Instant::now();
     loop {
         let transfer = Transfer::read(&mut stream).await?;
         let mut checked = |bytes| {
@@ -166,7 +167,8 @@ where
         if origin.wait_ms > 0.0 {
             sleep(Duration::from_secs_f64(origin.wait_ms / 1e3)).await;
         }
-        let (mut lump_began, mut lump) = (Instant::now(), 0.0);
+        let mut lump_began = Instant::now();
+        let mut lump = 0.0;
         for chunk in payload(!transfer.seed, transfer.down) {
             if lump >= origin.lump_bytes && origin.mbps.is_finite() {
                 let due = lump_began + Duration::from_secs_f64(lump * 8e-6 / origin.mbps);
@@ -241,14 +243,16 @@ mod tests {
 
     #[tokio::test]
     async fn both_ends_credit_every_byte_of_transfers_on_one_stream() {
-        let ((user, origin), up) = (tokio::io::duplex(999), Arc::new(AtomicUsize::new(0)));
+        let (user, origin) = tokio::io::duplex(999);
+        let up = Arc::new(AtomicUsize::new(0));
         let counted = up.clone();
         let credit =
             move |route, bytes| _ = counted.fetch_add(bytes * usize::from(route == ROUTE), Relaxed);
         let slow = Origin { mbps: 4.0, lump_bytes: 20e3, wait_ms: 30.0 };
         let began = Instant::now();
         tokio::spawn(answer(origin, slow, Arc::new(credit)));
-        let (mut user, mut down) = (BufReader::new(user), 0);
+        let mut user = BufReader::new(user);
+        let mut down = 0;
         for _ in 0..2 {
             TRANSFER.ask(&mut user, |bytes| down += bytes).await.unwrap();
         }

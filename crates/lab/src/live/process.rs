@@ -34,7 +34,8 @@ impl Process {
         command.stderr(File::options().create(true).append(true).open(&log)?);
         let spawn = || command.spawn().with_context(|| format!("cannot start {member}"));
         let mut child = stage.net.machine(stage.wire(member, now.line)).run(spawn)?;
-        let (output, stage) = (child.stdout.take().context("no pipe")?, stage.clone());
+        let output = child.stdout.take().context("no pipe")?;
+        let stage = stage.clone();
         std::thread::spawn(move || {
             let lines = BufReader::new(output).lines().map_while(Result::ok);
             lines

@@ -65,7 +65,8 @@ impl Stage {
         bulletin: Bulletin,
         progress: ProgressBar,
     ) -> anyhow::Result<Self> {
-        let (scenario, all) = (&cast.scenario, &cast.all);
+        let scenario = &cast.scenario;
+        let all = &cast.all;
         std::fs::create_dir_all(cast.out.join("logs"))?;
         std::fs::create_dir_all(cast.memory())?;
         mount(Some("tmpfs"), &cast.memory(), Some("tmpfs"), MsFlags::empty(), None::<&str>)?;
@@ -90,7 +91,8 @@ impl Stage {
         }) {
             tally.expect(&habits::sessions(scenario, all, user, false), scenario.size.epoch_s);
         }
-        let (credit, origins) = (tally.clone(), all.origins.clone());
+        let credit = tally.clone();
+        let origins = all.origins.clone();
         observer.run(async move {
             origin::serve(origins, Arc::new(move |route, bytes| credit.moved(route, bytes)))
         })??;
@@ -129,7 +131,8 @@ impl Stage {
 
     /// Waits until a moment. Fails if the run ends first.
     pub fn reach(&self, epoch: f64) -> anyhow::Result<()> {
-        let (wait, mut over) = (self.timetable().until(epoch), self.over.0.lock());
+        let wait = self.timetable().until(epoch);
+        let mut over = self.over.0.lock();
         self.over.1.wait_while_for(&mut over, |over| !*over, wait);
         ensure!(!*over, "the run is over");
         Ok(())
@@ -192,7 +195,8 @@ impl Stage {
 
     /// The relays on this host that a friend could recommend just now: listening, there, and not blocked.
     pub fn recommendable(&self) -> Vec<Contact> {
-        let (now, mut contacts) = (self.timetable().now(), self.contacts.lock().clone());
+        let now = self.timetable().now();
+        let mut contacts = self.contacts.lock().clone();
         contacts.retain(|&index, _| {
             self.cast.all.relays[index].present_at(now) && !self.is_blocked(index)
         });

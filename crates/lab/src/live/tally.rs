@@ -133,7 +133,8 @@ impl Tally {
 
     /// Bytes have proved right, at a user or at an origin.
     pub fn moved(&self, route: Route, bytes: usize) {
-        let (bytes, relay) = (bytes as u64, |index: u32| self.relays.get(index as usize));
+        let bytes = bytes as u64;
+        let relay = |index: u32| self.relays.get(index as usize);
         let (Some(user), Some(entry)) = (self.users.get(route.user as usize), relay(route.entry))
         else {
             return;
@@ -148,8 +149,8 @@ impl Tally {
     /// Bytes have proved right at a user, which ends any wait of its.
     pub fn received(&self, route: Route, bytes: usize) {
         self.moved(route, bytes);
-        let (mut attention, entry) =
-            (self.users[route.user as usize].attention.lock(), route.entry as usize);
+        let mut attention = self.users[route.user as usize].attention.lock();
+        let entry = route.entry as usize;
         attention.entry = Some(entry);
         let arrived = attention.arrived.take().map(|at| Note::FirstByte { wait_s: since(at) });
         let lost = attention.lost.take_if(|(_, blocked)| *blocked != entry);
@@ -280,7 +281,8 @@ impl Tally {
         self.channels.lock().values().for_each(|channel| saved[channel.relay] += channel.saved.0);
         let mut notes = std::mem::take(&mut *self.waits.lock());
         for (relay, ((all, direct), saved)) in self.relays.iter().zip(saved).enumerate() {
-            let (delivered, direct) = (all.load(Relaxed), direct.load(Relaxed));
+            let delivered = all.load(Relaxed);
+            let direct = direct.load(Relaxed);
             notes.extend((delivered + saved > 0).then_some(Note::Carried {
                 relay,
                 delivered,
@@ -296,8 +298,8 @@ impl Tally {
             });
         }
         for (user, tally) in self.users.iter().enumerate() {
-            let (bytes, ran_dry) =
-                (tally.partition_bytes.load(Relaxed), tally.ran_dry.load(Relaxed));
+            let bytes = tally.partition_bytes.load(Relaxed);
+            let ran_dry = tally.ran_dry.load(Relaxed);
             let mut attention = tally.attention.lock();
             notes.extend(attention.take_restored_wait());
             notes.extend((bytes > 0).then_some(Note::Partitioned { user, bytes, ran_dry }));

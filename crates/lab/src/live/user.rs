@@ -57,7 +57,8 @@ impl Device {
         // The C library's callers cannot be told of a lifetime, and this is sixteen bytes.
         let quirks: &Quirks = Box::leak(Box::new(Quirks::none()));
         quirks.set(now.condition);
-        let (stage, switch) = (stage.clone(), Arc::new(Switch::default()));
+        let stage = stage.clone();
+        let switch = Arc::new(Switch::default());
         let life = Life { stage: stage.clone(), user, data, clone, quirks, switch: switch.clone() };
         let thread = std::thread::Builder::new().name("user".to_owned()).spawn(move || {
             if let Err(error) = life.live() {
@@ -134,7 +135,8 @@ struct Life {
 impl Life {
     fn live(self) -> anyhow::Result<()> {
         let Self { ref stage, user, clone, quirks, .. } = self;
-        let (internet, timetable) = (&stage.net.internet, stage.timetable());
+        let internet = &stage.net.internet;
+        let timetable = stage.timetable();
         if stage.cast.all.users[user].traits.adversary.is_some() {
             return self.cheat();
         }
@@ -172,7 +174,8 @@ impl Life {
 
     /// A cheater does nothing else, and does not trouble to live behind a firewall.
     fn cheat(&self) -> anyhow::Result<()> {
-        let (stage, walled) = (&self.stage, Net::walled(&self.stage.cast.scenario));
+        let stage = &self.stage;
+        let walled = Net::walled(&self.stage.cast.scenario);
         stage.net.machine(if walled { Wire::Outside } else { Wire::Users }).enter()?;
         let address =
             Owner::Member(Member::User(self.user), stage.net.internet.user_address(self.user));
@@ -184,7 +187,8 @@ impl Life {
             .map(|endpoint| Arc::new(Direct::new(stage.cast.network.id(), endpoint, source)));
         let routes = routes.map(|route| stage.recorder.tap(&stage.cast.network, route)).collect();
         let Some(rogue) = Rogue::of_user(stage, self.user, routes) else { return Ok(()) };
-        let (rogue, stash) = (Rogue { source, ..rogue }, Stash::default());
+        let rogue = Rogue { source, ..rogue };
+        let stash = Stash::default();
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             tokio::select! {
                 () = self.switch.obey() => Ok(()),

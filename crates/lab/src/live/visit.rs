@@ -72,7 +72,8 @@ impl<'a> Visit<'a> {
 
     /// Waits for the session to begin, and sees it through. `vanish` takes the user off the network.
     pub async fn make(&self, vanish: impl FnOnce()) -> anyhow::Result<()> {
-        let (Self { stage, user, session, .. }, timetable) = (self, self.stage.timetable());
+        let Self { stage, user, session, .. } = self;
+        let timetable = self.stage.timetable();
         timetable.reach(session.starts).await;
         stage.tally.came_online(*user);
         let arrives = stage.cast.all.users[*user].traits.arrives;
@@ -101,7 +102,8 @@ impl<'a> Visit<'a> {
     }
 
     async fn start_client(&self) -> anyhow::Result<Client> {
-        let (Self { stage, user, session, .. }, cast) = (self, &self.stage.cast);
+        let Self { stage, user, session, .. } = self;
+        let cast = &self.stage.cast;
         let invited = *user >= stage.users_with_files;
         loop {
             let usual = Config::default();
@@ -119,8 +121,8 @@ impl<'a> Visit<'a> {
                 ..usual
             };
             let network = (!invited).then(|| (cast.network.clone(), cast.endpoints.clone()));
-            let (config, key) =
-                (cast.script.tune("client", config)?, cast.key(Member::User(*user)));
+            let config = cast.script.tune("client", config)?;
+            let key = cast.key(Member::User(*user));
             match Client::start_with(config, key, network, self.hooks()).await {
                 Ok(client) => return Ok(client),
                 Err(error) => stage.tally.ended(&format!("starting: {error}"), None),
@@ -143,9 +145,11 @@ impl<'a> Visit<'a> {
     }
 
     fn hooks(&self) -> Hooks {
-        let (user, spent) = (self.user, self.spent.clone());
+        let user = self.user;
+        let spent = self.spent.clone();
         let latest = Arc::new(Mutex::new(HashMap::<RelayId, (ChannelId, f64)>::new()));
-        let (stage, channels) = (self.stage.clone(), latest.clone());
+        let stage = self.stage.clone();
+        let channels = latest.clone();
         let signed = move |terms: &Terms, total| {
             stage.recorder.signed(terms.id, total);
             stage
@@ -157,7 +161,8 @@ impl<'a> Visit<'a> {
                 spent.notify_one();
             }
         };
-        let (stage, underway) = (self.stage.clone(), self.underway.clone());
+        let stage = self.stage.clone();
+        let underway = self.underway.clone();
         let wallet = self.wallet.clone();
         let left = move |relay, why: &Departure| {
             tracing::debug!(user, relay = stage.relays.get(&relay), %why, "left a relay");
@@ -185,7 +190,8 @@ impl<'a> Visit<'a> {
             {
                 // A relay that left, and is back at another address, is still gone from this one.
                 // That is no excuse if the user has signed there since, and still has a channel.
-                let (now, used) = (stage.timetable().now(), last.map(|(_, used)| used));
+                let now = stage.timetable().now();
+                let used = last.map(|(_, used)| used);
                 let found = |at| used.is_some_and(|used| used > at) && funded.is_some();
                 let departure = stage.cast.all.relays[relay].departure;
                 let moved = departure.is_some_and(|it| it.at < now && !found(it.at));
@@ -258,7 +264,9 @@ impl<'a> Visit<'a> {
 
     /// Leaves in `wish` what is still wanted.
     async fn attempt(&self, client: &Client, wish: &mut Wish) -> Result<(), String> {
-        let (stage, began, origin) = (self.stage, Instant::now(), origin::address(wish.origin));
+        let stage = self.stage;
+        let began = Instant::now();
+        let origin = origin::address(wish.origin);
         let connection = client
             .connect(&origin.ip().to_string(), origin.port())
             .await
@@ -276,7 +284,8 @@ impl<'a> Visit<'a> {
 
         let way = connection.route();
         let listed = self.underway.begin(transfer);
-        let (heard, stall) = (Cell::new(began), Cell::new(Duration::ZERO));
+        let heard = Cell::new(began);
+        let stall = Cell::new(Duration::ZERO);
         let checked = |bytes| {
             // The connection may have been resumed through another first hop.
             let place = |relay: &RelayId| stage.relays.get(relay).map(|&index| index as u32);
@@ -291,7 +300,9 @@ impl<'a> Visit<'a> {
             let since = heard.replace(Instant::now());
             stall.set(stall.get().max(since.elapsed()));
             if transfer.up <= transfer.down {
-                let (at, ms, first) = (true_time().0, since.elapsed().as_millis(), since == began);
+                let at = true_time().0;
+                let ms = since.elapsed().as_millis();
+                let first = since == began;
                 tracing::trace!(target: "stalls", relay = entry, at, ms, first, "waited");
             }
             *wish = Wish { up: 0, down: wish.down - bytes as u32, ..*wish };
@@ -304,8 +315,8 @@ impl<'a> Visit<'a> {
             }
         };
         let (socket, proxys_end) = tokio::io::duplex(SOCKET_BYTES);
-        let (mut socket, proxy) =
-            (BufReader::new(socket), tokio::spawn(connection.carry(proxys_end)));
+        let mut socket = BufReader::new(socket);
+        let proxy = tokio::spawn(connection.carry(proxys_end));
         let outcome = tokio::select! {
             outcome = transfer.ask(&mut socket, checked) => outcome,
             () = silence => Err(ErrorKind::TimedOut.into()),

@@ -18,7 +18,8 @@ pub fn table(cast: &Cast, seen: &Seen) -> anyhow::Result<String> {
     let seats: HashMap<SeatId, _> = cast.all.probers.iter().enumerate().map(seat).collect();
     let mbps =
         |rate: Option<Rate>| rate.map(|it| format!("{:.2}", it.0 as f64 / 1e6)).unwrap_or_default();
-    let (relays, mut table) = (cast.relays_by_id(), HEADINGS.to_owned());
+    let relays = cast.relays_by_id();
+    let mut table = HEADINGS.to_owned();
     for settled in &seen.settled {
         for row in &settled.measurements {
             let Some(&index) = relays.get(&row.relay) else { continue };
@@ -30,8 +31,10 @@ pub fn table(cast: &Cast, seen: &Seen) -> anyhow::Result<String> {
                 .find(|it| it.relay == row.relay)
                 .map_or(0, |it| it.paid_bytes.0);
             let [claim, score] = [Some(row.claim_bps), row.capacity_bps].map(mbps);
-            let (epoch, link, queue, reason) =
-                (settled.summary.epoch, relay.up_mbps, relay.queue_ms, row.reason);
+            let epoch = settled.summary.epoch;
+            let link = relay.up_mbps;
+            let queue = relay.queue_ms;
+            let reason = row.reason;
             for vote in &row.reports {
                 let Some(seat) = seats.get(&vote.seat) else { continue };
                 let [found, pull] = [Some(vote.bps), vote.pull_bps].map(mbps);

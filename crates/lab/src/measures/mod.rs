@@ -100,7 +100,8 @@ pub fn victim_score_share(
     seen: &Histories,
     control: &Histories,
 ) -> Option<f64> {
-    let (mut smeared, mut fair) = (0.0, 0.0);
+    let mut smeared = 0.0;
+    let mut fair = 0.0;
     for index in victims(scenario, all) {
         let pairs = seen[index].epochs.iter().zip(&control[index].epochs);
         let judged = pairs.take(scenario.epochs as usize).skip(scenario.warmup_epochs as usize);
@@ -152,7 +153,9 @@ impl Run<'_> {
     }
 
     fn honest_scores(&self, measures: &mut Measures) {
-        let (mut scores, mut due, mut first_scores) = (Vec::new(), 0.0, Vec::new());
+        let mut scores = Vec::new();
+        let mut due = 0.0;
+        let mut first_scores = Vec::new();
         for (relay, history) in self.honest() {
             for epoch in self.scenario.judged().filter(|&epoch| history.seasoned(epoch)) {
                 let RelayEpoch { link_bps, score_bps, .. } = history.epochs[epoch];
@@ -178,10 +181,14 @@ impl Run<'_> {
     }
 
     fn honest_pay(&self, measures: &mut Measures) {
-        let (mut paid, mut delivered, mut shares) = (0.0, 0.0, Vec::new());
-        let (mut behind_nat, mut earning) = (0.0, 0.0);
+        let mut paid = 0.0;
+        let mut delivered = 0.0;
+        let mut shares = Vec::new();
+        let mut behind_nat = 0.0;
+        let mut earning = 0.0;
         for (relay, history) in self.honest() {
-            let (pay, bytes) = (history.honest_pay_bytes(), history.delivered_bytes as f64);
+            let pay = history.honest_pay_bytes();
+            let bytes = history.delivered_bytes as f64;
             paid += pay;
             delivered += bytes;
             if relay.departure.is_none_or(|departure| departure.returns.is_some()) {
@@ -200,7 +207,8 @@ impl Run<'_> {
     }
 
     fn costs(&self, measures: &mut Measures) {
-        let (mut probed_bits, mut links_bps) = (0.0, 0.0);
+        let mut probed_bits = 0.0;
+        let mut links_bps = 0.0;
         for (index, (relay, history)) in self.all.relays.iter().zip(self.seen).enumerate() {
             for (epoch, seen) in
                 self.scenario.judged().filter_map(|n| Some((n, history.epochs.get(n)?)))
@@ -246,7 +254,8 @@ mod tests {
     }
 
     fn measure(scenario: &Scenario, change: impl FnOnce(&mut Histories)) -> Report {
-        let (all, mut report) = (Population::of(scenario), Report::default());
+        let all = Population::of(scenario);
+        let mut report = Report::default();
         let mut seen = steady(&all);
         change(&mut seen);
         of_relays(scenario, &all, &seen, &mut report);

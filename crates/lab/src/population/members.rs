@@ -188,7 +188,8 @@ impl Relay {
     }
 
     pub(super) fn sample(scenario: &Scenario, index: usize) -> Self {
-        let (habits, stream) = (&scenario.relays, &mut scenario.dice.stream("relay", index));
+        let habits = &scenario.relays;
+        let stream = &mut scenario.dice.stream("relay", index);
         let up_mbps = scenario.size.relay_up_mbps.sample(stream);
         let (least, most) = scenario.form.claims_mbps();
         Self {
@@ -227,7 +228,8 @@ impl User {
     pub const USUAL_MBPS: f64 = 20.0;
 
     pub(super) fn sample(scenario: &Scenario, index: usize) -> Self {
-        let (network, stream) = (&scenario.network, &mut scenario.dice.stream("user", index));
+        let network = &scenario.network;
+        let stream = &mut scenario.dice.stream("user", index);
         let classes: Vec<_> = scenario.traffic.classes.iter().enumerate().collect();
         let chosen = classes.choose_weighted(stream, |(_, class)| class.users.max(0.0));
         let &(class, habits) = chosen.expect("a scenario has a class with users");
@@ -248,7 +250,8 @@ impl Origin {
     pub const COUNT: usize = 254;
 
     pub(super) fn sample(scenario: &Scenario, index: usize) -> Self {
-        let (traffic, stream) = (&scenario.traffic, &mut scenario.dice.stream("origin", index));
+        let traffic = &scenario.traffic;
+        let stream = &mut scenario.dice.stream("origin", index);
         Self {
             mbps: speed(traffic.origin_mbps.as_ref(), stream),
             lump_bytes: traffic.origin_lump_kb.sample(stream).max(1.0) * 1e3,

@@ -192,7 +192,8 @@ impl Population {
 
     /// Adds a newcomer for each relay that will leave for good, and returns all the departures.
     fn replace_leavers(&mut self, scenario: &Scenario) -> Vec<Departure> {
-        let (habits, epochs) = (&scenario.relays, scenario.epochs as f64);
+        let habits = &scenario.relays;
+        let epochs = scenario.epochs as f64;
         let count = portion(habits.churn_per_hour * epochs / 6.0, scenario.size.relays);
         let mut departures = Vec::new();
         for place in 0..count.min(scenario.size.relays) {
@@ -332,7 +333,8 @@ mod tests {
     #[test]
     fn a_crowd_adds_to_demand_and_leaves_the_founders_as_the_control_has_them() {
         let scenario = shipped("behind-walls", Form::Live).unwrap();
-        let (all, control) = (Population::of(&scenario), Population::of(&scenario.control()));
+        let all = Population::of(&scenario);
+        let control = Population::of(&scenario.control());
         assert_eq!((all.users.len(), control.users.len()), (600, 400));
         assert_eq!(format!("{:?}", &all.users[..400]), format!("{:?}", control.users));
         assert!(all.users[400..].iter().all(|user| (4.2..4.7).contains(&user.traits.arrives)));

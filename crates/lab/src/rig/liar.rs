@@ -37,7 +37,8 @@ impl Lies {
         let told = deeds.clone();
         let liar = Liar::new(network, key, self.relays, Arc::new(move |it| told.lock().push(it)));
         hooks.courier = hooks.courier.take().map(|next| Arc::new(Both(liar.courier(), next)) as _);
-        let (front, next) = (liar.clone(), hooks.api.take());
+        let front = liar.clone();
+        let next = hooks.api.take();
         hooks.api = Some(Box::new(move |api: Router| {
             let api = front.front(api).route(DEEDS, get(async move || Json(deeds.lock().clone())));
             next.into_iter().fold(api, |api, next| next(api))
@@ -51,7 +52,8 @@ impl Lies {
         while validator.status().epoch.0 < from as u64 {
             tokio::time::sleep(Duration::from_millis(200)).await;
         }
-        let (kind, target) = (Attack::LyingSettlementNode { acts, victim_share }, Target::Leader);
+        let kind = Attack::LyingSettlementNode { acts, victim_share };
+        let target = Target::Leader;
         liar.turn(&Adversary { kind, name, from, target, share: None });
     }
 }

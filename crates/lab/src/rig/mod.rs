@@ -139,7 +139,9 @@ impl Rig {
         let founding = Founding::seeded(&founders, keys.of("ceremony", 0).seed())?;
         fs::write(folder.join(Self::FOUNDING), founding.to_bytes())?;
 
-        let (key, mint, validators) = (founding.key(), founding.mint(), founding.validators());
+        let key = founding.key();
+        let mint = founding.mint();
+        let validators = founding.validators();
         let mut genesis = Genesis {
             name: "lab".into(),
             key,
@@ -162,8 +164,8 @@ impl Rig {
         for (place, key) in founders.iter().enumerate() {
             tollgate_node::files::write_key(&node::identity(&folder, place), key)?;
         }
-        let (local, processes) =
-            (placement.validators_at.is_empty(), founders.iter().map(|_| None).collect());
+        let local = placement.validators_at.is_empty();
+        let processes = founders.iter().map(|_| None).collect();
         let disks = (0..founders.len()).map(|place| Disk::new(node::home(&folder, place), None));
         Ok(Self {
             disks: disks.collect::<Result<_, _>>()?,
@@ -279,7 +281,8 @@ impl Rig {
 
     /// Waits until every validator answers, and returns what the last one said.
     pub async fn ready(&mut self) -> anyhow::Result<Status> {
-        let (deadline, mut place) = (Instant::now() + Duration::from_secs(300), 0);
+        let deadline = Instant::now() + Duration::from_secs(300);
+        let mut place = 0;
         loop {
             match api::status(&self.endpoints[place]).await.filter(|status| status.caught_up) {
                 Some(status) if place + 1 == self.endpoints.len() => return Ok(status),

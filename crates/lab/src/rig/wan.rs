@@ -44,7 +44,8 @@ impl Wan {
     fn queue(&self, bytes: usize, mbps: Option<f64>) -> Option<Duration> {
         const LONGEST_QUEUE: Duration = Duration::from_secs(10);
         let Some(mbps) = mbps else { return Some(Duration::ZERO) };
-        let (idle_at, now) = (&mut *self.idle_at.lock(), Instant::now());
+        let idle_at = &mut *self.idle_at.lock();
+        let now = Instant::now();
         (*idle_at < now + LONGEST_QUEUE).then(|| {
             *idle_at = now.max(*idle_at) + Duration::from_secs_f64(bytes as f64 * 8e-6 / mbps);
             *idle_at - now
@@ -66,7 +67,8 @@ impl Wan {
 
 impl Courier for Wan {
     fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
-        let (paths, mut near) = (self.paths.read(), Vec::new());
+        let paths = self.paths.read();
+        let mut near = Vec::new();
         for &peer in to {
             let path = paths.delays.get(&peer).copied().unwrap_or(Some(Duration::ZERO));
             match path.and_then(|path| Some(path + self.queue(body.len(), paths.mbps)?)) {

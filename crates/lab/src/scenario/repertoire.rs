@@ -55,7 +55,8 @@ impl Attack {
 impl Scenario {
     /// Events may fall in the first quiet epoch, unless it is only quiet for the run being cut short.
     pub(super) fn drop_what_cannot_happen(&mut self, quiet_epoch: bool) {
-        let (regions, end) = (&self.network.regions, self.epochs as f64);
+        let regions = &self.network.regions;
+        let end = self.epochs as f64;
         for pair in self.network.region_rtt_ms.keys() {
             if !regions.iter().any(|a| regions.iter().any(|b| *pair == format!("{a}-{b}"))) {
                 self.not_run

@@ -114,7 +114,8 @@ impl Clock {
 
     /// Weighs a block that saved so many receipts anew, and returns the epoch that it settles.
     pub fn conclude(&mut self, params: &Params, block: &Block, saved: usize) -> Option<Span> {
-        let (now, grace) = (self.now?, self.grace.as_mut()?);
+        let now = self.now?;
+        let grace = self.grace.as_mut()?;
         if now >= grace.most || (now >= grace.least && !block.backlog) {
             grace.satisfied.insert(block.proposer);
         } else if block.backlog && saved >= Self::BACKLOG_RECEIPTS {
@@ -141,7 +142,8 @@ impl Clock {
     }
 
     fn end_if_due(&mut self, params: &Params, now: Timestamp) -> bool {
-        let (ended, is_due) = (self.running, self.grace.is_none() && now >= self.running.end);
+        let ended = self.running;
+        let is_due = self.grace.is_none() && now >= self.running.end;
         if is_due {
             self.running = Span::new(params, ended.epoch.next(), ended.end);
             self.grace = Some(Grace::new(params, ended));
@@ -216,7 +218,8 @@ impl Span {
 
     /// Makes up for what an outage took from it.
     fn make_up(&mut self, params: &Params, before: Timestamp, now: Timestamp) -> bool {
-        let (least_ms, most_ms) = (Self::return_ms(params), Self::measuring_ms(params));
+        let least_ms = Self::return_ms(params);
+        let most_ms = Self::measuring_ms(params);
         self.lost_ms = match now.min(self.end).ms_since(before) {
             // It had ended, so its visits are made.
             0 => 0,

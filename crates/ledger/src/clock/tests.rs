@@ -24,9 +24,12 @@ struct Night {
 
 /// In turn, lets the ledger run and then stops it for so long.
 fn night(params: &Params, outages: &[(u64, u64)]) -> Night {
-    let (mut clock, mut night) = (Clock::default(), Night::default());
-    let (tick_ms, mut time) = (params.epoch_ms / EPOCH, Timestamp(0));
-    let (mut height, mut to_measure) = (0, 0);
+    let mut clock = Clock::default();
+    let mut night = Night::default();
+    let tick_ms = params.epoch_ms / EPOCH;
+    let mut time = Timestamp(0);
+    let mut height = 0;
+    let mut to_measure = 0;
     // When each outage healed, and the epoch in which its backlog counts once it is handed in.
     let mut backlogs: Vec<(u64, Option<Epoch>)> = Vec::new();
     for &(runs, stops) in outages.iter().chain(&[(3 * EPOCH, 0)]) {
@@ -80,7 +83,8 @@ fn catch_up(epoch_ms: u64, series: &[Vec<(u64, u64)>]) -> (u64, u64) {
     let slowest = |outages: &Vec<_>| {
         let Night { catch_ups, settled } = night(&params, outages);
         for pair in settled.windows(2) {
-            let ((before, _), (span, to_measure)) = (pair[0], pair[1]);
+            let (before, _) = pair[0];
+            let (span, to_measure) = pair[1];
             assert!(span.start == before.end && span.length_ms() >= epoch_ms, "{outages:?}");
             assert!(to_measure >= EPOCH / 8, "a burst of epochs: {outages:?}");
         }

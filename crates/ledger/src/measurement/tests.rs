@@ -334,7 +334,8 @@ fn big_earners_come_before_the_rest_and_bonds_that_answer_nobody_last() {
 #[test]
 fn only_a_drawn_seat_s_first_word_in_the_right_epoch_counts() {
     let mut world = World::new(&[0]);
-    let (draw, params) = (world.begin(), world.params());
+    let draw = world.begin();
+    let params = world.params();
     let drawn = |seat: &&RosterSeat| draw.place(seat.id, RelayId([0; 32])).is_some();
     let (inside, outside): (Vec<_>, Vec<_>) = draw.roster().seats.iter().partition(drawn);
     let mut say = |seat: &RosterSeat, epoch, mbps| {
@@ -374,9 +375,12 @@ fn a_replay_catches_a_pull_that_nobody_was_chosen_for() {
 #[test]
 fn a_replay_catches_a_raised_score_and_a_swapped_seat() {
     let mut world = World::new(&[0]);
-    let (draw, params) = (world.begin(), world.params());
+    let draw = world.begin();
+    let params = world.params();
     let rows = world.scorer.settle(&params).measurements;
-    let (mut raised, mut swapped, relay) = (rows.clone(), rows.clone(), rows[0].relay);
+    let mut raised = rows.clone();
+    let mut swapped = rows.clone();
+    let relay = rows[0].relay;
     raised[0].capacity_bps = Some(Rate(1));
     swapped[0].committee[0] = SeatId([99; 32]);
     assert_eq!(replay_scores(&params, &draw, &raised), Err(Discrepancy::Score(relay)));

@@ -11,7 +11,8 @@ fn pay(to: &SecretKey, amount: u64) -> Action {
 
 #[test]
 fn a_repeated_order_is_answered_again_and_a_rival_for_its_nonce_is_refused() {
-    let (mut world, friend) = (World::new(), user(9));
+    let mut world = World::new();
+    let friend = user(9);
     let [first, rival] = [5, 6].map(|amount| world.order(&user(0), pay(&friend, amount)));
     let fact = world.submit(first.clone());
     assert!(matches!(fact, Fact::Accounts(_)));
@@ -49,7 +50,8 @@ fn a_transfer_costs_its_sender_a_fee_which_also_pays_for_emptying_the_account_on
 
 #[test]
 fn an_empty_account_is_forgotten_and_its_old_order_never_runs_again() {
-    let (mut world, friend) = (World::new(), user(9));
+    let mut world = World::new();
+    let friend = user(9);
     world.act(&user(0), pay(&friend, 100));
     let order = world.order(&friend, pay(&user(1), 100));
     world.submit(order.clone());

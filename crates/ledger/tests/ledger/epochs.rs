@@ -30,7 +30,8 @@ fn grace_ms(world: World, mut block: impl FnMut(&mut World, u8)) -> u64 {
 #[test]
 fn epochs_abut_and_each_names_the_root_of_the_one_before() {
     let mut world = World::new();
-    let (first, second) = (world.settle().summary, world.settle().summary);
+    let first = world.settle().summary;
+    let second = world.settle().summary;
     assert_eq!(first.end_ms.ms_since(first.start_ms), EPOCH_MS);
     assert_eq!((second.start_ms, second.previous), (first.end_ms, first.root()));
 }
@@ -131,7 +132,8 @@ fn wherever_an_outage_begins_its_backlog_is_paid_in_full_within_an_epoch_of_its_
                 world.idle(begins_ms);
             }
             world.time = world.time.plus_ms(lasts_ms);
-            let (healed, before) = (world.time, world.settled.len());
+            let healed = world.time;
+            let before = world.settled.len();
             world.block(Vec::new());
             // Relays and seats take a while to find the ledger again.
             world.idle(EPOCH_MS / 3);
@@ -141,7 +143,8 @@ fn wherever_an_outage_begins_its_backlog_is_paid_in_full_within_an_epoch_of_its_
             let story = format!("an outage of {lasts_ms} ms, from {begins_ms} ms");
             assert_eq!((paid, world.settled.len()), (backlog, before + 1), "{story}");
             assert!(world.time.ms_since(healed) < EPOCH_MS, "{story}");
-            let (stretched, next) = (world.settled[before].summary.clone(), world.settle().summary);
+            let stretched = world.settled[before].summary.clone();
+            let next = world.settle().summary;
             assert_eq!(
                 (next.start_ms, next.end_ms),
                 (stretched.end_ms, stretched.end_ms.plus_ms(EPOCH_MS))

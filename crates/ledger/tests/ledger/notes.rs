@@ -25,7 +25,8 @@ fn each_kind_of_spend_can_be_repeated_and_its_note_buys_nothing_else() {
 #[test]
 fn a_note_listed_twice_counts_for_nothing_and_is_still_good() {
     let mut world = World::new();
-    let (note, deposit) = (world.note(size(2)), Purpose::Deposit(user(9).id()));
+    let note = world.note(size(2));
+    let deposit = Purpose::Deposit(user(9).id());
     let twice = world.spend(&[note.clone(), note.clone()], deposit);
     assert_eq!(world.submit(twice), Fact::Refused(Refusal::SpentNote));
     world.submit(world.spend(&[note], deposit));
@@ -120,7 +121,8 @@ fn a_generation_is_dropped_whole_and_its_spent_notes_do_not_come_back_to_life() 
 
 #[test]
 fn a_mint_that_signs_unpaid_notes_cannot_add_to_the_supply() {
-    let (mut world, key) = (World::new(), user(9));
+    let mut world = World::new();
+    let key = user(9);
     let note = world.authority.note(&key, Generation(0), size(6));
     let spend = world.spend(&[(note, key.clone())], Purpose::Deposit(key.id()));
     assert_eq!(world.submit(spend), Fact::Refused(Refusal::ForgedNote));

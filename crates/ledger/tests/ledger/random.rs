@@ -62,7 +62,8 @@ fn step() -> impl Strategy<Value = Step> {
         let shares = prop_oneof![8 => 0..1100u64, 1 => Just(1000)];
         prop_oneof![12 => shares.prop_map(Total::Thousandths), 1 => Just(Total::Overflowing)]
     };
-    let (index, relay) = (any::<Index>, || 0..RELAYS);
+    let index = any::<Index>;
+    let relay = || 0..RELAYS;
     let receipts = prop::collection::vec((index(), total(), prop::bool::weighted(0.1)), 0..5);
     let amount = prop_oneof![0..100_000u64, any::<u64>(), Just(RICH.0)];
     let ms = prop_oneof![4 => 0..3_000u64, 1 => 0..4 * EPOCH_MS];
@@ -178,7 +179,8 @@ impl Trial {
     }
 
     fn send(&mut self, transaction: Transaction) {
-        let (supply, settled) = (self.world.ledger.supply(), self.world.settled.len());
+        let supply = self.world.ledger.supply();
+        let settled = self.world.settled.len();
         let fact = self.world.submit(transaction.clone());
         let refused = matches!(fact, Fact::Refused(_));
         let batch = matches!(fact, Fact::Saved { .. });
@@ -194,7 +196,8 @@ impl Trial {
 
     /// Does in the model what the transaction should have done.
     fn follow(&mut self, transaction: &Transaction, fact: &Fact) {
-        let (params, model) = (self.world.params(), &mut self.model);
+        let params = self.world.params();
+        let model = &mut self.model;
         match transaction {
             Transaction::Spend(spend) => {
                 let first = spend.notes[0];

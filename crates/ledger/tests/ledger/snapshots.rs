@@ -9,7 +9,8 @@ use crate::world::*;
 fn a_snapshot_stays_as_it_was_while_the_ledger_runs_on() {
     let mut world = World::new();
     let (key, _) = world.open();
-    let (snapshot, expected) = (world.ledger.snapshot(), bytes_of(&world.ledger));
+    let snapshot = world.ledger.snapshot();
+    let expected = bytes_of(&world.ledger);
     world.claim(&key, 500).unwrap();
     world.row(true);
     let mut bytes = Vec::new();
@@ -25,7 +26,8 @@ fn a_snapshot_that_is_cut_padded_or_garbled_anywhere_never_passes_and_never_pani
     world.claim(&key, 2 * CAP).unwrap();
     world.row(true);
     world.measure();
-    let (network, bytes) = (world.authority.network(), bytes_of(&world.ledger));
+    let network = world.authority.network();
+    let bytes = bytes_of(&world.ledger);
     let digest = |bytes: &[u8]| Ledger::restore(network, bytes).ok().map(|(_, digest)| digest);
     let genuine = digest(&bytes).unwrap();
     assert_eq!(digest(&[&bytes[..], &[0]].concat()), None);
@@ -40,7 +42,8 @@ fn a_snapshot_that_is_cut_padded_or_garbled_anywhere_never_passes_and_never_pani
 #[test]
 fn a_network_starts_from_the_snapshot_that_its_genesis_names_and_no_other() {
     let draft = World::new().authority.network().clone();
-    let (id, deposit) = (user(9).id(), ByteCount(5));
+    let id = user(9).id();
+    let deposit = ByteCount(5);
     let terms = Terms { id, relay: relay(0).id(), deposit, expires: Epoch(9) };
     let mut preload = Preload::new(&draft);
     preload.channel(terms);

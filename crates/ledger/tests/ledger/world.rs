@@ -145,7 +145,8 @@ impl World {
     }
 
     fn execute_filed(&mut self, block: &Block) -> Checkpoint {
-        let (params, epoch) = (self.authority.network().params(), self.epoch());
+        let params = self.authority.network().params();
+        let epoch = self.epoch();
         let recall = |Lookup { fingerprint, made_in }| {
             let (first, last) = made_in.into_inner();
             let newest = self.filed.range((fingerprint, first)..=(fingerprint, last)).next_back();

@@ -46,7 +46,8 @@ impl Local {
         if origins.is_empty() && origin.is_none() {
             return Err(StartError::NoOrigin);
         }
-        let (hosts, mut sources) = (OwnHosts::new(host_key, origins), config.sources.clone());
+        let hosts = OwnHosts::new(host_key, origins);
+        let mut sources = config.sources.clone();
         sources.shuffle(&mut tollgate_runtime::rng());
         let through_exits: Arc<dyn Origin> = match origin {
             Some(origin) => origin,

@@ -107,7 +107,8 @@ impl<T: Transport> Leg for RemoteLeg<T> {
     }
 
     async fn fetch(&mut self, limits: Limits) -> Result<Fetched, Lost> {
-        let (began, within) = (Instant::now(), Duration::from_millis(limits.timeout_ms) + PATIENCE);
+        let began = Instant::now();
+        let within = Duration::from_millis(limits.timeout_ms) + PATIENCE;
         let (fetched, there_us): (Fetched, u64) = self.ask(Order::Fetch(limits), within).await?;
         let on_the_way = began.elapsed().saturating_sub(Duration::from_micros(there_us));
         Ok(Fetched { trace: fetched.trace.delayed(on_the_way / 2), ..fetched })

@@ -44,7 +44,8 @@ impl WebFiles {
 
     async fn reach(&self, tunnel: &Tunnel, largest: ByteCount) -> Option<impl Download + use<>> {
         let file = self.files.choose(&mut tollgate_runtime::rng())?;
-        let (host, port) = (file.name.to_str().into(), file.uri.port_u16().unwrap_or(443));
+        let host = file.name.to_str().into();
+        let port = file.uri.port_u16().unwrap_or(443);
         let stream = open(tunnel, &Target::Host { host, port }).await.ok()?;
         file.connect(&self.connector, stream, largest).await
     }
@@ -94,7 +95,8 @@ impl<T: Transport> FileDownload<T> {
     async fn request(&mut self, range: Range<u64>) -> Option<()> {
         let path = self.file.uri.path_and_query()?;
         let host = self.file.uri.authority()?;
-        let (first, last) = (range.start, range.end.checked_sub(1)?);
+        let first = range.start;
+        let last = range.end.checked_sub(1)?;
         let request =
             format!("GET {path} HTTP/1.1\r\nHost: {host}\r\nRange: bytes={first}-{last}\r\n\r\n");
         self.stream.write_all(request.as_bytes()).await.ok()?;

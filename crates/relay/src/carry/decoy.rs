@@ -34,8 +34,9 @@ impl Decoy {
         ];
         let [server, title, text, tag, margin, ..] = key.derive("tollgate/decoy/1", &());
         let pick = |choices: &[&'static str], by: u8| choices[usize::from(by) % choices.len()];
-        let (title, text, tag) =
-            (pick(&TITLES, title), pick(&TEXTS, text), pick(&["h1", "h2", "p"], tag));
+        let title = pick(&TITLES, title);
+        let text = pick(&TEXTS, text);
+        let tag = pick(&["h1", "h2", "p"], tag);
         let made = format!(
             "<!DOCTYPE html>\n<html>\n<head><title>{title}</title></head>\n\
              <body style=\"margin:{margin}px\"><{tag}>{text}</{tag}></body>\n</html>\n"

@@ -49,9 +49,11 @@ impl Lobby {
     }
 
     pub fn enter(self: &Arc<Self>, address: IpAddr) -> Place {
-        let (spot, mut rooms) = (self.guests.enter(address), self.rooms.lock());
+        let spot = self.guests.enter(address);
+        let mut rooms = self.rooms.lock();
         rooms.arrivals += 1;
-        let (number, evicted) = (rooms.arrivals, spot.evicted.clone());
+        let number = rooms.arrivals;
+        let evicted = spot.evicted.clone();
         Place { lobby: self.clone(), number, spot: Mutex::new(Some(spot)), evicted }
     }
 
@@ -101,7 +103,8 @@ mod tests {
 
     #[test]
     fn a_full_relay_drops_an_idle_client_for_a_new_one_and_never_a_busy_one() {
-        let (lobby, now) = (Arc::new(Lobby::new(1)), Instant::now());
+        let lobby = Arc::new(Lobby::new(1));
+        let now = Instant::now();
         let [old, new] = [(); 2].map(|()| lobby.enter([192, 0, 2, 1].into()));
         old.mark_paying(now);
         assert!(!new.make_room(now + Lobby::IDLE / 2));

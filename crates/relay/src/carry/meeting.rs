@@ -134,7 +134,8 @@ impl MeetingPoint {
         let mut calls = self.switchboard.join(id)?;
 
         let (mut ringing, mut rung) = (HashMap::<u64, oneshot::Sender<u16>>::new(), 0);
-        let (mut word, mut status) = (Some(FromMeeting::Ready), self.status.clone());
+        let mut word = Some(FromMeeting::Ready);
+        let mut status = self.status.clone();
         loop {
             if let Some(word) = word {
                 timeout(PATIENCE, poll_fn(|cx| poll_drained(&mut send, cx))).await.ok()?.ok()?;
@@ -178,7 +179,8 @@ impl MeetingPoint {
 impl Switchboard {
     /// A relay's newer connection replaces its older.
     fn join(&self, relay: RelayId) -> Option<mpsc::Receiver<Ringing>> {
-        let (mut lines, (line, calls)) = (self.0.lock(), mpsc::channel(MAX_RINGING));
+        let mut lines = self.0.lock();
+        let (line, calls) = mpsc::channel(MAX_RINGING);
         lines.retain(|id, (line, _)| *id != relay && !line.is_closed());
         (lines.len() < MAX_STANDBYS)
             .then(|| lines.insert(relay, (line, Crowd::new(MAX_CALLERS))))?;

@@ -104,9 +104,11 @@ pub(crate) struct Door {
 
 impl Door {
     pub async fn open(relay: &Host, listening: SocketAddr, line: Line) -> Result<Self, Obstacle> {
-        let (config, closed) = (&relay.config, CancellationToken::new());
+        let config = &relay.config;
+        let closed = CancellationToken::new();
         let door = |address, via, reach| {
-            let (pin, knock) = (relay.server.identity.pin, relay.server.identity.knock);
+            let pin = relay.server.identity.pin;
+            let knock = relay.server.identity.knock;
             let contact = Contact { relay: relay.key.id(), address, pin, knock, via };
             Self {
                 contact,
@@ -124,8 +126,8 @@ impl Door {
         if let Some(address) = known.filter(|address| address.ip().is_loopback()) {
             return Ok(door(address, None, Reach::Direct));
         }
-        let (helpers, address) =
-            (helpers(relay).await, SocketAddr::new(line.first_address(), listening.port()));
+        let helpers = helpers(relay).await;
+        let address = SocketAddr::new(line.first_address(), listening.port());
         let address = known.unwrap_or(address);
         // With nobody to ask, a door that ought to be open is taken to be. A guess is not.
         if is_open(relay, &helpers, address.port()).await.unwrap_or(known.is_some()) {
@@ -211,7 +213,8 @@ async fn is_open(relay: &Host, helpers: &[Meeting], port: u16) -> Option<bool> {
     };
     let mut answers: FuturesUnordered<_> =
         helpers.iter().map(|it| timeout(PATIENCE, ask(*it))).collect();
-    let (mut opened, mut shut) = (0, 0);
+    let mut opened = 0;
+    let mut shut = 0;
     while let Some(answer) = answers.next().await {
         match answer {
             Ok(Ok(_)) => opened += 1,

@@ -54,31 +54,34 @@ impl Standby {
         relay: &Host,
         meeting: Meeting,
     ) -> Result<std::convert::Infallible, TunnelError> {
-        let (calls, (picked_up, mut pick_ups)) = (Crowd::new(MAX_CALLS), mpsc::channel(MAX_CALLS));
-        let (mut heard, mut pinged) = (Instant::now(), Instant::now());
+        let calls = Crowd::new(MAX_CALLS);
+        let (picked_up, mut pick_ups) = mpsc::channel(MAX_CALLS);
+        let mut heard = Instant::now();
+        let mut pinged = Instant::now();
         loop {
             tokio::select! {
-                message = self.hear() => {
-                    heard = Instant::now();
-                    if let FromMeeting::Ring(number, call, caller) = message?
-                        && call.knows(relay.server.identity.knock)
-                        && relay.config.exit.may_contact(caller)
-                    {
-                        let (picked_up, spot) = (picked_up.clone(), calls.enter(caller));
-                        let host = relay.clone();
-                        relay.server.tasks.spawn(async move {
-                            let pick_up = |port| picked_up.try_send(ToMeeting::PickUp(number, port)).ok();
-                            spot.during(answer(&host, meeting, call, caller, pick_up)).await;
-                        });
-                    }
-                }
-                Some(pick_up) = pick_ups.recv() => self.say(pick_up)?,
-                () = sleep_until(pinged + PING_EVERY) => {
-                    pinged = Instant::now();
-                    self.say(ToMeeting::Ping)?;
-                }
-                () = sleep_until(heard + PING_EVERY + PATIENCE) => return Err(TunnelError::Silent),
-            }
+                            message = self.hear() => {
+                                heard = Instant::now();
+                                if let FromMeeting::Ring(number, call, caller) = message?
+                                    && call.knows(relay.server.identity.knock)
+                                    && relay.config.exit.may_contact(caller)
+                                {
+            let picked_up = picked_up.clone();
+            let spot = calls.enter(caller);
+                                    let host = relay.clone();
+                                    relay.server.tasks.spawn(async move {
+                                        let pick_up = |port| picked_up.try_send(ToMeeting::PickUp(number, port)).ok();
+                                        spot.during(answer(&host, meeting, call, caller, pick_up)).await;
+                                    });
+                                }
+                            }
+                            Some(pick_up) = pick_ups.recv() => self.say(pick_up)?,
+                            () = sleep_until(pinged + PING_EVERY) => {
+                                pinged = Instant::now();
+                                self.say(ToMeeting::Ping)?;
+                            }
+                            () = sleep_until(heard + PING_EVERY + PATIENCE) => return Err(TunnelError::Silent),
+                        }
         }
     }
 

@@ -88,7 +88,8 @@ impl StatementLine {
 impl Statement {
     /// One running sum, from what was carried to what was earned. Rare lines show only when needed.
     pub fn lines(&self) -> Vec<StatementLine> {
-        let (always, rare) = (true, false);
+        let always = true;
+        let rare = false;
         let lines = [
             ('+', "carried_bytes", "Carried", self.carried_bytes.0, always),
             ('+', "unrecorded_bytes", "Count lost in a crash", self.unrecorded_bytes.0, rare),

@@ -125,7 +125,8 @@ impl Payouts {
 
     /// Waits until the next epoch that the accounts lack has ended, and if that is news, a pause more.
     async fn next_ended(&self, pause: Duration) -> Epoch {
-        let (mut first, mut is_news) = (None, false);
+        let mut first = None;
+        let mut is_news = false;
         loop {
             if self.status.borrow().has_heard_ledger {
                 let time = ledger_time(&self.uplink);
@@ -146,7 +147,8 @@ impl Payouts {
 
     async fn fetch(&self, uplink: &Uplink, epoch: Epoch) -> (Option<Payout>, EpochSummary) {
         let mut backoff = Backoff::default();
-        let (mut denials, mut halted) = (0, false);
+        let mut denials = 0;
+        let mut halted = false;
         loop {
             // The ledger halted with this epoch open. If it is back, its grace waits for what came since.
             if std::mem::take(&mut halted) {

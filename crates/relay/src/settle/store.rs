@@ -29,8 +29,8 @@ pub(crate) struct Archive {
 impl Archive {
     /// Any of these may be unacknowledged, and claiming one twice does no harm.
     fn receipts(&self) -> Vec<Unsaved> {
-        let (since, bytes) =
-            (self.checkpoint.map(|it| it.epoch).unwrap_or_default(), ByteCount::ZERO);
+        let since = self.checkpoint.map(|it| it.epoch).unwrap_or_default();
+        let bytes = ByteCount::ZERO;
         let claim = |it: Receipt| Unsaved {
             channel: it.channel,
             receipt: Some(it),

@@ -51,8 +51,8 @@ pub(super) fn render(relay: &Sources) -> Html<String> {
 
 fn tiles(overview: &Overview) -> Markup {
     let Statement { earned, held_bytes, unsaved_bytes, settling_bytes, .. } = overview.statement;
-    let (speed, coming) =
-        (overview.traffic_bps.last().copied().unwrap_or_default(), unsaved_bytes + settling_bytes);
+    let speed = overview.traffic_bps.last().copied().unwrap_or_default();
+    let coming = unsaved_bytes + settling_bytes;
     let score = match overview.score_bps {
         Some(score) => page::figure("score_bps", score, score.0),
         None => page::text("none"),

@@ -18,7 +18,8 @@ async fn both_ends_count_the_same_bytes_in_both_directions() {
     let mut moved: u64 = futures::future::join_all(downloads).await.into_iter().sum();
 
     let (mut read, mut write) = tokio::io::split(tunnel.open_early(&world.target()).await.unwrap());
-    let (sent, mut echoed) = (pattern(9 * MB), Vec::new());
+    let sent = pattern(9 * MB);
+    let mut echoed = Vec::new();
     let upload = async {
         write.write_u64(0).await?;
         write.write_all(&sent).await?;
@@ -71,8 +72,8 @@ async fn a_cancelled_stream_is_paid_for_as_far_as_it_was_read_and_the_channel_go
 async fn a_relay_holds_itself_to_its_limit() {
     let world = World::new().await;
     let relay = world.relay_with(0, |config| config.limit_mbps = Some(16.0)).await;
-    let ((one, _), (other, _)) =
-        (world.user(&relay, 7 * MB).await, world.user(&relay, 7 * MB).await);
+    let (one, _) = world.user(&relay, 7 * MB).await;
+    let (other, _) = world.user(&relay, 7 * MB).await;
     let started = Instant::now();
     tokio::join!(world.download(&one, 1_000_000), world.download(&other, 1_000_000));
     assert!(started.elapsed().as_millis() > 950);
@@ -118,13 +119,14 @@ async fn on_a_paced_connection_the_two_directions_of_one_stream_take_turns() {
     let (tunnel, _) = world.user(&relay, 63 * MB).await;
     let far = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let stream = tunnel.open(&far.local_addr().unwrap().into()).await.unwrap();
-    let ((mut answer, mut upload), (mut far, _)) =
-        (tokio::io::split(stream), far.accept().await.unwrap());
+    let (mut answer, mut upload) = tokio::io::split(stream);
+    let (mut far, _) = far.accept().await.unwrap();
     tokio::spawn(async move { upload.write_all(&pattern(12 * MB)).await });
     far.read_exact(&mut vec![0; MB as usize]).await.unwrap();
     let (mut arriving, mut answering) = far.into_split();
     tokio::spawn(async move { answering.write_all(&pattern(2 * MB)).await });
-    let (mut more, mut whole) = (vec![0; 4 * MB as usize], vec![0; 2 * MB as usize]);
+    let mut more = vec![0; 4 * MB as usize];
+    let mut whole = vec![0; 2 * MB as usize];
     tokio::select! {
         _ = arriving.read_exact(&mut more) => panic!("the upload had over twice its share"),
         read = answer.read_exact(&mut whole) => assert!(read.is_ok()),

@@ -23,7 +23,8 @@ async fn links(contact: &Contact, count: usize) -> Vec<Link> {
 async fn a_guest_who_floods_the_ledger_uses_up_no_other_lines_ration() {
     let world = World::new().await;
     let relay = world.relay().await;
-    let (flooder, junk) = (links(&relay.contact(), 10).await, Bytes::from(vec![0; 120 << 10]));
+    let flooder = links(&relay.contact(), 10).await;
+    let junk = Bytes::from(vec![0; 120 << 10]);
     join_all(flooder.iter().cycle().take(300).map(|link| link.rpc(junk.clone()))).await;
     let request = Bytes::from(rpc::encode(&Request::Network));
     assert!(links(&relay.contact(), 1).await[0].rpc(request.clone()).await.is_err());
@@ -38,7 +39,8 @@ async fn a_guest_who_floods_the_ledger_uses_up_no_other_lines_ration() {
 async fn a_line_whose_guests_have_had_their_time_gets_no_handshake_and_its_clients_go_on() {
     let world = World::new().await;
     let relay = world.relay_with(0, |config| config.guests_ms_per_s = 2).await;
-    let (contact, flooder) = (relay.contact(), Options { source: FLOODER, ..Options::default() });
+    let contact = relay.contact();
+    let flooder = Options { source: FLOODER, ..Options::default() };
     let client = Tunnel::connect(&contact, &flooder).await.unwrap();
     client.attach(world.network(), world.channel(relay.id(), 15 * MB)).await.unwrap();
     let mut handshakes = 0;
@@ -75,7 +77,8 @@ async fn calls_that_lead_nowhere_do_not_keep_a_user_from_a_hidden_relay() {
 async fn a_guest_that_asks_for_streams_holds_none_of_the_relays() {
     let world = World::new().await;
     let relay = world.relay().await;
-    let (guest, target) = (links(&relay.contact(), 1).await.remove(0), world.target());
+    let guest = links(&relay.contact(), 1).await.remove(0);
+    let target = world.target();
     let _waiting = join_all((0..100).map(|_| guest.stream(&target))).await;
     // Requests are read in order, so those before this one are in hand.
     guest.rpc(rpc::encode(&Request::Network).into()).await.unwrap();

@@ -98,8 +98,10 @@ async fn each_bad_message_ends_its_own_session_by_name_and_moves_no_money() {
 #[tokio::test]
 async fn each_false_credential_is_rejected_by_name() {
     let world = World::new().await;
-    let (relay, other) = (world.relay().await, world.relay_with(1, |_| {}).await);
-    let (mut rogue, victim) = (Rogue::connect(&relay).await, Rogue::connect(&relay).await);
+    let relay = world.relay().await;
+    let other = world.relay_with(1, |_| {}).await;
+    let mut rogue = Rogue::connect(&relay).await;
+    let victim = Rogue::connect(&relay).await;
     let funding = world.channel(relay.id(), 3 * MB);
     let honest = rogue.offer(&world, &funding);
     let foreign = Authority::new(Params::for_epoch_ms(7_000), Vec::new());
@@ -138,7 +140,8 @@ async fn a_user_who_never_signs_takes_no_more_than_its_fee_however_often_it_conn
 async fn connections_that_share_a_channel_have_one_credit_window_between_them() {
     let world = World::new().await;
     let relay = world.relay().await;
-    let (funding, mut rogues) = (world.channel(relay.id(), 63 * MB), Vec::new());
+    let funding = world.channel(relay.id(), 63 * MB);
+    let mut rogues = Vec::new();
     for _ in 0..3 {
         let rogue = rogues.push_mut(Rogue::connect(&relay).await);
         rogue.attach(rogue.offer(&world, &funding)).await.unwrap();
@@ -159,8 +162,8 @@ async fn connections_that_share_a_channel_have_one_credit_window_between_them() 
 async fn a_user_who_runs_with_a_grown_window_gets_no_early_refund() {
     let world = World::new().await;
     let relay = world.relay().await;
-    let ((honest, returned), (tunnel, funding)) =
-        (world.user(&relay, 63 * MB).await, world.user(&relay, 63 * MB).await);
+    let (honest, returned) = world.user(&relay, 63 * MB).await;
+    let (tunnel, funding) = world.user(&relay, 63 * MB).await;
     tokio::join!(world.download(&honest, 12 * MB), world.download(&tunnel, 12 * MB));
     honest.release(returned.key.id()).await.unwrap();
     tunnel.close().await;

@@ -13,7 +13,8 @@ use crate::world::*;
 
 #[tokio::test]
 async fn an_epochs_receipts_are_claimed_at_its_end_and_its_statement_adds_up() {
-    let (world, paid) = (World::new().await, Arc::new(Mutex::new(None::<Paid>)));
+    let world = World::new().await;
+    let paid = Arc::new(Mutex::new(None::<Paid>));
     let seen = paid.clone();
     let on_paid = Arc::new(move |paid: &Paid| *seen.lock() = Some(paid.clone()));
     let relay =
@@ -100,7 +101,8 @@ async fn cut_off_from_the_ledger_a_relay_serves_to_the_deposit_and_a_crash_loses
     tunnel.wait_for(|status| status.starved).await;
     assert_eq!(relay.overview().statement.carried_bytes.0, 7 * MB);
 
-    let (file, total) = (world.config(0).data.join("receipts"), (7 * MB).to_le_bytes());
+    let file = world.config(0).data.join("receipts");
+    let total = (7 * MB).to_le_bytes();
     until("the disk", || std::fs::read(&file).ok()?.windows(8).any(|it| it == total).then_some(()))
         .await;
     drop(relay);
@@ -226,7 +228,8 @@ async fn an_expired_channel_carries_no_more_is_not_taken_again_and_is_closed_wit
 
     // The same channel, proved as if by a block of the epoch in which it expires.
     let (outcome, &checkpoint) = funding.proof.verify(world.network()).unwrap();
-    let (height, epoch) = (u64::MAX, world.on_ledger(&funding).terms.expires);
+    let height = u64::MAX;
+    let epoch = world.on_ledger(&funding).terms.expires;
     let proof =
         world.chain.authority.prove(outcome.clone(), Checkpoint { height, epoch, ..checkpoint });
     let late = Funding { proof, ..funding.clone() };

@@ -45,7 +45,8 @@ async fn a_copy_that_gives_the_channel_back_leaves_it_open_for_the_other() {
 async fn one_channel_cannot_hold_more_than_four_connections_open() {
     let world = World::new().await;
     let relay = world.relay().await;
-    let (funding, mut copies) = (world.channel(relay.id(), 3 * MB), Vec::new());
+    let funding = world.channel(relay.id(), 3 * MB);
+    let mut copies = Vec::new();
     for _ in 0..5 {
         copies.push(world.attach(&relay, &funding).await.unwrap().0);
     }

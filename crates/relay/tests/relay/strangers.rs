@@ -37,15 +37,17 @@ async fn without_the_knock_there_is_only_a_web_site() {
 async fn a_recorded_session_shows_no_name_and_replaying_it_gets_no_service() {
     let world = World::new().await;
     let relay = world.relay().await;
-    let (tap, address) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), relay.contact().address);
+    let tap = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = relay.contact().address;
     let tapped = Contact { address: tap.local_addr().unwrap(), ..relay.contact() };
     let recording = tokio::spawn(async move {
-        let (user, far) =
-            (tap.accept().await.unwrap().0, TcpStream::connect(address).await.unwrap());
-        let ((mut from_user, mut to_user), (mut from_far, mut to_far)) =
-            (user.into_split(), far.into_split());
+        let user = tap.accept().await.unwrap().0;
+        let far = TcpStream::connect(address).await.unwrap();
+        let (mut from_user, mut to_user) = user.into_split();
+        let (mut from_far, mut to_far) = far.into_split();
         tokio::spawn(async move { tokio::io::copy(&mut from_far, &mut to_user).await });
-        let (mut recording, mut seen) = (Vec::new(), 0);
+        let mut recording = Vec::new();
+        let mut seen = 0;
         while from_user.read_buf(&mut recording).await.is_ok_and(|bytes| bytes > 0) {
             to_far.write_all(&recording[seen..]).await.unwrap();
             seen = recording.len();

@@ -41,7 +41,9 @@ impl World {
             epochs: BTreeMap::new(),
             descriptors: BTreeMap::new(),
         };
-        let (state, is_cut, denies_rows) = (Mutex::new(state), false.into(), false.into());
+        let state = Mutex::new(state);
+        let is_cut = false.into();
+        let denies_rows = false.into();
         let chain = Arc::new(Chain { authority, state, is_cut, denies_rows });
         Self { chain, origin: origin().await, folder: TempDir::new().unwrap() }
     }
@@ -96,7 +98,8 @@ impl World {
     }
 
     fn pay_for(&self, notes: &[(Note, SecretKey)]) {
-        let (network, payer) = (self.network().id(), key(3));
+        let network = self.network().id();
+        let payer = key(3);
         let request = |(note, key): &(Note, SecretKey)| NoteRequest {
             denomination: note.denomination,
             blinded: Blank::new(key, note.generation).blind(network),
@@ -233,7 +236,9 @@ impl Chain {
         let transactions = &Transaction::check_all(self.authority.network(), vec![transaction]);
         let state = &mut *self.state.lock();
         (state.height, state.time) = (state.height + 1, state.time.plus_ms(after_ms));
-        let (height, time, proposer) = (state.height, state.time, ValidatorId([0; 32]));
+        let height = state.height;
+        let time = state.time;
+        let proposer = ValidatorId([0; 32]);
         let block = Block { height, time, proposer, committee: 4, backlog: false, transactions };
         let mut executed = state.ledger.execute(&block);
         for event in executed.events {
@@ -277,8 +282,8 @@ impl Chain {
                 let Settlement { summary, payouts, payout_tree, .. } = *settled(epoch)?;
                 let place =
                     payouts.iter().position(|row| row.relay == relay).ok_or(RpcError::NotFound)?;
-                let (path, summary) =
-                    (payout_tree.path(place).unwrap(), self.authority.certify(summary));
+                let path = payout_tree.path(place).unwrap();
+                let summary = self.authority.certify(summary);
                 Response::Payout(Box::new(RowProof::new(payouts[place], path, summary)))
             }
             _ => return Err(RpcError::NotFound),

@@ -194,8 +194,8 @@ impl ClaimBook {
                 self.entries.remove(&receipt.channel);
                 continue;
             }
-            let (unsaved, beyond) =
-                (&mut entry.unsaved, newest.total.saturating_sub(receipt.total));
+            let unsaved = &mut entry.unsaved;
+            let beyond = newest.total.saturating_sub(receipt.total);
             outcome.saved += unsaved.bytes.saturating_sub(beyond);
             outcome.since = Some(outcome.since.map_or(unsaved.since, |it| it.min(unsaved.since)));
             unsaved.bytes = unsaved.bytes.min(beyond);
@@ -249,7 +249,8 @@ impl ClaimBook {
     }
 
     fn entry(&mut self, channel: ChannelId, time: LedgerTime) -> &mut Entry {
-        let (bytes, since) = (ByteCount::ZERO, time.current_epoch());
+        let bytes = ByteCount::ZERO;
+        let since = time.current_epoch();
         let unsaved = Unsaved { channel, receipt: None, bytes, since, close: false };
         let entry = Entry { unsaved, touched: time.now, is_due: false, sent: None };
         self.entries.entry(channel).or_insert(entry)
@@ -258,7 +259,8 @@ impl ClaimBook {
     /// The sweeps of the newest checkpoint's epoch. They begin with the end of the one before, which
     /// is news if an outage stretched that epoch past the end that was announced.
     fn sweeps(&self, time: LedgerTime) -> impl Iterator<Item = (Timestamp, Sweep)> + use<> {
-        let (length, phase) = (self.epoch_ms, self.phase);
+        let length = self.epoch_ms;
+        let phase = self.phase;
         let start = Timestamp(time.epoch_ends.0.saturating_sub(length));
         let at =
             move |millionths: u64| start.plus_ms(length.saturating_mul(millionths) / 1_000_000);
@@ -273,8 +275,8 @@ impl ClaimBook {
 
     fn sweep(&mut self, sweep: Sweep, now: Timestamp) {
         for (channel, entry) in &mut self.entries {
-            let (Unsaved { receipt, bytes, close, .. }, quiet_ms) =
-                (entry.unsaved, now.ms_since(entry.touched));
+            let Unsaved { receipt, bytes, close, .. } = entry.unsaved;
+            let quiet_ms = now.ms_since(entry.touched);
             let is_ripe = close || bytes >= Self::MUCH_AT_STAKE || quiet_ms >= self.epoch_ms / 4;
             let is_wanted = match sweep {
                 Sweep::Ripe => is_ripe,
@@ -310,13 +312,15 @@ mod tests {
     }
 
     fn receipt(channel: u8, total: u64) -> Receipt {
-        let (channel, signature) = (ChannelId([channel; 32]), Signature([0; 64]));
+        let channel = ChannelId([channel; 32]);
+        let signature = Signature([0; 64]);
         Receipt { channel, total: ByteCount(total), signature }
     }
 
     #[test]
     fn a_busy_channel_is_sent_once_at_the_end_and_a_finished_one_well_before() {
-        let (mut book, mut sent) = (book(1), Vec::new());
+        let mut book = book(1);
+        let mut sent = Vec::new();
         book.handle_receipt(receipt(1, 5), ByteCount(5), at(0));
         for ms in (100..=EPOCH_MS).step_by(100) {
             book.handle_receipt(receipt(2, ms), ByteCount(100), at(ms));
@@ -348,7 +352,8 @@ mod tests {
 
     #[test]
     fn a_receipt_that_loses_the_race_with_the_last_sweep_is_of_the_next_epoch() {
-        let (mut book, ending) = (book(1), at(EPOCH_MS - 1));
+        let mut book = book(1);
+        let ending = at(EPOCH_MS - 1);
         assert_eq!(book.poll_claims(LedgerTime { now: Timestamp(EPOCH_MS), ..ending }), None);
         book.handle_receipt(receipt(1, 5), ByteCount(5), ending);
         assert_eq!(book.unsaved().next().unwrap().since, Epoch(1));
@@ -389,7 +394,8 @@ mod tests {
         let follows = |waited_ms, fails| {
             let mut book = book(1);
             book.handle_receipt(receipt(1, 5), ByteCount(5), at(0));
-            let (mut last, later) = (book.poll_claims(at(EPOCH_MS)), at(EPOCH_MS + waited_ms));
+            let mut last = book.poll_claims(at(EPOCH_MS));
+            let later = at(EPOCH_MS + waited_ms);
             if fails {
                 book.handle_failure(&last.take().unwrap());
             }
@@ -413,36 +419,40 @@ mod tests {
     }
 
     proptest! {
-        #[test]
-        fn however_answers_are_lost_or_reordered_every_byte_is_saved_and_counted_once(
-            steps in prop::collection::vec((0..4u8, 0..5u8, 1..9_000_000u64, 0..20_000u64), 0..150),
-        ) {
-            let (mut book, mut now, mut flying) = (book(1), 0, Vec::new());
-            let (mut signed, mut saved, mut counted) = ([0; 5], [0; 5], 0);
-            let mut save = |book: &mut ClaimBook, claims: Claims| {
-                for receipt in &claims.receipts {
-                    let total = &mut saved[usize::from(receipt.channel.0[0])];
-                    *total = receipt.total.0.max(*total);
-                }
-                counted += book.handle_saved(&claims, &[]).saved.0;
-            };
-            for (action, which, bytes, pause) in steps {
-                now += pause;
-                let place = usize::from(which);
-                match action {
-                    0 if place < flying.len() => book.handle_failure(&flying.remove(place)),
-                    1 if place < flying.len() => save(&mut book, flying.remove(place)),
-                    _ => {
-                        signed[place] += bytes;
-                        book.handle_receipt(receipt(which, signed[place]), ByteCount(bytes), at(now));
+            #[test]
+            fn however_answers_are_lost_or_reordered_every_byte_is_saved_and_counted_once(
+                steps in prop::collection::vec((0..4u8, 0..5u8, 1..9_000_000u64, 0..20_000u64), 0..150),
+            ) {
+    let mut book = book(1);
+    let mut now = 0;
+    let mut flying = Vec::new();
+    let mut signed = [0; 5];
+    let mut saved = [0; 5];
+    let mut counted = 0;
+                let mut save = |book: &mut ClaimBook, claims: Claims| {
+                    for receipt in &claims.receipts {
+                        let total = &mut saved[usize::from(receipt.channel.0[0])];
+                        *total = receipt.total.0.max(*total);
                     }
+                    counted += book.handle_saved(&claims, &[]).saved.0;
+                };
+                for (action, which, bytes, pause) in steps {
+                    now += pause;
+                    let place = usize::from(which);
+                    match action {
+                        0 if place < flying.len() => book.handle_failure(&flying.remove(place)),
+                        1 if place < flying.len() => save(&mut book, flying.remove(place)),
+                        _ => {
+                            signed[place] += bytes;
+                            book.handle_receipt(receipt(which, signed[place]), ByteCount(bytes), at(now));
+                        }
+                    }
+                    flying.extend(book.poll_claims(at(now)));
                 }
-                flying.extend(book.poll_claims(at(now)));
+                flying.extend(book.poll_claims(at(now + EPOCH_MS)));
+                flying.into_iter().rev().for_each(|claims| save(&mut book, claims));
+                prop_assert_eq!((saved, counted), (signed, signed.iter().sum::<u64>()));
+                prop_assert_eq!(book.unsaved().len(), 0);
             }
-            flying.extend(book.poll_claims(at(now + EPOCH_MS)));
-            flying.into_iter().rev().for_each(|claims| save(&mut book, claims));
-            prop_assert_eq!((saved, counted), (signed, signed.iter().sum::<u64>()));
-            prop_assert_eq!(book.unsaved().len(), 0);
         }
-    }
 }

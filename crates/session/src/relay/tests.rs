@@ -315,7 +315,8 @@ proptest! {
         deposits in prop::collection::vec(1..4_000_000u64, 1..4),
         steps in prop::collection::vec((0..4u32, 0..600_000u64, 0..=100u64, 0..80u64), 0..120),
     ) {
-        let (mut pair, mut taken) = (Pair::new(), 0);
+let mut pair = Pair::new();
+let mut taken = 0;
         deposits.iter().for_each(|deposit| drop(pair.attach(*deposit)));
         for (stream, wanted, percent_read, pause_ms) in steps {
             let read = pair.send(stream, wanted) * (percent_read * 4).min(100) / 100;

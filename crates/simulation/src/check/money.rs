@@ -222,7 +222,8 @@ impl Record {
 
     fn unsettled(&self) -> Option<(Property, String)> {
         for (id, channel) in &self.channels {
-            let (accepted, saved) = (channel.highest_accepted(), channel.saved);
+            let accepted = channel.highest_accepted();
+            let saved = channel.saved;
             if saved < accepted {
                 let relay = channel.relay;
                 let detail =
@@ -231,7 +232,8 @@ impl Record {
             }
         }
         self.relays.iter().enumerate().find_map(|(relay, state)| {
-            let (counted, saved) = (state.earnings.counted, self.sum_at(relay, |it| it.saved));
+            let counted = state.earnings.counted;
+            let saved = self.sum_at(relay, |it| it.saved);
             let detail = || format!("Relay({relay})'s payouts count {counted} of {saved} saved");
             (counted != saved).then(|| (Property::Receipts, detail()))
         })

@@ -37,7 +37,8 @@ impl Node {
     pub async fn is_healthy(&self) -> bool {
         let ask = async {
             let host = self.api.trim_start_matches("http://");
-            let (mut stream, mut status) = (TcpStream::connect(host).await?, [0; 12]);
+            let mut stream = TcpStream::connect(host).await?;
+            let mut status = [0; 12];
             stream
                 .write_all(format!("GET /health HTTP/1.0\r\nHost: {host}\r\n\r\n").as_bytes())
                 .await?;

@@ -95,7 +95,8 @@ impl Layout {
             ..tollgate_validator::Config::new(Path::new(""), ports.next()?, ports.next()?)
         };
         let id = self.add("validator", &config, &config.key, config.api, Amount::ZERO)?.id.into();
-        let (peers, api) = (config.peers.to_string(), config.api.to_string());
+        let peers = config.peers.to_string();
+        let api = config.api.to_string();
         self.plan.founders.push(Endpoint { id, peers, api });
         Ok(())
     }
@@ -164,7 +165,8 @@ impl Layout {
         amount: Amount,
     ) -> anyhow::Result<&mut Node> {
         let number = 1 + self.nodes.iter().filter(|node| node.role == role).count();
-        let (name, key) = (format!("{role}-{number}"), SecretKey::generate());
+        let name = format!("{role}-{number}");
+        let key = SecretKey::generate();
         let folder = self.folder.join(&name);
         let config_file = folder.join(role).with_extension("toml");
         files::create_folder(&folder)?;

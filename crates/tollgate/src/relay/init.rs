@@ -63,7 +63,8 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     files::create_folder(&folder)?;
     let key_path = folder.join(&settings.key);
     let key = files::read_or_create_key(&key_path)?;
-    let (id, stake) = (key.id::<RelayId>(), network.params().relay_stake);
+    let id = key.id::<RelayId>();
+    let stake = network.params().relay_stake;
 
     let progress = spinner("asking the validators");
     let uplink = Uplink::direct(network, &endpoints, None);

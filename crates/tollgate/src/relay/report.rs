@@ -57,8 +57,11 @@ pub async fn statement(config: &Config, csv: bool, output: Output) -> anyhow::Re
                 row.held_bytes,
             ];
             let bytes = bytes.map(|bytes| bytes.0.to_string()).join(",");
-            let (epoch, end) = (record.epoch, record.end_ms.0);
-            let (fee, amount, returned) = (row.fee.0, row.amount.0, row.returned_bytes.0);
+            let epoch = record.epoch;
+            let end = record.end_ms.0;
+            let fee = row.fee.0;
+            let amount = row.amount.0;
+            let returned = row.returned_bytes.0;
             output::line(format!("{epoch},{end},{score},{bytes},{fee},{amount},{returned}"));
         }
         return Ok(());
@@ -79,7 +82,8 @@ pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> any
         "the relay has no such measurement: it keeps the last 24, and gets its first when a whole \
          epoch has passed since it registered",
     )?;
-    let (explanation, remedy) = (measurement.explanation(), measurement.remedy());
+    let explanation = measurement.explanation();
+    let remedy = measurement.remedy();
     let mut text = format!(
         "Epoch {epoch}: the score is {}, of {} claimed.\n{explanation}\n{remedy}\n",
         score(measurement.capacity_bps),

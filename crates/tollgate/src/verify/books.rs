@@ -131,7 +131,8 @@ impl Books {
     }
 
     fn enter_payout(&mut self, summary: &EpochSummary, row: &Payout) -> Result<(), Breach> {
-        let (params, relay) = (self.network.params(), row.relay);
+        let params = self.network.params();
+        let relay = row.relay;
         let standing = self.relays.entry(relay).or_default();
         if let Some(score) = row.capacity_bps {
             require(standing.score == Some((score, summary.epoch)), Breach::Score(relay))?;

@@ -64,8 +64,8 @@ mod tests {
     impl Route for Contested {
         async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
             let Ok(Request::Submit(own)) = rpc::decode_request(&request) else { panic!() };
-            let (network, (ledger, height, orders)) =
-                (self.authority.network(), &mut *self.ledger.lock().unwrap());
+            let network = self.authority.network();
+            let (ledger, height, orders) = &mut *self.ledger.lock().unwrap();
             let is_order = matches!(own, Transaction::Order(_));
             (*height, *orders) = (*height + 1, *orders + u64::from(is_order));
             let rival = (is_order && *orders != 2).then(|| {
@@ -93,7 +93,8 @@ mod tests {
 
     #[tokio::test]
     async fn an_order_whose_nonce_a_client_took_is_signed_again_and_runs_once() {
-        let (key, amount) = (SecretKey::generate(), Amount(5 << 20));
+        let key = SecretKey::generate();
+        let amount = Amount(5 << 20);
         let funds = vec![Allocation { account: key.id(), amount: Amount(1 << 30) }];
         let authority = Authority::new(Params::for_epoch_ms(600_000), funds);
         let network = authority.network().clone();

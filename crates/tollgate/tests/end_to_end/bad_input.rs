@@ -39,7 +39,8 @@ fn a_missing_or_misspelt_configuration_is_named() {
 
 #[test]
 fn garbage_and_a_port_in_use_are_refused_and_users_carry_on() {
-    let (mut net, origin) = (Devnet::start(&["--relays", "1", "--probers", "1"]), Origin::start());
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "1"]);
+    let origin = Origin::start();
     for node in ROLES.map(|role| net.all(role).remove(0)) {
         net.stop(&node, Signal::TERM);
         let squatter = TcpListener::bind(node.api.strip_prefix("http://").unwrap()).unwrap();

@@ -56,7 +56,8 @@ pub struct Devnet {
 
 impl Devnet {
     pub fn start(flags: &[&str]) -> Self {
-        let (turn, folder) = (Turn::take(), tempfile::tempdir().unwrap());
+        let turn = Turn::take();
+        let folder = tempfile::tempdir().unwrap();
         let devnet = Command::new(env!("CARGO_BIN_EXE_tollgate"))
             .args(["devnet", "--epoch", &format!("{EPOCH_S}s"), "--dir"])
             .arg(folder.path())

@@ -36,8 +36,10 @@ fn assert_remembers(validator: &Node, saved: &BTreeMap<String, u64>) {
 
 #[test]
 fn one_dead_validator_stops_nothing_and_a_lost_quorum_stops_only_settlement() {
-    let (mut net, origin) = (Devnet::start(&["--relays", "2"]), Origin::start());
-    let (client, validators) = (net.client(), net.all("validator"));
+    let mut net = Devnet::start(&["--relays", "2"]);
+    let origin = Origin::start();
+    let client = net.client();
+    let validators = net.all("validator");
     let witness = &validators[3];
     let mut moved = origin.download(&client, Proxy::Socks, 1_000_000);
 
@@ -49,7 +51,9 @@ fn one_dead_validator_stops_nothing_and_a_lost_quorum_stops_only_settlement() {
     net.signal(&validators[1], Signal::STOP);
     // A block that was already voted on may still become final.
     std::thread::sleep(Duration::from_secs(2));
-    let (stuck_at, since, mut requests) = (witness.settled(), Instant::now(), 2);
+    let stuck_at = witness.settled();
+    let since = Instant::now();
+    let mut requests = 2;
     while since.elapsed() < Duration::from_secs(2 * EPOCH_S) {
         moved += origin.download(&client, Proxy::Socks, 500_000);
         requests += 1;
@@ -70,8 +74,10 @@ fn one_dead_validator_stops_nothing_and_a_lost_quorum_stops_only_settlement() {
 
 #[test]
 fn what_was_saved_survives_all_validators_dying_at_once_and_one_losing_its_disk() {
-    let (mut net, origin) = (Devnet::start(ONE_RELAY), Origin::start());
-    let (client, validators) = (net.client(), net.all("validator"));
+    let mut net = Devnet::start(ONE_RELAY);
+    let origin = Origin::start();
+    let client = net.client();
+    let validators = net.all("validator");
     origin.download(&client, Proxy::Socks, 2_000_000);
     net.settle(1);
     origin.download(&client, Proxy::Socks, 2_000_000);
@@ -101,7 +107,8 @@ fn a_full_disk_stops_a_validator_cleanly_even_with_its_log_there_and_it_comes_ba
         fallocate -l $(($(df -B1 --output=avail $disk | tail -1) - spare)) $disk/ballast || exit 99
         timeout 80 "$@" --data $disk/data 2>$disk/log; status=$?
         rm -r $data && cp -a $disk/data $data && exit $((100 + status))"#;
-    let (mut net, origin) = (Devnet::start(ONE_RELAY), Origin::start());
+    let mut net = Devnet::start(ONE_RELAY);
+    let origin = Origin::start();
     let validator = net.all("validator").remove(0);
     origin.download(&net.client(), Proxy::Socks, 1_000_000);
     let saved = all_saved(&net, &validator);
@@ -120,8 +127,10 @@ fn a_full_disk_stops_a_validator_cleanly_even_with_its_log_there_and_it_comes_ba
 
 #[test]
 fn every_node_can_be_restarted_in_turn_without_losing_a_byte() {
-    let (mut net, origin) = (Devnet::start(ONE_RELAY), Origin::start());
-    let (client, mut moved) = (net.client(), 0);
+    let mut net = Devnet::start(ONE_RELAY);
+    let origin = Origin::start();
+    let client = net.client();
+    let mut moved = 0;
     let nodes = [net.all("validator"), net.all("relay"), net.all("client")].concat();
     for node in &nodes {
         net.stop(node, Signal::TERM);
@@ -138,8 +147,10 @@ fn every_node_can_be_restarted_in_turn_without_losing_a_byte() {
 
 #[test]
 fn a_killed_client_keeps_its_wallet_and_moves_on_from_a_killed_relay() {
-    let (mut net, origin) = (Devnet::start(&["--relays", "3", "--probers", "0"]), Origin::start());
-    let (client, validator) = (net.client(), net.all("validator").remove(0));
+    let mut net = Devnet::start(&["--relays", "3", "--probers", "0"]);
+    let origin = Origin::start();
+    let client = net.client();
+    let validator = net.all("validator").remove(0);
     let mut moved = origin.download(&client, Proxy::Socks, 3_000_000);
     all_saved(&net, &validator);
     let before = net.channels();

@@ -98,7 +98,8 @@ fn found_network(reader: &mut Reader, mut plan: String, validator: &str) {
     let mut apis = Vec::new();
     let mut ceremonies = Vec::new();
     for (number, id) in (1..).zip(["3b6a…", "81d0…", "c47f…", "e925…"]) {
-        let (peers, api) = (address(), address());
+        let peers = address();
+        let api = address();
         plan = plan.replace(id, &reader.run(&format!("v{number}"), "found --key validator.key"));
         plan = plan.replace(&format!("v{number}.example.org:7000"), &peers);
         plan = plan.replace(&format!("v{number}.example.org:7001"), &api);
@@ -142,7 +143,8 @@ fn every_snippet_in_the_guides_runs() {
         reader.run(".", &balance).contains("\"stake\"")
     };
 
-    let (listen, api) = (address(), address());
+    let listen = address();
+    let api = address();
     let init =
         format!("relay init --network ../network.toml --mbps 50 --listen {listen} --api {api}");
     reader.run("relay", &init);
@@ -153,7 +155,9 @@ fn every_snippet_in_the_guides_runs() {
         .until("an exit", || get(&api, "/v1/status").is_some_and(|status| status["exit"] == true));
     wait("the relay's bond", || is_bonded(&reader, "relay/relay.key").then_some(()));
 
-    let (origin, host, api) = (address(), address(), address());
+    let origin = address();
+    let host = address();
+    let api = address();
     reader.run(
         "prober",
         &format!("prober init --network ../network.toml --link-mbps 500 --origin {origin}"),
@@ -169,7 +173,9 @@ fn every_snippet_in_the_guides_runs() {
     reader.until("the prober", || get(&api, "/v1/status").is_some());
     wait("the prober's bond", || is_bonded(&reader, "prober/prober.key").then_some(()));
 
-    let (socks, http, api) = (address(), address(), address());
+    let socks = address();
+    let http = address();
+    let api = address();
     reader.paste(".tollgate/client.toml", &take("client.toml"));
     reader.start(
         ".",

@@ -8,7 +8,8 @@ use crate::promises::{self, earned};
 
 #[test]
 fn every_byte_through_either_proxy_is_signed_for_once_and_paid() {
-    let (net, origin) = (Devnet::start(&["--relays", "3"]), Origin::start());
+    let net = Devnet::start(&["--relays", "3"]);
+    let origin = Origin::start();
     let client = net.client();
     let moved = origin.upload(&client, 3_000_000)
         + origin.download(&client, Proxy::Socks, 9_000_000)
@@ -43,11 +44,13 @@ fn a_download_longer_than_a_channel_crosses_to_its_successors() {
 
 #[test]
 fn without_a_majority_of_probers_the_score_is_withheld_and_the_pay_waits() {
-    let (mut net, origin) = (Devnet::start(&["--relays", "1"]), Origin::start());
+    let mut net = Devnet::start(&["--relays", "1"]);
+    let origin = Origin::start();
     let absent = net.all("prober").split_off(4);
     absent.iter().for_each(|prober| net.stop(prober, Signal::KILL));
     let moved = origin.download(&net.client(), Proxy::Socks, 2_000_000);
-    let (last, validator) = (net.settle(3), net.all("validator").remove(0));
+    let last = net.settle(3);
+    let validator = net.all("validator").remove(0);
 
     let probes = list(validator.read(&format!("/v1/epochs/{last}/probes")));
     assert!(!list(probes[0]["reports"].clone()).is_empty(), "the minority did report");

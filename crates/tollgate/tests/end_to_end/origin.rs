@@ -61,7 +61,8 @@ impl Origin {
         path: &str,
         body: Option<&[u8]>,
     ) -> Result<Vec<u8>, String> {
-        let (socks, http) = (client.socks.as_ref().unwrap(), client.http.as_ref().unwrap());
+        let socks = client.socks.as_ref().unwrap();
+        let http = client.http.as_ref().unwrap();
         let mut curl = Command::new("curl");
         curl.args(["-sSf", "--noproxy", "", "--max-time", "90"]);
         match proxy {

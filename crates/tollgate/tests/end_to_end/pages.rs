@@ -56,7 +56,8 @@ fn every_page_agrees_with_the_ledger() {
     const COLUMNS: [&str; 5] =
         ["signed_bytes", "probe_bytes", "paid_bytes", "held_bytes", "amount"];
     let net = Devnet::start(&["--relays", "2"]);
-    let (client, validator) = (net.client(), net.all("validator").remove(0));
+    let client = net.client();
+    let validator = net.all("validator").remove(0);
     Origin::start().download(&client, Proxy::Socks, 5_000_000);
     let last = net.settle(3);
     let rows = promises::hold_through(&net, last);
@@ -66,7 +67,8 @@ fn every_page_agrees_with_the_ledger() {
     for name in COLUMNS {
         assert_eq!(epoch.all(name), column(&payouts(last), name), "{name}");
     }
-    let (home, supply) = (Figures::of(&validator, "/"), validator.read("/v1/supply"));
+    let home = Figures::of(&validator, "/");
+    let supply = validator.read("/v1/supply");
     let places = supply["where"].as_object().unwrap().keys();
     assert_eq!(supply["issued"], places.map(|place| home.one(place)).sum::<u64>());
 

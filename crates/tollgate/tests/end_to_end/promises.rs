@@ -13,8 +13,8 @@ pub fn hold_through(net: &Devnet, last: u64) -> Vec<Value> {
     for epoch in 0..=last {
         let [summary, payouts, probes] = ["", "/payouts", "/probes"]
             .map(|part| the_same_everywhere(&validators, &format!("/v1/epochs/{epoch}{part}")));
-        let (probes, length_ms) =
-            (list(probes), total([&summary], "end_ms") - total([&summary], "start_ms"));
+        let probes = list(probes);
+        let length_ms = total([&summary], "end_ms") - total([&summary], "start_ms");
         for row in list(payouts) {
             let score = row["capacity_bps"].as_u64().unwrap_or(0);
             let probe = probes.iter().find(|probe| probe["relay"] == row["relay"]);
@@ -61,7 +61,8 @@ fn the_same_everywhere(validators: &[Node], path: &str) -> Value {
 }
 
 fn a_majority_measured(probe: &Value, score: u64) -> bool {
-    let (committee, votes) = (list(probe["committee"].clone()), list(probe["reports"].clone()));
+    let committee = list(probe["committee"].clone());
+    let votes = list(probe["reports"].clone());
     let reached = |seat: &&Value| {
         votes.iter().any(|vote| vote["seat"] == **seat && vote["bps"].as_u64() >= Some(score))
     };

@@ -167,7 +167,8 @@ fn two_survivors_of_four_restart_the_network_and_nobody_loses_anything() {
     };
     let scored = wait("a score", || Some(net.settle(1)).filter(|&number| is_scored(number)));
     promises::hold_through(&net, scored);
-    let (network, key) = (file(&witness, "restart/network.toml"), file(&lost[0], "validator.key"));
+    let network = file(&witness, "restart/network.toml");
+    let key = file(&lost[0], "validator.key");
     let bonds =
         succeed(&["wallet", "balance", "--network", &network, "--key", &key])["bonds"].take();
     assert!(bonds[0]["returns"].is_u64(), "a lost validator's stake is kept for it: {bonds}");

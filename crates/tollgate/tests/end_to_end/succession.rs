@@ -18,22 +18,27 @@ fn succeed(arguments: &[&str]) -> String {
 
 #[test]
 fn a_relay_goes_on_claiming_when_the_only_validator_in_its_file_has_left() {
-    let (mut net, origin) = (Devnet::start(&["--relays", "1", "--probers", "1"]), Origin::start());
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "1"]);
+    let origin = Origin::start();
     let path = |name: &str| net.path(name).display().to_string();
-    let (network, key) = (path("network.toml"), path("newcomer.key"));
-    let (leaver_key, rich_key) = (path("validator-1/validator.key"), path("prober-1/prober.key"));
+    let network = path("network.toml");
+    let key = path("newcomer.key");
+    let leaver_key = path("validator-1/validator.key");
+    let rich_key = path("prober-1/prober.key");
     let wallet = |key: &str, arguments: &[&str]| {
         succeed(&[&["wallet", "--network", &network, "--key", key], arguments].concat())
     };
 
-    let (peers, api) = (spare_address(), spare_address());
+    let peers = spare_address();
+    let api = spare_address();
     let config = tollgate_validator::Config {
         founding: "validator-1/founding.bin".into(),
         key: key.clone().into(),
         ..tollgate_validator::Config::new(&net.path(""), peers, api)
     };
     config::save(&net.path("newcomer.toml"), &config).unwrap();
-    let (leaver, relay) = (net.all("validator").remove(0), net.all("relay").remove(0));
+    let leaver = net.all("validator").remove(0);
+    let relay = net.all("relay").remove(0);
     let newcomer = Node {
         name: "newcomer".into(),
         id: succeed(&["found", "--key", &key]),

@@ -20,9 +20,10 @@ const ANY_PORTS: [&str; 6] =
 
 #[test]
 fn a_newcomer_joins_browses_gives_loses_the_device_and_restores_from_the_phrase() {
-    let (net, origin) = (Devnet::start(&["--probers", "0"]), Origin::start());
-    let (friend, [phone, thief, laptop]) =
-        (friend(&net), ["phone", "thief", "laptop"].map(|it| home(&net, it)));
+    let net = Devnet::start(&["--probers", "0"]);
+    let origin = Origin::start();
+    let friend = friend(&net);
+    let [phone, thief, laptop] = ["phone", "thief", "laptop"].map(|it| home(&net, it));
     let link = &text(&wallet(&friend, &["gift", "2GB", "--invite"])["link"]);
 
     let user = User::start(&net, &phone, &["--invite", link]);
@@ -75,7 +76,8 @@ fn a_newcomer_joins_browses_gives_loses_the_device_and_restores_from_the_phrase(
 
 #[test]
 fn a_newcomer_who_reaches_only_relays_gets_in_when_a_flood_has_left_nothing_free() {
-    let (mut net, origin) = (Devnet::start(&["--probers", "0", "--relays", "2"]), Origin::start());
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "2"]);
+    let origin = Origin::start();
     let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
     for validator in net.all("validator") {
         let path = Path::new(validator.command.last().unwrap());

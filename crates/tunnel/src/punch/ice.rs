@@ -31,7 +31,8 @@ pub(super) async fn punch(
     knock: Knock,
     nonce: u128,
 ) -> io::Result<SocketAddr> {
-    let (local, is_caller) = (socket.local_addr()?, side == Side::Caller);
+    let local = socket.local_addr()?;
+    let is_caller = side == Side::Caller;
     let mut agent = IceAgent::new(credentials(knock, nonce, is_caller));
     agent.set_remote_credentials(credentials(knock, nonce, !is_caller));
     agent.set_controlling(is_caller);
@@ -42,7 +43,8 @@ pub(super) async fn punch(
     agent.add_local_candidate(Candidate::host(local, "udp").map_err(io::Error::other)?);
     agent.add_remote_candidate(Candidate::host(peer, "udp").map_err(io::Error::other)?);
 
-    let (deadline, mut datagram) = (Instant::now() + PATIENCE, [0; LONGEST_MESSAGE]);
+    let deadline = Instant::now() + PATIENCE;
+    let mut datagram = [0; LONGEST_MESSAGE];
     // The relay's own checks may never be answered, so it goes by the caller's.
     let mut proven = None;
     while Instant::now() < deadline {
@@ -94,8 +96,11 @@ mod tests {
     #[tokio::test]
     async fn a_call_succeeds_though_the_callers_nat_dropped_the_relays_first_check() {
         let bind = || UdpSocket::bind("127.0.0.1:0");
-        let (caller, relay, knock) = (bind().await.unwrap(), bind().await.unwrap(), Knock([1; 16]));
-        let (near, far) = (caller.local_addr().unwrap(), relay.local_addr().unwrap());
+        let caller = bind().await.unwrap();
+        let relay = bind().await.unwrap();
+        let knock = Knock([1; 16]);
+        let near = caller.local_addr().unwrap();
+        let far = relay.local_addr().unwrap();
         let call = async {
             caller.recv(&mut [0; LONGEST_MESSAGE]).await.unwrap();
             assert_eq!(punch(&caller, Side::Caller, far, knock, 7).await.unwrap(), far);

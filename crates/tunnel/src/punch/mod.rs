@@ -132,8 +132,8 @@ pub(crate) async fn call(
 ) -> Result<Box<dyn Transport>, TunnelError> {
     let unreachable = |error: &dyn std::error::Error| TunnelError::Unreachable(error.to_string());
     let (link, hole) = tokio::join!(Link::meet(meeting, source), Hole::open(meeting, source));
-    let (Hole { socket, port }, nonce) =
-        (hole.map_err(|it| unreachable(&it))?, tollgate_runtime::random());
+    let Hole { socket, port } = hole.map_err(|it| unreachable(&it))?;
+    let nonce = tollgate_runtime::random();
     let call = Call { relay: contact.relay, port, nonce, ticket: ticket(contact.knock, nonce) };
     let answer = link?.exchange(wire::CALL_PATH, codec::encode(&call).into()).await;
     let port = codec::decode(&answer.map_err(|it| unreachable(&it))?, size_of::<u16>())?;

@@ -127,10 +127,11 @@ mod tests {
     #[tokio::test]
     async fn a_relay_hears_what_a_punched_connection_has_sent() {
         let bind = async || UdpSocket::bind("127.0.0.1:0").await.unwrap();
-        let (near, far, identity) =
-            (bind().await, bind().await, Identity::of(&SecretKey::generate()));
-        let (relay, pinned) =
-            (far.local_addr().unwrap(), Pinned { pin: identity.pin, knock: None });
+        let near = bind().await;
+        let far = bind().await;
+        let identity = Identity::of(&SecretKey::generate());
+        let relay = far.local_addr().unwrap();
+        let pinned = Pinned { pin: identity.pin, knock: None };
         let call = async {
             let mut caller = connect(near, relay, pinned).await.unwrap();
             caller.write_u8(0).await.unwrap();

@@ -22,7 +22,8 @@ pub fn answer(datagram: &[u8], from: SocketAddr, knock: Knock) -> Option<Vec<u8>
 
 /// The address at which a meeting point sees this socket, if it answers within a second.
 pub async fn ask(socket: &UdpSocket, meeting: Meeting) -> Option<SocketAddr> {
-    let (id, [ours, theirs]) = (TransId::new(), tollgate_runtime::random::<[u16; 2]>());
+    let id = TransId::new();
+    let [ours, theirs] = tollgate_runtime::random::<[u16; 2]>();
     let username = format!("{theirs:04x}:{ours:04x}");
     let request =
         StunMessage::binding_request(&username, id, true, tollgate_runtime::random(), 1, false);
@@ -65,7 +66,8 @@ mod tests {
 
     #[test]
     fn only_a_request_with_the_knock_is_answered_and_never_at_greater_length() {
-        let (knock, from) = (Knock([1; 16]), ([192, 0, 2, 1], 9).into());
+        let knock = Knock([1; 16]);
+        let from = ([192, 0, 2, 1], 9).into();
         let request = StunMessage::binding_request("a:b", TransId::new(), true, 1, 1, false);
         let request = encode(request, knock).unwrap();
         let reply = answer(&request, from, knock).unwrap();

@@ -26,7 +26,8 @@ pub(super) async fn shake<T: Transport>(
     let failed = |error: &dyn std::fmt::Display| TunnelError::Handshake(error.to_string());
     let ssl = connection(pinned).map_err(|error| failed(&error))?;
     let stream = SslStreamBuilder::new(ssl, transport).connect().await.map_err(|it| failed(&it))?;
-    let (ssl, mut binding) = (stream.ssl(), [0; 32]);
+    let ssl = stream.ssl();
+    let mut binding = [0; 32];
     // TLS 1.2 is offered only for show: its exported secrets need not be unique to a connection.
     if ssl.version() != Some(SslVersion::TLS1_3) {
         return Err(failed(&"the server chose an old version of TLS"));

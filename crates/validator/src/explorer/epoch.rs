@@ -33,7 +33,8 @@ pub async fn relay(desk: State<Desk>, Path((epoch, relay)): Path<(Epoch, RelayId
     let is_newest = validator.archive.newest() == Some(epoch);
     let body = settled.and_then(|settled| {
         let id = relay.to_string();
-        let (paid, probed) = (settled.payouts.search(&id).first(), settled.probes.search(&id).first());
+let paid = settled.payouts.search(&id).first();
+let probed = settled.probes.search(&id).first();
         (paid.is_some() || probed.is_some()).then_some(()).ok_or(RpcError::NotFound)?;
         Ok(html! {
             section {
@@ -49,7 +50,8 @@ pub async fn relay(desk: State<Desk>, Path((epoch, relay)): Path<(Epoch, RelayId
 }
 
 fn heading(settled: &Settled, is_newest: bool) -> Markup {
-    let (summary, totals) = (settled.summary.unverified(), Totals::of(settled.payouts.rows()));
+    let summary = settled.summary.unverified();
+    let totals = Totals::of(settled.payouts.rows());
     html! {
         section {
             h2 { "Epoch " (summary.epoch) }
@@ -83,7 +85,8 @@ fn neighbours(epoch: Epoch, is_newest: bool, rest: &str) -> Markup {
 }
 
 fn rows(settled: &Settled, Selection { relay, offset, .. }: &Selection) -> Markup {
-    let (epoch, found) = (settled.epoch(), settled.payouts.search(relay));
+    let epoch = settled.epoch();
+    let found = settled.payouts.search(relay);
     let start = found.len().min(*offset);
     let end = found.len().min(start + PAGE_ROWS);
     let row = |it: &Payout| {

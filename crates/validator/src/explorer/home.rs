@@ -13,7 +13,8 @@ use crate::desk::Desk;
 use crate::history::Totals;
 
 pub async fn show(desk: State<Desk>) -> Html<String> {
-    let (validator, epochs) = (&desk.validator, desk.history.epochs());
+    let validator = &desk.validator;
+    let epochs = desk.history.epochs();
     let status = validator.status();
     if !status.caught_up {
         let advice = format!("It has reached block {}, and shows nothing yet.", status.height);

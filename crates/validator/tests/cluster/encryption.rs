@@ -42,7 +42,8 @@ async fn a_wiretap_reads_nothing_and_another_validator_cannot_answer_in_ones_pla
         let endpoint = Endpoint { api: api.clone(), ..validator.clone() };
         Uplink::direct(rig.network.clone(), &[endpoint], None)
     };
-    let (uplink, account) = (through_wiretap(&rig.endpoints[0]), AccountId([7; 32]));
+    let uplink = through_wiretap(&rig.endpoints[0]);
+    let account = AccountId([7; 32]);
     eventually("an answer", async || uplink.account(account).await.ok()).await;
     assert!(!heard.lock().is_empty() && !heard.lock().windows(32).any(|bytes| bytes == account.0));
     assert_eq!(through_wiretap(&rig.endpoints[1]).tip().await, Err(RpcError::Unreachable.into()));

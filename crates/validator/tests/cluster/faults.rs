@@ -134,7 +134,8 @@ async fn a_spent_note_stays_spent_on_validators_that_lost_or_garbled_its_filed_m
     rig.start(2);
     rig.start(3);
     for validator in [2, 3] {
-        let (uplink, blank) = (rig.through(validator), [Blank::new(&key, Generation(0))]);
+        let uplink = rig.through(validator);
+        let blank = [Blank::new(&key, Generation(0))];
         let note = eventually("the note", async || uplink.notes(&blank).await.ok()).await[0];
         let purpose = Purpose::Deposit(rig.keys[validator].id());
         let again =
@@ -151,9 +152,12 @@ async fn a_spent_note_stays_spent_on_validators_that_lost_or_garbled_its_filed_m
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn users_still_find_a_relay_after_every_validator_restarts() {
     let mut rig = Rig::started(60_000).await;
-    let (id, address) = (rig.network.id(), ([127, 0, 0, 1], 443).into());
+    let id = rig.network.id();
+    let address = ([127, 0, 0, 1], 443).into();
     let prefix = eventually("a prefix", async || rig.uplink.prefix(None).await.ok()).await;
-    let (relay, pin, knock) = (rig.relay.id(), Digest::ZERO, Knock([0; 16]));
+    let relay = rig.relay.id();
+    let pin = Digest::ZERO;
+    let knock = Knock([0; 16]);
     let contact = Contact { relay, address, pin, knock, via: None };
     let descriptor = Signed::new(
         id,
@@ -181,7 +185,8 @@ async fn a_validator_that_spreads_forgeries_gets_none_into_the_log() {
     let rig = Rig::started(60_000).await;
     let channel = rig.open_channel().await;
     assert_eq!(rig.saved(1, &channel).await, Some(0));
-    let (logged, liar) = (rig.metric(1, "transactions_total").await, rig.validator(0));
+    let logged = rig.metric(1, "transactions_total").await;
+    let liar = rig.validator(0);
     let status = liar.status();
     for total in 0..100 {
         let claims = Claims { receipts: vec![rig.receipt(&channel, total)], close: Vec::new() };
@@ -205,7 +210,8 @@ impl Courier for Dripping {
         let (Lane::Letters, Ok(Letter::Answer(serial, _))) = (lane, Letter::decode(&body)) else {
             return wire.send(lane, to, body);
         };
-        let (to, wire) = (to.to_vec(), wire.clone());
+        let to = to.to_vec();
+        let wire = wire.clone();
         self.0.spawn(async move {
             tokio::time::sleep(Duration::from_secs(1)).await;
             wire.send(lane, &to, Letter::Answer(serial, Some(vec![0; 256 << 10])).encode());
@@ -299,7 +305,8 @@ async fn a_newcomer_replaces_a_founder_and_certifies_under_the_same_key() {
     (0..5).for_each(|validator| rig.start(validator));
     rig.bond_relay().await;
     let channel = rig.open_channel().await;
-    let (stake, endpoint) = (rig.network.params().validator_stake, rig.endpoints[4].clone());
+    let stake = rig.network.params().validator_stake;
+    let endpoint = rig.endpoints[4].clone();
     rig.order(&rig.keys[4], Action::Validator { stake, endpoint }).await;
     for founder in &rig.keys[..3] {
         rig.order(founder, Action::Approve(rig.keys[4].id())).await;
@@ -325,7 +332,8 @@ async fn a_newcomer_replaces_a_founder_and_certifies_under_the_same_key() {
 async fn relays_are_told_of_no_nominee_and_an_evicted_founder_is_shut_out() {
     let mut rig = Rig::new(2_000, 1);
     (0..4).for_each(|validator| rig.start(validator));
-    let (stake, endpoint) = (rig.network.params().validator_stake, rig.endpoints[4].clone());
+    let stake = rig.network.params().validator_stake;
+    let endpoint = rig.endpoints[4].clone();
     rig.order(&rig.keys[4], Action::Validator { stake, endpoint }).await;
     let listed = async || {
         let mut listed = BTreeSet::new();

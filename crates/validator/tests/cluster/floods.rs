@@ -102,7 +102,8 @@ async fn a_line_that_has_had_its_time_is_not_heard_and_a_proof_of_work_buys_only
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_relays_claims_are_saved_at_the_first_call_while_what_it_forwards_is_hung_up_on() {
     let rig = started(NonZeroU32::MIN).await;
-    let (channel, request) = (rig.open_channel().await, forged_pass(&rig).await);
+    let channel = rig.open_channel().await;
+    let request = forged_pass(&rig).await;
     let uplink = rig.through(0);
     let forward = async || join_all((0..100).map(|_| uplink.ask(&request, Some))).await;
     assert!(forward().await.contains(&Err(RpcError::Unreachable.into())));
@@ -129,7 +130,8 @@ async fn a_relays_claims_are_saved_at_the_first_call_while_what_it_forwards_is_h
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn claims_overtake_a_crowd_of_forged_passes() {
     let rig = started(NonZeroU32::MAX).await;
-    let (channel, request) = (rig.open_channel().await, forged_pass(&rig).await);
+    let channel = rig.open_channel().await;
+    let request = forged_pass(&rig).await;
     let claims = Request::Submit(rig.claims(&rig.relay, vec![rig.receipt(&channel, 1)]));
     let ask = |request| rig.validator(0).answer(request, Line::of(FLOODER));
     let mut flood: FuturesUnordered<_> = (0..8_000).map(|_| ask(request.clone())).collect();
@@ -149,7 +151,8 @@ async fn one_line_cannot_fill_the_queue_for_the_mint() {
     let rig = started(NonZeroU32::MAX).await;
     rig.get(0, "/v1/supply").await;
     let notes = Request::Mint(vec![(Generation(0), Blinded([1; 48])); Transaction::MAX_ITEMS]);
-    let (mut waiting, mut refused) = (Vec::new(), Vec::new());
+    let mut waiting = Vec::new();
+    let mut refused = Vec::new();
     for from in [FLOODER; 20].into_iter().chain([NEIGHBOUR]) {
         // Nothing polls it again, so it keeps its place.
         let mut answer = Box::pin(rig.validator(0).answer(notes.clone(), Line::of(from)));

@@ -55,7 +55,8 @@ impl Rig {
         folder.disable_cleanup(true);
         let keys: Vec<_> = (0..4 + outsiders).map(|_| SecretKey::generate()).collect();
         let founding = Founding::among(&keys[..4]).unwrap().with_era_blocks(40);
-        let (user, relay) = (SecretKey::generate(), SecretKey::generate());
+        let user = SecretKey::generate();
+        let relay = SecretKey::generate();
         let funded = [&user, &relay].into_iter().chain(&keys[4..]);
         let genesis = Genesis {
             name: "test".into(),
@@ -155,7 +156,8 @@ impl Rig {
     }
 
     pub async fn bond_relay(&self) {
-        let (stake, tag) = (self.network.params().relay_stake, AddressTag([0; 16]));
+        let stake = self.network.params().relay_stake;
+        let tag = AddressTag([0; 16]);
         self.order(&self.relay, Action::Relay { stake, claim: Rate::mbps(50), tag }).await;
     }
 
@@ -165,8 +167,10 @@ impl Rig {
 
     /// Withdraws a note and spends it. Returns the note's key, and what the ledger said.
     pub async fn buy(&self, purpose: Purpose) -> (SecretKey, Answer) {
-        let (key, id) = (SecretKey::generate(), self.network.id());
-        let (blank, denomination) = ([Blank::new(&key, Generation(0))], Denomination::all().last());
+        let key = SecretKey::generate();
+        let id = self.network.id();
+        let blank = [Blank::new(&key, Generation(0))];
+        let denomination = Denomination::all().last();
         let request =
             NoteRequest { denomination: denomination.unwrap(), blinded: blank[0].blind(id) };
         self.order(&self.user, Action::Withdraw(vec![request])).await;

@@ -60,7 +60,8 @@ async fn bad_requests_are_refused_by_name_and_one_forgery_sinks_no_other_receipt
         Err(CallError::Unanswered(RpcError::NotAdmitted(refusal))) => refusal,
         other => panic!("{other:?}"),
     };
-    let (good, stranger) = (rig.receipt(&channel, 7), SecretKey::generate());
+    let good = rig.receipt(&channel, 7);
+    let stranger = SecretKey::generate();
     let forged = Receipt { total: ByteCount(1_000), ..good };
     let nowhere = rig.claims(&stranger, vec![rig.receipt(&stranger, 1)]);
     assert_eq!(refusal(nowhere).await, Refusal::UnknownChannel);
@@ -113,7 +114,8 @@ async fn a_flood_of_forgeries_stays_out_of_the_log_and_honest_claims_overtake_it
     let rig = Rig::started(60_000).await;
     let channel = rig.open_channel().await;
     assert_eq!(rig.saved(0, &channel).await, Some(0));
-    let (uplink, genuine) = (rig.through(0), rig.receipt(&channel, 1));
+    let uplink = rig.through(0);
+    let genuine = rig.receipt(&channel, 1);
     let forged = vec![Receipt { total: ByteCount(2), ..genuine }; 1024];
     let logged = rig.metric(0, "transactions_total").await;
     let flood = (0..300).map(|_| rig.claims(&SecretKey::generate(), forged.clone()));

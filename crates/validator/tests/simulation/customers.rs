@@ -49,7 +49,8 @@ impl<'a> Customers<'a> {
         };
         let (nonce, mut epoch) = account().await;
         loop {
-            let (valid_through, action) = (epoch.plus(Order::LIFE_EPOCHS), action.clone());
+            let valid_through = epoch.plus(Order::LIFE_EPOCHS);
+            let action = action.clone();
             let order =
                 Signed::new(self.town.network.id(), signer, Order { nonce, valid_through, action });
             // A validator may refuse an order that has expired without logging it.
@@ -64,8 +65,10 @@ impl<'a> Customers<'a> {
 
     /// Buys a blind note, and opens a channel to the relay with it.
     pub async fn open_channel(&self) {
-        let (network, number) = (&self.town.network, self.channels.borrow().len());
-        let (channel, denomination) = (key(100 + number), Denomination::LARGEST);
+        let network = &self.town.network;
+        let number = self.channels.borrow().len();
+        let channel = key(100 + number);
+        let denomination = Denomination::LARGEST;
         let blank = Blank::new(&channel, Generation(0));
         let blinded = blank.blind(network.id());
         self.order(&key(USER), Action::Withdraw(vec![NoteRequest { denomination, blinded }])).await;
@@ -90,7 +93,8 @@ impl<'a> Customers<'a> {
 
     /// Signs for more bytes on every channel, and waits until that is saved.
     pub async fn pay(&self) {
-        let (id, simulation) = (self.town.network.id(), &self.town.simulation);
+        let id = self.town.network.id();
+        let simulation = &self.town.simulation;
         let receipt = |channel: &mut Channel| {
             channel.signed += simulation.roll(1..500_000);
             *Receipt::sign(id, &channel.key, ByteCount(channel.signed))

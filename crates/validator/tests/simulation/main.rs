@@ -38,13 +38,17 @@ async fn soon<T>(simulation: &Simulation, what: &str, work: impl Future<Output =
 
 async fn story(simulation: Simulation, seed: u64) -> Tale {
     let founders = if seed % 4 == 3 { 7 } else { 4 };
-    let (has_liar, changes_committee) = (seed.is_multiple_of(3), seed % 5 < 2);
+    let has_liar = seed.is_multiple_of(3);
+    let changes_committee = seed % 5 < 2;
     let mut town = Town::new(&simulation, founders);
     let machines = (0..founders + usize::from(changes_committee)).chain(has_liar.then_some(0));
     machines.for_each(|number| town.add(number, has_liar && number == 0));
-    let (customers, params) = (Customers::new(&town), town.network.params());
+    let customers = Customers::new(&town);
+    let params = town.network.params();
     soon(&simulation, "a first channel", async {
-        let (stake, claim, tag) = (params.relay_stake, Rate::mbps(50), AddressTag([0; 16]));
+        let stake = params.relay_stake;
+        let claim = Rate::mbps(50);
+        let tag = AddressTag([0; 16]);
         customers.order(&key(RELAY), Action::Relay { stake, claim, tag }).await;
         customers.open_channel().await;
     })
@@ -74,8 +78,10 @@ async fn story(simulation: Simulation, seed: u64) -> Tale {
         pause(10_000).await;
         customers.open_channel().await;
         if changes_committee {
-            let (joiner, leaver) = (key(founders), key(simulation.roll(..founders)));
-            let (stake, endpoint) = (params.validator_stake, endpoint(joiner.id()));
+            let joiner = key(founders);
+            let leaver = key(simulation.roll(..founders));
+            let stake = params.validator_stake;
+            let endpoint = endpoint(joiner.id());
             customers.order(&joiner, Action::Validator { stake, endpoint }).await;
             for founder in (0..founders - (founders - 1) / 3).map(key) {
                 customers.order(&founder, Action::Approve(joiner.id())).await;
@@ -113,7 +119,8 @@ async fn story(simulation: Simulation, seed: u64) -> Tale {
         }
         assert_eq!(counted, saved, "the epochs must count each saved byte exactly once");
     }
-    let (acknowledgements, lies) = (customers.acknowledgements.get(), simulation.contradictions());
+    let acknowledgements = customers.acknowledgements.get();
+    let lies = simulation.contradictions();
     Tale { acknowledgements, epochs: last.0 + 1, lies, recovery }
 }
 

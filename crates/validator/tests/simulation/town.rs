@@ -70,7 +70,8 @@ impl Town {
     /// Boots a new machine with one of the keys.
     pub fn add(&mut self, number: usize, lies: bool) {
         let courier = lies.then(|| Arc::new(Liar(self.simulation.clone())) as Arc<dyn Courier>);
-        let (network, founding) = (self.network.clone(), self.founding.clone());
+        let network = self.network.clone();
+        let founding = self.founding.clone();
         let running = Arc::new(Mutex::new(None));
         let slot = running.clone();
         let machine = self.simulation.machine(key(number).id(), move |boot: Boot| {

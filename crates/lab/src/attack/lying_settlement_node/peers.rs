@@ -101,7 +101,8 @@ impl Courier for TwoFaced {
                 wire.send(Lane::Letters, to, letter);
             }
         }
-        let (stall, equivocates) = (self.stall(), self.liar.does(Lie::Equivocate));
+        let stall = self.stall();
+        let equivocates = self.liar.does(Lie::Equivocate);
         if !matches!(lane, Lane::Blocks | Lane::Votes | Lane::Signing)
             || (stall.is_zero() && !equivocates)
         {
@@ -111,7 +112,9 @@ impl Courier for TwoFaced {
         if lane == Lane::Blocks && !stall.is_zero() {
             self.liar.told(Lie::StallBelowTimeout);
         }
-        let (this, mut to, wire) = (self.clone(), to.to_vec(), wire.clone());
+        let this = self.clone();
+        let mut to = to.to_vec();
+        let wire = wire.clone();
         self.runtime.spawn(async move {
             tokio::time::sleep(stall.max(VOTE_DELAY)).await;
             let twin = if lane == Lane::Votes { this.twin_vote(&body) } else { block };

@@ -64,8 +64,8 @@ impl Front {
             Request::Payout(_, relay) => (*relay, None),
             _ => return None,
         };
-        let (acks, ignores) =
-            (self.liar.does(Lie::AckThenDrop), self.liar.does(Lie::IgnoreVictims));
+        let acks = self.liar.does(Lie::AckThenDrop);
+        let ignores = self.liar.does(Lie::IgnoreVictims);
         if !self.liar.picks_on(relay, claims.is_some()) {
             None
         } else if let Some(claims) = claims.filter(|_| acks && (!ignores || rand::random())) {
@@ -84,8 +84,8 @@ impl Front {
 
     fn false_acknowledgement(&self, transaction: Digest) -> Reply {
         let genuine = self.acknowledgement.lock().clone().ok_or(RpcError::Busy)?;
-        let (block, signature) =
-            (*genuine.checkpoint().unverified(), genuine.checkpoint().signature());
+        let block = *genuine.checkpoint().unverified();
+        let signature = genuine.checkpoint().signature();
         let outcome = Outcome {
             transaction,
             fact: Fact::Saved {

@@ -25,7 +25,8 @@ const FILES: &str = "https://origins.invalid/";
 
 /// Runs the seat in this place until `stop`.
 pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
-    let (all, config) = (&part.cast.all, config(part, index)?);
+    let all = &part.cast.all;
+    let config = config(part, index)?;
     let origins = UsersOrigins(origin::fast(&all.origins, all.probers[index].mbps));
     let hooks = Hooks {
         signed: Some(count_probes(part).await),
@@ -106,9 +107,11 @@ fn config(part: &Part, index: usize) -> anyhow::Result<Config> {
 
 /// Records each receipt, and tells the host every second what they came to.
 async fn count_probes(part: &Part) -> Observer {
-    let (timetable, relays) = (part.timetable().await, part.cast.relays_by_id());
+    let timetable = part.timetable().await;
+    let relays = part.cast.relays_by_id();
     let fresh = Arc::new(Mutex::new(HashMap::new()));
-    let (teller, untold) = (part.clone(), fresh.clone());
+    let teller = part.clone();
+    let untold = fresh.clone();
     tokio::spawn(async move {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
@@ -117,12 +120,14 @@ async fn count_probes(part: &Part) -> Observer {
             }
         }
     });
-    let (recorder, totals) = (part.recorder.clone(), Mutex::new(HashMap::new()));
+    let recorder = part.recorder.clone();
+    let totals = Mutex::new(HashMap::new());
     Arc::new(move |terms: &Terms, total: ByteCount| {
         recorder.signed(terms.id, total);
         let before = totals.lock().insert(terms.id, total).unwrap_or(ByteCount::ZERO);
         if let Some(&relay) = relays.get(&terms.relay) {
-            let (at, signed) = (true_time().0, total.0);
+            let at = true_time().0;
+            let signed = total.0;
             tracing::trace!(target: "stalls", relay, at, channel = %terms.id, signed, "probed");
             *fresh.lock().entry((relay, timetable.now() as usize)).or_insert(0) +=
                 total.saturating_sub(before).0;

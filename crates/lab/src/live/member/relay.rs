@@ -26,7 +26,8 @@ pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> a
         claims.close();
         std::future::pending().await
     };
-    let (mut stop, mut drained) = (std::pin::pin!(stop), std::pin::pin!(drained));
+    let mut stop = std::pin::pin!(stop);
+    let mut drained = std::pin::pin!(drained);
     let operator = Operator::new(part, index).await?;
     loop {
         let relay = operator.start(config(part, index)?, routes.clone(), parts.clone()).await?;

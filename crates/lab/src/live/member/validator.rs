@@ -44,7 +44,9 @@ fn hooks(part: &Part) -> Hooks {
     let tell = Arc::new(move |deed| teller.note(&Note::Deed(deed)));
     let liar =
         Liar::new(part.cast.network.clone(), part.key(), part.cast.scenario.size.relays, tell);
-    let (part, turning, courier) = (part.clone(), liar.clone(), liar.courier());
+    let part = part.clone();
+    let turning = liar.clone();
+    let courier = liar.courier();
     tokio::spawn(async move {
         let adversary = match part.adversary() {
             Some(adversary) => adversary,

@@ -184,7 +184,8 @@ impl Internet {
             return None;
         }
         let member = |owner| if let Owner::Member(member, _) = owner { Some(member) } else { None };
-        let (from, to) = (member(from), member(to));
+        let from = member(from);
+        let to = member(to);
         if !weather.passes(from, to) {
             return None;
         }
@@ -231,8 +232,10 @@ impl Carrier {
         if let Some(tunnel) = &self.tunnel {
             epoll.add(tunnel, EpollEvent::new(EpollFlags::EPOLLIN, TUNNEL))?;
         }
-        let (mut events, mut buffer) = ([EpollEvent::empty(); 256], vec![0; 1 << 17]);
-        let (mut second, mut worked) = (Instant::now(), Duration::ZERO);
+        let mut events = [EpollEvent::empty(); 256];
+        let mut buffer = vec![0; 1 << 17];
+        let mut second = Instant::now();
+        let mut worked = Duration::ZERO;
         loop {
             let asleep = Instant::now();
             let next = self.in_flight.peek().map(|Reverse((due, ..))| due.duration_since(asleep));
@@ -241,7 +244,8 @@ impl Carrier {
                 Err(nix::Error::EINTR) => 0,
                 ready => ready?,
             };
-            let (awake, weather) = (Instant::now(), internet.weather());
+            let awake = Instant::now();
+            let weather = internet.weather();
             for event in &events[..ready] {
                 let Some(mut wire) = mine.get(event.data() as usize).copied() else {
                     self.unpack(&mut buffer);
@@ -349,7 +353,8 @@ impl Carrier {
             while let Some((length, after)) = rest.split_first_chunk()
                 && let Some(split) = after.split_at_checked(u32::from_le_bytes(*length) as usize)
             {
-                let (packet, now) = (split.0, Instant::now());
+                let packet = split.0;
+                let now = Instant::now();
                 let pass = |(_, to)| self.internet.narrows.pass(to, Way::Down, packet.len(), now);
                 self.send(packet, self.internet.ends(packet).and_then(pass), now);
                 rest = split.1;

@@ -14,7 +14,8 @@ const PROBER: Member = Member::Prober(0);
 
 fn world(rest: &str) -> Net {
     let scenario = live(&format!("users = 1\nrelays = 1\nprobers = 1\n{rest}"));
-    let (all, folder) = (Arc::new(Population::of(&scenario)), tempfile::tempdir().unwrap());
+    let all = Arc::new(Population::of(&scenario));
+    let folder = tempfile::tempdir().unwrap();
     Net::build(&scenario, &all, Layout { hosts: 1, here: 0 }, Vec::new(), folder.path()).unwrap()
 }
 
@@ -68,7 +69,8 @@ fn a_download_is_no_faster_than_the_users_own_link_as_it_is_throttled() {
     net.internet.narrows.throttle(USER, 0.5);
     let listener = inside(&net, RELAY, || TcpListener::bind("0.0.0.0:443"));
     std::thread::spawn(move || listener.accept().unwrap().0.write_all(&[7; 500_000]).unwrap());
-    let (began, mut bytes) = (Instant::now(), Vec::new());
+    let began = Instant::now();
+    let mut bytes = Vec::new();
     inside(&net, USER, || TcpStream::connect(at(RELAY, 443))).read_to_end(&mut bytes).unwrap();
     assert!(bytes == [7; 500_000] && began.elapsed() >= Duration::from_secs(1));
 }
@@ -119,7 +121,8 @@ fn neither_a_bucket_nor_a_forwarder_carries_more_than_its_link_and_its_burst() {
 fn a_cone_nat_lets_in_replies_and_a_symmetric_one_changes_ports() {
     for (nat, same_port) in [("cone", true), ("symmetric", false)] {
         let net = world(&format!("[relays]\nnat = '{nat}'"));
-        let (relay, user) = (udp(&net, RELAY, 5000), udp(&net, USER, 6000));
+        let relay = udp(&net, RELAY, 5000);
+        let user = udp(&net, USER, 6000);
         send(&user, at(RELAY, 5000), &relay, false);
         let seen = send(&relay, at(USER, 6000), &user, true).unwrap();
         send(&user, seen, &relay, true);
