@@ -81,7 +81,11 @@ impl Path {
         while width > 1 {
             if index ^ 1 < width {
                 let Some(sibling) = siblings.next() else { return false };
-                hash = if index % 2 == 0 { node(&hash, sibling) } else { node(sibling, &hash) };
+                hash = if index.is_multiple_of(2) {
+                    node(&hash, sibling)
+                } else {
+                    node(sibling, &hash)
+                };
             }
             (index, width) = (index / 2, width.div_ceil(2));
         }
