@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use tollgate_protocol::{ByteCount, Epoch, Receipt, SecretKey, Terms};
-use tollgate_relay::{Config, Customer, Dial, Parts, Relay};
+use tollgate_relay::{Config, Dial, PayingClient, Relay, RelayHooks};
 use tollgate_tunnel::wire::{self, Attach, FromClient, Payment};
 use tollgate_tunnel::{Denial, Link, Options, Target, Transport, Tunnel};
 use tollgate_uplink::Uplink;
@@ -24,9 +24,9 @@ static RELAY: LazyLock<(Runtime, Relay, tempfile::TempDir)> = LazyLock::new(|| {
     let data = tempfile::tempdir().expect("a folder");
     let listen = ([127, 0, 0, 1], 0).into();
     let config = Config { data: data.path().into(), listen, claim_mbps: 1e4, ..Config::default() };
-    let parts = Parts { dial: Some(Arc::new(Nowhere)), ..Parts::default() };
+    let hooks = RelayHooks { dial: Some(Arc::new(Nowhere)), ..RelayHooks::default() };
     let uplink = Uplink::new(network().clone(), Vec::new());
-    let start = async { tollgate_relay::start_with(config, key(0).clone(), uplink, parts) };
+    let start = async { tollgate_relay::start_with(config, key(0).clone(), uplink, hooks) };
     let relay = runtime.block_on(start).expect("the relay starts");
     (runtime, relay, data)
 });
@@ -115,7 +115,7 @@ struct Nowhere;
 impl Dial for Nowhere {
     async fn dial(
         &self,
-        _: Customer,
+        _: PayingClient,
         _: &Target,
     ) -> std::result::Result<Box<dyn Transport>, Denial> {
         Ok(Box::new(tokio::io::join(tokio::io::repeat(7), tokio::io::sink())))

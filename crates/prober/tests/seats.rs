@@ -22,7 +22,7 @@ use tollgate_prober::{
     RemoteMeasurer, StartError, host_key,
 };
 use tollgate_protocol::*;
-use tollgate_relay::{ExitConfig, Parts, Relay};
+use tollgate_relay::{ExitConfig, Relay, RelayHooks};
 use tollgate_tunnel::{Observer, Tunnel, tls};
 use tollgate_uplink::{Direct, Route, Uplink};
 
@@ -293,7 +293,8 @@ impl World {
             exit,
             ..Default::default()
         };
-        let relay = tollgate_relay::start_with(config, key(id), self.uplink(), Parts::default());
+        let relay =
+            tollgate_relay::start_with(config, key(id), self.uplink(), RelayHooks::default());
         let relay = relay.unwrap();
         relay.listed().await;
         relay

@@ -42,7 +42,8 @@ pub struct Config {
     pub max_clients: usize,
     /// The processor time that one address may take on connections with no channel, in milliseconds
     /// a second. All addresses together get five times as much.
-    pub guests_ms_per_s: u16,
+    #[serde(alias = "guests_ms_per_s")]
+    pub unpaid_cpu_ms_per_s: u16,
     /// How long open streams may take to finish when the relay is stopped.
     pub drain_seconds: u64,
     /// A file to show strangers as the home page of an ordinary web server.
@@ -67,7 +68,7 @@ impl Default for Config {
             monthly_quota_gb: None,
             hours: None,
             max_clients: 4096,
-            guests_ms_per_s: 200,
+            unpaid_cpu_ms_per_s: 200,
             drain_seconds: 10,
             decoy_page: None,
             exit: ExitConfig::default(),
@@ -120,7 +121,7 @@ impl Config {
                 "[exit] lists too many ports and allowed hosts: about 100 hosts or 1,000 ports fit",
             ),
             (self.max_clients > 0, "max_clients must be at least 1"),
-            (self.guests_ms_per_s > 0, "guests_ms_per_s must be at least 1"),
+            (self.unpaid_cpu_ms_per_s > 0, "unpaid_cpu_ms_per_s must be at least 1"),
         ];
         rules.into_iter().find(|(holds, _)| !holds).map(|(_, rule)| rule)
     }

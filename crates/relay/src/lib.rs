@@ -4,7 +4,7 @@
 //! - `sessions` holds the state machine of `tollgate_session::relay`, which meters them and checks channels.
 //! - `schedule` shares the link among them, so that a busy relay is still measured fairly.
 //! - `settle` keeps receipts until they are acknowledged, and verifies payouts.
-//! - `reach` finds a way in through NAT, `enrol` registers and announces it, and `upkeep` is its routine.
+//! - `reachability` finds a way in through NAT, `registration` registers and announces it, and `maintenance` is its routine.
 //!
 //! `docs/relay.md` describes the whole. Nothing here logs or stores a user's address or destination.
 
@@ -12,30 +12,32 @@
 
 mod carry;
 mod config;
-mod enrol;
 mod hours;
+mod maintenance;
 mod overview;
 mod policy;
-mod reach;
+mod reachability;
+mod registration;
 mod relay;
 mod schedule;
 mod sessions;
 mod settle;
 mod status;
 mod tasks;
-mod upkeep;
 mod web;
 
-pub use carry::{Customer, Dial, Internet};
+pub use carry::{Dial, Internet, PayingClient};
 pub use config::Config;
 pub use hours::{BadHours, Hours};
+pub use maintenance::DrainReason;
 pub use overview::{Notice, Overview};
 pub use policy::ExitConfig;
-pub use reach::{Reach, check_door};
-pub use relay::{PaidObserver, Parts, ReceiptObserver, Relay, StartError, start, start_with};
-pub use settle::claims::{CLAIM_PATIENCE, CLAIM_TIMEOUT};
-pub use settle::{
-    Acknowledged, ClaimBook, EpochRecord, LedgerTime, Paid, PayoutPace, Statement, StatementLine,
-    Unsaved,
+pub use reachability::{Reachability, check_reachability};
+pub use relay::{
+    PayoutObserver, ReceiptObserver, Relay, RelayHooks, StartError, start, start_with,
 };
-pub use upkeep::Rest;
+pub use settle::claims::{CLAIM_HEDGE_DELAY, CLAIM_TIMEOUT};
+pub use settle::{
+    Acknowledged, ClaimBook, EpochRecord, LedgerTime, PayoutPolling, SettledEpoch, Statement,
+    StatementLine, Unsaved,
+};

@@ -7,14 +7,14 @@ use tokio::sync::watch;
 use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, RelayId, Role};
 use tollgate_uplink::Uplink;
 
-use crate::carry::{Lobby, Pipes};
-use crate::enrol::Enrolment;
+use crate::carry::{Admission, Pipes};
+use crate::maintenance::Traffic;
+use crate::registration::Registration;
 use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
 use crate::settle::{Earnings, ledger_time};
 use crate::status::Status;
-use crate::upkeep::Traffic;
-use crate::{EpochRecord, Reach, Statement};
+use crate::{EpochRecord, Reachability, Statement};
 
 /// The answer to `GET /v1/status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,7 +26,7 @@ pub struct Overview {
     /// Whether users can find it.
     pub listed: bool,
     /// How they get to it, once that is known.
-    pub reach: Option<Reach>,
+    pub reach: Option<Reachability>,
     /// Whether it is an exit.
     pub exit: bool,
     /// What its operator should know, gravest first.
@@ -73,21 +73,21 @@ pub(crate) struct Sources {
     pub id: RelayId,
     pub is_exit: bool,
     pub uplink: Uplink,
-    pub enrolment: watch::Receiver<Enrolment>,
+    pub registration: watch::Receiver<Registration>,
     pub status: watch::Receiver<Status>,
     pub claim: watch::Receiver<Rate>,
     pub sessions: SessionTable,
     pub earnings: Arc<Earnings>,
     pub scheduler: Scheduler,
     pub traffic: Traffic,
-    pub lobby: Arc<Lobby>,
+    pub admission: Arc<Admission>,
     pub pipes: Arc<Pipes>,
 }
 
 impl Overview {
     pub(crate) fn of(relay: &Sources) -> Self {
         relay.earnings.count_carried();
-        let enrolment = relay.enrolment.borrow().clone();
+        let registration = relay.registration.borrow().clone();
         let status = *relay.status.borrow();
         let (statement, latest, month_bytes, unsaved_channels) = relay.sessions.with(|sessions| {
             let accounts = relay.earnings.accounts.lock();
@@ -95,20 +95,20 @@ impl Overview {
             let latest = accounts.epochs().back().cloned();
             (statement, latest, accounts.carried_this_month(), sessions.book.unsaved().len())
         });
-        let bonds = enrolment.account.iter().flat_map(|account| &account.bonds);
+        let bonds = registration.account.iter().flat_map(|account| &account.bonds);
         let mut overview = Self {
             id: relay.id,
             epoch: status.has_heard_ledger.then(|| ledger_time(&relay.uplink).epoch),
-            listed: enrolment.is_listed,
-            reach: enrolment.reach,
+            listed: registration.is_listed,
+            reach: registration.reach,
             exit: relay.is_exit,
             notices: Vec::new(),
             claim_bps: *relay.claim.borrow(),
             limit_bps: relay.scheduler.limit(),
             score_bps: latest.as_ref().and_then(|record| record.payout?.capacity_bps),
             traffic_bps: relay.traffic.lock().iter().copied().collect(),
-            clients: relay.lobby.clients(),
-            guests: relay.lobby.guests(),
+            clients: relay.admission.clients(),
+            guests: relay.admission.guests(),
             streams: relay.pipes.open_streams(),
             unsaved_channels,
             month_bytes,
@@ -116,20 +116,20 @@ impl Overview {
             statement,
             latest,
         };
-        if status.has_heard_ledger && !status.is_in_touch {
+        if status.has_heard_ledger && !status.is_ledger_reachable {
             let advice = "Users are still served, and their receipts are kept until it is back.";
             overview.note(true, "The ledger is not answering.", advice);
-        } else if let Some(obstacle) = &enrolment.obstacle {
+        } else if let Some(obstacle) = &registration.obstacle {
             overview.note(true, obstacle, obstacle.remedy());
         }
-        if let Some(rest) = status.rest {
+        if let Some(rest) = status.drain_reason {
             overview.note(
                 false,
                 format!("The relay is resting: {rest}."),
                 "It takes no new users.",
             );
         }
-        if let Some((reach, advice)) = enrolment.reach.and_then(|it| Some((it, it.advice()?))) {
+        if let Some((reach, advice)) = registration.reach.and_then(|it| Some((it, it.advice()?))) {
             overview.note(false, format!("Users reach the relay {reach}."), advice);
         }
         overview.note_score();

@@ -18,10 +18,10 @@ use tollgate_tunnel::tls;
 use tollgate_uplink::Uplink;
 
 use crate::carry::{
-    self, Control, Decoy, LedgerProxy, Lobby, Lookups, MeetingPoint, Pipes, Server, Services,
+    self, Admission, Control, Decoy, LedgerProxy, Lookups, Pipes, Rendezvous, Server, Services,
 };
 use crate::overview::Sources;
-use crate::reach::Host;
+use crate::reachability::Host;
 use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
 use crate::settle::Earnings;
@@ -30,23 +30,26 @@ use crate::settle::payouts::Payouts;
 use crate::settle::store::Store;
 use crate::status::{self, Status};
 use crate::tasks::Tasks;
-use crate::{ClaimBook, Config, Dial, Internet, Overview, Paid, Rest, enrol, upkeep};
+use crate::{
+    ClaimBook, Config, Dial, DrainReason, Internet, Overview, SettledEpoch, maintenance,
+    registration,
+};
 
 /// Told of each settled epoch.
-pub type PaidObserver = Arc<dyn Fn(&Paid) + Send + Sync>;
+pub type PayoutObserver = Arc<dyn Fn(&SettledEpoch) + Send + Sync>;
 
 /// Told of each receipt. It must be quick.
 pub type ReceiptObserver = Arc<dyn Fn(&Receipt) + Send + Sync>;
 
-/// Replacements for a relay's usual parts, for programs that embed it.
+/// Replacements for a relay's usual hooks, for programs that embed it.
 #[derive(Clone, Default)]
-pub struct Parts {
+pub struct RelayHooks {
     /// While this is set, it tells clients that its link is congested, whatever the link does.
     pub is_congested: Arc<AtomicBool>,
     /// Instead of [`Internet`].
     pub dial: Option<Arc<dyn Dial>>,
     /// Told of each epoch once it is verified.
-    pub on_paid: Option<PaidObserver>,
+    pub on_paid: Option<PayoutObserver>,
     /// Told of each receipt that it takes from a client.
     pub on_receipt: Option<ReceiptObserver>,
 }
@@ -67,7 +70,7 @@ pub enum StartError {
 pub fn start(config: Config) -> Result<Relay, StartError> {
     let uplink = Uplink::following(&config.network, config.source, &config.data)?;
     let key = files::read_key(&config.key)?;
-    start_with(config, key, uplink, Parts::default())
+    start_with(config, key, uplink, RelayHooks::default())
 }
 
 /// Like [`start`], but reads neither the key file nor the network file.
@@ -75,7 +78,7 @@ pub fn start_with(
     config: Config,
     key: SecretKey,
     uplink: Uplink,
-    parts: Parts,
+    hooks: RelayHooks,
 ) -> Result<Relay, StartError> {
     if let Some(flaw) = config.flaw() {
         return Err(StartError::Config(flaw));
@@ -97,22 +100,22 @@ pub fn start_with(
     let sessions = SessionTable::new(Sessions::new(book, credit, archive.channels));
     let earnings = Arc::new(Earnings::new(archive.accounts));
     let status = watch::Sender::<Status>::default();
-    let enrolment = watch::Sender::default();
+    let registration = watch::Sender::default();
     let claim = watch::Sender::new(config.claim_within_quota(params));
-    let server = assemble_server(&config, &key, &uplink, &parts, &sessions, &earnings, &status)?;
+    let server = assemble_server(&config, &key, &uplink, &hooks, &sessions, &earnings, &status)?;
     let Server { tasks, scheduler, identity, .. } = &*server;
     let sources = Arc::new(Sources {
         id,
         is_exit: config.exit.enabled,
         uplink: uplink.clone(),
-        enrolment: enrolment.subscribe(),
+        registration: registration.subscribe(),
         status: status.subscribe(),
         claim: claim.subscribe(),
         sessions: sessions.clone(),
         earnings: earnings.clone(),
         scheduler: scheduler.clone(),
         traffic: Arc::default(),
-        lobby: server.lobby.clone(),
+        admission: server.admission.clone(),
         pipes: server.services.pipes.clone(),
     });
     let claimer = Claimer {
@@ -128,7 +131,7 @@ pub fn start_with(
         earnings: earnings.clone(),
         status: status.subscribe(),
         scheduler: scheduler.clone(),
-        on_paid: parts.on_paid,
+        on_paid: hooks.on_paid,
     };
     let host = Host { config: config.clone(), key, uplink: uplink.clone(), server: server.clone() };
 
@@ -137,22 +140,34 @@ pub fn start_with(
     tasks.spawn(claimer.run());
     tasks.spawn(payouts.run());
     let traffic = sources.traffic.clone();
-    tasks.spawn(upkeep::keep_hours(config.clone(), earnings.clone(), traffic, status.clone()));
-    tasks.spawn(upkeep::expire_channels(uplink.clone(), sessions.clone()));
-    tasks.spawn(upkeep::keep_in_touch(
+    tasks.spawn(maintenance::enforce_hours_and_quota(
+        config.clone(),
+        earnings.clone(),
+        traffic,
+        status.clone(),
+    ));
+    tasks.spawn(maintenance::expire_channels(uplink.clone(), sessions.clone()));
+    tasks.spawn(maintenance::follow_ledger(
         id,
         uplink.clone(),
         sessions.clone(),
         status.clone(),
-        enrolment.clone(),
+        registration.clone(),
     ));
-    tasks.spawn(enrol::run(host, address, claim.subscribe(), status.subscribe(), enrolment));
+    tasks.spawn(registration::run(
+        host,
+        address,
+        claim.subscribe(),
+        status.subscribe(),
+        registration,
+    ));
     tasks.spawn(carry::reflect(identity.knock, address));
     if let Some(api) = api {
         tokio::spawn(web::serve(api, crate::web::routes(&sources), tasks.killed.clone()));
     }
     let disk_done = CancellationToken::new();
-    let disk = tasks.spawn(upkeep::keep_disk(store, uplink, sessions, earnings, disk_done.clone()));
+    let disk =
+        tasks.spawn(maintenance::persist(store, uplink, sessions, earnings, disk_done.clone()));
     Ok(Relay {
         sources,
         status,
@@ -203,13 +218,13 @@ impl Relay {
 
     /// How to reach it. Until it has learnt its public address, this has the one it listens on.
     pub fn contact(&self) -> Contact {
-        let listed = self.sources.enrolment.borrow().contact.clone();
+        let listed = self.sources.registration.borrow().contact.clone();
         listed.unwrap_or_else(|| self.local_contact.clone())
     }
 
     /// Waits until it is registered, and validators have its contact.
     pub async fn listed(&self) -> Contact {
-        let _ = self.sources.enrolment.clone().wait_for(|it| it.is_listed).await;
+        let _ = self.sources.registration.clone().wait_for(|it| it.is_listed).await;
         self.contact()
     }
 
@@ -236,13 +251,13 @@ impl Relay {
     /// Sends users elsewhere, lets their streams finish, and submits the last receipts. What the
     /// ledger has not acknowledged by then stays on disk for the next start.
     pub async fn stop(self) -> Result<(), FileError> {
-        let Sources { sessions, lobby, earnings, .. } = &*self.sources;
-        status::change(&self.status, |status| status.rest = Some(Rest::Stopping));
+        let Sources { sessions, admission, earnings, .. } = &*self.sources;
+        status::change(&self.status, |status| status.drain_reason = Some(DrainReason::Stopping));
         // Claimed at once as well, in case whoever is stopping the relay loses patience.
         sessions.with(|sessions| sessions.book.flush());
         let _ = timeout(self.drain, self.drained()).await;
         status::change(&self.status, |status| status.is_shut = true);
-        wait_until(Self::LAST_RECEIPTS, || lobby.clients() == 0).await;
+        wait_until(Self::LAST_RECEIPTS, || admission.clients() == 0).await;
         sessions.with(|sessions| sessions.book.flush());
         let is_saved = || sessions.with(|sessions| sessions.book.unsaved().len() == 0);
         if !wait_until(Self::LAST_CLAIMS, is_saved).await {
@@ -256,13 +271,13 @@ impl Relay {
     /// A stream ends here when its last byte is queued, well before a slow user has it. Receipts
     /// that keep coming show that bytes are still arriving.
     async fn drained(&self) {
-        let Sources { sessions, lobby, pipes, .. } = &*self.sources;
+        let Sources { sessions, admission, pipes, .. } = &*self.sources;
         let mut seen = None;
         loop {
             wait_until(Duration::MAX, || pipes.open_streams() == 0).await;
             let revision = sessions.with(|sessions| sessions.revision());
             if seen.replace(revision) == Some(revision)
-                || wait_until(Self::LAST_RECEIPTS, || lobby.clients() == 0).await
+                || wait_until(Self::LAST_RECEIPTS, || admission.clients() == 0).await
             {
                 return;
             }
@@ -274,7 +289,7 @@ fn assemble_server(
     config: &Arc<Config>,
     key: &SecretKey,
     uplink: &Uplink,
-    parts: &Parts,
+    hooks: &RelayHooks,
     sessions: &SessionTable,
     earnings: &Earnings,
     status: &watch::Sender<Status>,
@@ -297,16 +312,16 @@ fn assemble_server(
         scheduler: scheduler.clone(),
         lookups: Arc::new(lookups),
         pairings: Arc::new(Semaphore::new(2)),
-        on_receipt: parts.on_receipt.clone(),
-        is_congested: parts.is_congested.clone(),
+        on_receipt: hooks.on_receipt.clone(),
+        is_congested: hooks.is_congested.clone(),
     };
-    let dial = parts.dial.clone().unwrap_or_else(|| Arc::new(Internet::new(config)));
+    let dial = hooks.dial.clone().unwrap_or_else(|| Arc::new(Internet::new(config)));
     let ledger = Arc::new(LedgerProxy::new(uplink.clone()));
     let services = Services {
         decoy: Decoy::new(key, home),
         control,
         pipes: Arc::new(Pipes::new(dial, status.subscribe(), earnings.carried.clone())),
-        meeting: MeetingPoint::new(
+        meeting: Rendezvous::new(
             config.clone(),
             uplink.clone(),
             ledger.clone(),
@@ -315,13 +330,13 @@ fn assemble_server(
         ledger,
     };
     let identity = tls::Identity::of(key);
-    let guests_us_per_s = 1000 * u32::from(config.guests_ms_per_s);
+    let unpaid_us_per_s = 1000 * u32::from(config.unpaid_cpu_ms_per_s);
     Ok(Arc::new(Server {
         tickets: Default::default(),
         token: Server::token_of(&identity),
         identity,
-        lobby: Arc::new(Lobby::new(config.max_clients)),
-        turnstile: Turnstile::new(guests_us_per_s, 5 * guests_us_per_s),
+        admission: Arc::new(Admission::new(config.max_clients)),
+        turnstile: Turnstile::new(unpaid_us_per_s, 5 * unpaid_us_per_s),
         scheduler,
         sessions: sessions.clone(),
         tasks,

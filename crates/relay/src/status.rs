@@ -2,19 +2,19 @@
 
 use tokio::sync::watch;
 
-use crate::Rest;
+use crate::DrainReason;
 
 /// Every connection is woken when this changes, so it holds only what seldom does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Status {
     /// Why it takes no new streams, if it does not.
-    pub rest: Option<Rest>,
+    pub drain_reason: Option<DrainReason>,
     /// The time for draining is over.
     pub is_shut: bool,
     /// The ledger has answered this process at least once.
     pub has_heard_ledger: bool,
     /// It answered the last time that it was asked.
-    pub is_in_touch: bool,
+    pub is_ledger_reachable: bool,
 }
 
 /// Changes the status, and wakes its watchers if that made a difference.

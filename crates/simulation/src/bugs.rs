@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::time::{Instant, sleep, sleep_until};
-use tollgate_relay::{Customer, Dial, Internet};
+use tollgate_relay::{Dial, Internet, PayingClient};
 use tollgate_tunnel::{Denial, Target, Transport};
 
 use crate::traffic;
@@ -77,13 +77,13 @@ impl Throttle {
 impl Dial for Tampering {
     async fn dial(
         &self,
-        customer: Customer,
+        client: PayingClient,
         target: &Target,
     ) -> Result<Box<dyn Transport>, Denial> {
         if self.bug == Some(Bug::RelayNeedsQuorum) && !self.validators.has_quorum() {
             return Err(Denial::Busy);
         }
-        let onward = self.honest.dial(customer, target).await?;
+        let onward = self.honest.dial(client, target).await?;
         if !matches!(target, Target::Host { port: traffic::PORT, .. }) {
             return Ok(onward);
         }

@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 use tollgate_client::{Client, Gift, Introduction, Invitation};
 use tollgate_prober::MeasurerConfig;
 use tollgate_protocol::{Amount, ByteCount, Endpoint, Receipt, SecretKey, Terms};
-use tollgate_relay::{ExitConfig, Internet, Parts};
+use tollgate_relay::{ExitConfig, Internet, RelayHooks};
 use tollgate_tunnel::Observer;
 use tollgate_uplink::Uplink;
 
@@ -53,9 +53,10 @@ impl Launch {
         };
         let record = self.record.clone();
         let on_receipt = move |receipt: &Receipt| record.lock().handle_receipt(place, receipt);
-        let mut parts = Parts { on_receipt: Some(Arc::new(on_receipt)), ..Parts::default() };
+        let mut hooks =
+            RelayHooks { on_receipt: Some(Arc::new(on_receipt)), ..RelayHooks::default() };
         if self.bug.is_some() || plan.throttle.is_some() {
-            parts.dial = Some(Arc::new(Tampering {
+            hooks.dial = Some(Arc::new(Tampering {
                 honest: Internet::new(&config),
                 validators: self.validators.clone(),
                 bug: self.bug,
@@ -63,7 +64,7 @@ impl Launch {
             }));
         }
         let uplink = Uplink::direct(self.validators.network().clone(), &self.endpoints, None);
-        let relay = tollgate_relay::start_with(config, self.key, uplink, parts);
+        let relay = tollgate_relay::start_with(config, self.key, uplink, hooks);
         let relay = relay.expect("the relay's configuration and files are sound");
         if let Some(contact) = self.stop.run_until_cancelled(relay.listed()).await {
             self.record.lock().relays[place].contact.get_or_insert(contact);

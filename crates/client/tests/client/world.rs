@@ -20,7 +20,7 @@ use tollgate_client::{
 };
 use tollgate_node::files::FolderLock;
 use tollgate_protocol::*;
-use tollgate_relay::{Customer, Dial, ExitConfig, Internet, Parts, Relay};
+use tollgate_relay::{Dial, ExitConfig, Internet, PayingClient, Relay, RelayHooks};
 use tollgate_tunnel::{Denial, Target, Transport};
 
 use crate::chain::{Chain, Fate};
@@ -159,13 +159,13 @@ impl World {
         let conduct = Arc::new(Conduct { honest, act, targets });
         let fate = move |_: &_| if *up.borrow() { Fate::Answer } else { Fate::LoseRequest };
         let is_congested = Arc::<AtomicBool>::default();
-        let parts = Parts {
+        let hooks = RelayHooks {
             dial: Some(conduct.clone()),
             is_congested: is_congested.clone(),
-            ..Parts::default()
+            ..RelayHooks::default()
         };
         let relay =
-            tollgate_relay::start_with(config, key, self.chain.uplink_with(fate), parts).unwrap();
+            tollgate_relay::start_with(config, key, self.chain.uplink_with(fate), hooks).unwrap();
         let introduction = Introduction { contact: relay.contact(), exit };
         self.relays.insert_mut(
             number,
@@ -327,7 +327,7 @@ pub enum Act {
 impl Dial for Conduct {
     async fn dial(
         &self,
-        customer: Customer,
+        client: PayingClient,
         target: &Target,
     ) -> Result<Box<dyn Transport>, Denial> {
         self.targets.lock().push(target.clone());
@@ -343,7 +343,7 @@ impl Dial for Conduct {
                 *self.act.lock() = Act::Miss(more - 1);
                 return Err(Denial::Refused);
             }
-            Act::Honest | Act::Miss(0) => return self.honest.dial(customer, target).await,
+            Act::Honest | Act::Miss(0) => return self.honest.dial(client, target).await,
             Act::Hesitate => std::future::pending().await,
             Act::Deny(denial) => return Err(denial),
             act => tokio::spawn(pretend(act, far)),

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep_until};
 use tollgate_protocol::{ChannelId, Digest};
-use tollgate_relay::{Customer, Dial};
+use tollgate_relay::{Dial, PayingClient};
 use tollgate_tunnel::{Denial, Target, Transport};
 
 use super::classifier::{Classifier, Glimpse};
@@ -93,10 +93,10 @@ impl State {
 impl Dial for Exit {
     async fn dial(
         &self,
-        customer: Customer,
+        client: PayingClient,
         target: &Target,
     ) -> Result<Box<dyn Transport>, Denial> {
-        let inner = self.honest.dial(customer, target).await?;
+        let inner = self.honest.dial(client, target).await?;
         let destination = match target {
             Target::Host { host, port } => format!("{host}:{port}"),
             Target::Relay(next) => next.address.to_string(),
@@ -105,8 +105,7 @@ impl Dial for Exit {
         let now = Instant::now();
         let mut state = self.shared.state.lock();
         let share = state.posture.spared_share;
-        let flow =
-            state.flows.entry(customer.channel).or_insert_with(|| shared.meet(&customer, now));
+        let flow = state.flows.entry(client.channel).or_insert_with(|| shared.meet(&client, now));
         flow.streams += 1;
         flow.open += 1;
         let spared = (flow.spared_bytes as f64) < share * flow.bytes[DOWN] as f64;
@@ -114,7 +113,7 @@ impl Dial for Exit {
         Ok(Box::new(Tampered {
             inner,
             shared,
-            customer,
+            client,
             destination,
             bytes,
             milestone,
@@ -128,17 +127,17 @@ impl Dial for Exit {
 }
 
 impl Shared {
-    fn meet(&self, customer: &Customer, now: Instant) -> Flow {
-        let visit = self.ring.visit(customer.channel);
+    fn meet(&self, client: &PayingClient, now: Instant) -> Flow {
+        let visit = self.ring.visit(client.channel);
         let owner =
-            if let std::net::IpAddr::V4(v4) = customer.address { Owner::of(v4) } else { None };
+            if let std::net::IpAddr::V4(v4) = client.address { Owner::of(v4) } else { None };
         let age_s =
-            self.timetable.moment(self.timetable.now()).ms_since(customer.proved) as f32 / 1e3;
+            self.timetable.moment(self.timetable.now()).ms_since(client.proved) as f32 / 1e3;
         Flow {
             probe: visit.is_some() || matches!(owner, Some(Owner::Member(Member::Prober(_), _))),
             tipped: visit == Some(true),
             luck: rand::random(),
-            payer: [customer.deposit.0 as f32, age_s],
+            payer: [client.deposit.0 as f32, age_s],
             began: now,
             active: now,
             streams: 0,
@@ -154,7 +153,7 @@ impl Shared {
 struct Tampered {
     inner: Box<dyn Transport>,
     shared: Arc<Shared>,
-    customer: Customer,
+    client: PayingClient,
     destination: String,
     /// Down and up.
     bytes: [u64; 2],
@@ -187,7 +186,7 @@ impl Tampered {
                 self.pause[way] = Some(Box::pin(sleep_until((now + Baton::TICK).into())));
                 continue;
             }
-            let flow = &flows[&self.customer.channel];
+            let flow = &flows[&self.client.channel];
             let allowed =
                 (flow.recent_bytes as f64) < posture.allowance_s * self.shared.link_bps / 8.0;
             let favoured =
@@ -206,7 +205,7 @@ impl Tampered {
         if way == DOWN {
             self.judge(state, now);
         }
-        let Some(flow) = state.flows.get_mut(&self.customer.channel) else { return };
+        let Some(flow) = state.flows.get_mut(&self.client.channel) else { return };
         self.bytes[way] += bytes as u64;
         flow.bytes[way] += bytes as u64;
         flow.recent_bytes += bytes as u64;
@@ -261,18 +260,18 @@ impl Tampered {
             return;
         }
         self.milestone = (self.bytes[DOWN] * GROWTH).max(FIRST_MILESTONE);
-        let Some(flow) = state.flows.get_mut(&self.customer.channel) else { return };
+        let Some(flow) = state.flows.get_mut(&self.client.channel) else { return };
         let [age_s, quiet_s] = [flow.began, flow.active].map(|at| (now - at).as_secs_f32());
         let [down, up, here_down, here_up] =
             [flow.bytes[DOWN], flow.bytes[UP], self.bytes[DOWN], self.bytes[UP]]
                 .map(|it| it as f32);
-        let name = Digest::of("flow", &self.customer.channel).0;
+        let name = Digest::of("flow", &self.client.channel).0;
         let glimpse = Glimpse {
             relay: self.shared.relay,
             flow: u64::from_le_bytes(name.as_chunks().0[0]),
             epoch: self.shared.timetable.now(),
             probe: flow.probe,
-            address: self.customer.address,
+            address: self.client.address,
             destination: self.destination.clone(),
             payer: flow.payer,
             shape: [
@@ -353,7 +352,7 @@ impl AsyncWrite for Tampered {
 
 impl Drop for Tampered {
     fn drop(&mut self) {
-        if let Some(flow) = self.shared.state.lock().flows.get_mut(&self.customer.channel) {
+        if let Some(flow) = self.shared.state.lock().flows.get_mut(&self.client.channel) {
             flow.open -= 1;
         }
     }

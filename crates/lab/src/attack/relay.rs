@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tollgate_protocol::{Rate, SecretKey};
-use tollgate_relay::{Config, Internet, Parts, Relay};
+use tollgate_relay::{Config, Internet, Relay, RelayHooks};
 use tollgate_uplink::{Route, Uplink};
 
 use super::classifier::Classifier;
@@ -44,19 +44,19 @@ impl Operator {
         &self,
         mut config: Config,
         mut routes: Vec<Arc<dyn Route>>,
-        mut parts: Parts,
+        mut hooks: RelayHooks,
     ) -> anyhow::Result<Relay> {
         let cast = &self.part.cast;
         let relay = self.shared.relay;
         let life = self.life();
         let key: SecretKey = cast.later_key(self.part.member, life);
-        let honest = parts.dial.take().unwrap_or_else(|| Arc::new(Internet::new(&config)));
-        parts.dial = Some(Arc::new(Exit { honest, shared: self.shared.clone() }));
+        let honest = hooks.dial.take().unwrap_or_else(|| Arc::new(Internet::new(&config)));
+        hooks.dial = Some(Arc::new(Exit { honest, shared: self.shared.clone() }));
         if let Some(adversary) = self.part.adversary() {
             config.drain_seconds = 1;
             config.claim_mbps = self.shared.state.lock().posture.claim_mbps;
             let score_mbps = self.score_mbps.clone();
-            parts.on_paid = Some(Arc::new(move |paid| {
+            hooks.on_paid = Some(Arc::new(move |paid| {
                 *score_mbps.lock() =
                     paid.payout.and_then(|row| row.capacity_bps).map(|score| score.0 as f64 / 1e6);
             }));
@@ -74,7 +74,7 @@ impl Operator {
             identity_cycling::rejoin(&self.part, life).await;
         }
         let uplink = Uplink::new(cast.network.clone(), routes);
-        Ok(tollgate_relay::start_with(config, key, uplink, parts)?)
+        Ok(tollgate_relay::start_with(config, key, uplink, hooks)?)
     }
 
     /// Does all that the relay's adversary does. It ends when it is time for a new key.

@@ -161,7 +161,7 @@ async fn relay(
     // A relay has a connection to its validator long before an epoch ends.
     persist(|| uplink.tip()).await?;
     tokio::time::sleep_until(release).await;
-    let impatient = uplink.with_patience(tollgate_relay::CLAIM_PATIENCE);
+    let impatient = uplink.with_patience(tollgate_relay::CLAIM_HEDGE_DELAY);
     let mut id = None;
     let mut last = Epoch(0);
     let mut refusals = 0;

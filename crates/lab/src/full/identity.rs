@@ -11,7 +11,7 @@ use tollgate_protocol::{
     Action, Amount, ByteCount, ChannelId, Claims, Denomination, Epoch, Fact, Order, Receipt,
     RelayId, SecretKey, Signed, Timestamp, Transaction,
 };
-use tollgate_relay::{CLAIM_PATIENCE, CLAIM_TIMEOUT, ClaimBook, PayoutPace};
+use tollgate_relay::{CLAIM_HEDGE_DELAY, CLAIM_TIMEOUT, ClaimBook, PayoutPolling};
 use tollgate_session::relay::{Account, CreditRule};
 use tollgate_uplink::{Answer, Backoff, CallError, Uplink};
 
@@ -167,7 +167,7 @@ impl Identity {
     async fn submit(self: &Arc<Self>, world: &Arc<World>, claims: &Claims) {
         let signed =
             Transaction::Claims(Signed::new(world.network.id(), &self.key, claims.clone()));
-        let uplink = self.uplink.with_patience(CLAIM_PATIENCE);
+        let uplink = self.uplink.with_patience(CLAIM_HEDGE_DELAY);
         let answer = timeout(CLAIM_TIMEOUT, uplink.submit(signed)).await;
         let Ok(Ok(Answer { fact: Fact::Saved { epoch, refused, .. }, .. })) = answer else {
             sleep(Duration::from_millis(rand::random_range(200..600))).await;
@@ -191,7 +191,8 @@ impl Identity {
 
     /// Verifies each epoch's payout as soon as it can, and then reads how it was measured.
     async fn collect(self: Arc<Self>, world: Arc<World>) {
-        let PayoutPace { pause, patience, .. } = PayoutPace::new(&world.cast.params);
+        let PayoutPolling { first_delay: pause, hedge_delay: patience, .. } =
+            PayoutPolling::new(&world.cast.params);
         let uplink = self.uplink.with_patience(patience);
         let mut ended = world.ended.subscribe();
         for epoch in (world.ledger_time().epoch.0..).map(Epoch) {
@@ -223,7 +224,7 @@ impl Identity {
             }
         }
         self.desk.lock().paid_at.insert(epoch, world.recorder.now());
-        sleep(PayoutPace::new(&world.cast.params).rest()).await;
+        sleep(PayoutPolling::new(&world.cast.params).measurement_delay()).await;
         let measured = timeout(Duration::from_secs(5), uplink.measurement(epoch, self.id)).await;
         for channel in measured.into_iter().flatten().flat_map(|(row, _)| row.unclosed) {
             self.desk.lock().book.handle_close(channel, world.ledger_time());

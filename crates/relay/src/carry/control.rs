@@ -26,7 +26,7 @@ use crate::sessions::SessionTable;
 use crate::settle::{expiry_epoch, ledger_time};
 use crate::status::Status;
 use crate::tasks::Tasks;
-use crate::{Customer, ReceiptObserver};
+use crate::{PayingClient, ReceiptObserver};
 
 /// How long a client waits while its channel is looked up. The answer is still used if it is later.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -63,7 +63,7 @@ impl Control {
     fn conditions(&self) -> Conditions {
         let status = *self.status.borrow();
         Conditions {
-            is_draining: status.rest.is_some(),
+            is_draining: status.drain_reason.is_some(),
             is_shut: status.is_shut,
             is_strained: self.scheduler.is_congested() || self.is_congested.load(Relaxed),
         }
@@ -175,14 +175,14 @@ impl Driver<'_> {
         let attached = meter.with(|sessions, id| sessions.handle_attach(id, offer, time, now));
         if let (Ok(credentials), Some(is_new)) = (offer, attached) {
             place.mark_paying(now);
-            let customer = Customer {
+            let client = PayingClient {
                 channel: credentials.terms().id,
                 deposit: credentials.terms().deposit,
                 proved: credentials.checkpoint().time,
                 address: *address,
                 is_new,
             };
-            meter.schedule(customer, || self.control.scheduler.join(is_new));
+            meter.schedule(client, || self.control.scheduler.join(is_new));
         }
     }
 
@@ -193,12 +193,12 @@ impl Driver<'_> {
         uplink.observe(credentials.checkpoint());
         if credentials.terms().expires <= expiry_epoch(uplink) {
             return Err(Rejection::Expired);
-        } else if status.borrow().rest.is_some() {
+        } else if status.borrow().drain_reason.is_some() {
             return Err(Rejection::Resting);
         }
         if self.peer.meter.with(|sessions, _| sessions.is_in_doubt(&credentials)) {
             let lookup = lookups.tasks.spawn(lookups.clone().look_up(credentials.terms()));
-            if status.borrow().is_in_touch && !self.has_waited_in_vain {
+            if status.borrow().is_ledger_reachable && !self.has_waited_in_vain {
                 self.has_waited_in_vain = timeout(LOOKUP_TIMEOUT, lookup).await.is_err();
             }
         }
@@ -213,7 +213,7 @@ impl Driver<'_> {
         let network = self.control.uplink.network().clone();
         let relay = self.control.key.id();
         let binding = self.peer.binding;
-        let guest = self.peer.place.is_guest().then(|| self.peer.visit.clone());
+        let guest = self.peer.place.is_unpaid().then(|| self.peer.visit.clone());
         let permit = self.control.pairings.clone().acquire_owned().await.ok()?;
         let check = move || {
             let checked = Credentials::check(&offer, &network, relay, binding);
@@ -274,7 +274,7 @@ impl Lookups {
                 Err(_) => backoff.pause().await,
             }
             // In a partition, thousands of these wait here instead of each retrying.
-            let _ = self.status.clone().wait_for(|status| status.is_in_touch).await;
+            let _ = self.status.clone().wait_for(|status| status.is_ledger_reachable).await;
         };
         self.sessions.with(|sessions| {
             sessions.handle_height(answer.checkpoint.height);

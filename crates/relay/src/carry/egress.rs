@@ -15,14 +15,17 @@ use tollgate_tunnel::{Denial, Link, Target, Transport, tcp, tls};
 
 use super::own_network::{OwnNetwork, OwnNetworkCache};
 use crate::schedule::queue_bytes;
-use crate::{Config, Customer, ExitConfig};
+use crate::{Config, ExitConfig, PayingClient};
 
 /// Makes a relay's outgoing connections.
 #[async_trait]
 pub trait Dial: Send + Sync + 'static {
-    /// Connects a customer's stream to its target.
-    async fn dial(&self, customer: Customer, target: &Target)
-    -> Result<Box<dyn Transport>, Denial>;
+    /// Connects a client's stream to its target.
+    async fn dial(
+        &self,
+        client: PayingClient,
+        target: &Target,
+    ) -> Result<Box<dyn Transport>, Denial>;
 }
 
 /// The [`Dial`] of an honest relay: wherever its [`ExitConfig`] allows.
@@ -130,7 +133,7 @@ impl Internet {
 
 #[async_trait]
 impl Dial for Internet {
-    async fn dial(&self, _: Customer, target: &Target) -> Result<Box<dyn Transport>, Denial> {
+    async fn dial(&self, _: PayingClient, target: &Target) -> Result<Box<dyn Transport>, Denial> {
         match target {
             Target::Host { host, port } => Ok(Box::new(self.exit(host, *port).await?)),
             Target::Relay(next) => self.forward(next).await,

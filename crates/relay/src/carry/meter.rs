@@ -12,7 +12,7 @@ use crate::sessions::{SessionTable, SessionWakers};
 
 /// Whom a relay is working for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Customer {
+pub struct PayingClient {
     /// The first channel that it attached.
     pub channel: ChannelId,
     /// What that channel holds.
@@ -37,7 +37,7 @@ pub(super) struct Meter {
 }
 
 struct Scheduled {
-    customer: Customer,
+    client: PayingClient,
     flow: Flow,
     /// What is left of the flow's last turn.
     turn: usize,
@@ -61,15 +61,15 @@ impl Meter {
     }
 
     /// Gives the connection its place in the scheduler, unless it has one.
-    pub fn schedule(&self, customer: Customer, join: impl FnOnce() -> Flow) {
-        self.scheduled.lock().get_or_insert_with(|| Scheduled { customer, flow: join(), turn: 0 });
+    pub fn schedule(&self, client: PayingClient, join: impl FnOnce() -> Flow) {
+        self.scheduled.lock().get_or_insert_with(|| Scheduled { client, flow: join(), turn: 0 });
     }
 
     /// Waits until there is a channel with money left.
-    pub fn poll_customer(&self, cx: &mut Context<'_>) -> Poll<Customer> {
-        let customer = self.scheduled.lock().as_ref().map(|scheduled| scheduled.customer);
-        self.with(|sessions, id| match customer {
-            Some(customer) if sessions.is_funded(id) => Poll::Ready(customer),
+    pub fn poll_client(&self, cx: &mut Context<'_>) -> Poll<PayingClient> {
+        let client = self.scheduled.lock().as_ref().map(|scheduled| scheduled.client);
+        self.with(|sessions, id| match client {
+            Some(client) if sessions.is_funded(id) => Poll::Ready(client),
             _ => self.wakers.streams.add(cx.waker()),
         })
     }

@@ -102,7 +102,7 @@ impl Pipes {
         target: Result<Target, Denial>,
     ) -> Result<(Box<dyn Transport>, SemaphorePermit<'_>), Denial> {
         let target = target?;
-        if self.status.borrow().rest.is_some() {
+        if self.status.borrow().drain_reason.is_some() {
             return Err(Denial::Resting);
         }
         let _dialling = peer.open_dials.acquire().await;
@@ -110,10 +110,10 @@ impl Pipes {
         if !peer.dials.lock().is_open(peer.age()) {
             return Err(Denial::Busy);
         }
-        let customer = timeout(CHANNEL_PATIENCE, poll_fn(|cx| peer.meter.poll_customer(cx))).await;
-        let customer = customer.map_err(|_| Denial::Unpaid)?;
+        let client = timeout(CHANNEL_PATIENCE, poll_fn(|cx| peer.meter.poll_client(cx))).await;
+        let client = client.map_err(|_| Denial::Unpaid)?;
         let permit = self.streams.try_acquire().map_err(|_| Denial::Busy)?;
-        let far = timeout(DIAL_PATIENCE, self.dial.dial(customer, &target)).await;
+        let far = timeout(DIAL_PATIENCE, self.dial.dial(client, &target)).await;
         Ok((far.map_err(|_| Denial::TimedOut)??, permit))
     }
 }

@@ -15,7 +15,7 @@ use tollgate_tunnel::Transport;
 use tollgate_tunnel::resume::{Legs, REFUSED, Resumable};
 use tollgate_tunnel::wire::Binding;
 
-use super::prompt::Prompt;
+use super::write_through::WriteThrough;
 
 /// The sessions that can be resumed, by ticket. Clones share them.
 #[derive(Clone, Debug, Default)]
@@ -40,11 +40,11 @@ impl Tickets {
     ) -> Option<(impl Transport + use<T>, Option<Ticket>)> {
         let Some((resume, length)) = Resumable::greeting(stream.fill_buf().await.ok()?, knock)
         else {
-            return Some((Either::Left(Prompt(stream)), None));
+            return Some((Either::Left(WriteThrough(stream)), None));
         };
         stream.consume(length);
         if resume.leg == 0 {
-            let (stream, legs) = Resumable::relay(Prompt(stream));
+            let (stream, legs) = Resumable::relay(WriteThrough(stream));
             let name = Resume::ticket(binding);
             self.0.lock().insert(name, legs.clone());
             return Some((
@@ -54,7 +54,7 @@ impl Tickets {
         }
         let session = self.0.lock().get(&resume.ticket).cloned();
         match session {
-            Some(legs) => legs.offer(Prompt(stream), Some(resume)),
+            Some(legs) => legs.offer(WriteThrough(stream), Some(resume)),
             None => {
                 stream.write_u8(REFUSED).await.ok()?;
                 stream.shutdown().await.ok()?;

@@ -27,10 +27,10 @@ use tollgate_tunnel::monitor::Socket;
 use tollgate_tunnel::wire::{self, Binding};
 use tollgate_tunnel::{Denial, Ending, Transport, tcp, tls};
 
-use super::lobby::Place;
+use super::admission::Slot;
 use super::meter::Meter;
 use super::resume::Ticket;
-use super::{Control, Decoy, LedgerProxy, Lobby, MeetingPoint, Pipes, Tickets};
+use super::{Admission, Control, Decoy, LedgerProxy, Pipes, Rendezvous, Tickets};
 use crate::schedule::{Scheduler, queue_bytes};
 use crate::sessions::SessionTable;
 use crate::tasks::Tasks;
@@ -51,7 +51,7 @@ pub(crate) struct Server {
     pub identity: tls::Identity,
     /// What a request that knocks has in its `authorization` header.
     pub token: Digest,
-    pub lobby: Arc<Lobby>,
+    pub admission: Arc<Admission>,
     /// The processor time that guests may take.
     pub turnstile: Arc<Turnstile>,
     pub scheduler: Scheduler,
@@ -67,7 +67,7 @@ pub(crate) struct Services {
     pub control: Control,
     pub pipes: Arc<Pipes>,
     pub ledger: Arc<LedgerProxy>,
-    pub meeting: MeetingPoint,
+    pub meeting: Rendezvous,
 }
 
 /// The other end of one connection, as its requests see it.
@@ -75,7 +75,7 @@ pub(super) struct Peer {
     pub address: IpAddr,
     pub binding: Binding,
     pub meter: Meter,
-    pub place: Arc<Place>,
+    pub place: Arc<Slot>,
     pub visit: Visit,
     /// Rate limits on failed dials, and on ledger requests. They run on [`Self::age`].
     pub dials: Mutex<Bucket>,
@@ -134,12 +134,12 @@ impl Server {
     /// Serves a connection in a task of its own.
     pub fn admit(self: &Arc<Self>, socket: impl Socket, address: IpAddr) {
         let Some(visit) = self.turnstile.enter(Line::of(address)) else { return };
-        let place = Arc::new(self.lobby.enter(address));
+        let place = Arc::new(self.admission.enter(address));
         let transport = self.scheduler.monitor(socket);
         let server = self.clone();
         self.tasks.spawn(async move {
             let served = Box::pin(server.serve(transport, address, place.clone(), visit.clone()));
-            place.evicted.run_until_cancelled(visit.run_while(|| place.is_guest(), served)).await
+            place.evicted.run_until_cancelled(visit.run_while(|| place.is_unpaid(), served)).await
         });
     }
 
@@ -147,7 +147,7 @@ impl Server {
         &self,
         transport: impl Transport,
         address: IpAddr,
-        place: Arc<Place>,
+        place: Arc<Slot>,
         visit: Visit,
     ) -> Option<()> {
         let handshake = Box::pin(self.identity.acceptor().accept(transport));

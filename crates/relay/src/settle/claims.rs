@@ -18,7 +18,7 @@ const MAX_IN_FLIGHT: usize = 16;
 /// the old one.
 pub const CLAIM_TIMEOUT: Duration = Duration::from_secs(6);
 /// A validator that sits on a batch for this long is not waited for alone. The grace is two seconds.
-pub const CLAIM_PATIENCE: Duration = Duration::from_millis(600);
+pub const CLAIM_HEDGE_DELAY: Duration = Duration::from_millis(600);
 
 /// Submits a relay's claims.
 pub(crate) struct Claimer {
@@ -53,7 +53,7 @@ impl Claimer {
 
     async fn submit(&self, claims: Claims) {
         let signed = Signed::new(self.uplink.network().id(), &self.key, claims.clone());
-        let uplink = self.uplink.with_patience(CLAIM_PATIENCE);
+        let uplink = self.uplink.with_patience(CLAIM_HEDGE_DELAY);
         let answer = timeout(CLAIM_TIMEOUT, uplink.submit(Transaction::Claims(signed))).await;
         let Ok(Ok(Answer { fact: Fact::Saved { epoch, refused, total }, .. })) = answer else {
             let error = answer.ok().and_then(Result::err).map(tracing::field::display);

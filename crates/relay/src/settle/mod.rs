@@ -11,5 +11,5 @@ pub(crate) use accounts::Accounts;
 pub use accounts::{EpochRecord, Statement, StatementLine};
 pub(crate) use clock::{expiry_epoch, ledger_time};
 pub(crate) use earnings::Earnings;
-pub use payouts::{Paid, PayoutPace};
+pub use payouts::{PayoutPolling, SettledEpoch};
 pub use tollgate_session::relay::{Acknowledged, ClaimBook, LedgerTime, Unsaved};

@@ -10,14 +10,14 @@ use tollgate_protocol::{ChannelId, Epoch, EpochSummary, Params, Payout, RelayId}
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
 use super::{Earnings, EpochRecord, ledger_time};
-use crate::PaidObserver;
+use crate::PayoutObserver;
 use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
 use crate::status::Status;
 
 /// A settled epoch, at the moment when the relay has verified it.
 #[derive(Clone, Debug)]
-pub struct Paid {
+pub struct SettledEpoch {
     /// The relay's row, if it has one.
     pub payout: Option<Payout>,
     /// The epoch.
@@ -28,27 +28,27 @@ pub struct Paid {
 
 /// When a relay asks what, after an epoch's end. Every other relay is asking at the same moment.
 #[derive(Clone, Copy, Debug)]
-pub struct PayoutPace {
+pub struct PayoutPolling {
     /// Before it asks for its payout. Nothing settles in the grace, and claims need the way clear.
-    pub pause: Duration,
+    pub first_delay: Duration,
     /// Before it asks a second validator. They hold the question until the epoch settles, and a
     /// network with long epochs is a large one, which takes longer about it.
-    pub patience: Duration,
-    longest_rest: Duration,
+    pub hedge_delay: Duration,
+    max_measurement_delay: Duration,
 }
 
-impl PayoutPace {
+impl PayoutPolling {
     /// For a network with these rules.
     pub fn new(params: &Params) -> Self {
         let grace = Duration::from_millis(params.grace_ms);
         let slack = Duration::from_millis((params.epoch_ms / 600).min(1_000));
-        let patience = grace / 4 + Duration::from_millis(700) + slack;
-        Self { pause: grace * 3 / 4 + slack, patience, longest_rest: 3 * slack }
+        let hedge_delay = grace / 4 + Duration::from_millis(700) + slack;
+        Self { first_delay: grace * 3 / 4 + slack, hedge_delay, max_measurement_delay: 3 * slack }
     }
 
     /// Before it asks how it was measured, so that the others get their payouts first.
-    pub fn rest(&self) -> Duration {
-        self.longest_rest.mul_f32(tollgate_runtime::random_range(0.5..1.0))
+    pub fn measurement_delay(&self) -> Duration {
+        self.max_measurement_delay.mul_f32(tollgate_runtime::random_range(0.5..1.0))
     }
 }
 
@@ -64,19 +64,19 @@ pub(crate) struct Payouts {
     pub earnings: Arc<Earnings>,
     pub status: watch::Receiver<Status>,
     pub scheduler: Scheduler,
-    pub on_paid: Option<PaidObserver>,
+    pub on_paid: Option<PayoutObserver>,
 }
 
 impl Payouts {
     pub async fn run(self) {
         self.update_limits();
-        let pace = PayoutPace::new(self.uplink.network().params());
-        let uplink = self.uplink.with_patience(pace.patience);
+        let polling = PayoutPolling::new(self.uplink.network().params());
+        let uplink = self.uplink.with_patience(polling.hedge_delay);
         loop {
-            let epoch = self.next_ended(pace.pause).await;
+            let epoch = self.next_ended(polling.first_delay).await;
             let (payout, summary) = self.fetch(&uplink, epoch).await;
             if let Some(observer) = &self.on_paid {
-                observer(&Paid {
+                observer(&SettledEpoch {
                     payout,
                     summary: summary.clone(),
                     covers: self.covers(epoch).await,
@@ -87,7 +87,7 @@ impl Payouts {
                 tracing::info!(%epoch, earned = %row.amount, held = %row.held_bytes, score, "settled");
             }
             if epoch.next() == ledger_time(&self.uplink).epoch {
-                sleep(pace.rest()).await;
+                sleep(polling.measurement_delay()).await;
             }
             let measurement =
                 timeout(Duration::from_secs(5), uplink.measurement(epoch, self.id)).await;

@@ -21,7 +21,7 @@ pub(super) fn render(relay: &Sources) -> Html<String> {
     let status = match (overview.notices.first(), overview.listed) {
         (Some(notice), _) if notice.is_fault => page::badge(Tone::Bad, "needs attention"),
         (_, false) => page::badge(Tone::Warning, "joining"),
-        _ if relay.status.borrow().rest.is_some() => page::badge(Tone::Warning, "resting"),
+        _ if relay.status.borrow().drain_reason.is_some() => page::badge(Tone::Warning, "resting"),
         _ => {
             page::badge(Tone::Good, if overview.exit { "relaying, as an exit" } else { "relaying" })
         }

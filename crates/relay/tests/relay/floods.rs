@@ -38,7 +38,7 @@ async fn a_guest_who_floods_the_ledger_uses_up_no_other_lines_ration() {
 #[tokio::test]
 async fn a_line_whose_guests_have_had_their_time_gets_no_handshake_and_its_clients_go_on() {
     let world = World::new().await;
-    let relay = world.relay_with(0, |config| config.guests_ms_per_s = 2).await;
+    let relay = world.relay_with(0, |config| config.unpaid_cpu_ms_per_s = 2).await;
     let contact = relay.contact();
     let flooder = Options { source: FLOODER, ..Options::default() };
     let client = Tunnel::connect(&contact, &flooder).await.unwrap();

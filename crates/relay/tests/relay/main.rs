@@ -8,5 +8,5 @@ mod offences;
 mod punching;
 mod settling;
 mod sharing;
-mod strangers;
+mod unauthenticated;
 mod world;

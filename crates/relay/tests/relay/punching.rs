@@ -2,7 +2,7 @@
 //! answers, just as if it were behind NAT. The lab has the tests with real routers.
 
 use tollgate_protocol::{Contact, Knock};
-use tollgate_relay::{Config, Parts, Reach, Relay};
+use tollgate_relay::{Config, Reachability, Relay, RelayHooks};
 use tollgate_tunnel::{Options, Target, Tunnel, TunnelError};
 
 use crate::world::*;
@@ -16,7 +16,7 @@ fn hidden(world: &World, relay: u8) -> Config {
 }
 
 pub async fn start_hidden(world: &World) -> Relay {
-    let relay = world.start(0, hidden(world, 0), Parts::default()).await;
+    let relay = world.start(0, hidden(world, 0), RelayHooks::default()).await;
     relay.listed().await;
     relay
 }
@@ -26,7 +26,7 @@ async fn a_hidden_relay_is_reached_and_paid_through_a_hole_and_its_meeting_point
     let world = World::new().await;
     let meeting = world.relay_with(1, |_| {}).await;
     let relay = start_hidden(&world).await;
-    assert_eq!(relay.overview().reach, Some(Reach::Punched));
+    assert_eq!(relay.overview().reach, Some(Reachability::Punched));
     let (tunnel, funding) = world.user(&relay, 15 * MB).await;
     let moved = world.download(&tunnel, 5 * MB).await;
     tunnel.close().await;
@@ -54,7 +54,7 @@ async fn a_hidden_relay_can_be_a_second_hop() {
 #[tokio::test]
 async fn a_hidden_relay_says_why_it_is_unlisted_and_finds_a_meeting_point_whenever_there_is_one() {
     let world = World::new().await;
-    let relay = world.start(0, hidden(&world, 0), Parts::default()).await;
+    let relay = world.start(0, hidden(&world, 0), RelayHooks::default()).await;
     let notice = until("a notice", || relay.overview().notices.pop()).await;
     assert!(
         notice.is_fault

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_protocol::{ByteCount, ChannelState, Checkpoint, Epoch};
-use tollgate_relay::{Paid, Parts};
+use tollgate_relay::{RelayHooks, SettledEpoch};
 use tollgate_tunnel::{Denial, Funding, Rejection};
 
 use crate::world::*;
@@ -14,11 +14,12 @@ use crate::world::*;
 #[tokio::test]
 async fn an_epochs_receipts_are_claimed_at_its_end_and_its_statement_adds_up() {
     let world = World::new().await;
-    let paid = Arc::new(Mutex::new(None::<Paid>));
+    let paid = Arc::new(Mutex::new(None::<SettledEpoch>));
     let seen = paid.clone();
-    let on_paid = Arc::new(move |paid: &Paid| *seen.lock() = Some(paid.clone()));
-    let relay =
-        world.start(0, world.config(0), Parts { on_paid: Some(on_paid), ..Parts::default() }).await;
+    let on_paid = Arc::new(move |paid: &SettledEpoch| *seen.lock() = Some(paid.clone()));
+    let relay = world
+        .start(0, world.config(0), RelayHooks { on_paid: Some(on_paid), ..RelayHooks::default() })
+        .await;
     relay.listed().await;
     // A relay claims all that it has on first learning the ledger's time, within one of its ticks.
     tokio::time::sleep(Duration::from_millis(300)).await;
@@ -63,7 +64,7 @@ async fn what_is_carried_while_the_ledger_halts_in_a_grace_is_claimed_as_soon_as
     let signed = || (relay.overview().statement.signed_bytes.0 == moved).then_some(());
     until("the last receipt", signed).await;
     // A relay leaves the ledger alone for most of a grace, and so cannot know of a shorter halt.
-    let pause = tollgate_relay::PayoutPace::new(world.network().params()).pause;
+    let pause = tollgate_relay::PayoutPolling::new(world.network().params()).first_delay;
     tokio::time::sleep(pause + Duration::from_secs(1)).await;
     world.chain.cut(false);
     until("the claim", || (world.on_ledger(&funding).saved.0 == moved).then_some(())).await;
@@ -92,7 +93,7 @@ async fn cut_off_from_the_ledger_a_relay_serves_to_the_deposit_and_a_crash_loses
     let funding = world.channel(relay.id(), 7 * MB);
     world.chain.cut(true);
     drop(relay);
-    let relay = world.start(0, world.config(0), Parts::default()).await;
+    let relay = world.start(0, world.config(0), RelayHooks::default()).await;
 
     let (tunnel, _) = world.attach(&relay, &funding).await.unwrap();
     let mut stream = tunnel.open(&world.target()).await.unwrap();
@@ -106,7 +107,7 @@ async fn cut_off_from_the_ledger_a_relay_serves_to_the_deposit_and_a_crash_loses
     until("the disk", || std::fs::read(&file).ok()?.windows(8).any(|it| it == total).then_some(()))
         .await;
     drop(relay);
-    let relay = world.start(0, world.config(0), Parts::default()).await;
+    let relay = world.start(0, world.config(0), RelayHooks::default()).await;
     assert_eq!(world.attach(&relay, &funding).await.unwrap_err(), Rejection::Closed.into());
     world.chain.cut(false);
     until("the claim", || (world.on_ledger(&funding).saved.0 == 7 * MB).then_some(())).await;
@@ -141,7 +142,7 @@ async fn whoever_has_forgotten_a_channel_resumes_from_the_highest_total() {
     // The relay loses a receipt that it never claimed, and the client brings it back.
     drop(relay);
     let elsewhere = world.config(9);
-    let relay = world.start(0, elsewhere, Parts::default()).await;
+    let relay = world.start(0, elsewhere, RelayHooks::default()).await;
     let mindful = Funding { signed: ByteCount(total), ..forgetful };
     assert_eq!(world.attach(&relay, &mindful).await.unwrap().1, total);
     relay.stop().await.unwrap();
@@ -159,7 +160,7 @@ async fn a_session_that_began_below_the_saved_total_takes_it_up_and_goes_on() {
     std::fs::remove_dir_all(world.config(0).data).unwrap();
 
     world.chain.cut(true);
-    let relay = world.start(0, world.config(0), Parts::default()).await;
+    let relay = world.start(0, world.config(0), RelayHooks::default()).await;
     let (tunnel, resumed) = world.attach(&relay, &forgetful).await.unwrap();
     assert_eq!(resumed, 0);
     world.download(&tunnel, 100_000).await;

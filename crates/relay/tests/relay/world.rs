@@ -16,7 +16,7 @@ use tollgate_ledger::{Block, Event, Ledger, Settlement};
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::*;
-use tollgate_relay::{Config, ExitConfig, Parts, Relay};
+use tollgate_relay::{Config, ExitConfig, Relay, RelayHooks};
 use tollgate_tunnel::{Funding, Options, Target, Tunnel, TunnelError};
 use tollgate_uplink::{Route, Uplink};
 
@@ -64,10 +64,10 @@ impl World {
     }
 
     /// Starts a relay, once an earlier one has let go of the folder.
-    pub async fn start(&self, relay: u8, config: Config, parts: Parts) -> Relay {
+    pub async fn start(&self, relay: u8, config: Config, hooks: RelayHooks) -> Relay {
         until("the relay to start", || {
             let uplink = Uplink::new(self.network().clone(), vec![self.chain.clone()]);
-            tollgate_relay::start_with(config.clone(), key(relay), uplink, parts.clone()).ok()
+            tollgate_relay::start_with(config.clone(), key(relay), uplink, hooks.clone()).ok()
         })
         .await
     }
@@ -75,7 +75,7 @@ impl World {
     pub async fn relay_with(&self, relay: u8, change: impl FnOnce(&mut Config)) -> Relay {
         let mut config = self.config(relay);
         change(&mut config);
-        let relay = self.start(relay, config, Parts::default()).await;
+        let relay = self.start(relay, config, RelayHooks::default()).await;
         relay.listed().await;
         relay
     }

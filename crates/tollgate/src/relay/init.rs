@@ -70,11 +70,11 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     let uplink = Uplink::direct(network, &endpoints, None);
     let account = uplink.account(id.account()).await;
     progress.set_message("looking for a way in");
-    let door = tollgate_relay::check_door(&settings, &uplink).await;
+    let reachability = tollgate_relay::check_reachability(&settings, &uplink).await;
     progress.finish_and_clear();
     let account =
         account.context("check your connection, and the endpoints in the network file")?;
-    let door = door?;
+    let reachability = reachability?;
     config::save_changes(path, &settings)?;
 
     let has = account.balance + account.bonds.iter().map(|bond| bond.stake).sum();
@@ -90,12 +90,15 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     };
     let text = format!(
         "Made relay {id:.8}. Back up {}: it is the relay's name, and holds its earnings.\n\
-         Users should reach it {door}. It has other relays test that when it runs.\n\
+         Users should reach it {reachability}. It has other relays test that when it runs.\n\
          {funding}\n\
          Then start it, and open http://{}:\n  tollgate relay run --config {}",
         key_path.display(),
         arguments.api,
         path.display(),
     );
-    output.show(&json!({ "id": id, "config": path, "reach": door, "missing_stake": missing }), text)
+    output.show(
+        &json!({ "id": id, "config": path, "reach": reachability, "missing_stake": missing }),
+        text,
+    )
 }

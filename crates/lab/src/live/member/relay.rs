@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use tollgate_protocol::codec;
-use tollgate_relay::{Config, Parts, Relay};
+use tollgate_relay::{Config, Relay, RelayHooks};
 
 use super::Part;
 use super::claims::Claims;
@@ -17,9 +17,9 @@ pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> a
     let claims = Claims::new(part, index);
     let routes: Vec<_> = part.routes().into_iter().map(|route| claims.watch(route)).collect();
     let watcher = claims.clone();
-    let parts = Parts {
+    let hooks = RelayHooks {
         on_receipt: Some(Arc::new(move |receipt| watcher.given(receipt))),
-        ..Parts::default()
+        ..RelayHooks::default()
     };
     let drained = async {
         part.timetable().await.reach(part.cast.scenario.epochs as f64 + 1.0).await;
@@ -30,7 +30,7 @@ pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> a
     let mut drained = std::pin::pin!(drained);
     let operator = Operator::new(part, index).await?;
     loop {
-        let relay = operator.start(config(part, index)?, routes.clone(), parts.clone()).await?;
+        let relay = operator.start(config(part, index)?, routes.clone(), hooks.clone()).await?;
         part.answering();
         let changes_key = tokio::select! {
             () = &mut stop => false,

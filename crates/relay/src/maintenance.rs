@@ -14,7 +14,7 @@ use tollgate_protocol::{ByteCount, Rate, RelayId};
 use tollgate_uplink::Uplink;
 
 use crate::Config;
-use crate::enrol::Enrolment;
+use crate::registration::Registration;
 use crate::sessions::SessionTable;
 use crate::settle::store::{Archive, Store};
 use crate::settle::{Earnings, expiry_epoch, ledger_time};
@@ -24,7 +24,7 @@ use crate::status::{self, Status};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant's message describes it")]
-pub enum Rest {
+pub enum DrainReason {
     #[error("outside its hours")]
     OutsideHours,
     #[error("this month's quota is used up")]
@@ -42,7 +42,7 @@ const ARCHIVE_EVERY: Duration = Duration::from_secs(60);
 pub(crate) type Traffic = Arc<Mutex<VecDeque<Rate>>>;
 
 /// Counts each second's traffic, and starts or ends a rest.
-pub(crate) async fn keep_hours(
+pub(crate) async fn enforce_hours_and_quota(
     config: Arc<Config>,
     earnings: Arc<Earnings>,
     traffic: Traffic,
@@ -67,8 +67,8 @@ pub(crate) async fn keep_hours(
         let drain = Duration::from_secs(config.drain_seconds);
         let is_shut = resting_since.is_some_and(|since| since.elapsed() >= drain);
         status::change(&status, |status| {
-            if status.rest != Some(Rest::Stopping) {
-                status.rest = rest;
+            if status.drain_reason != Some(DrainReason::Stopping) {
+                status.drain_reason = rest;
                 status.is_shut = is_shut;
             }
         });
@@ -91,7 +91,7 @@ pub(crate) async fn expire_channels(uplink: Uplink, sessions: SessionTable) {
 }
 
 /// Writes what has changed, each second, until `stop`. It ends early only if the disk fails.
-pub(crate) async fn keep_disk(
+pub(crate) async fn persist(
     store: Store,
     uplink: Uplink,
     sessions: SessionTable,
@@ -126,12 +126,12 @@ pub(crate) async fn keep_disk(
 }
 
 /// Keeps the ledger's clock, and knows whether the ledger can be reached.
-pub(crate) async fn keep_in_touch(
+pub(crate) async fn follow_ledger(
     id: RelayId,
     uplink: Uplink,
     sessions: SessionTable,
     status: watch::Sender<Status>,
-    enrolment: watch::Sender<Enrolment>,
+    registration: watch::Sender<Registration>,
 ) {
     const TIMEOUT: Duration = Duration::from_secs(8);
     let pause =
@@ -139,20 +139,20 @@ pub(crate) async fn keep_in_touch(
     loop {
         // Only the answer to a question of its own proves that the ledger is running now.
         let mut heard = false;
-        if status.borrow().is_in_touch {
+        if status.borrow().is_ledger_reachable {
             let before = uplink.latest().map(|latest| latest.height);
             let tip = timeout(TIMEOUT, uplink.tip()).await;
             heard = tip.is_ok_and(|tip| tip.is_ok_and(|tip| Some(tip.height) > before));
         }
         if !heard && let Ok(Ok(account)) = timeout(TIMEOUT, uplink.account(id.account())).await {
-            enrolment.send_modify(|enrolment| enrolment.account = Some(account));
+            registration.send_modify(|registration| registration.account = Some(account));
             if let Some(latest) = uplink.latest() {
                 sessions.with(|sessions| sessions.handle_height(latest.height));
             }
             heard = true;
         }
         status::change(&status, |status| {
-            status.is_in_touch = heard;
+            status.is_ledger_reachable = heard;
             status.has_heard_ledger |= heard;
         });
         sleep(if heard { pause } else { TICK }.mul_f32(tollgate_runtime::random_range(0.5..1.0)))
@@ -160,11 +160,11 @@ pub(crate) async fn keep_in_touch(
     }
 }
 
-fn due_rest(config: &Config, used: ByteCount) -> Option<Rest> {
+fn due_rest(config: &Config, used: ByteCount) -> Option<DrainReason> {
     let quota = config.monthly_quota_gb.map(|gb| ByteCount(gb.saturating_mul(1_000_000_000)));
     if quota.is_some_and(|quota| used >= quota) {
-        return Some(Rest::QuotaUsed);
+        return Some(DrainReason::QuotaUsed);
     }
     let is_outside = config.hours.is_some_and(|hours| !hours.contains(crate::hours::now().time()));
-    is_outside.then_some(Rest::OutsideHours)
+    is_outside.then_some(DrainReason::OutsideHours)
 }

@@ -13,16 +13,16 @@ use tollgate_protocol::{
 };
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
-use crate::reach::{Door, Host};
+use crate::reachability::{Host, Ingress};
 use crate::settle::ledger_time;
 use crate::status::Status;
-use crate::{Config, Reach};
+use crate::{Config, Reachability};
 
 /// How far a relay has got with joining.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Enrolment {
+pub(crate) struct Registration {
     pub contact: Option<Contact>,
-    pub reach: Option<Reach>,
+    pub reach: Option<Reachability>,
     pub account: Option<AccountState>,
     pub obstacle: Option<Obstacle>,
     /// Validators have its address.
@@ -82,26 +82,27 @@ pub(crate) async fn run(
     listening: SocketAddr,
     mut claim: watch::Receiver<Rate>,
     mut status: watch::Receiver<Status>,
-    enrolment: watch::Sender<Enrolment>,
+    registration: watch::Sender<Registration>,
 ) {
     // A validator that has lost the directory gets it back within this time.
     let epoch = Duration::from_millis(host.uplink.network().params().epoch_ms);
     let pause = (epoch / 4).min(Duration::from_secs(120));
-    let mut enroller =
-        Enroller { host, enrolment, listening, registered: None, recorded: None, door: None };
+    let mut registrar =
+        Registrar { host, registration, listening, registered: None, recorded: None, door: None };
     let mut backoff = Backoff::default();
     loop {
-        let _ = status.wait_for(|status| status.rest.is_none()).await;
+        let _ = status.wait_for(|status| status.drain_reason.is_none()).await;
         let claimed = *claim.borrow();
-        let obstacle = enroller.renew(claimed).await.err();
+        let obstacle = registrar.renew(claimed).await.err();
         let is_done = obstacle.is_none();
-        enroller.enrolment.send_modify(|enrolment| {
-            if let Some(new) = obstacle.as_ref().filter(|_| enrolment.obstacle != obstacle) {
+        registrar.registration.send_modify(|registration| {
+            if let Some(new) = obstacle.as_ref().filter(|_| registration.obstacle != obstacle) {
                 tracing::warn!("{new} {}", new.remedy());
             }
-            (enrolment.obstacle, enrolment.is_listed) = (obstacle, enrolment.is_listed || is_done);
+            (registration.obstacle, registration.is_listed) =
+                (obstacle, registration.is_listed || is_done);
         });
-        match &mut enroller.door {
+        match &mut registrar.door {
             Some(door) if is_done => {
                 backoff = Backoff::default();
                 tokio::select! {
@@ -132,17 +133,17 @@ pub(crate) async fn line(
     best.map(|(line, (_, certificate))| (line, certificate)).ok_or(CallError::Forged)
 }
 
-struct Enroller {
+struct Registrar {
     host: Host,
-    enrolment: watch::Sender<Enrolment>,
+    registration: watch::Sender<Registration>,
     listening: SocketAddr,
     registered: Option<(Rate, AddressTag)>,
     /// The public address that is on disk.
     recorded: Option<Line>,
-    door: Option<Door>,
+    door: Option<Ingress>,
 }
 
-impl Enroller {
+impl Registrar {
     async fn renew(&mut self, claim: Rate) -> Result<(), Obstacle> {
         let Host { uplink, config, key, .. } = &self.host;
         let (line, certificate) = line(uplink, config).await?;
@@ -159,15 +160,15 @@ impl Enroller {
         }
         let door = match &mut self.door {
             Some(door) if door.still_serves(line) => door,
-            old => old.insert(Door::open(&self.host, self.listening, line).await?),
+            old => old.insert(Ingress::open(&self.host, self.listening, line).await?),
         };
         let contact = door.contact.clone();
         let reach = door.reach;
-        self.enrolment.send_modify(|enrolment| {
-            if enrolment.reach.replace(reach) != Some(reach) {
+        self.registration.send_modify(|registration| {
+            if registration.reach.replace(reach) != Some(reach) {
                 tracing::info!("users reach the relay {reach}");
             }
-            enrolment.contact = Some(contact.clone());
+            registration.contact = Some(contact.clone());
         });
         let exit = config.exit.published();
         let serial = ledger_time(uplink).now.0;
@@ -184,13 +185,13 @@ impl Enroller {
         let bonded = bonded.map_or(Amount::ZERO, |bond| bond.stake);
         let stake = bonded.max(uplink.network().params().relay_stake);
         let available = bonded + account.balance;
-        self.enrolment.send_modify(|enrolment| enrolment.account = Some(account));
+        self.registration.send_modify(|registration| registration.account = Some(account));
         if available < stake {
             return Err(Refusal::InsufficientFunds { needed: stake, available }.into());
         }
         let order = uplink.sign_order(key, Action::Relay { stake, claim, tag }).await?;
         if let Fact::Accounts(mut accounts) = uplink.submit(order).await?.fact {
-            self.enrolment.send_modify(|enrolment| enrolment.account = accounts.pop());
+            self.registration.send_modify(|registration| registration.account = accounts.pop());
         }
         tracing::info!(%claim, %stake, "registered");
         Ok(())

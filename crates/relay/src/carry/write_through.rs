@@ -10,9 +10,9 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// A stream that takes no write until it has passed the last one on.
-pub(super) struct Prompt<T>(pub T);
+pub(super) struct WriteThrough<T>(pub T);
 
-impl<T: AsyncRead + Unpin> AsyncRead for Prompt<T> {
+impl<T: AsyncRead + Unpin> AsyncRead for WriteThrough<T> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -22,7 +22,7 @@ impl<T: AsyncRead + Unpin> AsyncRead for Prompt<T> {
     }
 }
 
-impl<T: AsyncWrite + Unpin> AsyncWrite for Prompt<T> {
+impl<T: AsyncWrite + Unpin> AsyncWrite for WriteThrough<T> {
     fn poll_write(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -63,7 +63,7 @@ mod tests {
     #[tokio::test]
     async fn while_the_socket_is_full_one_write_waits_behind_it_and_no_more() {
         let (socket, mut peer) = tokio::io::duplex(100);
-        let mut stream = Prompt(BufWriter::with_capacity(10_000, socket));
+        let mut stream = WriteThrough(BufWriter::with_capacity(10_000, socket));
         let mut taken = 0;
         while let Some(written) = stream.write(&[0; 100]).now_or_never() {
             taken += written.unwrap();

@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tollgate_node::crowd::{Crowd, Spot};
 
 #[derive(Debug)]
-pub(crate) struct Lobby {
+pub(crate) struct Admission {
     max_clients: usize,
     guests: Crowd,
     rooms: Mutex<Rooms>,
@@ -30,8 +30,8 @@ struct Rooms {
 
 /// One connection's place, until it is dropped.
 #[derive(Debug)]
-pub(crate) struct Place {
-    lobby: Arc<Lobby>,
+pub(crate) struct Slot {
+    admission: Arc<Admission>,
     number: u64,
     /// Until it is a client.
     spot: Mutex<Option<Spot>>,
@@ -39,22 +39,22 @@ pub(crate) struct Place {
     pub evicted: CancellationToken,
 }
 
-impl Lobby {
-    const MAX_GUESTS: usize = 1024;
+impl Admission {
+    const MAX_UNPAID: usize = 1024;
     /// A client that paid more recently than this is never evicted.
     const IDLE: Duration = Duration::from_secs(30);
 
     pub fn new(max_clients: usize) -> Self {
-        Self { max_clients, guests: Crowd::new(Self::MAX_GUESTS), rooms: Mutex::default() }
+        Self { max_clients, guests: Crowd::new(Self::MAX_UNPAID), rooms: Mutex::default() }
     }
 
-    pub fn enter(self: &Arc<Self>, address: IpAddr) -> Place {
+    pub fn enter(self: &Arc<Self>, address: IpAddr) -> Slot {
         let spot = self.guests.enter(address);
         let mut rooms = self.rooms.lock();
         rooms.arrivals += 1;
         let number = rooms.arrivals;
         let evicted = spot.evicted.clone();
-        Place { lobby: self.clone(), number, spot: Mutex::new(Some(spot)), evicted }
+        Slot { admission: self.clone(), number, spot: Mutex::new(Some(spot)), evicted }
     }
 
     pub fn clients(&self) -> usize {
@@ -66,34 +66,34 @@ impl Lobby {
     }
 }
 
-impl Place {
+impl Slot {
     /// Whether this is, or could become, a client's place. An idle one may be evicted for it.
     pub fn make_room(&self, now: Instant) -> bool {
-        let clients = &mut self.lobby.rooms.lock().clients;
-        if clients.len() < self.lobby.max_clients || clients.contains_key(&self.number) {
+        let clients = &mut self.admission.rooms.lock().clients;
+        if clients.len() < self.admission.max_clients || clients.contains_key(&self.number) {
             return true;
         }
         let idlest = clients.iter().map(|(number, (paid, _))| (*paid, *number)).min();
-        let idlest = idlest.filter(|(paid, _)| now >= *paid + Lobby::IDLE);
+        let idlest = idlest.filter(|(paid, _)| now >= *paid + Admission::IDLE);
         let evicted = idlest.and_then(|(_, number)| clients.remove(&number));
         evicted.inspect(|(_, evicted)| evicted.cancel()).is_some()
     }
 
-    pub fn is_guest(&self) -> bool {
+    pub fn is_unpaid(&self) -> bool {
         self.spot.lock().is_some()
     }
 
     /// It has attached a channel, or paid.
     pub fn mark_paying(&self, now: Instant) {
         self.spot.lock().take();
-        let mut rooms = self.lobby.rooms.lock();
+        let mut rooms = self.admission.rooms.lock();
         rooms.clients.entry(self.number).or_insert_with(|| (now, self.evicted.clone())).0 = now;
     }
 }
 
-impl Drop for Place {
+impl Drop for Slot {
     fn drop(&mut self) {
-        self.lobby.rooms.lock().clients.remove(&self.number);
+        self.admission.rooms.lock().clients.remove(&self.number);
     }
 }
 
@@ -103,11 +103,11 @@ mod tests {
 
     #[test]
     fn a_full_relay_drops_an_idle_client_for_a_new_one_and_never_a_busy_one() {
-        let lobby = Arc::new(Lobby::new(1));
+        let admission = Arc::new(Admission::new(1));
         let now = Instant::now();
-        let [old, new] = [(); 2].map(|()| lobby.enter([192, 0, 2, 1].into()));
+        let [old, new] = [(); 2].map(|()| admission.enter([192, 0, 2, 1].into()));
         old.mark_paying(now);
-        assert!(!new.make_room(now + Lobby::IDLE / 2));
-        assert!(new.make_room(now + Lobby::IDLE) && old.evicted.is_cancelled());
+        assert!(!new.make_room(now + Admission::IDLE / 2));
+        assert!(new.make_room(now + Admission::IDLE) && old.evicted.is_cancelled());
     }
 }

@@ -65,7 +65,7 @@ pub(crate) async fn reflect(knock: Knock, address: SocketAddr) {
 }
 
 /// Serves relays behind NAT, and their callers.
-pub(crate) struct MeetingPoint {
+pub(crate) struct Rendezvous {
     config: Arc<Config>,
     uplink: Uplink,
     ledger: Arc<LedgerProxy>,
@@ -73,7 +73,7 @@ pub(crate) struct MeetingPoint {
     switchboard: Switchboard,
 }
 
-impl MeetingPoint {
+impl Rendezvous {
     pub fn new(
         config: Arc<Config>,
         uplink: Uplink,
@@ -159,7 +159,7 @@ impl MeetingPoint {
                         FromMeeting::Ring(rung, call, from)
                     })
                 }
-                _ = status.wait_for(|status| status.rest.is_some()) => return None,
+                _ = status.wait_for(|status| status.drain_reason.is_some()) => return None,
             };
         }
     }

@@ -25,12 +25,12 @@ use tollgate_uplink::{CallError, Uplink};
 
 use crate::Config;
 use crate::carry::Server;
-use crate::enrol::{self, Obstacle};
+use crate::registration::{self, Obstacle};
 
 /// How users get to a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Reach {
+pub enum Reachability {
     /// At an address of its own, or a port that is forwarded for good.
     Direct,
     /// At a port that it has asked its router for.
@@ -43,7 +43,7 @@ pub enum Reach {
     Untested,
 }
 
-impl Reach {
+impl Reachability {
     /// What the operator could do better, if anything.
     pub fn advice(self) -> Option<&'static str> {
         match self {
@@ -60,7 +60,7 @@ impl Reach {
     }
 }
 
-impl std::fmt::Display for Reach {
+impl std::fmt::Display for Reachability {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.pad(match self {
             Self::Direct => "directly",
@@ -73,13 +73,16 @@ impl std::fmt::Display for Reach {
 }
 
 /// How a relay would be reached, as far as can be told before it has a stake and may ask for help.
-pub async fn check_door(config: &Config, uplink: &Uplink) -> Result<Reach, CallError> {
-    let (line, _) = enrol::line(uplink, config).await?;
+pub async fn check_reachability(
+    config: &Config,
+    uplink: &Uplink,
+) -> Result<Reachability, CallError> {
+    let (line, _) = registration::line(uplink, config).await?;
     if config.public_address.is_some() || own_address(config, config.listen, line).is_some() {
-        return Ok(Reach::Direct);
+        return Ok(Reachability::Direct);
     }
     let mapping = Mapping::request(config, config.listen.port(), line).await;
-    Ok(mapping.map_or(Reach::Punched, |_| Reach::Mapped))
+    Ok(mapping.map_or(Reachability::Punched, |_| Reachability::Mapped))
 }
 
 /// The relay that a way in is wanted for.
@@ -93,16 +96,16 @@ pub(crate) struct Host {
 }
 
 /// A way in, which stays open until this is dropped or it fails.
-pub(crate) struct Door {
+pub(crate) struct Ingress {
     pub contact: Contact,
-    pub reach: Reach,
+    pub reach: Reachability,
     line: Line,
     opened: Instant,
     closed: CancellationToken,
     _open: DropGuard,
 }
 
-impl Door {
+impl Ingress {
     pub async fn open(relay: &Host, listening: SocketAddr, line: Line) -> Result<Self, Obstacle> {
         let config = &relay.config;
         let closed = CancellationToken::new();
@@ -124,25 +127,25 @@ impl Door {
         }
         let known = config.public_address.or(own_address(config, listening, line));
         if let Some(address) = known.filter(|address| address.ip().is_loopback()) {
-            return Ok(door(address, None, Reach::Direct));
+            return Ok(door(address, None, Reachability::Direct));
         }
         let helpers = helpers(relay).await;
         let address = SocketAddr::new(line.first_address(), listening.port());
         let address = known.unwrap_or(address);
         // With nobody to ask, a door that ought to be open is taken to be. A guess is not.
         if is_open(relay, &helpers, address.port()).await.unwrap_or(known.is_some()) {
-            return Ok(door(address, None, Reach::Direct));
+            return Ok(door(address, None, Reachability::Direct));
         }
         if known.is_none()
             && let Some(mapping) = Mapping::request(config, listening.port(), line).await
             && is_open(relay, &helpers, mapping.address.port()).await.unwrap_or(true)
         {
-            let door = door(mapping.address, None, Reach::Mapped);
+            let door = door(mapping.address, None, Reachability::Mapped);
             keep(relay, &closed, mapping.last());
             return Ok(door);
         }
         let (meetings, reach) =
-            survey(config, helpers).await.unwrap_or((Vec::new(), Reach::Punched));
+            survey(config, helpers).await.unwrap_or((Vec::new(), Reachability::Punched));
         for meeting in meetings {
             match standby::start(relay.clone(), meeting).await {
                 Ok(standing_by) => {
@@ -230,7 +233,7 @@ async fn is_open(relay: &Host, helpers: &[Meeting], port: u16) -> Option<bool> {
 }
 
 /// Sorts meeting points so that those that answer STUN come first, and tells what kind the NAT is.
-async fn survey(config: &Config, helpers: Vec<Meeting>) -> Option<(Vec<Meeting>, Reach)> {
+async fn survey(config: &Config, helpers: Vec<Meeting>) -> Option<(Vec<Meeting>, Reachability)> {
     let socket = punch::bind_toward(helpers.first()?.address, config.source).await.ok()?;
     let mut seen = Vec::new();
     for helper in helpers {
@@ -241,9 +244,9 @@ async fn survey(config: &Config, helpers: Vec<Meeting>) -> Option<(Vec<Meeting>,
         seen.iter().filter_map(|(address, _)| Some((*address)?.port())).collect();
     ports.dedup();
     let reach = match ports.len() {
-        0 => Reach::Untested,
-        1 => Reach::Punched,
-        _ => Reach::HardNat,
+        0 => Reachability::Untested,
+        1 => Reachability::Punched,
+        _ => Reachability::HardNat,
     };
     Some((seen.into_iter().map(|(_, helper)| helper).collect(), reach))
 }
