@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use tokio_util::sync::DropGuard;
-use tollgate_node::{files, web};
+use tollgate_platform::files;
 use tollgate_protocol::{Endpoint, Network, SecretKey};
 use tollgate_runtime::net::TcpListener;
 use tollgate_session::Liveness;
@@ -58,7 +58,7 @@ impl Client {
         if !(1..=8).contains(&config.relays_at_once) {
             return Err(StartError::RelaysAtOnce);
         }
-        let listen = |address: Option<SocketAddr>| address.map(web::listen).transpose();
+        let listen = |address: Option<SocketAddr>| address.map(tollgate_web::listen).transpose();
         let socks = listen(config.socks)?;
         let http = listen(config.http)?;
         let api = listen(config.api)?;
@@ -92,7 +92,7 @@ impl Client {
         tasks.serve(directory.clone().run());
         if let Some(listener) = api {
             let routes = site::routes(paths.clone(), wallet.clone());
-            tasks.serve(web::serve(listener, routes, tasks.stopping.clone()));
+            tasks.serve(tollgate_web::serve(listener, routes, tasks.stopping.clone()));
         }
         let is_optimistic = config.optimistic;
         let dialer = Arc::new(Dialer { paths, directory, wallet, tasks, is_optimistic });

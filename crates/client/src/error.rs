@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use tollgate_node::files::FileError;
-use tollgate_node::web::ListenError;
+use tollgate_platform::files::FileError;
 use tollgate_protocol::NetworkId;
 use tollgate_tunnel::TunnelError;
 use tollgate_uplink::CallError;
+use tollgate_web::ListenError;
 
 use crate::WalletError;
 

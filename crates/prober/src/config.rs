@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tollgate_client::Invitation;
-use tollgate_node::config::anchor;
-use tollgate_node::files::FileError;
+use tollgate_config::anchor;
+use tollgate_platform::files::FileError;
 use tollgate_protocol::{Amount, Rate};
 
 /// A seat's configuration, `prober.toml`.
@@ -102,7 +102,7 @@ impl Default for Config {
 impl Config {
     /// Reads a file, whose paths are relative to itself.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        let mut config: Self = tollgate_node::config::load(path)?;
+        let mut config: Self = tollgate_config::load(path)?;
         anchor(path, [&mut config.network, &mut config.key, &mut config.data]);
         Ok(config)
     }
@@ -111,7 +111,7 @@ impl Config {
 impl HostConfig {
     /// Reads a file, whose paths are relative to itself.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        let mut config: Self = tollgate_node::config::load(path)?;
+        let mut config: Self = tollgate_config::load(path)?;
         anchor(path, [&mut config.network, &mut config.key]);
         Ok(config)
     }

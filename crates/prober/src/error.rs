@@ -1,7 +1,7 @@
 //! What can keep a seat or a host from starting.
 
 use tollgate_client::WalletError;
-use tollgate_node::web::ListenError;
+use tollgate_web::ListenError;
 
 /// Why a seat or a host could not start.
 #[derive(Debug, thiserror::Error)]

@@ -8,8 +8,7 @@ use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use tollgate_node::crowd::Crowd;
-use tollgate_node::web;
+use tollgate_limit::connections::ConnectionCap;
 use tollgate_protocol::{ByteCount, Network, SecretKey};
 use tollgate_runtime::net::TcpListener;
 use tollgate_tunnel::Transport;
@@ -37,7 +36,7 @@ impl Host {
         key: &SecretKey,
         network: Network,
     ) -> Result<Self, StartError> {
-        let listener = web::listen(config.listen)?;
+        let listener = tollgate_web::listen(config.listen)?;
         let HostConfig { sources, origins, files, .. } = config.clone();
         let measurer = MeasurerConfig { sources, origins, files, ..MeasurerConfig::default() };
         let local = Local::new(network, key, &measurer, Some(address_of(&listener)?), None, None)?;
@@ -73,7 +72,7 @@ const GREETING_TIME: Duration = Duration::from_secs(10);
 const DOWNLOAD_TIME: Duration = Duration::from_secs(600);
 
 async fn accept(listener: TcpListener, badge: Badge, local: Arc<Local>, stop: CancellationToken) {
-    let strangers = Crowd::new(MAX_STRANGERS);
+    let strangers = ConnectionCap::new(MAX_STRANGERS);
     loop {
         let Ok((stream, from)) = listener.accept().await else {
             // Out of file descriptors, most likely, until some connection ends.

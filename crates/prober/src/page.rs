@@ -6,10 +6,9 @@ use axum::extract::State;
 use axum::response::Html;
 use axum::routing::get;
 use axum::{Json, Router};
-use tollgate_node::chart::{Series, chart};
-use tollgate_node::page::{self, Markup, Tone, badge, figure, html, section, table, text, tiles};
-use tollgate_node::web;
 use tollgate_protocol::{Amount, Bond, Finding, Role};
+use tollgate_web::chart::{Series, chart};
+use tollgate_web::page::{self, Markup, Tone, badge, figure, html, section, table, text, tiles};
 
 use crate::seat::Seat;
 use crate::status::{EpochView, View};
@@ -17,7 +16,7 @@ use crate::status::{EpochView, View};
 pub fn routes(seat: Arc<Seat>) -> Router {
     let watched = seat.clone();
     let health = move || watched.status.view().problem.map_or(Ok(()), Err);
-    let common = web::common_routes(seat.status.metrics(), health);
+    let common = tollgate_web::common_routes(seat.status.metrics(), health);
     let status = async |State(seat): State<Arc<Seat>>| Json(seat.status.view());
     Router::new()
         .route("/", get(home))

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_client::{Wallet, WalletError};
-use tollgate_node::web;
 use tollgate_protocol::{
     Action, Amount, ChannelId, Contact, Epoch, Rate, RelayId, Report, Role, SeatId, SecretKey,
 };
@@ -28,8 +27,8 @@ pub fn start(
     uplink: Uplink,
     hooks: Hooks,
 ) -> Result<Prober, StartError> {
-    let api = config.api.map(web::listen).transpose()?;
-    let listener = config.listen.map(web::listen).transpose()?;
+    let api = config.api.map(tollgate_web::listen).transpose()?;
+    let listener = config.listen.map(tollgate_web::listen).transpose()?;
     let listening = listener.as_ref().map(address_of).transpose()?;
     let network = uplink.network().clone();
     let hosts_key = host_key(&key);
@@ -83,7 +82,7 @@ pub fn start(
     });
     let api_address = api.as_ref().map(address_of).transpose()?;
     if let Some(api) = api {
-        tokio::spawn(web::serve(api, page::routes(seat.clone()), seat.stop.clone()));
+        tokio::spawn(tollgate_web::serve(api, page::routes(seat.clone()), seat.stop.clone()));
     }
     seat.spawn(seat.clone().run(config.stake.unwrap_or_default()));
     Ok(Prober { _running: seat.stop.clone().drop_guard(), seat, api: api_address, _host: host })

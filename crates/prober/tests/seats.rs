@@ -15,8 +15,8 @@ use tempfile::TempDir;
 use tokio::net::TcpStream;
 use tollgate_client::{Introduction, Invitation};
 use tollgate_engine::Founding;
-use tollgate_node::testing::spare_address;
-use tollgate_node::{config, files};
+use tollgate_platform::files;
+use tollgate_platform::testing::spare_address;
 use tollgate_prober::{
     Conduct, Config, Download, Hooks, Host, HostConfig, MeasurerConfig, Notice, Origin, Prober,
     RemoteMeasurer, StartError, host_key,
@@ -268,7 +268,7 @@ impl World {
             files::create_folder(&config.data).unwrap();
             files::write_key(&config.key, key).unwrap();
             files::write(&config.founding, &founding.to_bytes()).unwrap();
-            config::save(&config.network, &file).unwrap();
+            tollgate_config::save(&config.network, &file).unwrap();
             tollgate_validator::start(config, Default::default()).unwrap()
         });
         let _validators = running.collect();

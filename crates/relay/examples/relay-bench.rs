@@ -14,7 +14,7 @@ use clap::Parser;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tollgate_node::{config, files};
+use tollgate_platform::files;
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::*;
 use tollgate_relay::{Config, ExitConfig};
@@ -58,9 +58,12 @@ async fn main() -> anyhow::Result<()> {
             let endpoints = Vec::new();
             let exit = ExitConfig { enabled: true, allow_private: true, ..ExitConfig::default() };
             let relay = Config { listen: relay, claim_mbps: mbps, exit, ..Config::default() };
-            config::save(&folder.join("network.toml"), &NetworkFile { genesis, endpoints })?;
+            tollgate_config::save(
+                &folder.join("network.toml"),
+                &NetworkFile { genesis, endpoints },
+            )?;
             files::write_key(&folder.join("relay.key"), &key())?;
-            config::save(&folder.join("relay.toml"), &relay)?;
+            tollgate_config::save(&folder.join("relay.toml"), &relay)?;
             let origin = accept((std::net::Ipv4Addr::LOCALHOST, ORIGIN_PORT).into(), origin);
             return tokio::try_join!(origin, accept(unmetered, serve_unmetered)).map(drop);
         }
@@ -165,7 +168,7 @@ async fn accept<Serve>(address: SocketAddr, serve: fn(TcpStream) -> Serve) -> an
 where
     Serve: Future<Output = anyhow::Result<()>> + Send + 'static,
 {
-    let listener: TcpListener = tollgate_node::web::listen(address)?.into_tokio()?;
+    let listener: TcpListener = tollgate_web::listen(address)?.into_tokio()?;
     loop {
         tokio::spawn(serve(listener.accept().await?.0));
     }

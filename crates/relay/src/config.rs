@@ -4,8 +4,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tollgate_node::config::anchor;
-use tollgate_node::files::FileError;
+use tollgate_config::anchor;
+use tollgate_platform::files::FileError;
 use tollgate_protocol::{Params, Rate};
 
 use crate::{ExitConfig, Hours};
@@ -79,7 +79,7 @@ impl Default for Config {
 impl Config {
     /// Reads a configuration. Its paths count from its own folder.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        let mut config: Self = tollgate_node::config::load(path)?;
+        let mut config: Self = tollgate_config::load(path)?;
         let Self { network, key, data, decoy_page, .. } = &mut config;
         anchor(path, [network, key, data].into_iter().chain(decoy_page));
         Ok(config)

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use tollgate_node::files::FileError;
+use tollgate_platform::files::FileError;
 use tollgate_protocol::{ByteCount, Rate, RelayId};
 use tollgate_uplink::Uplink;
 

@@ -9,13 +9,13 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
-use tollgate_node::files::{self, FileError};
-use tollgate_node::turnstile::Turnstile;
-use tollgate_node::web::{self, ListenError};
+use tollgate_limit::cpu::CpuLimit;
+use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::{Contact, Rate, Receipt, RelayId, SecretKey};
 use tollgate_session::relay::{CreditRule, Sessions};
 use tollgate_tunnel::tls;
 use tollgate_uplink::Uplink;
+use tollgate_web::ListenError;
 
 use crate::carry::{
     self, Admission, Control, Decoy, LedgerProxy, Lookups, Pipes, Rendezvous, Server, Services,
@@ -83,8 +83,8 @@ pub fn start_with(
     if let Some(flaw) = config.flaw() {
         return Err(StartError::Config(flaw));
     }
-    let listener = web::listen(config.listen)?;
-    let api = config.api.map(web::listen).transpose()?;
+    let listener = tollgate_web::listen(config.listen)?;
+    let api = config.api.map(tollgate_web::listen).transpose()?;
     let address = listener.local_addr().map_err(|it| ListenError::Other(config.listen, it))?;
     let api_address = api.as_ref().and_then(|api| api.local_addr().ok());
     let (store, unsaved, archive) = Store::open(&config.data)?;
@@ -163,7 +163,7 @@ pub fn start_with(
     ));
     tasks.spawn(carry::reflect(identity.knock, address));
     if let Some(api) = api {
-        tokio::spawn(web::serve(api, crate::web::routes(&sources), tasks.killed.clone()));
+        tokio::spawn(tollgate_web::serve(api, crate::web::routes(&sources), tasks.killed.clone()));
     }
     let disk_done = CancellationToken::new();
     let disk =
@@ -336,7 +336,7 @@ fn assemble_server(
         token: Server::token_of(&identity),
         identity,
         admission: Arc::new(Admission::new(config.max_clients)),
-        turnstile: Turnstile::new(unpaid_us_per_s, 5 * unpaid_us_per_s),
+        cpu_limit: CpuLimit::new(unpaid_us_per_s, 5 * unpaid_us_per_s),
         scheduler,
         sessions: sessions.clone(),
         tasks,

@@ -8,7 +8,8 @@ use anyhow::Context;
 use clap::{Args, ValueEnum};
 use tokio::time::sleep;
 use tollgate_client::{Addresses, Client, Config, Hops};
-use tollgate_node::{config, files, process};
+use tollgate_platform::files;
+use tollgate_platform::process;
 
 use crate::output::Output;
 use crate::parking::park;
@@ -73,7 +74,7 @@ impl Home {
     fn read(&self) -> anyhow::Result<(PathBuf, Config)> {
         let usual = || std::env::home_dir().map(|home| home.join(".tollgate"));
         let (folder, mut config) = match &self.config {
-            Some(file) => (file.parent().unwrap_or(file).to_owned(), config::load(file)?),
+            Some(file) => (file.parent().unwrap_or(file).to_owned(), tollgate_config::load(file)?),
             None => {
                 let folder =
                     self.dir.clone().or_else(usual).context("no home folder; use --dir")?;
@@ -81,7 +82,7 @@ impl Home {
                 let socks = local(1080);
                 let http = local(1081);
                 let api = local(1082);
-                match config::load(&folder.join(FILE)) {
+                match tollgate_config::load(&folder.join(FILE)) {
                     Err(error) if error.is_missing() => {
                         (folder, Config { socks, http, api, ..Config::default() })
                     }
@@ -126,7 +127,7 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     };
     if joining {
         files::create_folder(&folder)?;
-        config::save_changes(&folder.join(FILE), &kept)?;
+        tollgate_config::save_changes(&folder.join(FILE), &kept)?;
     }
     tokio::select! {
         Err(error) = announce(&client, output) => return Err(error),

@@ -15,8 +15,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use tollgate_node::files::{self, FolderLock};
-use tollgate_node::{config, process};
+use tollgate_platform::files::{self, FolderLock};
+use tollgate_platform::process;
 use tollgate_uplink::Uplink;
 
 use self::fleet::{Fleet, Node};
@@ -90,7 +90,7 @@ async fn operate(
     files::write(&folder.join("devnet.json"), &serde_json::to_vec_pretty(&listing)?)?;
     output.show(&listing, welcome(arguments, &nodes, &sample::serve(ports.next()?)?))?;
 
-    let (network, endpoints) = config::load_network(&layout.network_file)?;
+    let (network, endpoints) = tollgate_config::load_network(&layout.network_file)?;
     let uplink = Uplink::direct(network, &endpoints, None);
     let mourn = async {
         loop {

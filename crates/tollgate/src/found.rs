@@ -9,9 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
+use tollgate_config::network_file::Contents;
 use tollgate_engine::{Ceremony, Founding};
-use tollgate_node::network_file::Contents;
-use tollgate_node::{config, files};
+use tollgate_platform::files;
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     Allocation, Digest, Endpoint, Genesis, Network, NetworkId, Params, ValidatorId,
@@ -123,7 +123,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let genesis = Genesis { key: founding.key(), mint: founding.mint(), ..draft };
     let network = Network::new(genesis.clone())?.genesis_hash();
     files::write(&founding_file, &founding.to_bytes())?;
-    config::save(
+    tollgate_config::save(
         &network_file,
         &Contents { seeds: plan.seeds, genesis, endpoints: plan.founders },
     )?;
@@ -151,8 +151,8 @@ fn complete(mut given: toml::Table) -> anyhow::Result<Params> {
 
 impl Plan {
     fn load(path: &Path) -> anyhow::Result<Self> {
-        let mut plan: Self = config::load(path)?;
-        config::anchor(path, &mut plan.restart_from);
+        let mut plan: Self = tollgate_config::load(path)?;
+        tollgate_config::anchor(path, &mut plan.restart_from);
         Ok(plan)
     }
 

@@ -14,7 +14,7 @@ mod wallet;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
-use tollgate_node::process;
+use tollgate_platform::process;
 
 use crate::output::Output;
 

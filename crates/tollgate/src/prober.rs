@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
 use serde_json::json;
-use tollgate_node::{config, files, process};
+use tollgate_platform::files;
+use tollgate_platform::process;
 use tollgate_prober::{Config, Hooks, Host, HostConfig, MeasurerConfig, host_key};
 use tollgate_protocol::SeatId;
 use tollgate_uplink::Uplink;
@@ -85,7 +86,7 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
         Command::Host { config } => {
             let config = HostConfig::load(&config)?;
             let stop = process::stop_signal()?;
-            let (network, _) = config::load_network(&config.network)?;
+            let (network, _) = tollgate_config::load_network(&config.network)?;
             let host = Host::start(&config, &files::read_key(&config.key)?, network)?;
             tracing::info!(address = %host.address(), "the host is running");
             stop.await;
@@ -102,7 +103,7 @@ fn init(
     output: Output,
 ) -> anyhow::Result<()> {
     anyhow::ensure!(!path.exists(), "{} already exists; edit it, or name another", path.display());
-    let stake = config::load_network(&network)?.0.params().seat_stake;
+    let stake = tollgate_config::load_network(&network)?.0.params().seat_stake;
     let anywhere = if origin.is_ipv4() { [0u8; 4].into() } else { [0u8; 16].into() };
     let config = Config {
         network: std::path::absolute(network)?,
@@ -113,7 +114,7 @@ fn init(
     };
     let key = files::read_or_create_key(&path.with_file_name(&config.key))?;
     files::write_key(&path.with_file_name("host.key"), &host_key(&key))?;
-    config::save_changes(&path, &config)?;
+    tollgate_config::save_changes(&path, &config)?;
     let (seat, path): (SeatId, _) = (key.id(), path.display());
     output.show(
         &json!({ "seat": seat, "least_stake": stake }),

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use tollgate_node::process;
+use tollgate_platform::process;
 use tollgate_relay::Config;
 
 use crate::output::Output;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use serde_json::json;
-use tollgate_node::process;
+use tollgate_platform::process;
 use tollgate_protocol::Checkpoint;
 use tollgate_uplink::{Uplink, find_validators};
 use tollgate_validator::{Config, Hooks};

@@ -14,7 +14,7 @@ use serde_json::json;
 use tollgate_client::{
     Access, Balance, Config, Gift, Invitation, Wallet, WalletError, key_of, phrase_of,
 };
-use tollgate_node::files;
+use tollgate_platform::files;
 use tollgate_protocol::{
     AccountId, AccountState, Action, Amount, Endpoint, Rate, Role, SecretKey, ValidatorId,
 };

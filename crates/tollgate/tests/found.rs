@@ -5,8 +5,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use tollgate_engine::Founding;
-use tollgate_node::config;
-use tollgate_node::testing::spare_address;
+use tollgate_platform::testing::spare_address;
 
 fn found(folder: &Path, founder: usize, arguments: &[&str]) -> Child {
     Command::new(env!("CARGO_BIN_EXE_tollgate"))
@@ -48,7 +47,8 @@ fn four_founders_end_with_the_same_two_files() {
             .map(|name| fs::read(folder.join(format!("{founder}/{name}"))).unwrap())
     };
     assert!((1..4).all(|founder| files(founder) == files(0)));
-    let (network, endpoints) = config::load_network(&folder.join("0/network.toml")).unwrap();
+    let (network, endpoints) =
+        tollgate_config::load_network(&folder.join("0/network.toml")).unwrap();
     let founding = Founding::from_bytes(&files(0)[1]).unwrap();
     assert_eq!(
         (founding.key(), &founding.mint()),

@@ -32,7 +32,7 @@ async fn main() {
     let manner = arguments.get(4).expect(USAGE).as_str();
     let items = items as usize;
     let (network, endpoints) =
-        tollgate_node::config::load_network(Path::new(&arguments[0])).expect(USAGE);
+        tollgate_config::load_network(Path::new(&arguments[0])).expect(USAGE);
     let source = |line| Ipv4Addr::from_bits(Ipv4Addr::new(127, 9, 0, 1).to_bits() + line).into();
     let pairs: Vec<(Endpoint, IpAddr)> = (0..addresses)
         .flat_map(|line| endpoints.iter().map(move |it| (it.clone(), source(line))))

@@ -40,8 +40,7 @@ struct Attacker {
 async fn main() {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let [network, key, seconds, addresses, attack] = &arguments[..] else { panic!("{USAGE}") };
-    let (network, endpoints) =
-        tollgate_node::config::load_network(Path::new(network)).expect(USAGE);
+    let (network, endpoints) = tollgate_config::load_network(Path::new(network)).expect(USAGE);
     let mut routes = Vec::new();
     for address in 0..addresses.parse().expect(USAGE) {
         let source = Ipv4Addr::from_bits(Ipv4Addr::new(127, 9, 0, 1).to_bits() + address).into();
@@ -51,7 +50,7 @@ async fn main() {
     let attacker = Arc::new(Attacker {
         epoch: uplink.tip().await.expect("the network is up").epoch,
         uplink,
-        key: tollgate_node::files::read_key(Path::new(key)).expect(USAGE),
+        key: tollgate_platform::files::read_key(Path::new(key)).expect(USAGE),
         routes,
         duration: Duration::from_secs(seconds.parse().expect(USAGE)),
         sent: AtomicU64::new(0),

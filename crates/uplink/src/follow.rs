@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::timeout;
-use tollgate_node::files::FileError;
-use tollgate_node::network_file::LocalNetwork;
+use tollgate_config::network_file::LocalNetwork;
+use tollgate_platform::files::FileError;
 use tollgate_protocol::rpc::{self, Request, Response};
 use tollgate_protocol::{Endpoint, Epoch, Network, ValidatorList};
 

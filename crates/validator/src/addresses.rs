@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock, Semaphore};
 use tollgate_directory::{Directory, DirectorySecret};
-use tollgate_node::limit::Limit;
+use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     Certified, Descriptor, Discover, Epoch, Line, Listing, Locate, Meet, Prefix, RelayId, Role,

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tollgate_ledger::{Executed, Ledger};
-use tollgate_node::limit::{Bucket, Limit};
+use tollgate_limit::rate::{Bucket, Limit};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     Action, Amount, Body, Challenge, Checked, Line, Params, Prefix, ProofOfWork, PublicKey,

@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use axum::Router;
 use serde::{Deserialize, Serialize};
+use tollgate_config::anchor;
 use tollgate_engine::wire::Courier;
 use tollgate_engine::{Application, BadFounding, Founding, Replay, Stop, Timing, TokioHost};
 use tollgate_ledger::{BadSnapshot, Ledger};
-use tollgate_node::config::anchor;
-use tollgate_node::files::{self, FileError, FolderLock};
-use tollgate_node::web::{self, ListenError};
+use tollgate_platform::files::{self, FileError, FolderLock};
 use tollgate_protocol::Network;
+use tollgate_web::ListenError;
 
 use crate::validator::{newest_sound, resume_from};
 use crate::{
@@ -113,7 +113,7 @@ impl Config {
 
     /// Reads a configuration file, whose paths are relative to its own folder.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        let mut config: Self = tollgate_node::config::load(path)?;
+        let mut config: Self = tollgate_config::load(path)?;
         let Self { network, founding, key, data, genesis_snapshot, .. } = &mut config;
         anchor(path, [network, founding, key, data].into_iter().chain(genesis_snapshot));
         Ok(config)
@@ -140,7 +140,7 @@ impl Config {
 /// Replays a stopped validator's disk to its last block, and writes the state to the new file `to`,
 /// for a network to be restarted from. It blocks, so call it outside any async runtime.
 pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
-    let (network, _) = tollgate_node::config::load_network(&config.network)?;
+    let (network, _) = tollgate_config::load_network(&config.network)?;
     let _lock = FolderLock::take(&config.data)?;
     let folder = Folder::of(&network, &config.data);
     let engine_folder = folder.path(ENGINE);
@@ -160,11 +160,11 @@ pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
 
 /// Starts a validator on the caller's Tokio runtime. It blocks while the newest snapshot is loaded.
 pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
-    let (network, endpoints) = tollgate_node::config::load_network(&config.network)?;
+    let (network, endpoints) = tollgate_config::load_network(&config.network)?;
     let founding = config.founding()?;
     let identity = files::read_key(&config.key)?;
     let folder = FolderLock::take(&config.data)?;
-    let listener = web::listen(config.api)?.into_tokio();
+    let listener = tollgate_web::listen(config.api)?.into_tokio();
     let listener = listener.map_err(|error| ListenError::Other(config.api, error))?;
     let api = listener.local_addr().map_err(|error| ListenError::Other(config.api, error))?;
     let tls = tollgate_uplink::tls::acceptor(network.id(), &identity);

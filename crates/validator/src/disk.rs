@@ -10,8 +10,8 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use tollgate_node::files::{self, FileError};
-use tollgate_node::process::halt;
+use tollgate_platform::files::{self, FileError};
+use tollgate_platform::process::halt;
 use tollgate_protocol::Network;
 
 use crate::{archive, volume};

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tollgate_node::limit::Limit;
+use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{Amount, Digest, Proof, PublicKey, Refusal, Role, Transaction, codec};
 

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_node::limit::Limit;
+use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
     Blinded, DrawProof, Endpoint, Epoch, Generation, Line, Measurement, NetworkFile, Note, Sealed,

@@ -7,7 +7,7 @@
 //! An answer is charged until its body has left. One with no body, or for which there was no room, gives
 //! no sign of having left. So it stays on its connection's *slate*, and a full slate closes the connection.
 //!
-//! The time that a connection takes comes out of its line's allowance at a [`Turnstile`]. Beyond
+//! The time that a connection takes comes out of its line's allowance at a [`CpuLimit`]. Beyond
 //! that it is dropped, and the line's next ones are not read unless they bring a proof of work.
 
 use std::sync::Arc;
@@ -33,11 +33,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
-use tollgate_node::turnstile::{Timed, Turnstile, Visit};
-use tollgate_node::web::{self, Audience};
+use tollgate_limit::cpu::{ChargedReader, CpuAccount, CpuLimit};
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 use tollgate_protocol::{Challenge, Line, ProofOfWork, codec};
 use tollgate_uplink::tls;
+use tollgate_web::Audience;
 
 use crate::budget::{Budget, Grant};
 use crate::charges::Origin;
@@ -73,7 +73,7 @@ struct Encrypted;
 
 /// Runs each of a connection's requests as part of its visit.
 #[derive(Clone)]
-struct Spawner(Visit);
+struct Spawner(CpuAccount);
 
 impl<Task: Future<Output = ()> + Send + 'static> Executor<Task> for Spawner {
     fn execute(&self, task: Task) {
@@ -93,8 +93,7 @@ pub async fn serve(
     let connections = files.saturating_sub(RESERVED_FILES).clamp(256, MAX_CONNECTIONS);
     let connections = Budget::new(connections as usize);
     let slates = Budget::new(SLATES_BYTES);
-    let turnstile =
-        Turnstile::new(allowance.port_us_per_s.get(), allowance.all_port_us_per_s.get());
+    let cpu_limit = CpuLimit::new(allowance.port_us_per_s.get(), allowance.all_port_us_per_s.get());
     loop {
         match listener.accept().await {
             Ok((mut stream, peer)) => {
@@ -103,12 +102,12 @@ pub async fn serve(
                 let slate = slates.open(line);
                 let routes = routes.clone();
                 let connections = connections.clone();
-                let turnstile = turnstile.clone();
+                let cpu_limit = cpu_limit.clone();
                 let shared = context.clone();
                 let tls = tls.clone();
                 context.spawn(async move {
                     shared.metrics.connections.inc();
-                    let entered = admit(&mut stream, line, &turnstile, &shared);
+                    let entered = admit(&mut stream, line, &cpu_limit, &shared);
                     if let Ok(Some(visit)) = timeout(SLOW, entered).await {
                         let talk = secure(stream, tls, (line, &visit, slate), routes, &connections);
                         visit.run(Box::pin(talk)).await;
@@ -133,54 +132,54 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
         status if status.stalled => Err("no block has come lately: is there a quorum?".to_owned()),
         _ => Ok(()),
     };
-    let common = web::common_routes(validator.context.metrics.registry(), health);
+    let common = tollgate_web::common_routes(validator.context.metrics.registry(), health);
     let history = History::follow(validator);
     let memory = Budget::new(IN_FLIGHT_BYTES);
     let desk = Desk { validator: validator.clone(), history, memory };
     let pages = json::routes().merge(explorer::routes()).with_state(desk.clone()).merge(common);
     let pages = pages.route_layer(middleware::from_fn_with_state(desk.clone(), show));
-    web::guard(pages.route(rpc::PATH, post(exchange).with_state(desk)), Audience::Public)
+    tollgate_web::guard(pages.route(rpc::PATH, post(exchange).with_state(desk)), Audience::Public)
 }
 
 /// Lets a caller in on its address's allowance, or for a proof of work. [`Challenge`] has the protocol.
 async fn admit(
     stream: &mut TcpStream,
     line: Line,
-    turnstile: &Arc<Turnstile>,
+    cpu_limit: &Arc<CpuLimit>,
     context: &Context,
-) -> Option<Visit> {
+) -> Option<CpuAccount> {
     let mut first = [0];
     stream.peek(&mut first).await.ok().filter(|&read| read == 1)?;
     if first != [Challenge::ASK] {
-        return turnstile.enter(line);
+        return cpu_limit.enter(line);
     }
     stream.read_u8().await.ok()?;
-    let must_pay = turnstile.is_strained(line);
+    let must_pay = cpu_limit.is_strained(line);
     let challenges = &context.charges.challenges;
     let hashes = if must_pay { Challenge::CONNECTION_HASHES } else { 1 };
     let challenge = challenges.issue(hashes, context.now());
     stream.write_all(&codec::encode(&challenge)).await.ok()?;
     let proof = ProofOfWork { challenge, nonce: stream.read_u64().await.ok()? };
     if !must_pay {
-        return turnstile.enter(line);
+        return cpu_limit.enter(line);
     }
     challenges.redeem(proof, hashes, context.now()).then_some(())?;
     context.metrics.paid_connections.inc();
-    Some(turnstile.enter_prepaid(line, Challenge::CONNECTION_TIME))
+    Some(cpu_limit.enter_prepaid(line, Challenge::CONNECTION_TIME))
 }
 
 /// Serves a connection, inside TLS if that is how it begins.
 async fn secure(
     stream: TcpStream,
     acceptor: TlsAcceptor,
-    (line, visit, slate): (Line, &Visit, Grant),
+    (line, visit, slate): (Line, &CpuAccount, Grant),
     routes: Router,
     connections: &Budget,
 ) {
     let mut first = [0];
     let Ok(Ok(1)) = timeout(SLOW, stream.peek(&mut first)).await else { return };
     let (reader, writer) = stream.into_split();
-    let stream = tokio::io::join(Timed(visit.clone(), reader), writer);
+    let stream = tokio::io::join(ChargedReader(visit.clone(), reader), writer);
     if first != [tls::HANDSHAKE] {
         Box::pin(converse(stream, None, (line, visit, slate), routes, connections)).await;
     } else if let Ok(Ok(stream)) = timeout(SLOW, acceptor.accept(stream)).await {
@@ -192,7 +191,7 @@ async fn secure(
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     encrypted: Option<Encrypted>,
-    (line, visit, slate): (Line, &Visit, Grant),
+    (line, visit, slate): (Line, &CpuAccount, Grant),
     routes: Router,
     connections: &Budget,
 ) {
@@ -254,7 +253,7 @@ async fn show(
 async fn exchange(
     State(desk): State<Desk>,
     Extension(from): Extension<Line>,
-    Extension(visit): Extension<Visit>,
+    Extension(visit): Extension<CpuAccount>,
     Extension(encrypted): Extension<Option<Encrypted>>,
     body: Body,
 ) -> Response {

@@ -16,7 +16,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, Semaphore};
 use tollgate_engine::{Block, Watch};
-use tollgate_node::limit::Limit;
+use tollgate_limit::rate::Limit;
 use tollgate_protocol::{Checked, Digest, Transaction, ValidatorId, Verified, codec};
 
 use crate::batch::{Batch, Entry, Payload};

@@ -18,7 +18,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tollgate_node::files::{self, FileError, Problem};
+use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Contact, Endpoint, Genesis, Network, RelayId};
 use tollgate_session::paths::Fault;
@@ -61,9 +61,7 @@ impl Access {
         let saved = Self::load(&config.data)?;
         let given = match (given, &config.network) {
             // A client that knows relays reaches the ledger through them, and need not wait for seeds.
-            (None, Some(path)) if saved.is_some() => {
-                Some(tollgate_node::config::load_network(path)?)
-            }
+            (None, Some(path)) if saved.is_some() => Some(tollgate_config::load_network(path)?),
             (None, Some(path)) => {
                 Some(tollgate_uplink::find_validators(path, config.source).await?)
             }

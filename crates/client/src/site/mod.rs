@@ -13,7 +13,6 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
-use tollgate_node::web;
 
 use crate::path::Paths;
 use crate::{ConnectError, Status, Wallet};
@@ -49,7 +48,7 @@ pub(crate) fn routes(paths: Arc<Paths>, wallet: Wallet) -> Router {
         .route("/v1/status", get(async |State(it): Client| Json(it.status())))
         .route("/v1/channels", get(async |State(it): Client| Json(it.wallet.channels())))
         .with_state(sources)
-        .merge(web::common_routes(registry, health))
+        .merge(tollgate_web::common_routes(registry, health))
 }
 
 struct Metrics(Arc<Sources>);

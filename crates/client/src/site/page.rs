@@ -1,9 +1,9 @@
 //! The client's page: credit, spending, and the relays in use.
 
 use axum::response::Html;
-use tollgate_node::chart::{Series, chart};
-use tollgate_node::page::{self, Markup, Tone, badge, figure, html, id, section, table, text};
 use tollgate_protocol::{Amount, ByteCount, Epoch};
+use tollgate_web::chart::{Series, chart};
+use tollgate_web::page::{self, Markup, Tone, badge, figure, html, id, section, table, text};
 
 use crate::{Balance, ChannelRecord, Health, PathStatus, Status, Wallet};
 
@@ -38,7 +38,7 @@ pub(super) fn render(status: &Status, wallet: &Wallet) -> Html<String> {
         }
         (section("Where your credit is", "It moves between these by itself.", html! {
             (whereabouts(&status.balance))
-            p.hint { "To be sent credit, give the sender this account: " (tollgate_node::page::account(status.account)) }
+            p.hint { "To be sent credit, give the sender this account: " (tollgate_web::page::account(status.account)) }
         }))
         (section("Channels", "Each prepays one relay. What it does not use comes back.", channels(&wallet.channels())))
     };

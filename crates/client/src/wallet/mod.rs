@@ -37,7 +37,7 @@ use serde::Serialize;
 use tokio::sync::{Notify, OnceCell, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use tollgate_node::files::FileError;
+use tollgate_platform::files::FileError;
 use tollgate_protocol::{
     AccountId, Amount, ByteCount, ChannelId, Denomination, Discover, Epoch, Generation, Network,
     Purpose, RelayId, SecretKey, Signed, Spend,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use tollgate_node::files::{self, FileError, FolderLock, Problem};
+use tollgate_platform::files::{self, FileError, FolderLock, Problem};
 use tollgate_protocol::{AccountId, Network};
 
 use super::book::Book;

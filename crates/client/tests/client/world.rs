@@ -18,7 +18,7 @@ use tollgate_client::{
     Client, Config, Departure, Gift, Health, Hooks, Introduction, Invitation, PathStatus,
     StartError,
 };
-use tollgate_node::files::FolderLock;
+use tollgate_platform::files::FolderLock;
 use tollgate_protocol::*;
 use tollgate_relay::{Dial, ExitConfig, Internet, PayingClient, Relay, RelayHooks};
 use tollgate_tunnel::{Denial, Target, Transport};

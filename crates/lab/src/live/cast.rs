@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tollgate_engine::Founding;
 use tollgate_ledger::Preload;
-use tollgate_node::files;
+use tollgate_platform::files;
 use tollgate_protocol::{
     Allocation, Amount, Digest, Endpoint, Genesis, Network, NetworkFile, Params, RelayId, SecretKey,
 };
@@ -192,7 +192,7 @@ impl Plan {
             files::write(&out.join(Cast::SNAPSHOT), &bytes)?;
         }
         files::write(&out.join(Cast::FOUNDING), &self.founding)?;
-        tollgate_node::config::save(&out.join(Cast::NETWORK), &self.network)?;
+        tollgate_config::save(&out.join(Cast::NETWORK), &self.network)?;
         Ok(files::write(&out.join(Cast::PLAN), &serde_json::to_vec(self)?)?)
     }
 

@@ -134,7 +134,7 @@ impl Observer {
 
     /// Has a new reader, with nothing but the network file, ask these validators for every epoch.
     pub fn audit(&self, file: &Path, asked: &[Member]) -> anyhow::Result<Result<u64, String>> {
-        let (network, endpoints) = tollgate_node::config::load_network(file)?;
+        let (network, endpoints) = tollgate_config::load_network(file)?;
         let epochs = self.settled().len() as u64;
         let asked = asked.to_vec();
         let recorder = self.recorder.clone();

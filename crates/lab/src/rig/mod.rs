@@ -160,9 +160,9 @@ impl Rig {
             |(key, [peers, api]): (&SecretKey, [String; 2])| Endpoint { id: key.id(), peers, api };
         let endpoints: Vec<_> = founders.iter().zip(addresses).map(endpoint).collect();
         let file = NetworkFile { genesis, endpoints: endpoints.clone() };
-        tollgate_node::config::save(&folder.join(Self::NETWORK), &file)?;
+        tollgate_config::save(&folder.join(Self::NETWORK), &file)?;
         for (place, key) in founders.iter().enumerate() {
-            tollgate_node::files::write_key(&node::identity(&folder, place), key)?;
+            tollgate_platform::files::write_key(&node::identity(&folder, place), key)?;
         }
         let local = placement.validators_at.is_empty();
         let processes = founders.iter().map(|_| None).collect();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail};
 use axum::routing::get;
 use axum::{Json, Router};
-use tollgate_node::files;
+use tollgate_platform::files;
 use tollgate_validator::{Allowance, Config, Hooks};
 
 use super::wan::Wan;
@@ -30,8 +30,8 @@ pub(super) enum News {
 /// Runs a validator of the rig in this folder. One that is `attended` reads news of its
 /// paths and its condition from its input, a line of JSON each, and ends with that input.
 pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> {
-    tollgate_node::process::stop_on_panic();
-    let (network, endpoints) = tollgate_node::config::load_network(&folder.join(Rig::NETWORK))?;
+    tollgate_platform::process::stop_on_panic();
+    let (network, endpoints) = tollgate_config::load_network(&folder.join(Rig::NETWORK))?;
     let endpoint = endpoints.get(place).context("there is no such validator")?;
     let listen = |address: &str| -> anyhow::Result<SocketAddr> {
         let (host, port) = address.rsplit_once(':').context("an address has no port")?;

@@ -1,6 +1,6 @@
 //! Who is connected, and who makes room when there are too many.
 //!
-//! Guests have not shown a channel. They are a [`Crowd`], in which a flood from one place pushes out
+//! Guests have not shown a channel. They are a [`ConnectionCap`], in which a flood from one place pushes out
 //! only itself. Clients have paid an opening fee. When they fill the relay, the one that has been
 //! idle longest gives way.
 
@@ -12,12 +12,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use tollgate_node::crowd::{Crowd, Spot};
+use tollgate_limit::connections::{ConnectionCap, Permit};
 
 #[derive(Debug)]
 pub(crate) struct Admission {
     max_clients: usize,
-    guests: Crowd,
+    guests: ConnectionCap,
     rooms: Mutex<Rooms>,
 }
 
@@ -34,7 +34,7 @@ pub(crate) struct Slot {
     admission: Arc<Admission>,
     number: u64,
     /// Until it is a client.
-    spot: Mutex<Option<Spot>>,
+    spot: Mutex<Option<Permit>>,
     /// Cancelled when it has to make room.
     pub evicted: CancellationToken,
 }
@@ -45,7 +45,7 @@ impl Admission {
     const IDLE: Duration = Duration::from_secs(30);
 
     pub fn new(max_clients: usize) -> Self {
-        Self { max_clients, guests: Crowd::new(Self::MAX_UNPAID), rooms: Mutex::default() }
+        Self { max_clients, guests: ConnectionCap::new(Self::MAX_UNPAID), rooms: Mutex::default() }
     }
 
     pub fn enter(self: &Arc<Self>, address: IpAddr) -> Slot {

@@ -12,7 +12,7 @@ use h2::{RecvStream, SendStream};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_node::limit::Bucket;
+use tollgate_limit::rate::Bucket;
 use tollgate_protocol::codec::DecodeError;
 use tollgate_protocol::{ChannelId, Query, SecretKey, Signed, Terms, Transaction};
 use tollgate_session::relay::{Conditions, Credentials, IDLE_TIMEOUT, Output};

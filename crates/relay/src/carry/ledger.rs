@@ -7,7 +7,7 @@
 
 use h2::RecvStream;
 use tokio::time::Instant;
-use tollgate_node::limit::Limit;
+use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{Line, NetworkFile};
 use tollgate_tunnel::Denial;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use ipnet::IpNet;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
-use tollgate_node::files::{self, FileError};
+use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::{Line, embedded_ipv4_or_same};
 
 const FILE: &str = "public-address";

@@ -16,7 +16,7 @@ use http::Response;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
-use tollgate_node::crowd::Crowd;
+use tollgate_limit::connections::ConnectionCap;
 use tollgate_protocol::{Knock, RelayId, Role, codec};
 use tollgate_runtime::net::{self, TcpStream};
 use tollgate_tunnel::punch::{Call, Callback, FromMeeting, OnCall, ToMeeting, stun};
@@ -44,7 +44,7 @@ type Ringing = (Call, IpAddr, oneshot::Sender<u16>);
 
 /// The relays that stand by here, and who is calling each.
 #[derive(Default)]
-struct Switchboard(Mutex<HashMap<RelayId, (mpsc::Sender<Ringing>, Crowd)>>);
+struct Switchboard(Mutex<HashMap<RelayId, (mpsc::Sender<Ringing>, ConnectionCap)>>);
 
 /// Tells callers how their UDP ports look, on the same port number as the relay's TCP.
 pub(crate) async fn reflect(knock: Knock, address: SocketAddr) {
@@ -183,7 +183,7 @@ impl Switchboard {
         let (line, calls) = mpsc::channel(MAX_RINGING);
         lines.retain(|id, (line, _)| *id != relay && !line.is_closed());
         (lines.len() < MAX_STANDBYS)
-            .then(|| lines.insert(relay, (line, Crowd::new(MAX_CALLERS))))?;
+            .then(|| lines.insert(relay, (line, ConnectionCap::new(MAX_CALLERS))))?;
         Some(calls)
     }
 }

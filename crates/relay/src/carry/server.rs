@@ -19,8 +19,8 @@ use http::{Method, Request, Response, StatusCode, header};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_node::limit::Bucket;
-use tollgate_node::turnstile::{Turnstile, Visit};
+use tollgate_limit::cpu::{CpuAccount, CpuLimit};
+use tollgate_limit::rate::Bucket;
 use tollgate_protocol::{Digest, Line};
 use tollgate_runtime::net::TcpListener;
 use tollgate_tunnel::monitor::Socket;
@@ -53,7 +53,7 @@ pub(crate) struct Server {
     pub token: Digest,
     pub admission: Arc<Admission>,
     /// The processor time that guests may take.
-    pub turnstile: Arc<Turnstile>,
+    pub cpu_limit: Arc<CpuLimit>,
     pub scheduler: Scheduler,
     pub sessions: SessionTable,
     pub tickets: Tickets,
@@ -76,7 +76,7 @@ pub(super) struct Peer {
     pub binding: Binding,
     pub meter: Meter,
     pub place: Arc<Slot>,
-    pub visit: Visit,
+    pub visit: CpuAccount,
     /// Rate limits on failed dials, and on ledger requests. They run on [`Self::age`].
     pub dials: Mutex<Bucket>,
     pub requests: Mutex<Bucket>,
@@ -133,7 +133,7 @@ impl Server {
 
     /// Serves a connection in a task of its own.
     pub fn admit(self: &Arc<Self>, socket: impl Socket, address: IpAddr) {
-        let Some(visit) = self.turnstile.enter(Line::of(address)) else { return };
+        let Some(visit) = self.cpu_limit.enter(Line::of(address)) else { return };
         let place = Arc::new(self.admission.enter(address));
         let transport = self.scheduler.monitor(socket);
         let server = self.clone();
@@ -148,7 +148,7 @@ impl Server {
         transport: impl Transport,
         address: IpAddr,
         place: Arc<Slot>,
-        visit: Visit,
+        visit: CpuAccount,
     ) -> Option<()> {
         let handshake = Box::pin(self.identity.acceptor().accept(transport));
         let mut stream = Box::new(timeout(HANDSHAKE_PATIENCE, handshake).await.ok()?.ok()?);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use h2::{RecvStream, SendStream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
-use tollgate_node::crowd::Crowd;
+use tollgate_limit::connections::ConnectionCap;
 use tollgate_protocol::Meeting;
 use tollgate_tunnel::punch::{Call, FromMeeting, Hole, OnCall, ToMeeting};
 use tollgate_tunnel::wire::{self, Deframer};
@@ -54,7 +54,7 @@ impl Standby {
         relay: &Host,
         meeting: Meeting,
     ) -> Result<std::convert::Infallible, TunnelError> {
-        let calls = Crowd::new(MAX_CALLS);
+        let calls = ConnectionCap::new(MAX_CALLS);
         let (picked_up, mut pick_ups) = mpsc::channel(MAX_CALLS);
         let mut heard = Instant::now();
         let mut pinged = Instant::now();

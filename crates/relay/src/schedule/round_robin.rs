@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tollgate_node::limit::Bucket;
+use tollgate_limit::rate::Bucket;
 use tollgate_protocol::Rate;
 use tollgate_tunnel::monitor::{Sample, Sampler};
 

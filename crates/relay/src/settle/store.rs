@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use tollgate_node::files::{self, FileError, FolderLock, Problem};
+use tollgate_platform::files::{self, FileError, FolderLock, Problem};
 use tollgate_protocol::{ByteCount, Checkpoint, Receipt};
 use tollgate_session::relay::StoredChannel;
 

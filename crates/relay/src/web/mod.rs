@@ -15,7 +15,6 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
-use tollgate_node::web;
 
 use crate::Overview;
 use crate::overview::Sources;
@@ -32,7 +31,7 @@ pub(crate) fn routes(relay: &Arc<Sources>) -> Router {
             get(async |relay: Relay| Json(relay.earnings.accounts.lock().epochs().clone())),
         )
         .with_state(relay.clone())
-        .merge(web::common_routes(metrics::registry(relay), move || {
+        .merge(tollgate_web::common_routes(metrics::registry(relay), move || {
             Overview::of(&checked).health()
         }))
 }

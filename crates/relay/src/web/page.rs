@@ -1,9 +1,9 @@
 //! The relay's page.
 
 use axum::response::Html;
-use tollgate_node::chart::{Series, chart};
-use tollgate_node::page::{self, Markup, Tone, html};
 use tollgate_protocol::{Amount, ByteCount, Finding, Measurement, Payout, Rate};
+use tollgate_web::chart::{Series, chart};
+use tollgate_web::page::{self, Markup, Tone, html};
 
 use crate::overview::Sources;
 use crate::{EpochRecord, Overview, Statement};

@@ -7,7 +7,7 @@ use std::process::Stdio;
 use anyhow::ensure;
 use serde::Serialize;
 use tokio::process::Command;
-use tollgate_node::{config, files};
+use tollgate_platform::files;
 use tollgate_prober::MeasurerConfig;
 use tollgate_protocol::{Allocation, Amount, Endpoint, Params, SecretKey};
 use tollgate_relay::ExitConfig;
@@ -56,7 +56,7 @@ impl Layout {
         (0..wanted.relays).try_for_each(|_| layout.relay(wanted, &params, ports))?;
         (0..wanted.probers).try_for_each(|_| layout.prober(wanted, &params, ports))?;
         (0..wanted.clients).try_for_each(|_| layout.client(ports))?;
-        config::save(&folder.join("plan.toml"), &layout.plan)?;
+        tollgate_config::save(&folder.join("plan.toml"), &layout.plan)?;
         Ok(layout)
     }
 
@@ -171,7 +171,7 @@ impl Layout {
         let config_file = folder.join(role).with_extension("toml");
         files::create_folder(&folder)?;
         files::write_key(&folder.join(key_file), &key)?;
-        config::save(&config_file, config)?;
+        tollgate_config::save(&config_file, config)?;
         if amount > Amount::ZERO {
             self.plan.accounts.push(Allocation { account: key.id(), amount });
         }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::Args;
 use serde_json::json;
-use tollgate_node::{config, files};
+use tollgate_platform::files;
 use tollgate_protocol::{Amount, RelayId};
 use tollgate_relay::{Config, ExitConfig, Hours};
 use tollgate_uplink::{Uplink, find_validators};
@@ -75,7 +75,7 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     let account =
         account.context("check your connection, and the endpoints in the network file")?;
     let reachability = reachability?;
-    config::save_changes(path, &settings)?;
+    tollgate_config::save_changes(path, &settings)?;
 
     let has = account.balance + account.bonds.iter().map(|bond| bond.stake).sum();
     let missing = stake.saturating_sub(has);

@@ -9,7 +9,7 @@ use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use tollgate_node::testing::spare_address;
+use tollgate_platform::testing::spare_address;
 
 use crate::devnet::{get, wait};
 

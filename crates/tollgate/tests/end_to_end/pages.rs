@@ -101,6 +101,6 @@ fn every_page_agrees_with_the_ledger() {
     }
     assert_eq!(page.one("spent"), total(&rows, "paid_bytes"));
 
-    let (network, _) = tollgate_node::config::load_network(&net.path("network.toml")).unwrap();
+    let (network, _) = tollgate_config::load_network(&net.path("network.toml")).unwrap();
     assert_eq!(Figures::of(&net.all("prober")[0], "/").one("stake"), network.params().seat_stake.0);
 }

@@ -5,8 +5,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::process::Signal;
 use serde_json::Value;
-use tollgate_node::config;
-use tollgate_node::testing::spare_address;
+use tollgate_platform::testing::spare_address;
 use tollgate_validator::Config;
 
 use crate::devnet::{Devnet, Node, list, tollgate, total, wait};
@@ -34,7 +33,7 @@ fn recruit(net: &Devnet, name: &str, like: &Node) -> Node {
     let folder = net.path(name);
     fs::create_dir(&folder).unwrap();
     let settings = Config::new(&folder, spare_address(), spare_address());
-    config::save(&folder.join("validator.toml"), &settings).unwrap();
+    tollgate_config::save(&folder.join("validator.toml"), &settings).unwrap();
     let made = succeed(&["found", "--key", settings.key.to_str().unwrap()]);
     let mut command = like.command.clone();
     command[4] = folder.join("validator.toml").display().to_string();
@@ -71,7 +70,7 @@ fn refound(founders: &[Node], handover: &str) {
             genesis_snapshot: Some(handover.into()),
             ..settings
         };
-        config::save(config_file(founder), &settings).unwrap();
+        tollgate_config::save(config_file(founder), &settings).unwrap();
     };
     std::thread::scope(|scope| {
         for founder in founders {

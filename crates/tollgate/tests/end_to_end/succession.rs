@@ -4,8 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::Value;
-use tollgate_node::config;
-use tollgate_node::testing::spare_address;
+use tollgate_platform::testing::spare_address;
 
 use crate::devnet::{Devnet, Node, list, tollgate, total, wait};
 use crate::origin::{Origin, Proxy};
@@ -36,7 +35,7 @@ fn a_relay_goes_on_claiming_when_the_only_validator_in_its_file_has_left() {
         key: key.clone().into(),
         ..tollgate_validator::Config::new(&net.path(""), peers, api)
     };
-    config::save(&net.path("newcomer.toml"), &config).unwrap();
+    tollgate_config::save(&net.path("newcomer.toml"), &config).unwrap();
     let leaver = net.all("validator").remove(0);
     let relay = net.all("relay").remove(0);
     let newcomer = Node {
@@ -57,9 +56,9 @@ fn a_relay_goes_on_claiming_when_the_only_validator_in_its_file_has_left() {
     }
 
     // The relay is left knowing only the validator that is about to go.
-    let mut file: tollgate_protocol::NetworkFile = config::load(network.as_ref()).unwrap();
+    let mut file: tollgate_protocol::NetworkFile = tollgate_config::load(network.as_ref()).unwrap();
     file.endpoints.truncate(1);
-    config::save(&net.path("stale.toml"), &file).unwrap();
+    tollgate_config::save(&net.path("stale.toml"), &file).unwrap();
     let settings = fs::read_to_string(&relay.command[4]).unwrap();
     fs::write(&relay.command[4], settings.replace("network.toml", "stale.toml")).unwrap();
     net.stop(&relay, Signal::TERM);

@@ -81,10 +81,10 @@ fn a_newcomer_who_reaches_only_relays_gets_in_when_a_flood_has_left_nothing_free
     let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
     for validator in net.all("validator") {
         let path = Path::new(validator.command.last().unwrap());
-        let mut config: tollgate_validator::Config = tollgate_node::config::load(path).unwrap();
+        let mut config: tollgate_validator::Config = tollgate_config::load(path).unwrap();
         config.allowance.work_us_per_s = NonZeroU32::MIN;
         config.allowance.all_work_us_per_s = NonZeroU32::MIN;
-        tollgate_node::config::save(path, &config).unwrap();
+        tollgate_config::save(path, &config).unwrap();
         net.stop(&validator, Signal::TERM);
         net.restart(&validator);
         validator.read("/v1/supply");

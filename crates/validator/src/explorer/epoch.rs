@@ -2,10 +2,10 @@
 
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
-use tollgate_node::chart::{Series, chart};
-use tollgate_node::page::{self, Markup, Tone, exact, html, section, table, text, tiles};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Epoch, Finding, Measurement, Payout, Rate, RelayId, SeatId};
+use tollgate_web::chart::{Series, chart};
+use tollgate_web::page::{self, Markup, Tone, exact, html, section, table, text, tiles};
 
 use super::{bytes, frame_or_excuse, money, score, speed};
 use crate::Settled;

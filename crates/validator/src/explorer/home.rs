@@ -3,9 +3,9 @@
 use axum::extract::State;
 use axum::response::Html;
 use tollgate_ledger::{Candidate, Membership};
-use tollgate_node::chart::{Series, chart};
-use tollgate_node::page::{self, Markup, Tone, badge, exact, html, section, table, text, tiles};
 use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, Supply, ValidatorId};
+use tollgate_web::chart::{Series, chart};
+use tollgate_web::page::{self, Markup, Tone, badge, exact, html, section, table, text, tiles};
 
 use super::{bytes, frame, money, speed};
 use crate::Status;

@@ -10,9 +10,9 @@ use axum::Router;
 use axum::http::StatusCode;
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
-use tollgate_node::page::{self, Markup, Tone, badge};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Amount, ByteCount, Rate};
+use tollgate_web::page::{self, Markup, Tone, badge};
 
 use crate::Validator;
 use crate::desk::Desk;

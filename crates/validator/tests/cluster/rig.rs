@@ -8,8 +8,8 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tollgate_engine::Founding;
-use tollgate_node::testing::spare_address;
-use tollgate_node::{config, files};
+use tollgate_platform::files;
+use tollgate_platform::testing::spare_address;
 use tollgate_protocol::{
     Action, AddressTag, Allocation, Amount, Blank, ByteCount, Claims, Denomination, Endpoint,
     Generation, Genesis, Network, NetworkFile, NoteRequest, Params, Purpose, Rate, Receipt,
@@ -85,7 +85,7 @@ impl Rig {
             files::create_folder(&config.data).unwrap();
             files::write_key(&config.key, key).unwrap();
             files::write(&config.founding, &founding.to_bytes()).unwrap();
-            config::save(&config.network, &file).unwrap();
+            tollgate_config::save(&config.network, &file).unwrap();
         }
         let network = Network::new(genesis).unwrap();
         let uplink = Uplink::direct(network.clone(), &endpoints, None);

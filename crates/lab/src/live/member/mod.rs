@@ -42,7 +42,7 @@ pub struct Part {
 
 /// Plays a member of the run in this folder, until SIGTERM.
 pub fn play(member: &str, out: &Path) -> anyhow::Result<ExitCode> {
-    tollgate_node::process::stop_on_panic();
+    tollgate_platform::process::stop_on_panic();
     let member: Member = serde_json::from_str(member)?;
     let circumstances = follow_host()?;
     let cast = Arc::new(Cast::load(out)?);
@@ -57,7 +57,7 @@ pub fn play(member: &str, out: &Path) -> anyhow::Result<ExitCode> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     runtime.block_on(async {
-        let stop = tollgate_node::process::stop_signal()?;
+        let stop = tollgate_platform::process::stop_signal()?;
         match member {
             Member::Validator(index) => validator::run(&part, index, stop).await,
             Member::Relay(index) => relay::run(&part, index, stop).await,

@@ -72,7 +72,7 @@ fn config(part: &Part) -> anyhow::Result<Config> {
         ..Config::new(&part.cast.out, any(PEER_PORT), any(API_PORT))
     };
     if !config.key.exists() {
-        tollgate_node::files::write_key(&config.key, &part.key())?;
+        tollgate_platform::files::write_key(&config.key, &part.key())?;
     }
     part.cast.script.tune("validator", config)
 }

@@ -10,10 +10,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use tollgate_platform::files::{FileError, Problem};
 use tollgate_protocol::{Digest, Endpoint, Epoch, Genesis, Network};
-
-use crate::config;
-use crate::files::{FileError, Problem};
 
 /// What a network file holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,7 +59,7 @@ impl LocalNetwork {
     ///
     /// `fallback` is a folder of the node's own, for when it may not write beside the file.
     pub fn load(path: &Path, fallback: Option<&Path>) -> Result<Self, FileError> {
-        let Contents { seeds, genesis, endpoints } = config::load(path)?;
+        let Contents { seeds, genesis, endpoints } = crate::load(path)?;
         let digest = Digest::of("tollgate/network-file/1", &(&genesis, &endpoints));
         let network = Network::new(genesis)
             .map_err(|error| FileError::at(path)(Problem::Invalid(error.to_string())))?;
@@ -69,7 +67,7 @@ impl LocalNetwork {
         let fallback_path = fallback.map(|folder| folder.join("validators.toml"));
         let paths = fallback_path.iter().chain([&update_path]);
         let newest = paths
-            .filter_map(|path| config::load::<Update>(path).ok())
+            .filter_map(|path| crate::load::<Update>(path).ok())
             .find(|update| update.replaces == digest);
         let original = endpoints.clone();
         let (epoch, endpoints) =
@@ -119,7 +117,7 @@ mod tests {
         let path = folder.path().join("network.toml");
         let genesis = Authority::default().network().genesis().clone();
         let mut contents = Contents { seeds: Vec::new(), genesis, endpoints: validator("old:1") };
-        config::save(&path, &contents).unwrap();
+        crate::save(&path, &contents).unwrap();
         LocalNetwork::load(&path, None)
             .unwrap()
             .save_endpoints(Epoch(1), &validator("new:1"))
@@ -127,7 +125,7 @@ mod tests {
         assert_eq!(LocalNetwork::load(&path, None).unwrap().endpoints[0].api, "new:1");
 
         contents.endpoints = validator("edited:1");
-        config::save(&path, &contents).unwrap();
+        crate::save(&path, &contents).unwrap();
         assert_eq!(LocalNetwork::load(&path, None).unwrap().endpoints[0].api, "edited:1");
     }
 }

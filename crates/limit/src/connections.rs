@@ -14,14 +14,14 @@ use tollgate_protocol::Line;
 
 /// Those who are in. Clones share them.
 #[derive(Clone, Debug)]
-pub struct Crowd {
+pub struct ConnectionCap {
     capacity: usize,
     room: Arc<Mutex<Room>>,
 }
 
 /// One stranger's share of the room, until it is dropped.
 #[derive(Debug)]
-pub struct Spot {
+pub struct Permit {
     room: Arc<Mutex<Room>>,
     line: Line,
     number: u64,
@@ -40,14 +40,14 @@ struct Room {
 
 type Spots = BTreeMap<u64, CancellationToken>;
 
-impl Crowd {
+impl ConnectionCap {
     /// An empty room for so many.
     pub fn new(capacity: usize) -> Self {
         Self { capacity, room: Arc::default() }
     }
 
     /// Lets one more in.
-    pub fn enter(&self, address: IpAddr) -> Spot {
+    pub fn enter(&self, address: IpAddr) -> Permit {
         let mut room = self.room.lock();
         if room.present >= self.capacity
             && let Some(&(_, Reverse(oldest), line)) = room.ranks.last()
@@ -59,7 +59,7 @@ impl Crowd {
         let number = room.arrivals;
         let evicted = CancellationToken::new();
         room.change(line, |spots| spots.insert(number, evicted.clone()));
-        Spot { room: self.room.clone(), line, number, evicted }
+        Permit { room: self.room.clone(), line, number, evicted }
     }
 
     /// How many are in.
@@ -68,14 +68,14 @@ impl Crowd {
     }
 }
 
-impl Spot {
+impl Permit {
     /// Keeps the spot for as long as some work takes. If it is evicted first, the work is dropped.
     pub async fn during<T>(self, work: impl Future<Output = T>) -> Option<T> {
         self.evicted.run_until_cancelled(work).await
     }
 }
 
-impl Drop for Spot {
+impl Drop for Permit {
     fn drop(&mut self) {
         self.room.lock().change(self.line, |spots| spots.remove(&self.number));
     }
@@ -104,7 +104,7 @@ mod tests {
 
     #[test]
     fn a_flood_from_one_line_pushes_out_only_itself_and_leaves_nothing_behind() {
-        let crowd = Crowd::new(100);
+        let crowd = ConnectionCap::new(100);
         let user = crowd.enter([192, 0, 2, 1].into());
         let flood: Vec<_> = (0..200).map(|_| crowd.enter([192, 0, 2, 66].into())).collect();
         let gone: Vec<_> = flood.iter().map(|spot| spot.evicted.is_cancelled()).collect();

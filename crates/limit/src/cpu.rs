@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tollgate_protocol::Line;
 
-use crate::limit::Limit;
+use crate::rate::Limit;
 
 /// What a connection draws from its line at once, in nanoseconds. Accepting it costs as much.
 const ADVANCE_NS: i64 = 100_000;
@@ -29,44 +29,49 @@ thread_local! {
 }
 
 /// Every line's allowance, in microseconds of one core.
-pub struct Turnstile {
+pub struct CpuLimit {
     limit: Limit<Line>,
     opened: Instant,
 }
 
 /// One connection's account. Clones share it.
 #[derive(Clone)]
-pub struct Visit(Arc<Account>);
+pub struct CpuAccount(Arc<Account>);
 
 struct Account {
-    turnstile: Arc<Turnstile>,
+    cpu_limit: Arc<CpuLimit>,
     line: Line,
     balance_ns: AtomicI64,
     over: CancellationToken,
 }
 
 /// A reader that fails once its visit is over. One turn of a task may read megabytes, so it is
-/// charged as it goes. It must be read only within [`Visit::run`].
-pub struct Timed<R>(pub Visit, pub R);
+/// charged as it goes. It must be read only within [`CpuAccount::run`].
+pub struct ChargedReader<R>(pub CpuAccount, pub R);
 
-impl Turnstile {
+impl CpuLimit {
     /// With so many microseconds a second for each line, and for all together.
     pub fn new(each_us_per_s: u32, all_us_per_s: u32) -> Arc<Self> {
         Arc::new(Self { limit: Limit::new(each_us_per_s, all_us_per_s), opened: Instant::now() })
     }
 
     /// Lets a connection in on its line's allowance, if any is left.
-    pub fn enter(self: &Arc<Self>, line: Line) -> Option<Visit> {
+    pub fn enter(self: &Arc<Self>, line: Line) -> Option<CpuAccount> {
         let advance_us = ADVANCE_NS as usize / 1000;
         let allowed = self.limit.allows(line, advance_us, self.opened.elapsed());
         allowed.then(|| self.enter_prepaid(line, Duration::ZERO))
     }
 
     /// Lets in a connection that has paid for so much time of its own.
-    pub fn enter_prepaid(self: &Arc<Self>, line: Line, time: Duration) -> Visit {
-        let turnstile = self.clone();
+    pub fn enter_prepaid(self: &Arc<Self>, line: Line, time: Duration) -> CpuAccount {
+        let cpu_limit = self.clone();
         let balance_ns = nanoseconds(time).into();
-        Visit(Arc::new(Account { turnstile, line, balance_ns, over: CancellationToken::new() }))
+        CpuAccount(Arc::new(Account {
+            cpu_limit,
+            line,
+            balance_ns,
+            over: CancellationToken::new(),
+        }))
     }
 
     /// Whether a line has used most of its allowance, so that a connection on it might not last.
@@ -75,7 +80,7 @@ impl Turnstile {
     }
 }
 
-impl Visit {
+impl CpuAccount {
     /// Runs one of the connection's tasks, and charges for it, until it ends or the visit is over.
     pub async fn run<T>(&self, task: impl Future<Output = T>) -> Option<T> {
         self.run_while(|| true, task).await
@@ -123,11 +128,11 @@ impl Visit {
     }
 
     fn charge_ns(&self, work_ns: i64) -> bool {
-        let Account { turnstile, line, balance_ns, over } = &*self.0;
+        let Account { cpu_limit, line, balance_ns, over } = &*self.0;
         if balance_ns.fetch_sub(work_ns, Relaxed) < work_ns {
             let drawn_ns = ADVANCE_NS - balance_ns.swap(ADVANCE_NS, Relaxed);
-            let limit = &turnstile.limit;
-            let now = turnstile.opened.elapsed();
+            let limit = &cpu_limit.limit;
+            let now = cpu_limit.opened.elapsed();
             if !limit.is_open(*line, now) {
                 over.cancel();
             }
@@ -138,7 +143,7 @@ impl Visit {
     }
 }
 
-impl<R: AsyncRead + Unpin> AsyncRead for Timed<R> {
+impl<R: AsyncRead + Unpin> AsyncRead for ChargedReader<R> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -174,16 +179,16 @@ mod tests {
 
     #[tokio::test]
     async fn a_line_that_has_had_its_time_gets_only_what_it_pays_for_and_others_lose_nothing() {
-        let turnstile = Turnstile::new(1, 1_000_000);
+        let cpu_limit = CpuLimit::new(1, 1_000_000);
         let [greedy, other] = [1, 2].map(|last| Line::of([192, 0, 2, last].into()));
         let mut free_ms = 0;
         let mut paid_ms = 0;
-        assert_eq!(turnstile.enter(greedy).unwrap().run(spin(&mut free_ms)).await, None);
-        assert!(turnstile.is_strained(greedy) && turnstile.enter(greedy).is_none());
-        let paid = turnstile.enter_prepaid(greedy, Duration::from_millis(20));
+        assert_eq!(cpu_limit.enter(greedy).unwrap().run(spin(&mut free_ms)).await, None);
+        assert!(cpu_limit.is_strained(greedy) && cpu_limit.enter(greedy).is_none());
+        let paid = cpu_limit.enter_prepaid(greedy, Duration::from_millis(20));
         paid.run(tokio::time::sleep(Duration::from_millis(50))).await.expect("waiting is free");
         assert_eq!(paid.run(spin(&mut paid_ms)).await, None);
         assert!(free_ms == 1 && (2..=20).contains(&paid_ms), "{free_ms}, {paid_ms}");
-        assert!(!turnstile.is_strained(other) && turnstile.enter(other).is_some());
+        assert!(!cpu_limit.is_strained(other) && cpu_limit.enter(other).is_some());
     }
 }

@@ -1,13 +1,15 @@
 //! Configuration files, which are TOML.
 
+pub mod network_file;
+
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_protocol::{Endpoint, Network};
 use toml::{Table, Value};
 
-use crate::files::{self, FileError, Problem};
 use crate::network_file::LocalNetwork;
 
 /// Reads a configuration. An error names the file, the line and the key.

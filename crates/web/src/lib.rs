@@ -4,6 +4,9 @@
 //! keep a foreign site's scripts out, so [`guard`] refuses requests that a browser marks as coming
 //! from another site, and names that a stranger could point at this address (DNS rebinding).
 
+pub mod chart;
+pub mod page;
+
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -21,9 +24,8 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
+use tollgate_limit::connections::ConnectionCap;
 use tollgate_runtime::net::TcpListener;
-
-use crate::crowd::Crowd;
 
 /// Ten browsers' worth. A node that runs out of files stops, and the page may be open to others.
 const MAX_CONNECTIONS: usize = 64;
@@ -91,7 +93,7 @@ pub fn guard(routes: Router, audience: Audience) -> Router {
 /// Serves guarded routes to the node's operator until `stop`.
 pub async fn serve(listener: TcpListener, routes: Router, stop: CancellationToken) {
     let routes = guard(routes, Audience::Operator);
-    let crowd = Crowd::new(MAX_CONNECTIONS);
+    let crowd = ConnectionCap::new(MAX_CONNECTIONS);
     let mut server = http1::Builder::new();
     // With a timer, it hangs up on whoever asks nothing for 30 s.
     server.timer(TokioTimer::new()).max_buf_size(64 << 10);
