@@ -8,7 +8,7 @@ use tollgate_platform::files;
 use tollgate_protocol::{Endpoint, Network, SecretKey};
 use tollgate_runtime::net::TcpListener;
 use tollgate_session::Liveness;
-use tollgate_tunnel::Options;
+use tollgate_transport::Options;
 
 use crate::dial::{Dialer, Opening};
 use crate::path::{Paths, Supervisor};
@@ -107,7 +107,7 @@ impl Client {
 
     /// Connects to a destination. A name is resolved by the exit, never here.
     pub async fn connect(&self, host: &str, port: u16) -> Result<Connection, ConnectError> {
-        let target = tollgate_tunnel::Target::Host { host: host.into(), port };
+        let target = tollgate_transport::Target::Host { host: host.into(), port };
         self.dialer.dial(&target, &mut Opening::new(tokio::io::empty())).await
     }
 

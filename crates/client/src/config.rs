@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{ByteCount, RelayId};
-use tollgate_tunnel::Observer;
+use tollgate_transport::Observer;
 use tollgate_uplink::Route;
 
 use crate::{ChannelSize, Departure, Hops, Invitation};

@@ -9,7 +9,7 @@ use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 use tollgate_protocol::{ByteCount, RelayId};
 use tollgate_session::paths::{ConnectionEvent, Stopwatch, Transfer};
-use tollgate_tunnel::{Stream, Target, TunnelError, poll_read_buffered};
+use tollgate_transport::{Stream, Target, TunnelError, poll_read_buffered};
 
 use crate::Stall;
 use crate::path::{Route, Slot};

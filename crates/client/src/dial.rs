@@ -7,7 +7,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{ConnectionEvent, Destination, Discovery, SessionId};
-use tollgate_tunnel::{Denial, Target, TunnelError, waking_timeout};
+use tollgate_transport::{Denial, Target, TunnelError, waking_timeout};
 
 use crate::path::{Paths, Slot};
 use crate::proxy::framing;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tollgate_platform::files::FileError;
 use tollgate_protocol::NetworkId;
-use tollgate_tunnel::TunnelError;
+use tollgate_transport::TunnelError;
 use tollgate_uplink::CallError;
 use tollgate_web::ListenError;
 

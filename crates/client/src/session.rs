@@ -2,7 +2,7 @@
 //! a relay sees no difference between them.
 
 use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
-use tollgate_tunnel::{Funding, Link, Options, Rejection, Target, Tunnel, TunnelError};
+use tollgate_transport::{Funding, Link, Options, Rejection, Target, Tunnel, TunnelError};
 
 use crate::{Change, Wallet};
 

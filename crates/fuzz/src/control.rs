@@ -10,10 +10,10 @@ use tollgate_protocol::{ByteCount, ChannelId, Rate, Receipt};
 use tollgate_session::relay::{
     ClaimBook, Conditions, Credentials, CreditRule, Direction, LedgerTime, Sessions,
 };
-use tollgate_tunnel::wire::{
+use tollgate_transport::wire::{
     self, Attach, Binding, Deframer, FromClient, FromRelay, Highest, Payment,
 };
-use tollgate_tunnel::{Ending, Payer, Rejection};
+use tollgate_transport::{Ending, Payer, Rejection};
 
 use crate::world::*;
 

@@ -3,8 +3,8 @@
 use is::stun::{StunMessage, TransId};
 use is::{DefaultSha1HmacProvider, Sha1HmacProvider};
 use tollgate_protocol::Digest;
-use tollgate_tunnel::punch::{Call, FromMeeting, ToMeeting, stun};
-use tollgate_tunnel::wire;
+use tollgate_transport::punch::{Call, FromMeeting, ToMeeting, stun};
+use tollgate_transport::wire;
 
 use crate::control::messages;
 use crate::world::contact;

@@ -12,8 +12,8 @@ use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use tollgate_protocol::{ByteCount, Epoch, Receipt, SecretKey, Terms};
 use tollgate_relay::{Config, Dial, PayingClient, Relay, RelayHooks};
-use tollgate_tunnel::wire::{self, Attach, FromClient, Payment};
-use tollgate_tunnel::{Denial, Link, Options, Target, Transport, Tunnel};
+use tollgate_transport::wire::{self, Attach, FromClient, Payment};
+use tollgate_transport::{Denial, Link, Options, Target, Transport, Tunnel};
 use tollgate_uplink::Uplink;
 
 use crate::world::*;

@@ -11,7 +11,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_limit::connections::ConnectionCap;
 use tollgate_protocol::{ByteCount, Network, SecretKey};
 use tollgate_runtime::net::TcpListener;
-use tollgate_tunnel::Transport;
+use tollgate_transport::Transport;
 
 use crate::measurer::{Local, remote};
 use crate::wire::{Badge, Purpose, admit, receive};

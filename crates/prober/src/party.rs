@@ -9,7 +9,7 @@ use tollgate_client::{Change, ChannelSize};
 use tollgate_protocol::{
     ByteCount, ChannelId, Contact, Descriptor, Finding, Params, Rate, Report, Reports, RosterRelay,
 };
-use tollgate_tunnel::Funding;
+use tollgate_transport::Funding;
 
 use crate::fleet::{Crew, Machine};
 use crate::measurer::{Errand, Fare, Fetched, Leg, Limits, Lost, Spent};

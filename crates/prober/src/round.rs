@@ -15,7 +15,7 @@ use tollgate_protocol::{
     Checkpoint, Descriptor, Draw, Epoch, Fact, Locate, Lottery, Params, Rate, RelayId, Report,
     Reports, RosterRelay, Signed, Ticket, Timestamp, Transaction,
 };
-use tollgate_tunnel::Funding;
+use tollgate_transport::Funding;
 use tollgate_uplink::{Backoff, CallError};
 
 use crate::seat::Seat;

@@ -8,7 +8,7 @@ use tollgate_client::{Wallet, WalletError};
 use tollgate_protocol::{
     Action, Amount, ChannelId, Contact, Epoch, Rate, RelayId, Report, Role, SeatId, SecretKey,
 };
-use tollgate_tunnel::Observer;
+use tollgate_transport::Observer;
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
 use crate::config::rate;

@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_protocol::{Digest, SecretKey, codec};
 use tollgate_runtime::net::TcpStream;
-use tollgate_tunnel::tls::Identity;
-use tollgate_tunnel::{Transport, tcp};
+use tollgate_transport::tls::Identity;
+use tollgate_transport::{Transport, tcp};
 
 const VERSION: u8 = 4;
 

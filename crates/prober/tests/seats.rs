@@ -23,7 +23,7 @@ use tollgate_prober::{
 };
 use tollgate_protocol::*;
 use tollgate_relay::{ExitConfig, Relay, RelayHooks};
-use tollgate_tunnel::{Observer, Tunnel, tls};
+use tollgate_transport::{Observer, Tunnel, tls};
 use tollgate_uplink::{Direct, Route, Uplink};
 
 const RELAY: Rate = Rate::mbps(8);

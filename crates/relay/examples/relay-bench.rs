@@ -18,8 +18,8 @@ use tollgate_platform::files;
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::*;
 use tollgate_relay::{Config, ExitConfig};
-use tollgate_tunnel::tls::Identity;
-use tollgate_tunnel::{Funding, Link, Options, Tunnel, poll_drained, tcp};
+use tollgate_transport::tls::Identity;
+use tollgate_transport::{Funding, Link, Options, Tunnel, poll_drained, tcp};
 
 const ORIGIN_PORT: u16 = 7001;
 const BLOCK: usize = 251 * 256;
@@ -98,7 +98,7 @@ fn contact(address: SocketAddr) -> Contact {
 async fn client(
     authority: &Authority,
     relay: SocketAddr,
-) -> anyhow::Result<tollgate_tunnel::Stream> {
+) -> anyhow::Result<tollgate_transport::Stream> {
     let owner = SecretKey::generate();
     let deposit = ByteCount(1 << 40);
     let zero = ByteCount::ZERO;
@@ -118,7 +118,7 @@ async fn client(
     Ok(stream)
 }
 
-async fn fetch(stream: &mut tollgate_tunnel::Stream, bytes: u64) -> anyhow::Result<u64> {
+async fn fetch(stream: &mut tollgate_transport::Stream, bytes: u64) -> anyhow::Result<u64> {
     stream.write_u64(bytes).await?;
     let mut got = 0;
     while got < bytes {
@@ -129,7 +129,7 @@ async fn fetch(stream: &mut tollgate_tunnel::Stream, bytes: u64) -> anyhow::Resu
 }
 
 /// Mostly messages, and one picture in twenty.
-async fn browse(mut stream: tollgate_tunnel::Stream, until: Instant) -> anyhow::Result<u64> {
+async fn browse(mut stream: tollgate_transport::Stream, until: Instant) -> anyhow::Result<u64> {
     let mut total = 0;
     while Instant::now() < until {
         tokio::time::sleep(Duration::from_millis(rand::random_range(0..6_000))).await;

@@ -13,7 +13,7 @@ use tollgate_limit::cpu::CpuLimit;
 use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::{Contact, Rate, Receipt, RelayId, SecretKey};
 use tollgate_session::relay::{CreditRule, Sessions};
-use tollgate_tunnel::tls;
+use tollgate_transport::tls;
 use tollgate_uplink::Uplink;
 use tollgate_web::ListenError;
 

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use tollgate_session::relay::{self, SessionId, Sessions};
-use tollgate_tunnel::wire::MAX_STREAMS;
+use tollgate_transport::wire::MAX_STREAMS;
 
 /// Clones share it. Its lock is taken before any other.
 #[derive(Clone)]

@@ -1,7 +1,7 @@
 //! The data plane's logic, with no sockets, clocks or ambient randomness.
 //!
 //! Every type here is a state machine. Its `handle_*` methods take events and the current time, and
-//! its `poll_*` methods return what should be done and when to call again. The `tunnel`, `client`
+//! its `poll_*` methods return what should be done and when to call again. The `transport`, `client`
 //! and `relay` crates drive them over real connections, and tests drive them on virtual time.
 //!
 //! - [`wire`] is what the two ends of a session say to each other.

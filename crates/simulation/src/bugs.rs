@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::time::{Instant, sleep, sleep_until};
 use tollgate_relay::{Dial, Internet, PayingClient};
-use tollgate_tunnel::{Denial, Target, Transport};
+use tollgate_transport::{Denial, Target, Transport};
 
 use crate::traffic;
 use crate::validators::Validators;

@@ -14,7 +14,7 @@ use tollgate_client::{Client, Gift, Introduction, Invitation};
 use tollgate_prober::MeasurerConfig;
 use tollgate_protocol::{Amount, ByteCount, Endpoint, Receipt, SecretKey, Terms};
 use tollgate_relay::{ExitConfig, Internet, RelayHooks};
-use tollgate_tunnel::Observer;
+use tollgate_transport::Observer;
 use tollgate_uplink::Uplink;
 
 use crate::bugs::{Bug, Tampering, Throttle};

@@ -9,7 +9,9 @@ use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Amount, ByteCount};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{SessionId, Shortage};
-use tollgate_tunnel::{ChannelUse, Funding, Rejection, Status, TunnelError, waking_timeout, wire};
+use tollgate_transport::{
+    ChannelUse, Funding, Rejection, Status, TunnelError, waking_timeout, wire,
+};
 use tollgate_uplink::CallError;
 
 use super::Paths;

@@ -22,7 +22,7 @@ use tollgate_session::paths::{
     Assignment, Candidate, ConnectionEvent, Destination, Discovery, Fault, Pool, SessionId,
     Settings, Shortage, WaiterId,
 };
-use tollgate_tunnel::{Leg, Tunnel};
+use tollgate_transport::{Leg, Tunnel};
 
 pub(crate) use self::supervisor::Supervisor;
 use crate::relays::roster::Roster;
@@ -235,7 +235,7 @@ impl Paths {
         for view in state.pool.view() {
             let hops: Vec<_> = view.hops.iter().map(|id| &state.hops[id]).collect();
             let statuses: Vec<_> = hops.iter().filter_map(|hop| hop.status()).collect();
-            let describe = |(hop, status): (&&Hop, &tollgate_tunnel::Status)| HopStatus {
+            let describe = |(hop, status): (&&Hop, &tollgate_transport::Status)| HopStatus {
                 relay: hop.relay,
                 score_bps: relays.get(&hop.relay).and_then(|entry| entry.score),
                 prepaid_bytes: status.remaining,
@@ -364,7 +364,7 @@ impl Paths {
 }
 
 impl Hop {
-    fn status(&self) -> Option<tollgate_tunnel::Status> {
+    fn status(&self) -> Option<tollgate_transport::Status> {
         Some(self.session.as_ref()?.tunnel().status())
     }
 

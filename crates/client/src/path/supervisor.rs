@@ -13,7 +13,7 @@ use tollgate_session::Liveness;
 use tollgate_session::paths::{
     Action, ChannelSummary, Closing, Funds, Pool, SessionId, SessionStatus,
 };
-use tollgate_tunnel::{Ending, Leg, Link, Options, Status, Target, Tunnel, TunnelError};
+use tollgate_transport::{Ending, Leg, Link, Options, Status, Target, Tunnel, TunnelError};
 
 use super::fund::{self, Treasurer};
 use super::{FirstHop, Hop, Order, Paths, State, Way};

@@ -15,7 +15,7 @@ use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode, Uri, client, server};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tollgate_runtime::net::TcpStream;
-use tollgate_tunnel::{Denial, Target, TunnelError};
+use tollgate_transport::{Denial, Target, TunnelError};
 
 use super::{Promise, REQUEST_PATIENCE};
 use crate::ConnectError;

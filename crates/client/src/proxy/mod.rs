@@ -13,7 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tollgate_runtime::net::{TcpListener, TcpStream};
-use tollgate_tunnel::Target;
+use tollgate_transport::Target;
 
 use crate::dial::{Dialer, Opening};
 use crate::{ConnectError, Connection};

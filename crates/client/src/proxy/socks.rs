@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::time::timeout;
 use tollgate_runtime::net::TcpStream;
-use tollgate_tunnel::{Denial, Target, TunnelError};
+use tollgate_transport::{Denial, Target, TunnelError};
 
 use super::{Promise, REQUEST_PATIENCE};
 use crate::ConnectError;

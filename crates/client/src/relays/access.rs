@@ -22,7 +22,7 @@ use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Contact, Endpoint, Genesis, Network, RelayId};
 use tollgate_session::paths::Fault;
-use tollgate_tunnel::{Denial, Link, Tunnel, TunnelError};
+use tollgate_transport::{Denial, Link, Tunnel, TunnelError};
 use tollgate_uplink::{Direct, GatewayKeys, Route, Uplink};
 
 use super::greeting::greet;

@@ -14,7 +14,7 @@ use futures::future::{BoxFuture, OptionFuture, Shared};
 use parking_lot::Mutex;
 use tollgate_protocol::{Contact, RelayId};
 use tollgate_session::Liveness;
-use tollgate_tunnel::{Link, TunnelError};
+use tollgate_transport::{Link, TunnelError};
 
 /// Clones share their connections.
 #[derive(Clone)]

@@ -7,7 +7,7 @@ mod links;
 pub(crate) mod roster;
 
 use tollgate_session::paths::{Fault, Stall};
-use tollgate_tunnel::TunnelError;
+use tollgate_transport::TunnelError;
 
 /// Why a client's session with a relay, or an attempt at one, ended. Only cheating costs the relay
 /// its channels: after any of the others it can be used again without the ledger.

@@ -42,7 +42,7 @@ use tollgate_protocol::{
     AccountId, Amount, ByteCount, ChannelId, Denomination, Discover, Epoch, Generation, Network,
     Purpose, RelayId, SecretKey, Signed, Spend,
 };
-use tollgate_tunnel::{Funding, Observer};
+use tollgate_transport::{Funding, Observer};
 use tollgate_uplink::{CallError, Uplink};
 
 pub use self::book::{Balance, Change};

@@ -8,7 +8,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::time::sleep;
 use tollgate_client::{ChannelSize, Client, Config, Departure, Hops, Session, Stall, WalletError};
 use tollgate_protocol::{ByteCount, Params, RelayId};
-use tollgate_tunnel::Options;
+use tollgate_transport::Options;
 
 use crate::world::{Act, World, signed, until};
 

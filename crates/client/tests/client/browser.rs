@@ -10,8 +10,8 @@ use hyper::{Request, Response};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tollgate_client::{Config, Hops};
 use tollgate_protocol::SecretKey;
-use tollgate_tunnel::Target;
-use tollgate_tunnel::tls::Identity;
+use tollgate_transport::Target;
+use tollgate_transport::tls::Identity;
 
 use crate::world::{World, listen, signed};
 

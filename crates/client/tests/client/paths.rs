@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_client::{ChannelSize, Client, Config, Departure, Hooks, Hops};
 use tollgate_protocol::{ByteCount, Params, Purpose, Spend, Terms, Transaction};
-use tollgate_tunnel::{Denial, Target, TunnelError};
+use tollgate_transport::{Denial, Target, TunnelError};
 
 use crate::world::{Act, World, signed, until};
 

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use tollgate_client::{Change, ChannelSize, Gift, Wallet, WalletError, key_of, phrase_of};
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::*;
-use tollgate_tunnel::Funding;
+use tollgate_transport::Funding;
 use tollgate_uplink::Uplink;
 
 use crate::chain::{Chain, Fate};

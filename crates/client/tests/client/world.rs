@@ -21,7 +21,7 @@ use tollgate_client::{
 use tollgate_platform::files::FolderLock;
 use tollgate_protocol::*;
 use tollgate_relay::{Dial, ExitConfig, Internet, PayingClient, Relay, RelayHooks};
-use tollgate_tunnel::{Denial, Target, Transport};
+use tollgate_transport::{Denial, Target, Transport};
 
 use crate::chain::{Chain, Fate};
 

@@ -15,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep_until};
 use tollgate_protocol::{ChannelId, Digest};
 use tollgate_relay::{Dial, PayingClient};
-use tollgate_tunnel::{Denial, Target, Transport};
+use tollgate_transport::{Denial, Target, Transport};
 
 use super::classifier::{Classifier, Glimpse};
 use super::held::Held;

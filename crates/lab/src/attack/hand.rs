@@ -12,8 +12,8 @@ use h2::{RecvStream, SendStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tollgate_protocol::{Contact, NetworkId, Receipt};
-use tollgate_tunnel::wire::{self, Attach, Deframer, FromClient, FromRelay, Payment};
-use tollgate_tunnel::{Link, Rejection};
+use tollgate_transport::wire::{self, Attach, Deframer, FromClient, FromRelay, Payment};
+use tollgate_transport::{Link, Rejection};
 
 use super::rogue::Channel;
 use crate::live::origin::Transfer;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tokio::time::{Instant, sleep, sleep_until};
-use tollgate_tunnel::wire::FromClient;
+use tollgate_transport::wire::FromClient;
 
 use super::hand::Hand;
 use super::rogue::Channel;

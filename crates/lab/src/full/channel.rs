@@ -6,7 +6,7 @@ use tokio::time::Instant;
 use tollgate_client::ChannelSize;
 use tollgate_protocol::{ByteCount, Purpose, Receipt, SecretKey, Spend, Terms, Transaction};
 use tollgate_session::relay::Account;
-use tollgate_tunnel::Payer;
+use tollgate_transport::Payer;
 use tollgate_uplink::Uplink;
 
 use super::identity::Identity;

@@ -8,7 +8,7 @@
 //! What is modelled is the bytes. No socket carries any, so a probe finds what [`link`] says, and
 //! this form proves nothing about the accuracy of probes. `docs/lab.md` lists what else is left out.
 //!
-//! [`Payer`]: tollgate_tunnel::Payer
+//! [`Payer`]: tollgate_transport::Payer
 //! [`Account`]: tollgate_session::relay::Account
 //! [`ClaimBook`]: tollgate_relay::ClaimBook
 //! [`Plan`]: tollgate_prober::Plan

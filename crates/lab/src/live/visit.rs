@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tollgate_checker::Entry;
 use tollgate_client::{Client, Config, Departure, Hooks, Introduction, Invitation, Wallet};
 use tollgate_protocol::{ByteCount, ChannelId, RelayId, Terms};
-use tollgate_tunnel::TunnelError;
+use tollgate_transport::TunnelError;
 
 use super::cast::Control;
 use super::habits::{Session, Wish};

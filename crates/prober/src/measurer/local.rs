@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::{ByteCount, Contact, Finding, Network, SecretKey};
-use tollgate_tunnel::{Funding, Observer, Options, Target, Tunnel, TunnelError};
+use tollgate_transport::{Funding, Observer, Options, Target, Tunnel, TunnelError};
 
 use super::{Errand, Fare, Fetched, Leg, Limits, Lost, Measurer, Spent};
 use crate::origin::{OwnHosts, WebFiles};

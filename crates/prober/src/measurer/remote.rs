@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::Finding;
 use tollgate_runtime::net::TcpStream;
-use tollgate_tunnel::{Transport, tls};
+use tollgate_transport::{Transport, tls};
 
 use super::{Errand, Fare, Fetched, Leg, Limits, Local, Lost, Measurer, Spent};
 use crate::wire::{Badge, Purpose, greet, receive, send};

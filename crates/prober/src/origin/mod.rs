@@ -15,8 +15,8 @@ use async_trait::async_trait;
 use rand::seq::IndexedRandom;
 use tokio::io::AsyncReadExt;
 use tollgate_protocol::{ByteCount, Contact, Finding, SecretKey};
-use tollgate_tunnel::tls::{self, Identity};
-use tollgate_tunnel::{Stream, Target, Transport, Tunnel};
+use tollgate_transport::tls::{self, Identity};
+use tollgate_transport::{Stream, Target, Transport, Tunnel};
 
 pub(crate) use self::web::WebFiles;
 use crate::wire::{Badge, Purpose, greet, send};

@@ -17,7 +17,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tollgate_protocol::{ByteCount, Finding};
-use tollgate_tunnel::{Target, Transport, Tunnel};
+use tollgate_transport::{Target, Transport, Tunnel};
 
 use super::{Download, Origin, OwnHosts, download, open};
 use crate::StartError;

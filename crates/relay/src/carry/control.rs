@@ -16,8 +16,8 @@ use tollgate_limit::rate::Bucket;
 use tollgate_protocol::codec::DecodeError;
 use tollgate_protocol::{ChannelId, Query, SecretKey, Signed, Terms, Transaction};
 use tollgate_session::relay::{Conditions, Credentials, IDLE_TIMEOUT, Output};
-use tollgate_tunnel::wire::{self, Attach, Deframer, FromClient, FromRelay, Payment};
-use tollgate_tunnel::{Ending, Rejection, poll_drained};
+use tollgate_transport::wire::{self, Attach, Deframer, FromClient, FromRelay, Payment};
+use tollgate_transport::{Ending, Rejection, poll_drained};
 use tollgate_uplink::{Backoff, Uplink};
 
 use super::server::Peer;

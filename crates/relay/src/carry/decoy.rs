@@ -11,7 +11,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tollgate_protocol::SecretKey;
-use tollgate_tunnel::Transport;
+use tollgate_transport::Transport;
 
 /// The page differs from relay to relay, so that no one string finds them all.
 #[derive(Debug)]

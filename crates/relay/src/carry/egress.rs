@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tollgate_protocol::{Contact, Digest};
 use tollgate_runtime::net::{self, TcpStream};
-use tollgate_tunnel::{Denial, Link, Target, Transport, tcp, tls};
+use tollgate_transport::{Denial, Link, Target, Transport, tcp, tls};
 
 use super::own_network::{OwnNetwork, OwnNetworkCache};
 use crate::schedule::queue_bytes;

@@ -10,8 +10,8 @@ use tokio::time::Instant;
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{Line, NetworkFile};
-use tollgate_tunnel::Denial;
-use tollgate_tunnel::wire::{MAX_LEDGER_REPLY_BYTES, MAX_LEDGER_REQUEST_BYTES};
+use tollgate_transport::Denial;
+use tollgate_transport::wire::{MAX_LEDGER_REPLY_BYTES, MAX_LEDGER_REQUEST_BYTES};
 use tollgate_uplink::{CallError, Uplink};
 
 use super::server::{Peer, read_body};

@@ -17,7 +17,7 @@ use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::timeout;
 use tokio_util::io::poll_read_buf;
 use tollgate_session::relay::Direction;
-use tollgate_tunnel::{Denial, Target, Transport, poll_drained, wire};
+use tollgate_transport::{Denial, Target, Transport, poll_drained, wire};
 
 use super::Dial;
 use super::meter::Meter;

@@ -1,4 +1,4 @@
-//! Being the meeting point for relays behind NAT. [`tollgate_tunnel::punch`] has the protocol.
+//! Being the meeting point for relays behind NAT. [`tollgate_transport::punch`] has the protocol.
 //!
 //! It passes on a few dozen bytes for each call and is not paid, so everything here is rationed.
 
@@ -19,9 +19,9 @@ use tokio::time::timeout;
 use tollgate_limit::connections::ConnectionCap;
 use tollgate_protocol::{Knock, RelayId, Role, codec};
 use tollgate_runtime::net::{self, TcpStream};
-use tollgate_tunnel::punch::{Call, Callback, FromMeeting, OnCall, ToMeeting, stun};
-use tollgate_tunnel::wire::{self, Deframer};
-use tollgate_tunnel::{Denial, poll_drained, tls};
+use tollgate_transport::punch::{Call, Callback, FromMeeting, OnCall, ToMeeting, stun};
+use tollgate_transport::wire::{self, Deframer};
+use tollgate_transport::{Denial, poll_drained, tls};
 use tollgate_uplink::Uplink;
 
 use super::LedgerProxy;
@@ -123,7 +123,7 @@ impl Rendezvous {
         let mut messages = Deframer::default();
         let mut send = respond.send_response(Response::new(()), false).ok()?;
         let mut hear =
-            async || tollgate_tunnel::next_message(&mut messages, &mut receive).await.ok();
+            async || tollgate_transport::next_message(&mut messages, &mut receive).await.ok();
         let ToMeeting::Standby(id, signature) = timeout(PATIENCE, hear()).await.ok()?? else {
             return None;
         };

@@ -11,9 +11,9 @@ use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWriteExt};
 use tokio_util::either::Either;
 use tollgate_protocol::{ByteCount, Digest, Knock};
 use tollgate_session::{Resume, Sequence};
-use tollgate_tunnel::Transport;
-use tollgate_tunnel::resume::{Legs, REFUSED, Resumable};
-use tollgate_tunnel::wire::Binding;
+use tollgate_transport::Transport;
+use tollgate_transport::resume::{Legs, REFUSED, Resumable};
+use tollgate_transport::wire::Binding;
 
 use super::write_through::WriteThrough;
 

@@ -23,9 +23,9 @@ use tollgate_limit::cpu::{CpuAccount, CpuLimit};
 use tollgate_limit::rate::Bucket;
 use tollgate_protocol::{Digest, Line};
 use tollgate_runtime::net::TcpListener;
-use tollgate_tunnel::monitor::Socket;
-use tollgate_tunnel::wire::{self, Binding};
-use tollgate_tunnel::{Denial, Ending, Transport, tcp, tls};
+use tollgate_transport::monitor::Socket;
+use tollgate_transport::wire::{self, Binding};
+use tollgate_transport::{Denial, Ending, Transport, tcp, tls};
 
 use super::admission::Slot;
 use super::meter::Meter;

@@ -19,8 +19,8 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::{Contact, Line, Meet, Meeting, SecretKey, Signed, codec};
-use tollgate_tunnel::punch::{self, Callback, stun};
-use tollgate_tunnel::{Denial, Link, TunnelError, wire};
+use tollgate_transport::punch::{self, Callback, stun};
+use tollgate_transport::{Denial, Link, TunnelError, wire};
 use tollgate_uplink::{CallError, Uplink};
 
 use crate::Config;

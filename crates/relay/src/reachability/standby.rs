@@ -1,4 +1,4 @@
-//! Waiting for calls at a meeting point, and answering them. [`tollgate_tunnel::punch`] has the protocol.
+//! Waiting for calls at a meeting point, and answering them. [`tollgate_transport::punch`] has the protocol.
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -9,9 +9,9 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 use tollgate_limit::connections::ConnectionCap;
 use tollgate_protocol::Meeting;
-use tollgate_tunnel::punch::{Call, FromMeeting, Hole, OnCall, ToMeeting};
-use tollgate_tunnel::wire::{self, Deframer};
-use tollgate_tunnel::{Link, TunnelError};
+use tollgate_transport::punch::{Call, FromMeeting, Hole, OnCall, ToMeeting};
+use tollgate_transport::wire::{self, Deframer};
+use tollgate_transport::{Link, TunnelError};
 
 use super::Host;
 
@@ -90,7 +90,7 @@ impl Standby {
     }
 
     async fn hear(&mut self) -> Result<FromMeeting, TunnelError> {
-        tollgate_tunnel::next_message(&mut self.messages, &mut self.receive).await
+        tollgate_transport::next_message(&mut self.messages, &mut self.receive).await
     }
 }
 

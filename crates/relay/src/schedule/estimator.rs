@@ -15,7 +15,7 @@
 
 use std::time::Duration;
 
-use tollgate_tunnel::monitor::{Sample, Sampler};
+use tollgate_transport::monitor::{Sample, Sampler};
 
 /// The share of votes that it takes to call the link congested.
 const QUORUM: f64 = 0.7;

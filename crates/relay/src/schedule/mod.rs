@@ -18,8 +18,8 @@ use round_robin::{FlowId, NEW_BYTES, RoundRobin};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::Rate;
-use tollgate_tunnel::Transport;
-use tollgate_tunnel::monitor::{Monitored, Sample, Socket};
+use tollgate_transport::Transport;
+use tollgate_transport::monitor::{Monitored, Sample, Socket};
 
 /// The rates that a relay keeps to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

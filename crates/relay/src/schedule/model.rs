@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tollgate_protocol::Rate;
-use tollgate_tunnel::monitor::{Sampler, Totals};
+use tollgate_transport::monitor::{Sampler, Totals};
 
 use super::round_robin::{FlowId, RoundRobin};
 

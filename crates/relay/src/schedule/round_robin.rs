@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use tollgate_limit::rate::Bucket;
 use tollgate_protocol::Rate;
-use tollgate_tunnel::monitor::{Sample, Sampler};
+use tollgate_transport::monitor::{Sample, Sampler};
 
 use super::Limits;
 use super::estimator::{DRAIN_GAIN, LinkEstimator};

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{Contact, Knock, Query, Transaction};
-use tollgate_tunnel::{Denial, Ending, Options, Rejection, Target, Tunnel, TunnelError};
+use tollgate_transport::{Denial, Ending, Options, Rejection, Target, Tunnel, TunnelError};
 
 use crate::world::*;
 

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tollgate_protocol::rpc::{self, Request};
 use tollgate_protocol::{Contact, Digest, codec};
-use tollgate_tunnel::punch::Call;
-use tollgate_tunnel::{Link, Options, Tunnel, wire};
+use tollgate_transport::punch::Call;
+use tollgate_transport::{Link, Options, Tunnel, wire};
 
 use crate::punching::start_hidden;
 use crate::world::*;

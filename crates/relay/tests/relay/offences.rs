@@ -5,8 +5,8 @@ use h2::{RecvStream, SendStream};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{ByteCount, Params, Receipt, SecretKey};
 use tollgate_relay::Relay;
-use tollgate_tunnel::wire::{self, Attach, Deframer, FromClient, FromRelay, Highest, Payment};
-use tollgate_tunnel::{Ending, Funding, Link, Rejection};
+use tollgate_transport::wire::{self, Attach, Deframer, FromClient, FromRelay, Highest, Payment};
+use tollgate_transport::{Ending, Funding, Link, Rejection};
 
 use crate::world::*;
 

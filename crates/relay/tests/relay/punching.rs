@@ -3,7 +3,7 @@
 
 use tollgate_protocol::{Contact, Knock};
 use tollgate_relay::{Config, Reachability, Relay, RelayHooks};
-use tollgate_tunnel::{Options, Target, Tunnel, TunnelError};
+use tollgate_transport::{Options, Target, Tunnel, TunnelError};
 
 use crate::world::*;
 

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_protocol::{ByteCount, ChannelState, Checkpoint, Epoch};
 use tollgate_relay::{RelayHooks, SettledEpoch};
-use tollgate_tunnel::{Denial, Funding, Rejection};
+use tollgate_transport::{Denial, Funding, Rejection};
 
 use crate::world::*;
 

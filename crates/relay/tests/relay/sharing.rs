@@ -1,7 +1,7 @@
 //! Copies of one wallet on one channel, with no ledger to open another.
 
 use futures::future::join_all;
-use tollgate_tunnel::Ending;
+use tollgate_transport::Ending;
 
 use crate::world::*;
 

@@ -3,7 +3,7 @@
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tollgate_protocol::{Contact, Knock};
-use tollgate_tunnel::{Options, Tunnel, TunnelError, tls};
+use tollgate_transport::{Options, Tunnel, TunnelError, tls};
 
 use crate::world::*;
 

@@ -17,7 +17,7 @@ use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::*;
 use tollgate_relay::{Config, ExitConfig, Relay, RelayHooks};
-use tollgate_tunnel::{Funding, Options, Target, Tunnel, TunnelError};
+use tollgate_transport::{Funding, Options, Target, Tunnel, TunnelError};
 use tollgate_uplink::{Route, Uplink};
 
 pub const MB: u64 = 1 << 20;

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tollgate_prober::{Config, Download, Hooks, MeasurerConfig, Origin};
 use tollgate_protocol::{Amount, ByteCount, Finding, Rate, Terms};
-use tollgate_tunnel::{Observer, Stream, Tunnel};
+use tollgate_transport::{Observer, Stream, Tunnel};
 
 use super::Part;
 use crate::attack::{self, Rogue};

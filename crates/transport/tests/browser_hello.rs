@@ -39,7 +39,7 @@ struct Hello {
 async fn ours() -> Hello {
     let (near, far) = tokio::io::duplex(1 << 16);
     tokio::select! {
-        _ = tollgate_tunnel::tls::connect(near, Digest::ZERO) => panic!("nobody answered"),
+        _ = tollgate_transport::tls::connect(near, Digest::ZERO) => panic!("nobody answered"),
         hello = read(far) => hello,
     }
 }
