@@ -9,16 +9,14 @@ use tollgate_protocol::{Endpoint, Network, SecretKey};
 use tollgate_runtime::net::TcpListener;
 use tollgate_session::Liveness;
 use tollgate_transport::Options;
+use tollgate_wallet::{Invitation, Wallet, WalletError};
 
 use crate::dial::{Dialer, Opening};
 use crate::path::{Paths, Supervisor};
 use crate::relays::directory::Directory;
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
-use crate::{
-    Access, Config, ConnectError, Connection, Hooks, Invitation, StartError, Status, Wallet,
-    WalletError, proxy, site,
-};
+use crate::{Access, Config, ConnectError, Connection, Hooks, StartError, Status, proxy, site};
 
 /// A running client. Dropping it ends its tasks at once; [`Client::stop`] says goodbye first.
 pub struct Client {

@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use tollgate_protocol::{ByteCount, RelayId};
 use tollgate_transport::Observer;
 use tollgate_uplink::Route;
+use tollgate_wallet::{ChannelSize, Invitation};
 
-use crate::{ChannelSize, Departure, Hops, Invitation};
+use crate::{Departure, Hops};
 
 /// A client's configuration file. It needs `network`, `invite`, or a data folder that has had one.
 #[derive(Clone, Debug, Serialize, Deserialize)]

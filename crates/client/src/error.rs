@@ -6,9 +6,8 @@ use tollgate_platform::files::FileError;
 use tollgate_protocol::NetworkId;
 use tollgate_transport::TunnelError;
 use tollgate_uplink::CallError;
+use tollgate_wallet::WalletError;
 use tollgate_web::ListenError;
-
-use crate::WalletError;
 
 /// Why a client did not start.
 #[derive(Debug, thiserror::Error)]

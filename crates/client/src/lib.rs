@@ -1,6 +1,5 @@
-//! The paying side of Tollgate, in three layers that can each be used without those above it.
+//! The paying side of Tollgate, in two layers on top of `tollgate-wallet`.
 //!
-//! - A [`Wallet`] turns an account's credit into channels, by way of blind notes.
 //! - A [`Session`] spends channels at one relay.
 //! - A [`Client`] finds relays, keeps paths through them funded and healthy, and offers them to
 //!   applications as SOCKS5 and HTTP proxies, or as [`Client::connect`].
@@ -15,36 +14,26 @@ mod config;
 mod connection;
 mod dial;
 mod error;
-mod gift;
-mod invitation;
-mod link;
 mod path;
-mod phrase;
 mod proxy;
 mod relays;
 mod session;
 mod site;
 mod tasks;
 mod treasury;
-mod wallet;
 
 pub use client::{Addresses, Client};
 pub use config::{Config, DepartureHook, Hooks, RouteHook};
 pub use connection::Connection;
 pub use error::{ConnectError, StartError};
-pub use gift::Gift;
-pub use invitation::{Introduction, Invitation};
-pub use link::BadLink;
 pub use path::Route;
 pub use path::budget::Budget;
-pub use phrase::{BadPhrase, key_of, phrase_of};
 pub use relays::Departure;
 pub use relays::access::Access;
 pub use relays::roster::choice_weight;
 pub use session::Session;
 pub use site::status::{HopStatus, PathStatus, Status};
 pub use tollgate_session::paths::{Health, Hops, Stall};
-pub use wallet::{Balance, Change, ChannelRecord, ChannelSize, Wallet, WalletError};
 
 /// What the proxies read, for whoever tests it.
 pub mod wire {

@@ -3,8 +3,7 @@
 
 use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
 use tollgate_transport::{Funding, Link, Options, Rejection, Target, Tunnel, TunnelError};
-
-use crate::{Change, Wallet};
+use tollgate_wallet::{Change, Wallet};
 
 /// A tunnel whose totals its wallet hears of. Clones share it.
 #[derive(Clone)]

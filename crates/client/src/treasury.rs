@@ -3,8 +3,9 @@
 use tokio_util::sync::CancellationToken;
 use tollgate_protocol::{Amount, ByteCount};
 use tollgate_uplink::Backoff;
+use tollgate_wallet::{ChannelSize, Gift, Wallet, WalletError};
 
-use crate::{Budget, ChannelSize, Gift, Wallet, WalletError};
+use crate::Budget;
 
 pub(crate) struct Treasury {
     pub wallet: Wallet,

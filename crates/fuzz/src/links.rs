@@ -2,8 +2,8 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use tollgate_client::{Gift, Introduction, Invitation};
 use tollgate_protocol::{Amount, Digest};
+use tollgate_wallet::{Gift, Introduction, Invitation};
 
 use crate::world::{contact, key, network};
 
@@ -16,7 +16,7 @@ pub fn text(bytes: &[u8]) {
     {
         _ = text.parse::<Gift>();
         drop(text.parse::<Invitation>());
-        drop(tollgate_client::key_of(&text));
+        drop(tollgate_wallet::key_of(&text));
     }
 }
 
@@ -25,7 +25,7 @@ pub fn texts() -> Vec<Vec<u8>> {
         let sealed = URL_SAFE_NO_PAD.decode(split(link).1).expect("a link ends in Base64");
         sealed[..sealed.len() - 4].to_vec()
     };
-    let phrase = tollgate_client::phrase_of(key(0));
+    let phrase = tollgate_wallet::phrase_of(key(0));
     links().iter().map(value).chain([phrase.into()]).collect()
 }
 

@@ -4,10 +4,10 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tollgate_client::Invitation;
 use tollgate_config::anchor;
 use tollgate_platform::files::FileError;
 use tollgate_protocol::{Amount, Rate};
+use tollgate_wallet::Invitation;
 
 /// A seat's configuration, `prober.toml`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! What can keep a seat or a host from starting.
 
-use tollgate_client::WalletError;
+use tollgate_wallet::WalletError;
 use tollgate_web::ListenError;
 
 /// Why a seat or a host could not start.

@@ -7,11 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
-use tollgate_client::{Change, Wallet};
 use tollgate_protocol::{
     ByteCount, ChannelId, Delivery, Epoch, NetworkId, Probe, ProbeChannel, Receipt, RelayId,
     SeatId, SecretKey, Signed, Transaction,
 };
+use tollgate_wallet::{Change, Wallet};
 
 /// The channels that are waiting to be named.
 #[derive(Default)]

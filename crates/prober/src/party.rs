@@ -5,11 +5,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, timeout};
-use tollgate_client::{Change, ChannelSize};
 use tollgate_protocol::{
     ByteCount, ChannelId, Contact, Descriptor, Finding, Params, Rate, Report, Reports, RosterRelay,
 };
 use tollgate_transport::Funding;
+use tollgate_wallet::{Change, ChannelSize};
 
 use crate::fleet::{Crew, Machine};
 use crate::measurer::{Errand, Fare, Fetched, Leg, Limits, Lost, Spent};

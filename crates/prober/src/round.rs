@@ -10,13 +10,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Barrier, OnceCell, mpsc};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
-use tollgate_client::{Change, ChannelSize, WalletError};
 use tollgate_protocol::{
     Checkpoint, Descriptor, Draw, Epoch, Fact, Locate, Lottery, Params, Rate, RelayId, Report,
     Reports, RosterRelay, Signed, Ticket, Timestamp, Transaction,
 };
 use tollgate_transport::Funding;
 use tollgate_uplink::{Backoff, CallError};
+use tollgate_wallet::{Change, ChannelSize, WalletError};
 
 use crate::seat::Seat;
 use crate::{Names, Plan, PullKind, visit};

@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use tokio_util::sync::{CancellationToken, DropGuard};
-use tollgate_client::{Wallet, WalletError};
 use tollgate_protocol::{
     Action, Amount, ChannelId, Contact, Epoch, Rate, RelayId, Report, Role, SeatId, SecretKey,
 };
 use tollgate_transport::Observer;
 use tollgate_uplink::{Backoff, CallError, Uplink};
+use tollgate_wallet::{Wallet, WalletError};
 
 use crate::config::rate;
 use crate::fleet::{Fleet, Machine};

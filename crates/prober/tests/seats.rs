@@ -13,7 +13,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::net::TcpStream;
-use tollgate_client::{Introduction, Invitation};
 use tollgate_engine::Founding;
 use tollgate_platform::files;
 use tollgate_platform::testing::spare_address;
@@ -25,6 +24,7 @@ use tollgate_protocol::*;
 use tollgate_relay::{ExitConfig, Relay, RelayHooks};
 use tollgate_transport::{Observer, Tunnel, tls};
 use tollgate_uplink::{Direct, Route, Uplink};
+use tollgate_wallet::{Introduction, Invitation};
 
 const RELAY: Rate = Rate::mbps(8);
 

@@ -10,12 +10,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use tollgate_client::{Client, Gift, Introduction, Invitation};
+use tollgate_client::Client;
 use tollgate_prober::MeasurerConfig;
 use tollgate_protocol::{Amount, ByteCount, Endpoint, Receipt, SecretKey, Terms};
 use tollgate_relay::{ExitConfig, Internet, RelayHooks};
 use tollgate_transport::Observer;
 use tollgate_uplink::Uplink;
+use tollgate_wallet::{Gift, Introduction, Invitation};
 
 use crate::bugs::{Bug, Tampering, Throttle};
 use crate::check::SharedRecord;

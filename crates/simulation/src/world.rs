@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
-use tollgate_client::Gift;
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{Allocation, Amount, Params, SecretKey};
+use tollgate_wallet::Gift;
 
 use crate::bugs::Bug;
 use crate::check::{Record, Report, SharedRecord};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::timeout;
-use tollgate_client::Wallet;
+use tollgate_wallet::Wallet;
 
 /// How long to wait for a ledger that takes nothing in. A seat's large stock takes many deposits.
 const PATIENCE: Duration = Duration::from_secs(3);

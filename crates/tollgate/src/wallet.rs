@@ -11,14 +11,13 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
-use tollgate_client::{
-    Access, Balance, Config, Gift, Invitation, Wallet, WalletError, key_of, phrase_of,
-};
+use tollgate_client::{Access, Config};
 use tollgate_platform::files;
 use tollgate_protocol::{
     AccountId, AccountState, Action, Amount, Endpoint, Rate, Role, SecretKey, ValidatorId,
 };
 use tollgate_uplink::{Backoff, CallError, Uplink};
+use tollgate_wallet::{Balance, Gift, Invitation, Wallet, WalletError, key_of, phrase_of};
 
 use self::recipient::Recipient;
 use crate::client::Home;

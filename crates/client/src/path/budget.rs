@@ -8,8 +8,7 @@
 use std::time::Duration;
 
 use tollgate_protocol::{Amount, ByteCount, Rate};
-
-use crate::ChannelSize;
+use tollgate_wallet::ChannelSize;
 
 /// One client's spending at one relay.
 #[derive(Clone, Debug)]

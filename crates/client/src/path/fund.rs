@@ -13,11 +13,12 @@ use tollgate_transport::{
     ChannelUse, Funding, Rejection, Status, TunnelError, waking_timeout, wire,
 };
 use tollgate_uplink::CallError;
+use tollgate_wallet::{Change, ChannelSize, Wallet, WalletError};
 
 use super::Paths;
 use super::budget::Budget;
 use crate::treasury::Treasury;
-use crate::{Change, ChannelSize, Departure, Session, Wallet, WalletError};
+use crate::{Departure, Session};
 
 /// The open channels to a session's relay that have money left and are not attached, oldest first.
 fn spare_channels(wallet: &Wallet, session: &Session) -> Vec<Funding> {

@@ -23,12 +23,13 @@ use tollgate_session::paths::{
     Settings, Shortage, WaiterId,
 };
 use tollgate_transport::{Leg, Tunnel};
+use tollgate_wallet::{Wallet, WalletError};
 
 pub(crate) use self::supervisor::Supervisor;
 use crate::relays::roster::Roster;
 use crate::{
-    Config, ConnectError, Departure, Hooks, HopStatus, PathStatus, Session, Stall, Status, Wallet,
-    WalletError, choice_weight,
+    Config, ConnectError, Departure, Hooks, HopStatus, PathStatus, Session, Stall, Status,
+    choice_weight,
 };
 
 /// A client's paths. Its lock is taken before the roster's, and no hook but `pull` runs under it.

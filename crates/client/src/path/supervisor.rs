@@ -14,12 +14,13 @@ use tollgate_session::paths::{
     Action, ChannelSummary, Closing, Funds, Pool, SessionId, SessionStatus,
 };
 use tollgate_transport::{Ending, Leg, Link, Options, Status, Target, Tunnel, TunnelError};
+use tollgate_wallet::Change;
 
 use super::fund::{self, Treasurer};
 use super::{FirstHop, Hop, Order, Paths, State, Way};
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
-use crate::{Access, Change, Departure, Session};
+use crate::{Access, Departure, Session};
 
 pub(crate) struct Supervisor {
     pub paths: Arc<Paths>,

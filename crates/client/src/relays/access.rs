@@ -24,12 +24,13 @@ use tollgate_protocol::{Contact, Endpoint, Genesis, Network, RelayId};
 use tollgate_session::paths::Fault;
 use tollgate_transport::{Denial, Link, Tunnel, TunnelError};
 use tollgate_uplink::{Direct, GatewayKeys, Route, Uplink};
+use tollgate_wallet::{Introduction, Invitation};
 
 use super::greeting::greet;
 use super::links::Links;
 use super::roster::{Entry, Known, Roster};
 use crate::path::Paths;
-use crate::{Config, Hops, Introduction, Invitation, RouteHook, StartError};
+use crate::{Config, Hops, RouteHook, StartError};
 
 /// A client's network, its known relays, and an uplink over them.
 pub struct Access {

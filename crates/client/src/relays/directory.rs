@@ -12,10 +12,11 @@ use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{Discover, Listing, RelayId};
 use tollgate_session::Liveness;
 use tollgate_session::paths::Discovery;
+use tollgate_wallet::Wallet;
 
+use crate::ConnectError;
 use crate::path::Paths;
 use crate::treasury::Treasury;
-use crate::{ConnectError, Wallet};
 
 /// When passes were last used. Its lock makes callers that both need a relay buy one pass.
 #[derive(Default)]

@@ -10,9 +10,10 @@ use tollgate_protocol::rpc::{self, Request, Response};
 use tollgate_protocol::{Certified, Checkpoint, Contact, GatewayKey, Network, NetworkId, RelayId};
 use tollgate_session::Liveness;
 use tollgate_uplink::Backoff;
+use tollgate_wallet::Invitation;
 
 use super::links::Links;
-use crate::{Invitation, StartError};
+use crate::StartError;
 
 /// What an invited relay said, checked against the invitation.
 pub(super) struct Greeting {

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Contact, Descriptor, Discover, ExitPolicy, Rate, RelayId, Signed};
 use tollgate_session::paths::History;
+use tollgate_wallet::Introduction;
 
-use crate::{Departure, Introduction};
+use crate::Departure;
 
 /// A relay's weight when a client draws one from those that it knows.
 ///
@@ -121,7 +122,18 @@ impl Roster {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::invitation::tests::introduction;
+
+    fn introduction(number: u8, exit: bool) -> Introduction {
+        use tollgate_protocol::{Contact, Digest, Knock, RelayId};
+        let contact = Contact {
+            relay: RelayId([number; 32]),
+            address: ([192, 0, 2, number], 443).into(),
+            pin: Digest([number; 32]),
+            knock: Knock([number; 16]),
+            via: None,
+        };
+        Introduction { contact, exit }
+    }
 
     #[test]
     fn the_roster_stays_bounded_and_keeps_what_is_in_use() {

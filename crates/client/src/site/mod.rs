@@ -13,9 +13,10 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
+use tollgate_wallet::Wallet;
 
 use crate::path::Paths;
-use crate::{ConnectError, Status, Wallet};
+use crate::{ConnectError, Status};
 
 /// What the pages are made from.
 struct Sources {

@@ -2,10 +2,11 @@
 
 use axum::response::Html;
 use tollgate_protocol::{Amount, ByteCount, Epoch};
+use tollgate_wallet::{Balance, ChannelRecord, Wallet};
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, badge, figure, html, id, section, table, text};
 
-use crate::{Balance, ChannelRecord, Health, PathStatus, Status, Wallet};
+use crate::{Health, PathStatus, Status};
 
 const EPOCHS_SHOWN: u64 = 24;
 const CHANNELS_SHOWN: usize = 20;

@@ -2,8 +2,9 @@
 
 use serde::Serialize;
 use tollgate_protocol::{AccountId, ByteCount, Epoch, NetworkId, Rate, RelayId};
+use tollgate_wallet::Balance;
 
-use crate::{Balance, Health};
+use crate::Health;
 
 /// How a client stands. It names no address and no destination.
 #[derive(Clone, Debug, Serialize)]

@@ -6,9 +6,10 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::sleep;
-use tollgate_client::{ChannelSize, Client, Config, Departure, Hops, Session, Stall, WalletError};
+use tollgate_client::{Client, Config, Departure, Hops, Session, Stall};
 use tollgate_protocol::{ByteCount, Params, RelayId};
 use tollgate_transport::Options;
+use tollgate_wallet::{ChannelSize, WalletError};
 
 use crate::world::{Act, World, signed, until};
 

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tollgate_client::{Client, Config, Hooks, Invitation, StartError, WalletError};
+use tollgate_client::{Client, Config, Hooks, StartError};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{NetworkId, SecretKey};
 use tollgate_uplink::Route;
+use tollgate_wallet::{Invitation, WalletError};
 
 use crate::world::{GIFT, World, until};
 

@@ -3,15 +3,14 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
 
 mod blame;
-mod blindness;
 mod browser;
+#[path = "../../../wallet/tests/wallet/chain.rs"]
+#[allow(dead_code, reason = "the wallet's tests use the rest")]
 mod chain;
 mod exits;
 mod invitations;
-mod months;
 mod paths;
 mod patience;
 mod proxies;
 mod resumption;
-mod wallet;
 mod world;

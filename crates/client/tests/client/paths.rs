@@ -6,9 +6,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tollgate_client::{ChannelSize, Client, Config, Departure, Hooks, Hops};
+use tollgate_client::{Client, Config, Departure, Hooks, Hops};
 use tollgate_protocol::{ByteCount, Params, Purpose, Spend, Terms, Transaction};
 use tollgate_transport::{Denial, Target, TunnelError};
+use tollgate_wallet::ChannelSize;
 
 use crate::world::{Act, World, signed, until};
 

@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tollgate_client::{Client, Config, Invitation};
+use tollgate_client::{Client, Config};
+use tollgate_wallet::Invitation;
 
 use crate::world::{Act, World, content, listen, signed};
 

@@ -14,14 +14,12 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use tollgate_client::{
-    Client, Config, Departure, Gift, Health, Hooks, Introduction, Invitation, PathStatus,
-    StartError,
-};
+use tollgate_client::{Client, Config, Departure, Health, Hooks, PathStatus, StartError};
 use tollgate_platform::files::FolderLock;
 use tollgate_protocol::*;
 use tollgate_relay::{Dial, ExitConfig, Internet, PayingClient, Relay, RelayHooks};
 use tollgate_transport::{Denial, Target, Transport};
+use tollgate_wallet::{Gift, Introduction, Invitation};
 
 use crate::chain::{Chain, Fate};
 

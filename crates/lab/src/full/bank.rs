@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tollgate_client::ChannelSize;
 use tollgate_protocol::{
     AccountId, Action, Allocation, Amount, Blank, Denomination, Note, NoteRequest, Order,
     SecretKey, Signed, Transaction,
 };
+use tollgate_wallet::ChannelSize;
 
 use super::world::World;
 use crate::rig::{Keys, persist};

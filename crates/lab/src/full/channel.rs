@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use tollgate_client::ChannelSize;
 use tollgate_protocol::{ByteCount, Purpose, Receipt, SecretKey, Spend, Terms, Transaction};
 use tollgate_session::relay::Account;
 use tollgate_transport::Payer;
 use tollgate_uplink::Uplink;
+use tollgate_wallet::ChannelSize;
 
 use super::identity::Identity;
 use super::world::World;

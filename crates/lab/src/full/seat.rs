@@ -8,13 +8,13 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
-use tollgate_client::ChannelSize;
 use tollgate_prober::{Names, Plan, Unnamed, Visit};
 use tollgate_protocol::{
     Action, ByteCount, Delivery, Draw, Epoch, Finding, Lottery, Rate, RelayId, Report, Reports,
     RosterRelay, SeatId, SecretKey, Signed, Ticket, Transaction,
 };
 use tollgate_uplink::Uplink;
+use tollgate_wallet::ChannelSize;
 
 use super::cast::rate;
 use super::channel::Channel;

@@ -10,8 +10,8 @@ use rand::RngExt;
 use rand::distr::Distribution;
 use rayon::prelude::*;
 use tollgate_checker::Entry;
-use tollgate_client::ChannelSize;
 use tollgate_protocol::{ByteCount, ChannelState, Epoch, RelayId, SecretKey, Terms};
+use tollgate_wallet::ChannelSize;
 
 use super::cast::Cast;
 use super::channel::Channel;

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use tollgate_client::Wallet;
 use tollgate_protocol::RelayId;
 use tollgate_uplink::Backoff;
+use tollgate_wallet::Wallet;
 
 use super::Stage;
 use crate::population::Member;

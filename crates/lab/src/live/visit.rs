@@ -19,9 +19,10 @@ use tokio::io::BufReader;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_checker::Entry;
-use tollgate_client::{Client, Config, Departure, Hooks, Introduction, Invitation, Wallet};
+use tollgate_client::{Client, Config, Departure, Hooks};
 use tollgate_protocol::{ByteCount, ChannelId, RelayId, Terms};
 use tollgate_transport::TunnelError;
+use tollgate_wallet::{Introduction, Invitation, Wallet};
 
 use super::cast::Control;
 use super::habits::{Session, Wish};

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tollgate_client::{ChannelRecord, Hops};
+use tollgate_client::Hops;
 use tollgate_ledger::{Executed, Ledger, Settlement};
 use tollgate_protocol::{ByteCount, Epoch, Fact, Receipt, Terms, Transaction};
+use tollgate_wallet::ChannelRecord;
 
 use super::{Property, Record};
 use crate::libc_overrides::now;

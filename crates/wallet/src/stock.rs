@@ -159,7 +159,7 @@ mod tests {
     use tollgate_protocol::Generation;
 
     use super::*;
-    use crate::wallet::book::Series;
+    use crate::book::Series;
 
     const FIRST_SLOT: Slot = Slot { generation: Generation(0), series: Series::Account, index: 0 };
 

@@ -8,12 +8,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::sleep;
-use tollgate_client::{Change, Wallet};
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 use tollgate_protocol::*;
 use tollgate_uplink::{Route, Uplink};
+use tollgate_wallet::{Change, Wallet};
 
-use crate::wallet::{EPOCH, FUNDS, GENERATION_EPOCHS, SIZE, World};
+use crate::accounting::{EPOCH, FUNDS, GENERATION_EPOCHS, SIZE, World};
 
 /// A route that remembers what it has been shown, and may pay for a blinded point ahead of the wallet.
 struct Snoop {

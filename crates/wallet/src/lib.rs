@@ -17,8 +17,14 @@
 //! Any call may be dropped halfway. One background task finishes what was begun, keeps notes in
 //! stock, exchanges old ones for new, and collects change.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod book;
+mod gift;
+mod invitation;
 mod keeper;
+mod link;
+mod phrase;
 mod recover;
 mod size;
 mod spend;
@@ -47,9 +53,12 @@ use tollgate_uplink::{CallError, Uplink};
 
 pub use self::book::{Balance, Change};
 use self::book::{Book, Slot, Stage};
+pub use self::gift::Gift;
+pub use self::invitation::{Introduction, Invitation};
+pub use self::link::BadLink;
+pub use self::phrase::{BadPhrase, key_of, phrase_of};
 pub use self::size::ChannelSize;
 use self::store::Store;
-use crate::Gift;
 
 /// One key's money. Clones share it, and its background task ends with the last of them.
 #[derive(Clone)]

@@ -13,11 +13,11 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
-use tollgate_client::{Change, ChannelSize, Gift, Wallet, WalletError, key_of, phrase_of};
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::*;
 use tollgate_transport::Funding;
 use tollgate_uplink::Uplink;
+use tollgate_wallet::{Change, ChannelSize, Gift, Wallet, WalletError, key_of, phrase_of};
 
 use crate::chain::{Chain, Fate};
 

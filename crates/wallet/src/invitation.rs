@@ -65,12 +65,12 @@ impl<'de> Deserialize<'de> for Invitation {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+mod tests {
     use tollgate_protocol::{Amount, Digest, Knock, RelayId};
 
     use super::*;
 
-    pub(crate) fn introduction(number: u8, exit: bool) -> Introduction {
+    fn introduction(number: u8, exit: bool) -> Introduction {
         let contact = Contact {
             relay: RelayId([number; 32]),
             address: ([192, 0, 2, number], 443).into(),

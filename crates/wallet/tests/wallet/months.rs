@@ -6,10 +6,10 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::sleep;
-use tollgate_client::{Change, ChannelSize, Wallet};
 use tollgate_protocol::*;
+use tollgate_wallet::{Change, ChannelSize, Wallet};
 
-use crate::wallet::{SIZE, World};
+use crate::accounting::{SIZE, World};
 
 const HOUR: Duration = Duration::from_secs(3600);
 const MIB: u64 = 1 << 20;

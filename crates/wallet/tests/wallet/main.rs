@@ -1,0 +1,9 @@
+//! The wallet against the real ledger, with one key standing in for the quorum.
+
+#![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
+
+mod accounting;
+mod blindness;
+#[allow(dead_code, reason = "the client's tests use the rest")]
+mod chain;
+mod months;
