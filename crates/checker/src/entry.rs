@@ -10,7 +10,7 @@ use tollgate_protocol::{
     ValidatorId,
 };
 
-use crate::{Part, Question};
+use crate::{EpochPart, QueryId};
 
 /// Something that was done, sent or heard. Certified things are recorded only once verified.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,7 +33,7 @@ pub enum Entry {
     /// The log acknowledged this total at `height`, to count in `epoch`.
     Saved { channel: ChannelId, total: ByteCount, epoch: Epoch, height: u64 },
     /// A read of channels left for the log, whether or not it arrived.
-    Asked(Question),
+    Asked(QueryId),
     /// A read, sent at `asked` and answered in `epoch`, of what is saved on a channel. One that
     /// went through the log names its question.
     Read {
@@ -41,15 +41,15 @@ pub enum Entry {
         saved: Option<ByteCount>,
         epoch: Epoch,
         asked: Timestamp,
-        by: Source,
-        question: Option<Question>,
+        by: ReadSource,
+        question: Option<QueryId>,
     },
     /// The ledger took this note for the spend with this digest.
     Spent { note: PublicKey, on: Digest },
     /// A seat signed this figure.
     Reported { epoch: Epoch, seat: SeatId, relay: RelayId, bps: Rate },
     /// A seat named this channel as a probe.
-    Named(ChannelId),
+    ProbeDisclosed(ChannelId),
     /// An account asked to leave this role.
     Unbonded { account: AccountId, role: Role },
     /// Somebody sent money to this account, whether or not it arrived.
@@ -65,22 +65,22 @@ pub enum Entry {
     /// A certified epoch's whole probe table.
     Measurements(Epoch, Vec<Measurement>),
     /// A validator's JSON showed a part of an epoch, with this digest.
-    Shown { by: ValidatorId, epoch: Epoch, part: Part, digest: Digest },
+    Shown { by: ValidatorId, epoch: Epoch, part: EpochPart, digest: Digest },
     /// A validator's JSON showed this supply.
     Supply { by: ValidatorId, issued: Amount, parts: Vec<Amount> },
     /// A validator's JSON was not what the interface describes.
-    Garbled { by: ValidatorId, path: String, why: String },
+    Malformed { by: ValidatorId, path: String, why: String },
     /// This key asked to close a channel, whether or not that arrived.
     Released { channel: ChannelId, by: RelayId },
     /// The log said in `epoch` that a channel was closed.
-    Shut { channel: ChannelId, epoch: Epoch },
+    Closed { channel: ChannelId, epoch: Epoch },
     /// Every user, or every relay, was down.
-    Deserted(Span),
+    AllDown(Span),
 }
 
 /// Whose word a read is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Source {
+pub enum ReadSource {
     /// A quorum's, at this height.
     Log(u64),
     /// One validator's.

@@ -8,7 +8,7 @@ use tollgate_protocol::{
     Transaction,
 };
 
-use crate::{Entry, Question, Source};
+use crate::{Entry, QueryId, ReadSource};
 
 /// What a request says, whether or not it arrives.
 pub(crate) fn sent(request: &Request) -> Vec<Entry> {
@@ -20,7 +20,7 @@ pub(crate) fn sent(request: &Request) -> Vec<Entry> {
             let reports = signed.unverified().reports.iter();
             reports
                 .map(|it| Entry::Reported { epoch, seat, relay: it.relay, bps: it.bps })
-                .chain(named.map(|it| Entry::Named(it.receipt.channel)))
+                .chain(named.map(|it| Entry::ProbeDisclosed(it.receipt.channel)))
                 .collect()
         }
         Some(Transaction::Claims(claims)) => (claims.unverified().close.iter())
@@ -35,7 +35,7 @@ pub(crate) fn sent(request: &Request) -> Vec<Entry> {
             vec![Entry::Credited(*to)]
         }
         Some(read @ Transaction::Query { query: Query::Channels(_), .. }) => {
-            vec![Entry::Asked(Question::of(read))]
+            vec![Entry::Asked(QueryId::of(read))]
         }
         _ => Vec::new(),
     }
@@ -87,7 +87,7 @@ fn outcomes(sent: &Transaction, fact: &Fact, block: &Checkpoint, asked: Timestam
             let receipts = &claims.unverified().receipts;
             let too_late = (refused.iter().filter(|(_, why)| *why == Refusal::ClosedChannel))
                 .filter_map(|(at, _)| receipts.get(usize::from(*at)))
-                .map(|it| Entry::Shut { channel: it.channel, epoch: block.epoch });
+                .map(|it| Entry::Closed { channel: it.channel, epoch: block.epoch });
             (receipts.iter().enumerate())
                 .filter(|(place, _)| kept(*place))
                 .map(|(_, it)| (it.channel, it.total))
@@ -106,14 +106,14 @@ fn outcomes(sent: &Transaction, fact: &Fact, block: &Checkpoint, asked: Timestam
         }
         (Transaction::Query { query: Query::Channels(ids), .. }, Fact::Channels(channels)) => {
             let epoch = block.epoch;
-            let by = Source::Log(height);
-            let question = Some(Question::of(sent));
+            let by = ReadSource::Log(height);
+            let question = Some(QueryId::of(sent));
             let mut entries = Vec::new();
             for (&channel, state) in ids.iter().zip(channels) {
                 let saved = state.map(|it| it.saved);
                 entries.extend(state.map(|it| Entry::Opened(it.terms)));
                 entries
-                    .extend(state.filter(|it| it.closed).map(|_| Entry::Shut { channel, epoch }));
+                    .extend(state.filter(|it| it.closed).map(|_| Entry::Closed { channel, epoch }));
                 entries.push(Entry::Read { channel, saved, epoch, asked, by, question });
             }
             entries

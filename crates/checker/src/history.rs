@@ -9,8 +9,8 @@ use tollgate_protocol::{
     Measurement, Payout, PublicKey, Rate, RelayId, Role, SeatId, Terms, Timestamp, ValidatorId,
 };
 
-use crate::question::{Pen, Sightings};
-use crate::{Entry, Part, Question, Source, Span};
+use crate::query::{RecorderId, Sightings};
+use crate::{Entry, EpochPart, QueryId, ReadSource, Span};
 
 #[derive(Default)]
 pub(crate) struct History {
@@ -21,7 +21,7 @@ pub(crate) struct History {
     pub channels: HashMap<ChannelId, Channel>,
     /// The channels most recently acknowledged, which are the likeliest to be lost in a crash.
     pub fresh: VecDeque<ChannelId>,
-    pub questions: HashMap<Question, Sightings>,
+    pub questions: HashMap<QueryId, Sightings>,
     /// The seconds in which some receipt was signed.
     pub busy_seconds: BTreeSet<u64>,
     pub cut_offs: Vec<(Timestamp, ChannelId, String)>,
@@ -69,9 +69,9 @@ pub(crate) struct Read {
     pub epoch: Epoch,
     pub asked: Timestamp,
     pub heard: Timestamp,
-    pub by: Source,
-    pub question: Option<Question>,
-    pub pen: Pen,
+    pub by: ReadSource,
+    pub question: Option<QueryId>,
+    pub pen: RecorderId,
 }
 
 /// All that was heard of one epoch. Each list should hold one thing.
@@ -82,17 +82,17 @@ pub(crate) struct Settlement {
     pub measurements: Option<Vec<Measurement>>,
     /// The highest figure that each seat signed for each relay.
     pub reported: HashMap<(RelayId, SeatId), Rate>,
-    pub shown: BTreeSet<(Part, ValidatorId, Digest)>,
+    pub shown: BTreeSet<(EpochPart, ValidatorId, Digest)>,
 }
 
 impl History {
     const FRESH_CHANNELS: usize = 256;
 
-    pub fn add(&mut self, pen: Pen, heard: Timestamp, entry: Entry) {
+    pub fn add(&mut self, pen: RecorderId, heard: Timestamp, entry: Entry) {
         match entry {
             Entry::Dishonest(key) => _ = self.dishonest.insert(key),
             Entry::Partition(span) => self.partitions.push(span),
-            Entry::Deserted(span) => self.desertions.push(span),
+            Entry::AllDown(span) => self.desertions.push(span),
             Entry::Outage(relay, span) => self.outages.entry(relay).or_default().push(span),
             Entry::Preloaded(state) => {
                 let channel = self.open(state.terms);
@@ -131,7 +131,7 @@ impl History {
                 let highest = self.epoch(epoch).reported.entry((relay, seat)).or_default();
                 *highest = bps.max(*highest);
             }
-            Entry::Named(channel) => self.channel(channel).named = true,
+            Entry::ProbeDisclosed(channel) => self.channel(channel).named = true,
             Entry::Unbonded { account, role } => _ = self.unbonded.insert((account, role)),
             Entry::Credited(account) => _ = self.credited.insert(account),
             Entry::Account { account, state, height } => {
@@ -145,14 +145,14 @@ impl History {
                 self.epoch(epoch).shown.insert((part, by, digest));
             }
             Entry::Supply { by, issued, parts } => _ = self.supplies.insert((by, issued, parts)),
-            Entry::Garbled { by, path, why } => _ = self.garbled.insert((by, path, why)),
+            Entry::Malformed { by, path, why } => _ = self.garbled.insert((by, path, why)),
             Entry::Released { channel: id, by } => match self.channels.get_mut(&id) {
                 Some(Channel { terms: Some(terms), released, .. }) => {
                     *released |= terms.relay == by
                 }
                 _ => _ = self.early_releases.insert((id, by)),
             },
-            Entry::Shut { channel, epoch } => {
+            Entry::Closed { channel, epoch } => {
                 if !self.channel(channel).released {
                     let first = self.shut.entry(channel).or_insert(epoch);
                     *first = epoch.min(*first);
@@ -162,10 +162,10 @@ impl History {
     }
 
     /// Whether a read is a quorum's word or an honest validator's.
-    pub fn believes(&self, source: Source) -> bool {
+    pub fn believes(&self, source: ReadSource) -> bool {
         match source {
-            Source::Log(_) => true,
-            Source::Validator(id) => !self.dishonest.contains(&id.key()),
+            ReadSource::Log(_) => true,
+            ReadSource::Validator(id) => !self.dishonest.contains(&id.key()),
         }
     }
 

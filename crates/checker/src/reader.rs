@@ -28,7 +28,7 @@ use tollgate_protocol::{
 use tollgate_uplink::{Direct, Uplink};
 
 use crate::history::History;
-use crate::{Entry, Part, Recorder, Source};
+use crate::{Entry, EpochPart, ReadSource, Recorder};
 
 const PAUSE: Duration = Duration::from_millis(500);
 /// Long enough for a whole epoch of 40,000 relays on a busy machine.
@@ -151,11 +151,11 @@ impl Reader {
             saved_bytes: ByteCount,
         }
         let asked = self.recorder.now();
-        let by = Source::Validator(validator.id);
+        let by = ReadSource::Validator(validator.id);
         if let Some(shown) = self.json::<Shown>(validator, &format!("/v1/channels/{channel}")).await
         {
             let saved = shown.map(|shown| shown.saved_bytes);
-            self.recorder.note(Entry::Read { channel, saved, epoch, asked, by, question: None });
+            self.recorder.record(Entry::Read { channel, saved, epoch, asked, by, question: None });
         }
     }
 
@@ -167,7 +167,7 @@ impl Reader {
         }
         if let Some(Some(Shown { issued, r#where })) = self.json(validator, "/v1/supply").await {
             let parts = r#where.into_values().collect();
-            self.recorder.note(Entry::Supply { by: validator.id, issued, parts });
+            self.recorder.record(Entry::Supply { by: validator.id, issued, parts });
         }
     }
 
@@ -186,19 +186,19 @@ impl Reader {
     }
 
     async fn read_epoch(&self, validator: &Endpoint, epoch: Epoch) {
-        for part in Part::ALL {
+        for part in EpochPart::ALL {
             let by = validator.id;
             let path = part.path(epoch);
             let Some(json) = self.get(validator, &path).await else { continue };
             let Some(json) = json else {
                 let why = "it had called that epoch settled, and now has no such thing".into();
-                self.recorder.note(Entry::Garbled { by, path, why });
+                self.recorder.record(Entry::Malformed { by, path, why });
                 continue;
             };
             let digest = tokio::task::spawn_blocking(move || part.digest(&json)).await;
-            self.recorder.note(match digest.expect("parsing does not panic") {
+            self.recorder.record(match digest.expect("parsing does not panic") {
                 Ok(digest) => Entry::Shown { by, epoch, part, digest },
-                Err(why) => Entry::Garbled { by, path, why: why.to_string() },
+                Err(why) => Entry::Malformed { by, path, why: why.to_string() },
             });
         }
     }
@@ -215,7 +215,7 @@ impl Reader {
             let by = from.id;
             let path = path.into();
             let why = why.to_string();
-            self.recorder.note(Entry::Garbled { by, path, why });
+            self.recorder.record(Entry::Malformed { by, path, why });
         };
         serde_json::from_slice(&json).inspect_err(garbled).ok().map(Some)
     }

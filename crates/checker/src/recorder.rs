@@ -16,7 +16,7 @@ use tollgate_protocol::rpc::{Reply, Request};
 use tollgate_protocol::{ByteCount, ChannelId, Network, Timestamp, codec};
 
 use crate::history::History;
-use crate::question::Pen;
+use crate::query::RecorderId;
 use crate::{Entry, Violation, exchange, promises, system_time};
 
 const EXTENSION: &str = "record";
@@ -43,7 +43,7 @@ struct Disk {
     folder: PathBuf,
     own: Mutex<File>,
     /// Whose each file is, and how much of it is in the history.
-    read: Mutex<HashMap<PathBuf, (Pen, u64)>>,
+    read: Mutex<HashMap<PathBuf, (RecorderId, u64)>>,
 }
 
 impl Recorder {
@@ -82,36 +82,36 @@ impl Recorder {
 
     /// Records a receipt. Call it before the receipt leaves its signer.
     pub fn signed(&self, channel: ChannelId, total: ByteCount) {
-        self.note(Entry::Signed { channel, total });
+        self.record(Entry::Signed { channel, total });
     }
 
     /// Records a request to the validators. Call it before the request leaves.
     pub fn request(&self, request: &Request) {
-        self.note_all(exchange::sent(request));
+        self.record_all(exchange::sent(request));
     }
 
     /// Records what the reply to a request proves. `asked` is when the request left.
     pub fn reply(&self, network: &Network, asked: Timestamp, request: &Request, reply: &Reply) {
         let response = reply.as_ref().ok();
         let entries = response.and_then(|it| exchange::answered(network, asked, request, it));
-        self.note_all(entries.unwrap_or_default());
+        self.record_all(entries.unwrap_or_default());
     }
 
     /// Records one thing, as heard now.
-    pub fn note(&self, entry: Entry) {
-        self.note_all(vec![entry]);
+    pub fn record(&self, entry: Entry) {
+        self.record_all(vec![entry]);
     }
 
     /// Records many things, as heard now, for the cost of one lock or write.
-    pub fn note_all(&self, entries: Vec<Entry>) {
-        self.note_at(self.now(), entries);
+    pub fn record_all(&self, entries: Vec<Entry>) {
+        self.record_at(self.now(), entries);
     }
 
     /// Records things that were heard at another time.
     ///
     /// # Panics
     /// If the record cannot be written: a run with half a record proves nothing.
-    pub fn note_at(&self, heard: Timestamp, entries: Vec<Entry>) {
+    pub fn record_at(&self, heard: Timestamp, entries: Vec<Entry>) {
         match &self.0.disk {
             _ if entries.is_empty() => {}
             Some(disk) => {
@@ -165,7 +165,7 @@ impl Recorder {
 
 fn add(history: &mut History, all: impl Iterator<Item = Heard>) {
     for (heard, entries) in all {
-        entries.into_iter().for_each(|entry| history.add(Pen::default(), heard, entry));
+        entries.into_iter().for_each(|entry| history.add(RecorderId::default(), heard, entry));
     }
 }
 
@@ -176,7 +176,7 @@ impl Disk {
             let path = file?.path();
             if path.extension().is_some_and(|extension| extension == EXTENSION) {
                 let file = File::open(&path)?;
-                let next = Pen(read.len() as u32);
+                let next = RecorderId(read.len() as u32);
                 let (pen, offset) = read.entry(path).or_insert((next, 0));
                 read_frames(file, *pen, offset, history)?;
             }
@@ -188,7 +188,7 @@ impl Disk {
 /// Stops before a frame that is still being written, or whose writer was killed.
 fn read_frames(
     mut file: File,
-    pen: Pen,
+    pen: RecorderId,
     offset: &mut u64,
     history: &mut History,
 ) -> io::Result<()> {

@@ -11,7 +11,7 @@ use tollgate_protocol::{
 
 /// One of the three documents of an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Part {
+pub enum EpochPart {
     /// `/v1/epochs/N`
     Summary,
     /// `/v1/epochs/N/payouts`
@@ -20,7 +20,7 @@ pub enum Part {
     Probes,
 }
 
-impl Part {
+impl EpochPart {
     pub(crate) const ALL: [Self; 3] = [Self::Summary, Self::Payouts, Self::Probes];
 
     pub(crate) fn path(self, epoch: Epoch) -> String {

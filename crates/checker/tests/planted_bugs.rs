@@ -1,7 +1,7 @@
 //! A small ledger with one bug planted in it at a time. The checker sees only signed requests and
 //! certified replies, as in a real run, and must name that bug and no other.
 
-use tollgate_checker::{Breach, Entry, Part, Recorder, Source, Span};
+use tollgate_checker::{Breach, Entry, EpochPart, ReadSource, Recorder, Span};
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::testing::Authority;
@@ -193,9 +193,9 @@ impl World {
 
         let saved = Some(ByteCount(self.saved - u64::from(self.bug == Bug::AnswersStale)));
         let asked = self.recorder.now().plus_ms(10_000);
-        let by = Source::Validator(VALIDATOR);
+        let by = ReadSource::Validator(VALIDATOR);
         if epoch == Epoch(2) {
-            self.recorder.note_at(
+            self.recorder.record_at(
                 asked,
                 vec![Entry::Read { channel, saved, epoch, asked, by, question: None }],
             );
@@ -325,11 +325,16 @@ impl World {
             row.amount += Amount(1);
         }
         if self.bug == Bug::LiarShowsOtherPayouts {
-            self.recorder.note(Entry::Dishonest(VALIDATOR.key()));
+            self.recorder.record(Entry::Dishonest(VALIDATOR.key()));
         }
         let json = serde_json::to_vec(&[row]).expect("a row is JSON");
-        let digest = Part::Payouts.digest(&json).expect("a row has the interface's fields");
-        self.recorder.note(Entry::Shown { by: VALIDATOR, epoch, part: Part::Payouts, digest });
+        let digest = EpochPart::Payouts.digest(&json).expect("a row has the interface's fields");
+        self.recorder.record(Entry::Shown {
+            by: VALIDATOR,
+            epoch,
+            part: EpochPart::Payouts,
+            digest,
+        });
     }
 
     fn partition(&self) {
@@ -339,9 +344,9 @@ impl World {
         let mut late = vec![Entry::Partition(span)];
         match self.bug {
             Bug::StallsInPartition => {}
-            Bug::DesertedInPartition => late.push(Entry::Deserted(span)),
+            Bug::DesertedInPartition => late.push(Entry::AllDown(span)),
             Bug::StallsAfterDesertion => {
-                late.push(Entry::Deserted(Span { from, until: from.plus_ms(45_000) }));
+                late.push(Entry::AllDown(Span { from, until: from.plus_ms(45_000) }));
             }
             _ => late.push(Entry::Signed { channel, total: ByteCount(1) }),
         }
@@ -351,7 +356,7 @@ impl World {
             _ => None,
         };
         if let Some(at) = spent {
-            self.recorder.note_at(at, vec![Entry::Signed { channel, total: ByteCount(DEPOSIT) }]);
+            self.recorder.record_at(at, vec![Entry::Signed { channel, total: ByteCount(DEPOSIT) }]);
         }
         if spent.is_some() || matches!(self.bug, Bug::RefusesInPartition | Bug::DownInPartition) {
             late.push(Entry::CutOff { channel, why: "refused".into() });
@@ -359,7 +364,7 @@ impl World {
         if self.bug == Bug::DownInPartition {
             late.push(Entry::Outage(self.relay.id(), span));
         }
-        self.recorder.note_at(from.plus_ms(50_000), late);
+        self.recorder.record_at(from.plus_ms(50_000), late);
     }
 
     fn state(&self, saved: u64) -> ChannelState {

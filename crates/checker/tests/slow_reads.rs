@@ -73,7 +73,7 @@ impl Run {
         let height = 831;
         user.signed(channel, total);
         let saved = Entry::Saved { channel, total, epoch: Epoch(0), height };
-        relay.note_at(Timestamp(ACKNOWLEDGED_MS), vec![saved]);
+        relay.record_at(Timestamp(ACKNOWLEDGED_MS), vec![saved]);
         let authority = Authority::new(Params::for_epoch_ms(60_000), Vec::new());
         Self { authority, user, relay, answers_at: height, _folder: folder }
     }

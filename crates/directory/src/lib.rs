@@ -32,7 +32,7 @@ impl Statement for DirectorySecret {
 #[derive(Debug)]
 pub struct Directory {
     network: Network,
-    entries: BTreeMap<RelayId, Entry>,
+    entries: BTreeMap<RelayId, Listing>,
     dealer: Dealer,
     /// Whether the dealer has the validators' secret yet.
     is_unlocked: bool,
@@ -40,10 +40,10 @@ pub struct Directory {
 
 /// All that a directory has heard, for the same validator to read back after a restart.
 #[derive(Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub struct Heard(BTreeMap<RelayId, Entry>);
+pub struct SavedListings(BTreeMap<RelayId, Listing>);
 
 #[derive(Clone, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
-struct Entry {
+struct Listing {
     descriptor: Signed<Descriptor>,
     heard: Timestamp,
 }
@@ -64,16 +64,16 @@ impl Directory {
         }
     }
 
-    /// A directory that goes on from what was [heard](Self::heard), which is not checked again.
-    pub fn resume(network: Network, Heard(entries): Heard) -> Self {
+    /// A directory that goes on from what was [heard](Self::save), which is not checked again.
+    pub fn resume(network: Network, SavedListings(entries): SavedListings) -> Self {
         let mut directory = Self::new(network);
         entries.into_values().for_each(|entry| directory.insert(entry));
         directory
     }
 
     /// A copy of the addresses, to be saved.
-    pub fn heard(&self) -> Heard {
-        Heard(self.entries.clone())
+    pub fn save(&self) -> SavedListings {
+        SavedListings(self.entries.clone())
     }
 
     /// Supplies the validators' shared secret.
@@ -105,7 +105,7 @@ impl Directory {
             _ => descriptor.verify_descriptor(&self.network),
         }
         .map_err(|error| RpcError::Malformed(error.to_string()))?;
-        self.insert(Entry { descriptor, heard: now });
+        self.insert(Listing { descriptor, heard: now });
         Ok(())
     }
 
@@ -189,14 +189,14 @@ impl Directory {
         self.is_unlocked.then_some(&self.dealer).ok_or(RpcError::CatchingUp)
     }
 
-    fn insert(&mut self, entry: Entry) {
+    fn insert(&mut self, entry: Listing) {
         let Descriptor { contact, exit, prefix, .. } = entry.descriptor.unverified();
         let is_exit = exit.as_ref().is_some_and(ExitPolicy::is_general);
         self.dealer.insert(contact.relay, *prefix.unverified(), is_exit);
         self.entries.insert(contact.relay, entry);
     }
 
-    fn is_fresh(&self, entry: &Entry, now: Timestamp) -> bool {
+    fn is_fresh(&self, entry: &Listing, now: Timestamp) -> bool {
         now.ms_since(entry.heard) < Self::FRESH_EPOCHS * self.network.params().epoch_ms
     }
 

@@ -137,7 +137,7 @@ impl Addresses {
             let directory = self.directory.clone().read_owned().await;
             let disk = self.context.disk.clone();
             let write = move || {
-                let content = codec::encode(&(VERSION, directory.heard()));
+                let content = codec::encode(&(VERSION, directory.save()));
                 drop(directory);
                 disk.write(FILE, &[blake3::hash(&content).as_bytes(), &*content].concat());
             };

@@ -6,7 +6,7 @@ use tollgate_protocol::{Amount, ByteCount, Epoch, Network, Payout, RelayId, Supp
 
 use super::Findings;
 use crate::history::History;
-use crate::{Breach, Source};
+use crate::{Breach, ReadSource};
 
 pub(super) fn check(history: &History, network: &Network, findings: &mut Findings) {
     let genesis = network.genesis();
@@ -28,7 +28,7 @@ pub(super) fn check(history: &History, network: &Network, findings: &mut Finding
         let said = u128::from(said.0);
         let total = sum(parts.iter().copied());
         let right = total == said && issued.is_none_or(|issued| issued == said);
-        if !right && history.believes(Source::Validator(*by)) {
+        if !right && history.believes(ReadSource::Validator(*by)) {
             let detail =
                 format_args!("{by:.12} accounted for {total}, and said {said} were issued");
             findings.add(Breach::Unconserved, detail);

@@ -6,7 +6,7 @@ use tollgate_protocol::{Digest, Epoch, Params};
 
 use super::Findings;
 use crate::history::{History, Settlement};
-use crate::{Breach, Part, Source, shown};
+use crate::{Breach, EpochPart, ReadSource, shown};
 
 pub(super) fn check(history: &History, params: &Params, findings: &mut Findings) {
     for (height, _) in history.checkpoints.iter().filter(|(_, all)| all.len() > 1) {
@@ -24,7 +24,7 @@ pub(super) fn check(history: &History, params: &Params, findings: &mut Findings)
         check_shown(history, epoch, settlement, findings);
     }
     for (by, path, why) in &history.garbled {
-        if history.believes(Source::Validator(*by)) {
+        if history.believes(ReadSource::Validator(*by)) {
             findings.add(Breach::ChangedEpoch, format_args!("{by:.12} garbled {path}: {why}"));
         }
     }
@@ -49,14 +49,15 @@ fn check_link(history: &History, epoch: Epoch, settlement: &Settlement, findings
 }
 
 fn check_shown(history: &History, epoch: Epoch, settlement: &Settlement, findings: &mut Findings) {
-    for part in Part::ALL {
+    for part in EpochPart::ALL {
         let mut right: Option<Digest> = match part {
-            Part::Summary => settlement.summaries.first().map(shown::of_summary),
-            Part::Payouts => settlement.payouts.as_deref().map(shown::of_payouts),
-            Part::Probes => settlement.measurements.as_deref().map(shown::of_measurements),
+            EpochPart::Summary => settlement.summaries.first().map(shown::of_summary),
+            EpochPart::Payouts => settlement.payouts.as_deref().map(shown::of_payouts),
+            EpochPart::Probes => settlement.measurements.as_deref().map(shown::of_measurements),
         };
         for &(_, by, digest) in settlement.shown.iter().filter(|shown| shown.0 == part) {
-            if history.believes(Source::Validator(by)) && *right.get_or_insert(digest) != digest {
+            if history.believes(ReadSource::Validator(by)) && *right.get_or_insert(digest) != digest
+            {
                 let path = part.path(epoch);
                 findings.add(Breach::ChangedEpoch, format_args!("{by:.12} showed another {path}"));
             }

@@ -11,7 +11,7 @@ use tollgate_protocol::{ByteCount, Epoch, RelayId};
 
 use super::Findings;
 use crate::history::{Channel, History};
-use crate::{Breach, Source};
+use crate::{Breach, ReadSource};
 
 pub(super) fn check(history: &History, findings: &mut Findings) {
     let epochs: Vec<_> = history.paid_epochs().collect();
@@ -73,7 +73,7 @@ impl Account {
             let acked = channel.acks.iter().filter(|ack| ack.epoch <= epoch).map(|ack| ack.total);
             // The epoch before a read's own may still be in its grace, and taking claims.
             let later = (channel.reads.iter())
-                .filter(|read| matches!(read.by, Source::Log(_)) && read.epoch > epoch.next())
+                .filter(|read| matches!(read.by, ReadSource::Log(_)) && read.epoch > epoch.next())
                 .filter_map(|read| read.saved);
             *least += new(acked.max().unwrap_or_default());
             *most += new(later.fold(channel.signed, ByteCount::min));

@@ -9,7 +9,7 @@ use tollgate_protocol::{ByteCount, ChannelId, Params, Timestamp};
 
 use super::Findings;
 use crate::history::{Channel, History, Read};
-use crate::{Breach, Source};
+use crate::{Breach, ReadSource};
 
 /// How far hosts' clocks may differ.
 const SKEW_MS: u64 = 250;
@@ -41,13 +41,13 @@ pub(super) fn check(history: &History, params: &Params, findings: &mut Findings)
 struct Floor {
     total: ByteCount,
     heard: Timestamp,
-    by: Source,
+    by: ReadSource,
 }
 
 fn floors(channel: &Channel, reads: &[&Read]) -> Vec<Floor> {
     let acks = channel.acks.iter();
     let acks =
-        acks.map(|it| Floor { total: it.total, heard: it.heard, by: Source::Log(it.height) });
+        acks.map(|it| Floor { total: it.total, heard: it.heard, by: ReadSource::Log(it.height) });
     let reads = reads.iter();
     let reads = reads.filter_map(|it| Some(Floor { total: it.saved?, heard: it.heard, by: it.by }));
     acks.chain(reads).collect()
@@ -76,8 +76,10 @@ fn check_read(
     let precedes = |floor: &&Floor| {
         let waited = began.ms_since(floor.heard);
         match (floor.by, read.by) {
-            (Source::Log(earlier), Source::Log(later)) => earlier < later || waited > SKEW_MS,
-            (_, Source::Log(_)) => waited > SKEW_MS,
+            (ReadSource::Log(earlier), ReadSource::Log(later)) => {
+                earlier < later || waited > SKEW_MS
+            }
+            (_, ReadSource::Log(_)) => waited > SKEW_MS,
             (earlier, later) if earlier == later => waited > 0,
             _ => waited > LAG_MS,
         }

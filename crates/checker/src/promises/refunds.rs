@@ -5,7 +5,7 @@ use tollgate_protocol::{Epoch, Params};
 
 use super::Findings;
 use crate::history::{Channel, History};
-use crate::{Breach, Source};
+use crate::{Breach, ReadSource};
 
 pub(super) fn check(history: &History, params: &Params, findings: &mut Findings) {
     for (id, channel) in &history.channels {
@@ -28,8 +28,8 @@ pub(super) fn check(history: &History, params: &Params, findings: &mut Findings)
 fn forgotten(channel: &Channel) -> impl Iterator<Item = Epoch> {
     let reads = || {
         channel.reads.iter().filter_map(|read| match read.by {
-            Source::Log(height) => Some((height, read)),
-            Source::Validator(_) => None,
+            ReadSource::Log(height) => Some((height, read)),
+            ReadSource::Validator(_) => None,
         })
     };
     let shown = reads().filter(|(_, read)| read.saved.is_some()).map(|(height, _)| height);

@@ -107,7 +107,7 @@ impl Stock {
                 entries.push(Entry::Preloaded(ChannelState { terms, saved, closed: false }));
                 entries.push(Entry::Signed { channel: channel.id, total: channel.total() });
             }
-            recorder.note_all(entries);
+            recorder.record_all(entries);
             receipts.shuffle(&mut self.dice.stream("order", index));
             let claims = |receipts: &[Receipt]| {
                 let claims = Claims { receipts: receipts.into(), close: Vec::new() };

@@ -43,9 +43,9 @@ pub async fn conduct(
     let size = &cast.scenario.size;
     let epochs = cast.scenario.epochs as usize + 2;
     recorder.reserve(2 * cast.all.users.len() + epochs * (9 * size.relays + size.users / 4));
-    recorder.note_all(founders.iter().flatten().map(Heirloom::entry).collect());
+    recorder.record_all(founders.iter().flatten().map(Heirloom::entry).collect());
     for (place, _) in faults::liars(&cast) {
-        recorder.note(Entry::Dishonest(rig.endpoints[place].id.key()));
+        recorder.record(Entry::Dishonest(rig.endpoints[place].id.key()));
     }
     let crews = Crews::new()?;
     let first = faults::begin(&cast, rig).await?;
@@ -107,7 +107,7 @@ async fn create(
     for (from, until) in weather.partitions() {
         let time = |at: f64| first.plus_ms((at * params.epoch_ms as f64) as u64);
         let until = time(until.min(scenario.epochs as f64));
-        recorder.note(Entry::Partition(Span { from: time(from), until }));
+        recorder.record(Entry::Partition(Span { from: time(from), until }));
     }
     // Those who arrive come with gifts, which were bought beforehand.
     let newcomers = all.users.len() - scenario.size.users;
@@ -148,7 +148,7 @@ fn populate(world: &Arc<World>, founders: Vec<Vec<Heirloom>>) {
             tokio::spawn(seat.clone().join(world.clone()));
         }
         if !prober.traits.honest() {
-            world.recorder.note(Entry::Dishonest(seat.id.key()));
+            world.recorder.record(Entry::Dishonest(seat.id.key()));
         }
     }
     let in_ring = seats.iter().zip(&all.probers).filter(|(_, it)| it.traits.ring);

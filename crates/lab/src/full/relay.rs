@@ -124,7 +124,7 @@ pub async fn live(world: Arc<World>, index: usize) {
 pub fn begin(world: &Arc<World>, index: usize, life: u64) -> Arc<Identity> {
     let identity = Identity::start(world, index, life);
     if !world.cast.all.relays[index].traits.honest() {
-        world.recorder.note(Entry::Dishonest(identity.id.key()));
+        world.recorder.record(Entry::Dishonest(identity.id.key()));
     }
     identity
 }

@@ -190,19 +190,19 @@ impl Act<'_> {
         let span = Span { from, until };
         let validators = victims.iter().any(|member| matches!(member, Member::Validator(_)));
         if event.kind.cuts_settlement() || validators && event.kind.interrupts() {
-            stage.recorder.note(Entry::Partition(span));
+            stage.recorder.record(Entry::Partition(span));
         }
         if event.kind.interrupts() || matches!(event.kind, Happening::BlockFromUsers) {
             let relays = victims.iter().filter(|member| matches!(member, Member::Relay(_)));
             let outage = |&relay| Entry::Outage(stage.cast.key(relay).id(), span);
-            stage.recorder.note_all(relays.map(outage).collect());
+            stage.recorder.record_all(relays.map(outage).collect());
             let all = &stage.cast.all;
             let hit = HashSet::<_>::from_iter(victims);
             let is_away = |it: Member| hit.contains(&it) || all.traits(it).arrives > ends;
             if (0..all.users.len()).map(Member::User).all(is_away)
                 || (0..all.relays.len()).map(Member::Relay).all(is_away)
             {
-                stage.recorder.note(Entry::Deserted(span));
+                stage.recorder.record(Entry::AllDown(span));
             }
         }
     }
@@ -394,7 +394,7 @@ fn depart(stage: &Arc<Stage>, index: usize, departure: Departure) -> anyhow::Res
     let until = timetable.moment(departure.returns.unwrap_or(Event::NEVER));
     stage
         .recorder
-        .note(Entry::Outage(stage.cast.key(member).id(), Span { from: true_time(), until }));
+        .record(Entry::Outage(stage.cast.key(member).id(), Span { from: true_time(), until }));
     if departure.silent {
         stage.net.internet.cut(Cause::Departure(index), Some(Cut::Offline([member].into())));
         machine.hold();
@@ -413,7 +413,7 @@ fn turn_leader(stage: &Arc<Stage>, place: usize) -> anyhow::Result<()> {
     stage.reach(adversary.from)?;
     let leader = stage.leader(&format!("adversary {place}"))?;
     stage.say(format!("{}: {leader}", adversary.name));
-    stage.recorder.note(Entry::Dishonest(stage.cast.key(leader).public()));
+    stage.recorder.record(Entry::Dishonest(stage.cast.key(leader).public()));
     stage.machine(leader).into_iter().for_each(|it| it.change(|it| it.turned = Some(place)));
     Ok(())
 }

@@ -126,7 +126,7 @@ fn set_up(stage: &Arc<Stage>) -> anyhow::Result<Timetable> {
                 keys.insert(id.key());
             }
         }
-        stage.recorder.note_all(keys.into_iter().map(Entry::Dishonest).collect());
+        stage.recorder.record_all(keys.into_iter().map(Entry::Dishonest).collect());
         stage.observer.follow(all.lead_ms());
     }
     let relays = all.relays.len();

@@ -204,7 +204,7 @@ impl<'a> Visit<'a> {
                          it signed there {used}, and {kept} the channel; {underway}"
                     );
                     tracing::info!(target: "cut_offs", "{why}");
-                    stage.recorder.note(Entry::CutOff { channel, why });
+                    stage.recorder.record(Entry::CutOff { channel, why });
                 }
             }
         };

@@ -12,32 +12,32 @@ use tollgate_protocol::{Timestamp, Transaction};
 
 /// Names a query, nonce included, by the start of its digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Question([u8; 8]);
+pub struct QueryId([u8; 8]);
 
 /// Which of a run's recorders wrote something down.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Pen(pub u32);
+pub(crate) struct RecorderId(pub u32);
 
 /// All that was seen of one question.
 #[derive(Default)]
 pub(crate) struct Sightings {
-    first: Option<(Timestamp, Pen)>,
+    first: Option<(Timestamp, RecorderId)>,
     /// When each who got an answer first did.
-    answers: Vec<(Pen, Timestamp)>,
+    answers: Vec<(RecorderId, Timestamp)>,
 }
 
-impl Question {
+impl QueryId {
     pub(crate) fn of(query: &Transaction) -> Self {
         Self(query.digest().prefix())
     }
 }
 
 impl Sightings {
-    pub fn sent(&mut self, by: Pen, at: Timestamp) {
+    pub fn sent(&mut self, by: RecorderId, at: Timestamp) {
         self.first = Some(self.first.map_or((at, by), |first| first.min((at, by))));
     }
 
-    pub fn answered(&mut self, to: Pen, at: Timestamp) {
+    pub fn answered(&mut self, to: RecorderId, at: Timestamp) {
         match self.answers.iter_mut().find(|(pen, _)| *pen == to) {
             Some((_, first)) => *first = at.min(*first),
             None => self.answers.push((to, at)),
@@ -45,7 +45,7 @@ impl Sightings {
     }
 
     /// What the answer to this sending of it has to be newer than.
-    pub fn began(&self, by: Pen, sent: Timestamp) -> Timestamp {
+    pub fn began(&self, by: RecorderId, sent: Timestamp) -> Timestamp {
         let Some((first, author)) = self.first else { return sent };
         let had_answer = self.answers.iter().any(|&(pen, heard)| pen == by && heard < sent);
         if by == author && had_answer { sent } else { first }
