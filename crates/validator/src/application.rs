@@ -10,8 +10,8 @@ use tollgate_engine::{Application, Block, Subject, Watch};
 use tollgate_protocol::{Beacon, Checkpoint, EpochSummary, Statement, ValidatorList};
 
 use crate::Validator;
-use crate::batch::Payload;
-use crate::snapshot::Seal;
+use crate::storage::snapshot::Seal;
+use crate::wire::batch::Payload;
 
 /// How long a validator that is a block behind its asker takes to make up its mind.
 const ENDORSE_WITHIN: Duration = Duration::from_secs(2);

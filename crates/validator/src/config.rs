@@ -16,10 +16,9 @@ use tollgate_platform::files::{self, FileError, FolderLock};
 use tollgate_protocol::Network;
 use tollgate_web::ListenError;
 
+use crate::api::server;
 use crate::validator::{newest_sound, resume_from};
-use crate::{
-    Allowance, Disk, ExportError, Folder, Handover, Origin, Setup, Validator, restart, server,
-};
+use crate::{Allowance, Disk, ExportError, Folder, Handover, Origin, Setup, Validator, restart};
 
 /// The engine's part of the data folder.
 const ENGINE: &str = "engine";

@@ -11,9 +11,9 @@ use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Checkpoint, Network, ValidatorId, ValidatorList};
 
 use crate::Disk;
-use crate::charges::{Charges, Origin, Payment, Pool};
-use crate::letter::Letter;
+use crate::admission::charges::{Charges, Origin, Payment, Pool};
 use crate::metrics::Metrics;
+use crate::wire::message::Letter;
 
 pub struct Context {
     pub network: Network,

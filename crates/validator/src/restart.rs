@@ -20,10 +20,12 @@ use tollgate_protocol::{
     Predecessor, Transaction, ValidatorId,
 };
 
-use crate::batch::Payload;
-use crate::register::Catalogue;
-use crate::store::Store;
-use crate::{Disk, archive, executor};
+use crate::Disk;
+use crate::execution::executor;
+use crate::storage::batches::Store;
+use crate::sync::epochs;
+use crate::sync::nullifiers::Catalogue;
+use crate::wire::batch::Payload;
 
 const HEADER: [u8; 19] = *b"tollgate/handover/1";
 
@@ -193,7 +195,7 @@ pub(crate) fn export(
         }
         log.acknowledge(&ledger.nominees());
     }
-    carried.uncertified.retain(|settled| !archive::is_stored(network, &**disk, settled.epoch()));
+    carried.uncertified.retain(|settled| !epochs::is_stored(network, &**disk, settled.epoch()));
 
     // Filing makes the result the same whichever snapshot the replay began from.
     let mut snapshot = ledger.snapshot();
@@ -207,8 +209,8 @@ pub(crate) fn export(
     Ok((handover, snapshot))
 }
 
-impl From<crate::volume::Damaged> for ExportError {
-    fn from(crate::volume::Damaged(volume): crate::volume::Damaged) -> Self {
+impl From<crate::storage::segment::Damaged> for ExportError {
+    fn from(crate::storage::segment::Damaged(volume): crate::storage::segment::Damaged) -> Self {
         Self::Damaged(volume.span.file())
     }
 }

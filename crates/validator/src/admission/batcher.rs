@@ -1,0 +1,144 @@
+//! Checking a lane's next transactions together, and sealing those that pass into a batch.
+
+use tollgate_protocol::{
+    Body, Checked, Digest, Network, Refusal, Transaction, ValidatorId, Verified,
+};
+
+use crate::admission::queue::{self, Sender, Waiting};
+use crate::wire::batch::Batch;
+
+pub struct Sealed {
+    pub batch: Batch,
+    /// The batch's transactions.
+    pub admitted: Vec<Verified<Checked>>,
+    pub offences: Vec<Offence>,
+}
+
+/// A transaction with a forgery in it.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Offence {
+    pub digest: Digest,
+    /// Nobody, if it was the name of a bonded sender that was forged.
+    pub culprit: Option<Sender>,
+    /// None, if it was admitted for the sake of its good receipts.
+    pub refusal: Option<Refusal>,
+}
+
+/// A `wary` validator expects unproven senders to be forged, and keeps them from spoiling the batch.
+pub fn seal(
+    network: &Network,
+    origin: ValidatorId,
+    height: u64,
+    taken: Vec<Waiting>,
+    wary: bool,
+) -> Sealed {
+    let mut offences = Vec::new();
+    let mut candidates = Vec::new();
+    let mut transactions = Vec::new();
+    for waiting in taken {
+        let transaction = borsh::from_slice(&waiting.encoded).expect("it was encoded here");
+        if wary && waiting.unproven && !is_authentic(network, &transaction) {
+            let refusal = Some(Refusal::BadSignature);
+            offences.push(Offence { digest: waiting.digest, culprit: None, refusal });
+        } else {
+            transactions.push(transaction);
+            candidates.push(waiting);
+        }
+    }
+    let mut kept = Vec::new();
+    let mut admitted = Vec::new();
+    for (checked, waiting) in
+        Transaction::check_all(network, transactions).into_iter().zip(candidates)
+    {
+        let offence = judge(&checked, &waiting, wary);
+        if offence.as_ref().is_none_or(|offence| offence.refusal.is_none()) {
+            kept.push(waiting.encoded);
+            admitted.push(checked);
+        }
+        offences.extend(offence);
+    }
+    Sealed { batch: Batch::new(origin, height, &kept), admitted, offences }
+}
+
+/// Checks another validator's batch. It is sound if [`seal`] could have made it: it is no more work
+/// than a lane gives at once, and has no transaction that would have been refused.
+pub fn open(network: &Network, batch: &Batch) -> Option<Vec<Verified<Checked>>> {
+    let transactions = batch.transactions();
+    let before_last: u64 = transactions.iter().rev().skip(1).map(queue::cost_us).sum();
+    let checked = (before_last < queue::BATCH_COST_US)
+        .then(|| Transaction::check_all(network, transactions))?;
+    checked.iter().all(|checked| checked.body.is_ok()).then_some(checked)
+}
+
+/// Whether claims or reports were signed by the key that they name.
+pub fn is_authentic(network: &Network, transaction: &Transaction) -> bool {
+    match transaction {
+        Transaction::Claims(claims) => claims.verify(network.id()).is_ok(),
+        Transaction::Reports(reports) => reports.verify(network.id()).is_ok(),
+        _ => false,
+    }
+}
+
+fn judge(checked: &Checked, waiting: &Waiting, wary: bool) -> Option<Offence> {
+    let digest = checked.digest;
+    let sender = Some(waiting.sender);
+    match &checked.body {
+        Err(refusal) => {
+            let culprit = sender.filter(|_| wary || !waiting.unproven);
+            Some(Offence { digest, culprit, refusal: Some(*refusal) })
+        }
+        Ok(Body::Claims { receipts, close, .. }) if receipts.iter().any(Option::is_none) => {
+            let worthless = close.is_empty() && receipts.iter().all(Option::is_none);
+            Some(Offence {
+                digest,
+                culprit: sender,
+                refusal: worthless.then_some(Refusal::BadSignature),
+            })
+        }
+        Ok(_) => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::testing::Authority;
+    use tollgate_protocol::{ByteCount, Claims, NetworkId, Receipt, SecretKey, Signed, codec};
+
+    use super::*;
+
+    #[test]
+    fn a_relay_is_blamed_for_forgeries_that_it_signed_and_not_for_those_in_its_name() {
+        let authority = Authority::default();
+        let relay = SecretKey::generate();
+        let network = authority.network();
+        let sender = Sender::Staked(relay.public());
+        let good = *Receipt::sign(network.id(), &SecretKey::generate(), ByteCount(1));
+        let forged = Receipt { total: ByteCount(2), ..good };
+        let waiting = |signed_for, receipts| {
+            let claims = Claims { receipts, close: Vec::new() };
+            let it = Transaction::Claims(Signed::new(signed_for, &relay, claims));
+            Waiting { unproven: true, ..Waiting::new(&it, codec::encode(&it), it.digest(), sender) }
+        };
+        for wary in [false, true] {
+            let taken = vec![
+                waiting(NetworkId([0; 32]), vec![good]),
+                waiting(network.id(), vec![forged]),
+                waiting(network.id(), vec![forged, good]),
+                waiting(network.id(), vec![good]),
+            ];
+            let passing = [taken[2].digest, taken[3].digest];
+            let Sealed { batch, offences, .. } =
+                seal(network, ValidatorId([0; 32]), 0, taken, wary);
+            assert_eq!(batch.contents(), passing);
+            assert_eq!(open(network, &batch).unwrap().len(), 2);
+            let verdicts: Vec<_> =
+                offences.iter().map(|it| (it.culprit, it.refusal.is_some())).collect();
+            assert_eq!(verdicts, [(None, true), (Some(sender), true), (Some(sender), false)]);
+        }
+
+        let made_of =
+            |it: Waiting, count| Batch::new(ValidatorId([0; 32]), 0, &vec![it.encoded; count]);
+        assert!(open(network, &made_of(waiting(NetworkId([0; 32]), vec![good]), 1)).is_none());
+        assert!(open(network, &made_of(waiting(network.id(), vec![good; 1024]), 4)).is_none());
+    }
+}

@@ -1,0 +1,285 @@
+//! Who pays for a request's [cost](Request::cost_us). The first of these that applies:
+//!
+//! 1. **A bond.** A bonded relay's claims and a bonded prober's reports are let in on credit. Once
+//!    they have run, what their fees did not cover comes out of an allowance that is proportional to
+//!    the stake. Every validator sees them run, so there is one allowance, not one at each.
+//! 2. **A fee.** A transaction that should pay one is charged to its address's allowance for
+//!    [`Pool::Payments`], and the fee pays that back. So only failed payments use it up.
+//! 3. **A free allowance**, for each address, out of a larger one for its IP prefix, out of a bounded
+//!    total, and then a small reserve.
+//! 4. **Proof of work.** So nobody is shut out, whoever shares their address.
+//!
+//! [`Request::cost_us`]: tollgate_protocol::rpc::Request::cost_us
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tollgate_ledger::{Executed, Ledger};
+use tollgate_limit::rate::{Bucket, Limit};
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{
+    Action, Amount, Body, Challenge, Checked, Line, Params, Prefix, ProofOfWork, PublicKey,
+    Purpose, Role, Timestamp, Transaction, Verified,
+};
+
+use crate::Allowance;
+use crate::admission::proof_of_work::Challenges;
+
+/// The credit that pays for a microsecond: about 1 GB for a second of one core. At the usual fees, an
+/// opening fee pays for a spend of four notes, and a receipt for itself if it raises a total by 360 kB.
+const CREDIT_PER_US: u64 = 1024;
+/// What a relay's least stake may leave unpaid in an epoch: 8,500 receipts, where Driftway's average
+/// relay claims 750. Twice that can be saved up.
+const BONDED_US_PER_EPOCH: u64 = 60_000;
+/// The reserve, as a part of one pool's total.
+const RESERVE_SHARE: f64 = 0.01;
+/// It is there for bursts: a quarter of a second's work is 16 of a wallet's largest withdrawals.
+const RESERVE_BURST: Duration = Duration::from_secs(25);
+/// An IP prefix gets as much as this many of its addresses.
+const ADDRESSES_PER_PREFIX: u32 = 16;
+const BURST: Duration = Duration::from_secs(5);
+/// Restoring a wallet asks about 320 notes twice for each week of the last year, all at once:
+/// one second's work. This much of an address's allowance is three.
+const RESTORE_BURST: Duration = Duration::from_secs(600);
+
+/// Each has an allowance of its own, so that a flood of one kind takes nothing from the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pool {
+    /// Channels, passes, transfers and bonds, which pay or lock up credit if they succeed.
+    Payments,
+    /// Reads, withdrawals, deposits, and whatever else has no fee.
+    Feeless,
+    /// Showing a pass to the directory.
+    Directory,
+    /// Asking the mint about notes that were not bought lately, as a wallet does to restore itself.
+    OldNotes,
+}
+
+/// Where a request came from, and the work that came with it.
+#[derive(Clone, Copy, Debug)]
+pub struct Origin {
+    pub address: Line,
+    pub proof: Option<ProofOfWork>,
+}
+
+/// How a request was paid for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Payment {
+    /// From this address's allowance in this pool.
+    Allowance {
+        pool: Pool,
+        address: Line,
+        cost_us: u64,
+    },
+    Reserve,
+    Work,
+}
+
+pub struct Charges {
+    pub challenges: Challenges,
+    /// One for each [`Pool`].
+    pools: [Allowances; 4],
+    /// For addresses that have used up their own allowance. Any flood soon empties it.
+    reserve: Mutex<Bucket>,
+    /// In microseconds for each relay's stake. It runs on the ledger's time, so replaying the log
+    /// charges nobody more than following it did.
+    bonded: Limit<PublicKey>,
+}
+
+/// One pool's limits. An IPv6 /48 is free to have and holds 256 addresses, so it has a limit too.
+struct Allowances {
+    addresses: Limit<Line>,
+    prefixes: Limit<Prefix>,
+}
+
+impl Allowances {
+    fn new(address_us_per_s: u32, total_us_per_s: u32, burst: Duration) -> Self {
+        let prefix_us_per_s = address_us_per_s.saturating_mul(ADDRESSES_PER_PREFIX);
+        Self {
+            addresses: Limit::with_burst(address_us_per_s, u32::MAX, burst),
+            prefixes: Limit::with_burst(prefix_us_per_s, total_us_per_s, burst),
+        }
+    }
+
+    fn is_open(&self, address: Line, now: Duration) -> bool {
+        self.addresses.is_open(address, now)
+            && self.prefixes.is_open(address.prefix(), now)
+            && !self.prefixes.is_saturated(now)
+    }
+
+    fn charge(&self, address: Line, cost_us: u64, now: Duration) {
+        self.addresses.charge(address, cost_us as usize, now);
+        self.prefixes.charge(address.prefix(), cost_us as usize, now);
+    }
+
+    fn refund(&self, address: Line, paid_us: u64) {
+        self.addresses.refund(address, paid_us as usize);
+        self.prefixes.refund(address.prefix(), paid_us as usize);
+    }
+}
+
+impl Pool {
+    pub fn of(transaction: &Transaction) -> Self {
+        let pays = match transaction {
+            Transaction::Spend(spend) => !matches!(spend.purpose, Purpose::Deposit(_)),
+            Transaction::Order(order) => !matches!(order.unverified().action, Action::Withdraw(_)),
+            _ => false,
+        };
+        if pays { Self::Payments } else { Self::Feeless }
+    }
+}
+
+impl Charges {
+    pub fn new(allowance: Allowance, params: &Params, secret: [u8; 32]) -> Self {
+        let total = allowance.all_work_us_per_s.get();
+        let reserve = f64::from(total) * RESERVE_SHARE;
+        let reserve = Bucket::full(reserve, reserve * RESERVE_BURST.as_secs_f64(), Duration::ZERO);
+        let bonded_us_per_s = (BONDED_US_PER_EPOCH * 1000).div_ceil(params.epoch_ms) as u32;
+        let two_epochs = 2 * Duration::from_millis(params.epoch_ms);
+        Self {
+            challenges: Challenges::new(secret),
+            pools: [BURST, BURST, BURST, RESTORE_BURST]
+                .map(|burst| Allowances::new(allowance.work_us_per_s.get(), total, burst)),
+            reserve: Mutex::new(reserve),
+            bonded: Limit::with_burst(bonded_us_per_s, u32::MAX, two_epochs),
+        }
+    }
+
+    /// Takes payment for a request, or says what work would do.
+    pub fn collect(
+        &self,
+        pool: Pool,
+        from: Origin,
+        cost_us: u64,
+        now: Duration,
+    ) -> Result<Payment, RpcError> {
+        let hashes = cost_us * Challenge::HASHES_PER_US;
+        if from.proof.is_some_and(|proof| self.challenges.redeem(proof, hashes, now)) {
+            return Ok(Payment::Work);
+        }
+        if self.pools[pool as usize].is_open(from.address, now) {
+            self.charge(pool, from.address, cost_us, now);
+            return Ok(Payment::Allowance { pool, address: from.address, cost_us });
+        }
+        let mut reserve = self.reserve.lock();
+        if !reserve.is_open(now) {
+            return Err(RpcError::WorkRequired(self.challenges.issue(hashes, now)));
+        }
+        reserve.charge(cost_us as f64);
+        Ok(Payment::Reserve)
+    }
+
+    /// Charges an allowance, for a cost that may have become known only later.
+    pub fn charge(&self, pool: Pool, address: Line, cost_us: u64, now: Duration) {
+        self.pools[pool as usize].charge(address, cost_us, now);
+    }
+
+    /// Gives back as much of an allowance as a transaction turned out to pay for.
+    pub fn refund(&self, payment: Payment, paid: Amount) {
+        if let Payment::Allowance { pool, address, cost_us } = payment {
+            self.pools[pool as usize].refund(address, cost_us.min(paid.0 / CREDIT_PER_US));
+        }
+    }
+
+    /// Whether a bonded sender is let in on credit.
+    pub fn has_credit(&self, sender: PublicKey, ledger_time: Timestamp) -> bool {
+        self.bonded.is_open(sender, Duration::from_millis(ledger_time.0))
+    }
+
+    /// Charges bonded senders for what a block's fees left unpaid. A surplus pays off their debts.
+    pub fn settle(
+        &self,
+        params: &Params,
+        ledger: &Ledger,
+        block: &[Verified<Checked>],
+        executed: &Executed,
+    ) {
+        let now = Duration::from_millis(executed.checkpoint.time.0);
+        let relay_stake = u128::from(params.relay_stake.0.max(1));
+        for (checked, paid) in block.iter().zip(&executed.paid) {
+            let Ok(body) = &checked.body else { continue };
+            let (sender, role) = match body {
+                Body::Claims { sender, .. } => (sender.key(), Role::Relay),
+                Body::Reports { seat, .. } => (seat.key(), Role::Seat),
+                _ => continue,
+            };
+            let (Some(stake), Some(cost_us)) = (ledger.stake(sender, role), body.bonded_cost_us())
+            else {
+                continue;
+            };
+            let paid_us = paid.0 / CREDIT_PER_US;
+            let balance_us = u128::from(cost_us.abs_diff(paid_us));
+            let units = (balance_us * relay_stake).div_ceil(u128::from(stake.0.max(1))) as usize;
+            if paid_us < cost_us {
+                self.bonded.charge(sender, units, now);
+            } else {
+                self.bonded.refund(sender, units);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINUTE: Duration = Duration::from_secs(60);
+
+    fn charges() -> Charges {
+        Charges::new(Allowance::default(), &Params::for_epoch_ms(600_000), [0; 32])
+    }
+
+    fn origin(number: u32) -> Origin {
+        Origin { address: Line::of(std::net::Ipv4Addr::from_bits(number << 8).into()), proof: None }
+    }
+
+    /// The microseconds that so many addresses get for nothing in each second of a minute's flood.
+    fn free_us_per_s(charges: &Charges, addresses: u32) -> u32 {
+        let is_free = |request: &u32| {
+            let now = MINUTE * *request / 600_000;
+            charges.collect(Pool::Feeless, origin(request % addresses), 1_000, now).is_ok()
+        };
+        (0..600_000).filter(is_free).count() as u32 * 1_000 / 60
+    }
+
+    #[test]
+    fn a_flood_gets_a_bounded_amount_and_takes_nothing_from_other_addresses_or_pools() {
+        let total = Allowance::default().all_work_us_per_s.get();
+        let is_open = |charges: &Charges, pool, from| {
+            (0..100).all(|_| charges.collect(pool, origin(from), 200, MINUTE).is_ok())
+        };
+        let [few, many] = [charges(), charges()];
+        assert!(free_us_per_s(&few, 4) < total / 10);
+        assert!(is_open(&few, Pool::Feeless, 4));
+        let crowd = free_us_per_s(&many, 200_000);
+        assert!((total..total * 6 / 5).contains(&crowd), "{crowd}");
+        assert!(is_open(&many, Pool::Payments, 0));
+    }
+
+    #[test]
+    fn a_whole_ipv6_prefix_gets_a_tenth_of_the_total() {
+        let charges = charges();
+        let is_free = |request: &u16| {
+            let address = Line::of([0x2001, 0xdb8, 1, request << 8, 0, 0, 0, 1].into());
+            let now = MINUTE * u32::from(*request) / 60_000;
+            charges.collect(Pool::Feeless, Origin { address, proof: None }, 1_000, now).is_ok()
+        };
+        let free_ms_per_s = (0..60_000).filter(is_free).count() / 60;
+        assert!((90..=110).contains(&free_ms_per_s), "{free_ms_per_s}");
+        assert!(charges.collect(Pool::Feeless, origin(0), 1_000, MINUTE).is_ok());
+    }
+
+    #[test]
+    fn payments_that_pay_their_fee_never_run_out_and_those_that_fail_do() {
+        let charges = charges();
+        let admitted = |paid| {
+            let pay = |_: &u32| {
+                let payment = charges.collect(Pool::Payments, origin(0), 1_000, MINUTE);
+                payment.map(|payment| charges.refund(payment, paid)).is_ok()
+            };
+            (0..10_000).filter(pay).count()
+        };
+        assert_eq!(admitted(Params::for_epoch_ms(600_000).open_fee), 10_000);
+        assert!(admitted(Amount::ZERO) < 300);
+    }
+}

@@ -1,0 +1,12 @@
+//! Admission control: who pays for a transaction, where it queues, and how it gets into a batch.
+
+pub mod backlog;
+pub mod batcher;
+pub mod charges;
+pub mod fair_queue;
+pub mod precheck;
+pub mod proof_of_work;
+pub mod queue;
+pub mod rate_limits;
+pub mod read_barrier;
+pub mod service;

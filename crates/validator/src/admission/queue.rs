@@ -1,0 +1,210 @@
+//! The lanes in which transactions wait to be checked. It does no I/O.
+//!
+//! Each lane has its own room and its own threads, and is fair among its senders. Lanes never share
+//! a batch, so a forgery slows the batch verification of its own lane only, and not for long: its
+//! sender soon moves to the slow lane.
+
+use std::time::Duration;
+
+use tollgate_protocol::{Action, Digest, Line, PublicKey, Query, Transaction};
+
+use crate::admission::backlog::Ticket;
+use crate::admission::fair_queue::FairQueue;
+use crate::wire::batch::Batch;
+
+/// A batch of this cost takes about as long to check as a full one of receipts.
+pub const BATCH_COST_US: u64 = 18_000;
+/// The least time between batches that are not full. Each costs every validator a sync.
+const LINGER: Duration = Duration::from_millis(20);
+/// The memory that a waiting transaction takes besides its own bytes, its request's included.
+const OVERHEAD_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// Claims and reports under a bonded key, and this validator's own transactions.
+    Staked,
+    /// Whatever else changes the ledger.
+    Open,
+    /// Reads, which nobody pays for.
+    Reads,
+    /// Senders that lately forged a signature.
+    Suspect,
+}
+
+/// Whose turn a transaction takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sender {
+    Validator,
+    Staked(PublicKey),
+    /// Many people share a line, or a relay that forwards for them. Counting each kind of
+    /// transaction apart keeps one's flood of claims from holding up another's new channel.
+    Stranger(Line, Kind),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Spend,
+    Order,
+    Query,
+    Other,
+}
+
+pub struct Waiting {
+    pub encoded: Vec<u8>,
+    pub digest: Digest,
+    pub cost_us: u64,
+    pub sender: Sender,
+    pub ticket: Option<Ticket>,
+    /// Its sender had nothing else in the lane.
+    pub first: bool,
+    /// It names a bonded sender, whose signature has not been checked.
+    pub unproven: bool,
+    /// It has waited once for a peer's batch, which is all that a liar gets.
+    pub was_parked: bool,
+}
+
+pub struct Lane {
+    queue: FairQueue<Sender, Waiting>,
+    cost_us: u64,
+    next_partial: Duration,
+}
+
+impl Class {
+    pub const ALL: [Self; 4] = [Self::Staked, Self::Open, Self::Reads, Self::Suspect];
+
+    /// How many of so many threads may work for it at once.
+    pub fn threads(self, workers: usize) -> usize {
+        match self {
+            Self::Staked => workers.clamp(1, 8),
+            Self::Open => (workers / 4).clamp(1, 4),
+            Self::Reads | Self::Suspect => 1,
+        }
+    }
+
+    /// How long its thread rests after a batch that took so long to check.
+    pub fn rest(self, worked: Duration) -> Duration {
+        match self {
+            Self::Staked | Self::Open => Duration::ZERO,
+            Self::Reads => LINGER,
+            Self::Suspect => LINGER.max(4 * worked),
+        }
+    }
+
+    fn capacity_bytes(self) -> usize {
+        match self {
+            // Every channel's last receipt at once, for two million channels.
+            Self::Staked => 320 << 20,
+            Self::Open => 64 << 20,
+            Self::Reads | Self::Suspect => 16 << 20,
+        }
+    }
+}
+
+impl Kind {
+    pub fn of(transaction: &Transaction) -> Self {
+        match transaction {
+            Transaction::Spend(_) => Self::Spend,
+            Transaction::Order(_) => Self::Order,
+            Transaction::Query { .. } => Self::Query,
+            _ => Self::Other,
+        }
+    }
+}
+
+impl Waiting {
+    pub fn new(
+        transaction: &Transaction,
+        encoded: Vec<u8>,
+        digest: Digest,
+        sender: Sender,
+    ) -> Self {
+        let cost_us = cost_us(transaction);
+        let (ticket, first, unproven, was_parked) = Default::default();
+        Self { encoded, digest, cost_us, sender, ticket, first, unproven, was_parked }
+    }
+}
+
+impl Lane {
+    pub fn new(class: Class) -> Self {
+        let queue = FairQueue::new(class.capacity_bytes());
+        Self { queue, cost_us: 0, next_partial: Duration::ZERO }
+    }
+
+    /// Queues a transaction, unless its sender has had its share of the room.
+    pub fn push(&mut self, mut waiting: Waiting) -> bool {
+        waiting.first = !self.queue.holds(waiting.sender);
+        let cost = waiting.cost_us;
+        let size = waiting.encoded.capacity() + OVERHEAD_BYTES;
+        let queued = self.queue.push(waiting.sender, size, cost, waiting).is_ok();
+        self.cost_us += if queued { cost } else { 0 };
+        queued
+    }
+
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
+    /// How long until a batch should be taken, if there is anything to take.
+    pub fn due_in(&self, now: Duration) -> Option<Duration> {
+        let due = if self.cost_us >= BATCH_COST_US { now } else { self.next_partial };
+        (self.len() > 0).then(|| due.saturating_sub(now))
+    }
+
+    /// The next batch's worth of those that `sift` gives back.
+    pub fn take(
+        &mut self,
+        now: Duration,
+        mut sift: impl FnMut(Waiting) -> Option<Waiting>,
+    ) -> Vec<Waiting> {
+        self.next_partial = now + LINGER;
+        let mut taken = Vec::new();
+        let mut bytes = 0;
+        let mut cost = 0;
+        while bytes < Batch::TARGET_BYTES
+            && cost < BATCH_COST_US
+            && taken.len() < Batch::MAX_TRANSACTIONS
+            && let Some(waiting) = self.queue.pop()
+        {
+            let own_cost = waiting.cost_us;
+            self.cost_us -= own_cost;
+            if let Some(waiting) = sift(waiting) {
+                (bytes, cost) = (bytes + Batch::room_for(waiting.encoded.len()), cost + own_cost);
+                taken.push(waiting);
+            }
+        }
+        taken
+    }
+}
+
+/// Roughly the microseconds that a transaction costs each validator. It bounds a batch, so all
+/// validators must reckon it alike. That is why it is not [`Transaction::cost_us`], which prices
+/// what the one validator that takes a transaction in has to do: its request, its proof, and the
+/// signing of its notes. Counting those here would shrink batches of small reads and withdrawals
+/// four to seven times, and each batch costs every validator a sync.
+pub fn cost_us(transaction: &Transaction) -> u64 {
+    const SIGNATURE: usize = 7;
+    const NOTE: usize = 200;
+    const ITEM: usize = 4;
+    /// A few reads of the register.
+    const MARK: usize = 30;
+    const PAIRING: usize = 1200;
+    let cost = match transaction {
+        Transaction::Claims(claims) => {
+            SIGNATURE * claims.unverified().receipts.len() + claims.unverified().close.len()
+        }
+        Transaction::Spend(spend) => NOTE * spend.notes.len(),
+        Transaction::Order(order) => match &order.unverified().action {
+            Action::Withdraw(notes) => MARK * notes.len(),
+            _ => 0,
+        },
+        Transaction::Reports(reports) => {
+            let reports = reports.unverified();
+            ITEM * reports.reports.len() + 3 * SIGNATURE * reports.channels.len()
+        }
+        Transaction::Beacon(_) => PAIRING,
+        Transaction::Query { query: Query::Accounts(ids), .. } => ITEM * ids.len(),
+        Transaction::Query { query: Query::Channels(ids), .. } => ITEM * ids.len(),
+        Transaction::Query { query: Query::Notes(ids), .. } => MARK * ids.len(),
+    };
+    (2 * SIGNATURE + cost) as u64
+}

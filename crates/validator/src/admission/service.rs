@@ -1,0 +1,358 @@
+//! From a submitted transaction to a sealed batch, and back to its sender with a proof.
+//!
+//! The cheapest tests come first: its shape, what the ledger already knows, who pays, and room in its lane.
+//! Only then are its signatures checked, and only what passes is spread. So a forgery costs one
+//! validator a bounded share of one lane, and the log nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::Shared;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tollgate_limit::rate::Limit;
+use tollgate_protocol::rpc::{self, RpcError};
+use tollgate_protocol::{Amount, Digest, Proof, PublicKey, Refusal, Role, Transaction, codec};
+
+use crate::admission::backlog::{Backlog, Ticket};
+use crate::admission::batcher::{self, Offence, Sealed};
+use crate::admission::charges::{Origin, Payment, Pool};
+use crate::admission::precheck::screen;
+use crate::admission::queue::{Class, Kind, Lane, Sender, Waiting};
+use crate::context::Context;
+use crate::mempool::dissemination::Spread;
+use crate::signing::checkpoints::{Answer, Certifier};
+
+/// How long a forger stays in the slow lane after its last forgery.
+const SUSPICION: Duration = Duration::from_secs(60);
+const WARINESS: Duration = Duration::from_secs(3600);
+const MAX_SUSPECTS: usize = 1 << 16;
+
+/// Where a transaction's answer goes. Dropping it tells its senders to try again.
+pub type Reply = oneshot::Sender<Result<Answer, Refusal>>;
+type Awaited = Shared<oneshot::Receiver<Result<Answer, Refusal>>>;
+
+pub struct Intake {
+    context: Arc<Context>,
+    spread: Arc<Spread>,
+    certifier: Arc<Certifier>,
+    state: Mutex<State>,
+    /// One for each of [`Class::ALL`].
+    arrivals: [Notify; 4],
+}
+
+struct State {
+    lanes: [Lane; 4],
+    /// Everything that is queued, being checked, or in a batch of this validator's.
+    open: BTreeMap<Digest, Open>,
+    /// Those that a peer's batch holds too. A slow answer makes senders ask a second validator, so
+    /// without this the log would carry everything twice just when it is busiest.
+    parked: Vec<(Class, Waiting)>,
+    /// Until when.
+    suspects: BTreeMap<Sender, Duration>,
+    /// A stranger may be a relay or a NAT that speaks for many, who should not all pay for a few
+    /// forgeries. One costs about 20 ms, so this much forgiveness costs a fifth of a core.
+    forgiven: Limit<Sender>,
+    /// Checking who sent claims, singly and on arrival, costs as much as ten receipts in a batch,
+    /// and is wasted on every copy that went to another validator first. So a bonded sender's name
+    /// is taken on trust until the batch is checked, for as long as nobody abuses that.
+    wary_until: Duration,
+    backlog: Backlog,
+}
+
+struct Open {
+    reply: Reply,
+    answer: Awaited,
+    ticket: Option<Ticket>,
+    /// None if it was let in on credit, or is this validator's own.
+    payment: Option<Payment>,
+}
+
+impl Intake {
+    pub fn start(
+        context: Arc<Context>,
+        spread: Arc<Spread>,
+        certifier: Arc<Certifier>,
+        workers: usize,
+    ) -> Arc<Self> {
+        let (open, parked, suspects, wary_until, backlog) = Default::default();
+        let lanes = Class::ALL.map(Lane::new);
+        let forgiven = Limit::new(1, 10);
+        let state =
+            Mutex::new(State { lanes, open, parked, suspects, forgiven, wary_until, backlog });
+        let arrivals = Default::default();
+        let intake = Arc::new(Self { context, spread, certifier, state, arrivals });
+        for class in Class::ALL {
+            for _ in 0..class.threads(workers) {
+                intake.context.spawn(intake.clone().work(class));
+            }
+        }
+        intake
+    }
+
+    /// Logs a transaction that came from outside.
+    pub async fn submit(&self, transaction: Transaction, from: Origin) -> Result<Proof, RpcError> {
+        transaction.check_shape().map_err(RpcError::NotAdmitted)?;
+        let encoded = codec::encode(&transaction);
+        if encoded.len() > Transaction::MAX_BYTES {
+            return Err(RpcError::NotAdmitted(Refusal::Oversized));
+        }
+        let digest = Transaction::digest_of_encoded(&encoded);
+        if let Some(answer) = self.certifier.acknowledgement(digest).await {
+            return Ok(answer.proof());
+        }
+        let signer: Option<(PublicKey, Role)> = match &transaction {
+            Transaction::Claims(claims) => Some((claims.signer(), Role::Relay)),
+            Transaction::Reports(reports) => Some((reports.signer(), Role::Seat)),
+            _ => None,
+        };
+        let staked = {
+            let ledger = self.context.ledger.read().await;
+            let staked = signer.filter(|(key, role)| ledger.stake(*key, *role).is_some());
+            // A relay needs even its refusals certified, to know that it can drop those receipts.
+            if staked.is_none() {
+                screen(&ledger, &transaction).map_err(RpcError::NotAdmitted)?;
+            }
+            staked
+        };
+        let has_credit = |(key, _)| self.context.charges.has_credit(key, self.context.tip().time);
+        let on_credit = staked.is_some_and(has_credit);
+        let payment = if on_credit { None } else { Some(self.collect(&transaction, from)?) };
+        let stranger = Sender::Stranger(from.address, Kind::of(&transaction));
+        let sender = staked.map_or(stranger, |(key, _)| Sender::Staked(key));
+        let mut waiting = Waiting::new(&transaction, encoded, digest, sender);
+        if staked.is_some() {
+            waiting.unproven = !self.is_wary();
+            if !waiting.unproven && !batcher::is_authentic(&self.context.network, &transaction) {
+                return Err(RpcError::NotAdmitted(Refusal::BadSignature));
+            }
+        }
+        let answer = self.enqueue(waiting, payment)?;
+        drop(transaction);
+        self.wait(answer).await
+    }
+
+    /// Logs a transaction of this validator's own.
+    pub async fn submit_own(&self, transaction: Transaction) -> Result<Proof, RpcError> {
+        let encoded = codec::encode(&transaction);
+        let digest = transaction.digest();
+        self.wait(
+            self.enqueue(Waiting::new(&transaction, encoded, digest, Sender::Validator), None)?,
+        )
+        .await
+    }
+
+    /// Queues again whatever a peer's batch turned out not to bring into the log.
+    pub fn unpark(&self) {
+        let state = &mut *self.state.lock();
+        for (class, waiting) in std::mem::take(&mut state.parked) {
+            let digest = waiting.digest;
+            if !state.open.contains_key(&digest) {
+                continue;
+            }
+            if self.spread.carries(digest) {
+                state.parked.push((class, waiting));
+            } else if state.lanes[class as usize].push(waiting) {
+                self.arrivals[class as usize].notify_one();
+            } else {
+                state.close(digest);
+            }
+        }
+    }
+
+    /// Hands over the replies that wait for any of these transactions, each with its place. It does
+    /// not matter whose batch they were in.
+    pub fn claim(&self, digests: impl Iterator<Item = Digest>) -> Vec<(usize, Reply)> {
+        let mut state = self.state.lock();
+        digests
+            .enumerate()
+            .filter_map(|(place, digest)| Some((place, state.close(digest)?)))
+            .collect()
+    }
+
+    /// Gives back the allowances that these transactions' fees have paid for. Call it before `claim`.
+    pub fn refund(&self, paid: impl Iterator<Item = (Digest, Amount)>) {
+        let state = self.state.lock();
+        for (digest, paid) in paid {
+            if let Some(payment) = state.open.get(&digest).and_then(|open| open.payment) {
+                self.context.charges.refund(payment, paid);
+            }
+        }
+    }
+
+    pub fn backlog<R>(&self, with: impl FnOnce(&mut Backlog) -> R) -> R {
+        with(&mut self.state.lock().backlog)
+    }
+
+    /// A relay cannot check what it forwards, so its users may share an address with a forger. The
+    /// surcharge keeps the forger from filling the slow lane, where they all have to wait.
+    fn collect(&self, transaction: &Transaction, from: Origin) -> Result<Payment, RpcError> {
+        let sender = Sender::Stranger(from.address, Kind::of(transaction));
+        let is_suspect = self.state.lock().is_suspect(sender, self.context.now());
+        let surcharge = if is_suspect { transaction.forgery_surcharge() } else { 1 };
+        self.context.charge(Pool::of(transaction), from, transaction.cost_us() * surcharge)
+    }
+
+    fn is_wary(&self) -> bool {
+        self.context.now() < self.state.lock().wary_until
+    }
+
+    async fn wait(&self, answer: Awaited) -> Result<Proof, RpcError> {
+        match self.context.host.within(Duration::from_millis(rpc::WAIT_MS), answer).await {
+            Some(Ok(answer)) => answer.map(|answer| answer.proof()).map_err(RpcError::NotAdmitted),
+            Some(Err(_)) | None => Err(RpcError::NotYet),
+        }
+    }
+
+    fn enqueue(&self, mut waiting: Waiting, payment: Option<Payment>) -> Result<Awaited, RpcError> {
+        let now = self.context.now();
+        let digest = waiting.digest;
+        let state = &mut *self.state.lock();
+        if let Some(open) = state.open.get(&digest) {
+            return Ok(open.answer.clone());
+        }
+        let class = match waiting.sender {
+            sender if state.is_suspect(sender, now) => Class::Suspect,
+            Sender::Validator | Sender::Staked(_) => Class::Staked,
+            Sender::Stranger(_, Kind::Query) => Class::Reads,
+            Sender::Stranger(..) => Class::Open,
+        };
+        let holds_epoch_open = class == Class::Staked && waiting.sender != Sender::Validator;
+        let ticket = holds_epoch_open.then(|| state.backlog.arrive(now));
+        waiting.ticket = ticket;
+        if holds_epoch_open && !self.spread.carries(digest) {
+            state.backlog.saw_news(now);
+        }
+        if !state.lanes[class as usize].push(waiting) {
+            ticket.into_iter().for_each(|ticket| state.backlog.leave(ticket));
+            return Err(RpcError::Busy);
+        }
+        let (reply, answer) = oneshot::channel();
+        let answer = answer.shared();
+        state.open.insert(digest, Open { reply, answer: answer.clone(), ticket, payment });
+        self.context.metrics.queued.set(state.queued());
+        self.arrivals[class as usize].notify_one();
+        Ok(answer)
+    }
+
+    async fn work(self: Arc<Self>, class: Class) {
+        let context = &self.context;
+        let arrivals = &self.arrivals[class as usize];
+        loop {
+            let due_in = self.state.lock().lanes[class as usize].due_in(context.now());
+            match due_in {
+                None => arrivals.notified().await,
+                Some(Duration::ZERO) => {
+                    self.spread.room().await;
+                    let worker = context.workers.acquire().await;
+                    let started = context.now();
+                    let ledger_time = context.tip().time;
+                    let has_credit = |key| context.charges.has_credit(key, ledger_time);
+                    let taken = self.state.lock().take(class, started, &self.spread, has_credit);
+                    if !taken.is_empty() {
+                        // Another thread may find a full batch behind this one.
+                        arrivals.notify_one();
+                        self.seal(taken).await;
+                    }
+                    drop(worker);
+                    let rest = class.rest(context.now() - started);
+                    if !rest.is_zero() {
+                        context.host.sleep(rest).await;
+                    }
+                }
+                Some(linger) => context.host.sleep(linger).await,
+            }
+        }
+    }
+
+    /// Checks transactions, and spreads those that somebody really sent.
+    async fn seal(&self, taken: Vec<Waiting>) {
+        let network = self.context.network.clone();
+        let me = self.context.me;
+        let height = self.context.tip().height;
+        let wary = self.is_wary();
+        let seal = move || batcher::seal(&network, me, height, taken, wary);
+        let Sealed { batch, admitted, offences } = self.context.host.compute(seal).await;
+        if !admitted.is_empty() {
+            self.spread.publish(batch, admitted).await;
+        }
+        let now = self.context.now();
+        self.context.metrics.forgeries.inc_by(offences.len() as u64);
+        let mut state = self.state.lock();
+        for Offence { digest, culprit, refusal } in offences {
+            match culprit {
+                Some(sender) => state.suspect(sender, now),
+                None => state.wary_until = now + WARINESS,
+            }
+            if let Some(refusal) = refusal
+                && let Some(reply) = state.close(digest)
+            {
+                reply.send(Err(refusal)).ok();
+            }
+        }
+        self.context.metrics.queued.set(state.queued());
+    }
+}
+
+impl State {
+    fn take(
+        &mut self,
+        class: Class,
+        now: Duration,
+        spread: &Spread,
+        has_credit: impl Fn(PublicKey) -> bool,
+    ) -> Vec<Waiting> {
+        let Self { lanes, open, suspects, backlog, parked, .. } = self;
+        if lanes[class as usize].due_in(now) != Some(Duration::ZERO) {
+            return Vec::new();
+        }
+        lanes[class as usize].take(now, |waiting| {
+            if let Some(ticket) = waiting.ticket.filter(|_| waiting.first) {
+                backlog.served_first(ticket, now);
+            }
+            // It is gone if it went through another validator meanwhile.
+            let on_credit = open.get(&waiting.digest)?.payment.is_none();
+            // Otherwise a bond would buy a whole lane's worth before its first charge.
+            let in_debt =
+                on_credit && matches!(waiting.sender, Sender::Staked(key) if !has_credit(key));
+            // What a forger queued before it was found out would poison one batch after another.
+            let suspected = suspects.get(&waiting.sender).is_some_and(|until| now < *until);
+            if in_debt || (suspected && class != Class::Suspect) {
+                backlog.leave(open.remove(&waiting.digest)?.ticket?);
+                return None;
+            }
+            if !waiting.was_parked && spread.carries(waiting.digest) {
+                parked.push((class, Waiting { was_parked: true, ..waiting }));
+                return None;
+            }
+            Some(waiting)
+        })
+    }
+
+    fn close(&mut self, digest: Digest) -> Option<Reply> {
+        let Open { reply, ticket, .. } = self.open.remove(&digest)?;
+        ticket.into_iter().for_each(|ticket| self.backlog.leave(ticket));
+        Some(reply)
+    }
+
+    fn is_suspect(&self, sender: Sender, now: Duration) -> bool {
+        self.suspects.get(&sender).is_some_and(|until| now < *until)
+    }
+
+    fn suspect(&mut self, sender: Sender, now: Duration) {
+        if matches!(sender, Sender::Stranger(..)) && self.forgiven.allows(sender, 1, now) {
+            return;
+        }
+        if self.suspects.len() >= MAX_SUSPECTS {
+            // Strangers sort last, and their suspicion matters least.
+            self.suspects.pop_last();
+        }
+        self.suspects.insert(sender, now + SUSPICION);
+    }
+
+    fn queued(&self) -> i64 {
+        self.lanes.iter().map(Lane::len).sum::<usize>() as i64
+    }
+}

@@ -1,0 +1,133 @@
+//! The front page.
+
+use axum::extract::State;
+use axum::response::Html;
+use tollgate_ledger::{Candidate, Membership};
+use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, Supply, ValidatorId};
+use tollgate_web::chart::{Series, chart};
+use tollgate_web::page::{self, Markup, Tone, badge, exact, html, section, table, text, tiles};
+
+use super::{bytes, frame, money, speed};
+use crate::Status;
+use crate::api::history::Totals;
+use crate::api::state::Desk;
+
+pub async fn show(desk: State<Desk>) -> Html<String> {
+    let validator = &desk.validator;
+    let epochs = desk.history.epochs();
+    let status = validator.status();
+    if !status.caught_up {
+        let advice = format!("It has reached block {}, and shows nothing yet.", status.height);
+        let notice = page::notice(Tone::Warning, "This validator is catching up.", advice);
+        return frame(validator, html! { (notice) (validators(&status, &[])) });
+    }
+    let ledger = validator.context.ledger.read().await;
+    let body = html! {
+        @if status.stalled {
+            (page::notice(
+                Tone::Bad,
+                "No block has come for a while, so these figures may be old.",
+                "Relays go on carrying traffic, and are paid for it once a quorum is back.",
+            ))
+        }
+        (summary(&status, ledger.census().channels, epochs.last()))
+        (charts(&epochs))
+        (recent(&epochs))
+        (supply(ledger.issued(), ledger.supply()))
+        (validators(&status, &ledger.validators()))
+    };
+    frame(validator, body)
+}
+
+fn summary(status: &Status, channels: usize, last: Option<&(Epoch, Totals)>) -> Markup {
+    let totals = last.map(|(_, totals)| *totals).unwrap_or_default();
+    let when = html! {
+        @if let Some((epoch, _)) = last { "in epoch " (epoch) } @else { "nothing has settled yet" }
+    };
+    let left_s = status.epoch_ends_ms.ms_since(status.time_ms) / 1000;
+    tiles([
+        ("Epoch", exact("epoch", status.epoch.0), html! { "ends in " (left_s) " s" }),
+        ("Paid", bytes("last_paid_bytes", totals.paid), when),
+        (
+            "Capacity",
+            speed("last_capacity_bps", totals.capacity),
+            html! { (totals.scored) " of " (totals.relays) " relays scored" },
+        ),
+        ("Channels", exact("channels", channels as u64), text("open or lately closed")),
+    ])
+}
+
+fn charts(epochs: &[(Epoch, Totals)]) -> Markup {
+    let labels: Vec<_> = epochs.iter().map(|(epoch, _)| format!("epoch {epoch}")).collect();
+    let each = |part: fn(&Totals) -> u64| epochs.iter().map(move |(_, totals)| part(totals));
+    let traffic = [
+        Series::bars("paid", each(|it| it.paid.0)),
+        Series::bars("probes", each(|it| it.probes.0)),
+        Series::line("held", each(|it| it.held.0).map(Some)),
+    ];
+    let capacity = [Series::line("sum of scores", each(|it| it.capacity.0).map(Some))];
+    let body = html! {
+        (chart(&labels, &traffic, |count| ByteCount(count).to_string()))
+        (chart(&labels, &capacity, |rate| Rate(rate).to_string()))
+    };
+    let hint = "Relays are paid for what users signed, up to their measured capacity. The rest is \
+                held for later epochs. Probes earn nothing.";
+    section("Traffic and capacity", hint, body)
+}
+
+fn recent(epochs: &[(Epoch, Totals)]) -> Markup {
+    let row = |(epoch, totals): &(Epoch, Totals)| {
+        [
+            html! { a href=(format!("/epochs/{epoch}")) { "Epoch " (epoch) } },
+            exact("relays", totals.relays as u64),
+            bytes("signed_bytes", totals.signed),
+            bytes("probe_bytes", totals.probes),
+            bytes("paid_bytes", totals.paid),
+            bytes("held_bytes", totals.held),
+            money("fee", totals.fees),
+        ]
+    };
+    let headings = ["Settled", "Relays", "Signed", "Probes", "Paid", "Held", "Fees"];
+    let rows = table(headings, epochs.iter().rev().take(10).map(row), "None has settled yet.");
+    section("Epochs", "Open one to find a relay, or to go further back.", rows)
+}
+
+fn supply(issued: Amount, supply: Supply) -> Markup {
+    let Supply { accounts, notes, escrow, held, staked, fees, burned } = supply;
+    let parts = [
+        ("accounts", "In accounts", accounts),
+        ("notes", "In notes", notes),
+        ("escrow", "In channels", escrow),
+        ("held", "Owed to relays", held),
+        ("staked", "At stake", staked),
+        ("fees", "Fees, for seats", fees),
+        ("burned", "Burned", burned),
+        ("issued", "Issued", issued),
+    ];
+    let rows = parts.map(|(name, label, it)| [text(label), text(it), exact(name, it.0)]);
+    let hint = "One unit buys one byte. The parts add up to what was issued, after every block.";
+    section("Supply", hint, table(["Where", "Credit", "Units"], rows, ""))
+}
+
+fn validators(status: &Status, candidates: &[Candidate]) -> Markup {
+    let others = candidates.iter().map(|it| it.id).filter(|id| !status.committee.contains(id));
+    let row = |id: ValidatorId| {
+        let candidate = candidates.iter().find(|candidate| candidate.id == id);
+        let membership = candidate.map_or(Membership::Member, |candidate| candidate.membership);
+        let votes = match candidate.map_or(0, |candidate| candidate.votes.len()) {
+            0 => String::new(),
+            count if membership == Membership::Applicant => format!("{count} to approve"),
+            count => format!("{count} to evict"),
+        };
+        let health = match status.reachable.contains(&id) {
+            _ if id == status.id => badge(Tone::Good, "this one"),
+            true => badge(Tone::Good, "in touch"),
+            false => badge(Tone::Bad, "silent"),
+        };
+        let stake = html! { @if let Some(it) = candidate { (money("stake", it.stake)) } };
+        [page::id(id), text(membership.name()), text(votes), stake, health]
+    };
+    let rows = status.committee.iter().copied().chain(others).map(row);
+    let hint = format!("More than two thirds must be in touch. This is block {}.", status.height);
+    section("Validators", &hint, table(["Validator", "Role", "Votes", "Stake", "Health"], rows, ""))
+}

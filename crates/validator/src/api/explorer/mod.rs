@@ -1,0 +1,66 @@
+//! The public explorer: epochs, payouts, committees, supply and the validators' health.
+//!
+//! No page grows with the network. Tables are shown a page at a time, and searched by the start of
+//! a relay's id, which their order makes a binary search.
+
+mod epoch;
+mod home;
+
+use axum::Router;
+use axum::http::StatusCode;
+use axum::response::{Html, IntoResponse, Response};
+use axum::routing::get;
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{Amount, ByteCount, Rate};
+use tollgate_web::page::{self, Markup, Tone, badge};
+
+use crate::Validator;
+use crate::api::state::Desk;
+
+pub fn routes() -> Router<Desk> {
+    Router::new()
+        .route("/", get(home::show))
+        .route("/epochs/{epoch}", get(epoch::payouts))
+        .route("/epochs/{epoch}/relays/{relay}", get(epoch::relay))
+}
+
+fn frame(validator: &Validator, body: Markup) -> Html<String> {
+    let status = match validator.status() {
+        status if !status.caught_up => badge(Tone::Warning, "catching up"),
+        status if status.stalled => badge(Tone::Bad, "no quorum"),
+        status if !status.voting => badge(Tone::Warning, "following"),
+        _ => badge(Tone::Good, "voting"),
+    };
+    page::page("explorer", &validator.context.network, status, body)
+}
+
+fn frame_or_excuse(validator: &Validator, body: Result<Markup, RpcError>) -> Response {
+    let (status, what, advice) = match body {
+        Ok(body) => return frame(validator, body).into_response(),
+        Err(RpcError::NotFound) => {
+            let advice = "The epoch has not settled yet, or the relay had no part in it.";
+            (StatusCode::NOT_FOUND, "There is nothing here.", advice)
+        }
+        Err(_) => {
+            let advice = "It is catching up, or cannot reach the others. Try another.";
+            (StatusCode::SERVICE_UNAVAILABLE, "This validator cannot answer now.", advice)
+        }
+    };
+    (status, frame(validator, page::notice(Tone::Warning, what, advice))).into_response()
+}
+
+fn bytes(name: &str, count: ByteCount) -> Markup {
+    page::figure(name, count, count.0)
+}
+
+fn money(name: &str, amount: Amount) -> Markup {
+    page::figure(name, amount, amount.0)
+}
+
+fn speed(name: &str, rate: Rate) -> Markup {
+    page::figure(name, rate, rate.0)
+}
+
+fn score(rate: Option<Rate>) -> Markup {
+    rate.map_or_else(|| badge(Tone::Warning, "withheld"), |rate| speed("capacity_bps", rate))
+}

@@ -1,0 +1,129 @@
+//! The JSON API, for people and their scripts. `docs/validator.md` lists its paths.
+//!
+//! An answer is [never older than the question](crate::api::linearizable). A validator that cannot reach a
+//! quorum says 503 instead.
+
+use axum::extract::{Path, Query, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Extension, Json, Router};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tollgate_ledger::Candidate;
+use tollgate_protocol::rpc::{self, RpcError};
+use tollgate_protocol::{ChannelId, Epoch, Line, Measurement, Payout};
+
+use crate::Settled;
+use crate::api::state::Desk;
+use crate::storage::epoch::Listed;
+
+/// Which rows of a table are wanted. By default, all.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct Selection {
+    /// The start of a relay's id.
+    pub relay: String,
+    pub offset: usize,
+    limit: Option<usize>,
+}
+
+/// Why there is no answer.
+pub struct Failure(RpcError);
+
+pub fn routes() -> Router<Desk> {
+    Router::new()
+        .route("/v1/status", get(async |desk: State<Desk>| Json(desk.validator.status())))
+        .route("/v1/epochs/{epoch}", get(epoch))
+        .route("/v1/epochs/{epoch}/payouts", get(table::<Payout>))
+        .route("/v1/epochs/{epoch}/probes", get(table::<Measurement>))
+        .route("/v1/channels/{id}", get(channel))
+        .route("/v1/supply", get(supply))
+        .route("/v1/validators", get(validators))
+        .route("/v1/endpoints", get(endpoints))
+}
+
+/// Makes any validator a seed, from which a node with an old network file learns of the others.
+async fn endpoints(
+    desk: State<Desk>,
+    Extension(from): Extension<Line>,
+) -> Result<Json<Value>, Failure> {
+    match desk.validator.answer(rpc::Request::Network, from).await? {
+        rpc::Response::Network(file) => Ok(Json(json!(file.endpoints))),
+        _ => Err(RpcError::NotFound.into()),
+    }
+}
+
+async fn epoch(desk: State<Desk>, Path(epoch): Path<Epoch>) -> Result<Json<Value>, Failure> {
+    let validator = &desk.validator;
+    let certified = validator.if_settled(epoch, validator.archive.summary(epoch)).await?;
+    let mut answer = json!(certified.unverified());
+    answer["root"] = json!(certified.unverified().root());
+    answer["certificate"] = json!(certified.signature());
+    Ok(Json(answer))
+}
+
+async fn channel(desk: State<Desk>, Path(id): Path<ChannelId>) -> Result<Json<Value>, Failure> {
+    desk.validator.freshen().await?;
+    let channel = desk.validator.context.ledger.read().await.channel(id);
+    let channel = channel.ok_or(RpcError::NotFound)?;
+    Ok(Json(json!({
+        "relay": channel.terms.relay,
+        "deposit_bytes": channel.terms.deposit,
+        "saved_bytes": channel.saved,
+        "expires_epoch": channel.terms.expires,
+        "closed": channel.closed,
+    })))
+}
+
+async fn supply(desk: State<Desk>) -> Result<Json<Value>, Failure> {
+    desk.validator.freshen().await?;
+    let ledger = desk.validator.context.ledger.read().await;
+    Ok(Json(json!({ "issued": ledger.issued(), "where": ledger.supply() })))
+}
+
+async fn validators(desk: State<Desk>) -> Result<Json<Value>, Failure> {
+    desk.validator.freshen().await?;
+    let candidates = desk.validator.context.ledger.read().await.validators();
+    let row = |Candidate { id, stake, membership, votes, .. }| json!({ "id": id, "stake": stake, "membership": membership.name(), "votes": votes });
+    Ok(Json(candidates.into_iter().map(row).collect()))
+}
+
+async fn table<R: Listed>(
+    desk: State<Desk>,
+    Extension(from): Extension<Line>,
+    Path(epoch): Path<Epoch>,
+    Query(selection): Query<Selection>,
+) -> Result<Response, Failure> {
+    /// How much longer a row is in JSON.
+    const SWELLING: usize = 3;
+    let validator = &desk.validator;
+    let settled = validator.if_settled(epoch, validator.archive.get(epoch)).await?;
+    validator.charge_rows(from, selection.of::<R>(&settled).len() * R::WEIGHT * SWELLING)?;
+    let encode = move || serde_json::to_vec(selection.of::<R>(&settled));
+    let json = validator.context.host.compute(encode).await.expect("rows have only plain fields");
+    Ok(([(header::CONTENT_TYPE, "application/json")], json).into_response())
+}
+
+impl Selection {
+    fn of<'a, R: Listed>(&self, settled: &'a Settled) -> &'a [R] {
+        let rest = R::of(settled).search(&self.relay).get(self.offset..).unwrap_or_default();
+        self.limit.and_then(|limit| rest.get(..limit)).unwrap_or(rest)
+    }
+}
+
+impl From<RpcError> for Failure {
+    fn from(error: RpcError) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let status = match self.0 {
+            RpcError::NotFound => StatusCode::NOT_FOUND,
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        (status, Json(json!({ "error": self.0.to_string() }))).into_response()
+    }
+}

@@ -1,0 +1,44 @@
+//! Reads for the JSON API and the explorer, whose answers carry no certificate.
+//!
+//! What can change, and any claim that something does not exist, is read behind the
+//! [barrier](crate::admission::read_barrier). So an answer is never older than the question, and a validator that
+//! cannot reach a quorum gives none.
+
+use std::time::Duration;
+
+use tollgate_protocol::Epoch;
+use tollgate_protocol::rpc::RpcError;
+
+use crate::Validator;
+
+/// Several blocks across the widest network, and less than a script's usual patience.
+const PATIENCE: Duration = Duration::from_millis(2500);
+
+impl Validator {
+    /// Waits until the ledger here has all that was saved anywhere before now.
+    pub(crate) async fn freshen(&self) -> Result<(), RpcError> {
+        let status = self.status();
+        if !status.caught_up || status.stalled {
+            return Err(RpcError::CatchingUp);
+        }
+        let passed = self.context.host.within(PATIENCE, self.barrier.pass()).await;
+        passed.and_then(Result::ok).ok_or(RpcError::CatchingUp)
+    }
+
+    /// Reads something of an epoch, unless that is surely not settled yet.
+    pub(crate) async fn if_settled<T>(
+        &self,
+        epoch: Epoch,
+        read: impl Future<Output = Result<T, RpcError>>,
+    ) -> Result<T, RpcError> {
+        let status = self.status();
+        if !status.caught_up || status.settled_epoch < Some(epoch) {
+            self.freshen().await?;
+            if self.context.ledger.read().await.checkpoint().and_then(|it| it.settled) < Some(epoch)
+            {
+                return Err(RpcError::NotFound);
+            }
+        }
+        self.context.host.within(PATIENCE, read).await.unwrap_or(Err(RpcError::CatchingUp))
+    }
+}

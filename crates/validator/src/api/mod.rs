@@ -1,0 +1,10 @@
+//! The public port: nodes' RPC, the JSON API and the explorer.
+
+pub mod explorer;
+pub mod history;
+pub mod json;
+pub mod linearizable;
+pub mod quota;
+pub mod rpc;
+pub mod server;
+pub mod state;

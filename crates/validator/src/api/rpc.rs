@@ -1,0 +1,218 @@
+//! Answers to [`Request`]s.
+
+use std::num::NonZeroU32;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tollgate_limit::rate::Limit;
+use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
+use tollgate_protocol::{
+    Blinded, DrawProof, Endpoint, Epoch, Generation, Line, Measurement, NetworkFile, Note, Sealed,
+    Transaction,
+};
+
+use crate::admission::charges::{Origin, Pool};
+use crate::api::quota::Budget;
+use crate::storage::epoch::Listed;
+use crate::{Allowance, Settled, Validator};
+
+/// A few seconds' work.
+const WAITING_NOTES: usize = 16 * Transaction::MAX_ITEMS;
+
+pub struct Limits {
+    rows: Limit<Line>,
+    lookups: Limit<Line>,
+    /// Notes that wait for the mint, which will sign a paid one as often as it is asked.
+    notes: Budget,
+}
+
+impl Limits {
+    pub fn new(allowance: Allowance) -> Self {
+        let limit = |each: NonZeroU32| Limit::new(each.get(), each.get().saturating_mul(3));
+        Self {
+            rows: limit(allowance.rows_per_s),
+            lookups: limit(allowance.lookups_per_s),
+            notes: Budget::new(WAITING_NOTES),
+        }
+    }
+}
+
+impl Validator {
+    /// Answers a request that came from this line, within [`rpc::WAIT_MS`].
+    pub async fn answer(&self, request: Request, from: Line) -> Reply {
+        self.answer_from(request, Origin { address: from, proof: None }).await
+    }
+
+    /// The same, for a request that may have come with a proof of work.
+    pub(crate) async fn answer_from(&self, request: Request, from: Origin) -> Reply {
+        let context = &self.context;
+        let limit = Duration::from_millis(rpc::WAIT_MS);
+        let can_serve = context.engine.status().caught_up && context.is_admitted(context.me);
+        // Every relay has a request waiting at an epoch's end, so the larger, rarer kinds are boxed.
+        let reply = match request {
+            _ if !can_serve && !matches!(request, Request::Network | Request::Validators) => {
+                Some(Err(RpcError::CatchingUp))
+            }
+            Request::Sealed(sealed) => {
+                context.host.within(limit, Box::pin(self.open(sealed, from))).await
+            }
+            request => context.host.within(limit, pin!(self.dispatch(request, from))).await,
+        };
+        let reply = reply.unwrap_or(Err(RpcError::NotYet));
+        context.metrics.answered(&reply);
+        reply
+    }
+
+    /// Charges a line for so many rows of a table.
+    pub(crate) fn charge_rows(&self, from: Line, rows: usize) -> Result<(), RpcError> {
+        self.limits.rows.allows(from, rows, self.context.now()).then_some(()).ok_or(RpcError::Busy)
+    }
+
+    fn charge_lookup(&self, from: Line) -> Result<(), RpcError> {
+        self.limits.lookups.allows(from, 1, self.context.now()).then_some(()).ok_or(RpcError::Busy)
+    }
+
+    async fn open(&self, sealed: Sealed, from: Origin) -> Reply {
+        let gateway = self.gateway.get(self.near(sealed.key)?).await?;
+        let dispatch = |request, proof| self.dispatch(request, Origin { proof, ..from });
+        gateway.answer(&sealed, dispatch).await
+    }
+
+    async fn dispatch(&self, request: Request, origin: Origin) -> Reply {
+        let from = origin.address;
+        if let Request::Discover(_) = request {
+            self.context.charge(Pool::Directory, origin, request.cost_us())?;
+        }
+        Ok(match request {
+            Request::Network => Response::Network(Box::new(self.network_file(from)?)),
+            Request::Validators => {
+                Response::Validators(Box::new(self.list_signer.newest().await), self.endpoints())
+            }
+            Request::Tip => Response::Tip(self.certifier.newest().await),
+            Request::Submit(sent) => Response::Proof(self.intake.submit(sent, origin).await?),
+            Request::GatewayKey => Response::GatewayKey(self.gateway.current().await),
+            Request::Sealed(_) => return Err(RpcError::Forbidden),
+            Request::Mint(notes) => Box::pin(self.mint(&notes, origin)).await?,
+            Request::Epoch(epoch) => {
+                Response::Epoch(self.archive.summary(self.near(epoch)?).await?)
+            }
+            Request::Payout(epoch, relay) => {
+                let Settled { summary, payouts, .. } = &*self.settled(epoch).await?;
+                Response::Payout(payouts.prove(relay, summary).ok_or(RpcError::NotFound)?.into())
+            }
+            Request::Measurement(epoch, relay) => {
+                let Settled { summary, probes, .. } = &*self.settled(epoch).await?;
+                Response::Measurement(
+                    probes.prove(relay, summary).ok_or(RpcError::NotFound)?.into(),
+                )
+            }
+            Request::Payouts(epoch) => {
+                let Settled { summary, payouts, .. } = &*self.settled(epoch).await?;
+                self.charge_rows(from, payouts.rows().len())?;
+                Response::Payouts(summary.clone(), payouts.rows().to_vec())
+            }
+            Request::Measurements(epoch) => {
+                let Settled { summary, probes, .. } = &*self.settled(epoch).await?;
+                self.charge_rows(from, probes.rows().len() * Measurement::WEIGHT)?;
+                Response::Measurements(summary.clone(), probes.rows().to_vec())
+            }
+            Request::Draw(epoch) => {
+                let draw = self.draw(epoch).await?;
+                self.charge_rows(from, draw.roster.relays.len() + draw.roster.seats.len())?;
+                Response::Draw(DrawProof::clone(&draw))
+            }
+            Request::Line => Response::Line(from, self.addresses.certify_prefix(from).await?),
+            Request::Announce(descriptor) => {
+                self.charge_lookup(from)?;
+                // A relay announces itself the moment that some validator has shown it its bond.
+                if !self.addresses.is_bonded(descriptor.signer()).await {
+                    Box::pin(self.barrier.pass()).await?;
+                }
+                Box::pin(self.addresses.announce(descriptor)).await?;
+                Response::Announced
+            }
+            Request::Discover(request) => {
+                self.charge_lookup(from)?;
+                Response::Listings(Box::pin(self.addresses.discover(request)).await?)
+            }
+            Request::Meet(request) => {
+                self.charge_lookup(from)?;
+                Response::Listings(Box::pin(self.addresses.meet(request)).await?)
+            }
+            Request::Locate(request) => {
+                self.charge_lookup(from)?;
+                self.draws.get(self.near(request.unverified().epoch)?).await;
+                Response::Listings(Box::pin(self.addresses.locate(request)).await?)
+            }
+        })
+    }
+
+    fn network_file(&self, from: Line) -> Result<NetworkFile, RpcError> {
+        let genesis = self.context.network.genesis();
+        self.charge_rows(from, genesis.accounts.len())?;
+        Ok(NetworkFile { genesis: genesis.clone(), endpoints: self.endpoints() })
+    }
+
+    /// Where the members are, by the ledger or else by this validator's network file.
+    fn endpoints(&self) -> Vec<Endpoint> {
+        let list = self.context.progress.read(|progress| progress.list.clone());
+        let known = || list.endpoints.iter().chain(&self.endpoints);
+        let locate = |&member| known().find(|endpoint| endpoint.id == member).cloned();
+        list.members.iter().filter_map(locate).collect()
+    }
+
+    async fn mint(&self, notes: &[(Generation, Blinded)], origin: Origin) -> Reply {
+        let from = origin.address;
+        if notes.len() > Transaction::MAX_ITEMS {
+            return Err(RpcError::Malformed("too many notes at once".into()));
+        }
+        self.charge_rows(from, notes.len())?;
+        let _waiting = self.limits.notes.take(from, notes.len()).ok_or(RpcError::Busy)?;
+        let on_disk = self.mint.not_in_memory(notes).await as u64;
+        if on_disk > 0 {
+            self.context.charge(Pool::OldNotes, origin, on_disk * Note::LOOKUP_US)?;
+        }
+        let mut paid = self.mint.paid(notes).await;
+        // A wallet that is wrongly told "never paid for" could give its money up for lost.
+        if paid.contains(&None) {
+            Box::pin(self.barrier.pass()).await?;
+            paid = self.mint.paid(notes).await;
+        }
+        // A withdrawal's price covers signing its notes once, and soon.
+        let signing_us = self.mint.old_and_uncached(notes, &paid).await as u64 * Note::SIGNING_US;
+        self.context.charges.charge(Pool::OldNotes, from, signing_us, self.context.now());
+        self.mint.sign(notes, &paid).await.map(Response::Minted)
+    }
+
+    async fn settled(&self, epoch: Epoch) -> Result<Arc<Settled>, RpcError> {
+        self.archive.get(self.near(epoch)?).await
+    }
+
+    async fn draw(&self, epoch: Epoch) -> Result<Arc<DrawProof>, RpcError> {
+        match self.draws.get(self.near(epoch)?).await {
+            Some(draw) => Ok(draw),
+            None => self.archive.get(epoch).await?.draw.clone().ok_or(RpcError::NotFound),
+        }
+    }
+
+    /// Requests wait only for what could happen while they do.
+    fn near(&self, epoch: Epoch) -> Result<Epoch, RpcError> {
+        (epoch <= self.context.tip().epoch.next()).then_some(epoch).ok_or(RpcError::NotYet)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::state::REQUEST_BYTES;
+
+    #[test]
+    fn a_waiting_request_takes_no_more_memory_than_it_is_charged() {
+        fn size<'a, Answer>(_: impl Fn(&'a Validator, Request, Origin) -> Answer) -> usize {
+            size_of::<Answer>()
+        }
+        let bytes = size(Validator::answer_from);
+        assert!(bytes <= REQUEST_BYTES, "{bytes}");
+    }
+}

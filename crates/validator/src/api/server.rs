@@ -1,0 +1,309 @@
+//! The public port, open to anyone. A connection's first byte tells TLS from plain HTTP. Pages and
+//! the JSON API are served over both, and nodes' requests over TLS only.
+//!
+//! Connections, and the memory of requests and answers on their way, each come out of a [`Budget`].
+//! A connection that asks nothing is closed, and sooner when they are scarce.
+//!
+//! An answer is charged until its body has left. One with no body, or for which there was no room, gives
+//! no sign of having left. So it stays on its connection's *slate*, and a full slate closes the connection.
+//!
+//! The time that a connection takes comes out of its line's allowance at a [`CpuLimit`]. Beyond
+//! that it is dropped, and the line's next ones are not read unless they bring a proof of work.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::State;
+use axum::http::{Method, StatusCode};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use axum::{Extension, Router};
+use futures::TryFutureExt;
+use http_body_util::BodyExt;
+use hyper::rt::Executor;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tollgate_limit::cpu::{ChargedReader, CpuAccount, CpuLimit};
+use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
+use tollgate_protocol::{Challenge, Line, ProofOfWork, codec};
+use tollgate_uplink::tls;
+use tollgate_web::Audience;
+
+use crate::admission::charges::Origin;
+use crate::api::explorer;
+use crate::api::history::History;
+use crate::api::json;
+use crate::api::quota::{Budget, Grant};
+use crate::api::state::{Desk, REQUEST_BYTES};
+use crate::context::Context;
+use crate::{Allowance, Validator};
+
+/// Twice Driftway's relays, or as many as the system allows.
+const MAX_CONNECTIONS: u64 = 80_000;
+/// Left for the validators' own port, and for the disk. A file that cannot be opened stops the validator.
+const RESERVED_FILES: u64 = tollgate_engine::MAX_SOCKETS as u64 + 1024;
+const IN_FLIGHT_BYTES: usize = 768 << 20;
+const SLATES_BYTES: usize = 128 << 20;
+/// What HTTP/2 keeps of a short answer that is not being read.
+const SHORT_ANSWER_BYTES: usize = 2048;
+/// For a connection's first request, and for any request's body.
+const SLOW: Duration = Duration::from_secs(10);
+/// Longer than any request is held.
+const QUIET: Duration = Duration::from_millis(rpc::WAIT_MS + 5_000);
+/// So many quiet spells are allowed while connections are plentiful.
+const QUIET_SPELLS: usize = 8;
+/// What the directory's threads take for a signature.
+const SIGNATURE: Duration = Duration::from_micros(60);
+
+/// Marks an answer whose body is charged.
+#[derive(Clone)]
+struct Charged;
+
+/// Marks a request that came over TLS.
+#[derive(Clone)]
+struct Encrypted;
+
+/// Runs each of a connection's requests as part of its visit.
+#[derive(Clone)]
+struct Spawner(CpuAccount);
+
+impl<Task: Future<Output = ()> + Send + 'static> Executor<Task> for Spawner {
+    fn execute(&self, task: Task) {
+        let visit = self.0.clone();
+        tokio::spawn(async move { visit.run(task).await });
+    }
+}
+
+pub async fn serve(
+    listener: TcpListener,
+    tls: TlsAcceptor,
+    routes: Router,
+    allowance: Allowance,
+    context: Arc<Context>,
+) {
+    let files = rlimit::increase_nofile_limit(MAX_CONNECTIONS + RESERVED_FILES).unwrap_or(1024);
+    let connections = files.saturating_sub(RESERVED_FILES).clamp(256, MAX_CONNECTIONS);
+    let connections = Budget::new(connections as usize);
+    let slates = Budget::new(SLATES_BYTES);
+    let cpu_limit = CpuLimit::new(allowance.port_us_per_s.get(), allowance.all_port_us_per_s.get());
+    loop {
+        match listener.accept().await {
+            Ok((mut stream, peer)) => {
+                let line = Line::of(peer.ip());
+                let Some(grant) = connections.take(line, 1) else { continue };
+                let slate = slates.open(line);
+                let routes = routes.clone();
+                let connections = connections.clone();
+                let cpu_limit = cpu_limit.clone();
+                let shared = context.clone();
+                let tls = tls.clone();
+                context.spawn(async move {
+                    shared.metrics.connections.inc();
+                    let entered = admit(&mut stream, line, &cpu_limit, &shared);
+                    if let Ok(Some(visit)) = timeout(SLOW, entered).await {
+                        let talk = secure(stream, tls, (line, &visit, slate), routes, &connections);
+                        visit.run(Box::pin(talk)).await;
+                        shared.metrics.hang_ups.inc_by(visit.is_over().into());
+                    }
+                    shared.metrics.connections.dec();
+                    drop(grant);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+pub fn routes(validator: &Arc<Validator>) -> Router {
+    let watched = validator.clone();
+    let health = move || match watched.status() {
+        status if !status.caught_up => Err("catching up".to_owned()),
+        status if status.stalled => Err("no block has come lately: is there a quorum?".to_owned()),
+        _ => Ok(()),
+    };
+    let common = tollgate_web::common_routes(validator.context.metrics.registry(), health);
+    let history = History::follow(validator);
+    let memory = Budget::new(IN_FLIGHT_BYTES);
+    let desk = Desk { validator: validator.clone(), history, memory };
+    let pages = json::routes().merge(explorer::routes()).with_state(desk.clone()).merge(common);
+    let pages = pages.route_layer(middleware::from_fn_with_state(desk.clone(), show));
+    tollgate_web::guard(pages.route(rpc::PATH, post(exchange).with_state(desk)), Audience::Public)
+}
+
+/// Lets a caller in on its address's allowance, or for a proof of work. [`Challenge`] has the protocol.
+async fn admit(
+    stream: &mut TcpStream,
+    line: Line,
+    cpu_limit: &Arc<CpuLimit>,
+    context: &Context,
+) -> Option<CpuAccount> {
+    let mut first = [0];
+    stream.peek(&mut first).await.ok().filter(|&read| read == 1)?;
+    if first != [Challenge::ASK] {
+        return cpu_limit.enter(line);
+    }
+    stream.read_u8().await.ok()?;
+    let must_pay = cpu_limit.is_strained(line);
+    let challenges = &context.charges.challenges;
+    let hashes = if must_pay { Challenge::CONNECTION_HASHES } else { 1 };
+    let challenge = challenges.issue(hashes, context.now());
+    stream.write_all(&codec::encode(&challenge)).await.ok()?;
+    let proof = ProofOfWork { challenge, nonce: stream.read_u64().await.ok()? };
+    if !must_pay {
+        return cpu_limit.enter(line);
+    }
+    challenges.redeem(proof, hashes, context.now()).then_some(())?;
+    context.metrics.paid_connections.inc();
+    Some(cpu_limit.enter_prepaid(line, Challenge::CONNECTION_TIME))
+}
+
+/// Serves a connection, inside TLS if that is how it begins.
+async fn secure(
+    stream: TcpStream,
+    acceptor: TlsAcceptor,
+    (line, visit, slate): (Line, &CpuAccount, Grant),
+    routes: Router,
+    connections: &Budget,
+) {
+    let mut first = [0];
+    let Ok(Ok(1)) = timeout(SLOW, stream.peek(&mut first)).await else { return };
+    let (reader, writer) = stream.into_split();
+    let stream = tokio::io::join(ChargedReader(visit.clone(), reader), writer);
+    if first != [tls::HANDSHAKE] {
+        Box::pin(converse(stream, None, (line, visit, slate), routes, connections)).await;
+    } else if let Ok(Ok(stream)) = timeout(SLOW, acceptor.accept(stream)).await {
+        Box::pin(converse(stream, Some(Encrypted), (line, visit, slate), routes, connections))
+            .await;
+    }
+}
+
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    encrypted: Option<Encrypted>,
+    (line, visit, slate): (Line, &CpuAccount, Grant),
+    routes: Router,
+    connections: &Budget,
+) {
+    let routes = TowerToHyperService::new(routes);
+    let asked = Notify::new();
+    let slate = Arc::new(Mutex::new(slate));
+    let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
+        asked.notify_one();
+        request.extensions_mut().insert(line);
+        request.extensions_mut().insert(encrypted.clone());
+        request.extensions_mut().insert(visit.clone());
+        let is_head = request.method() == Method::HEAD;
+        let slate = slate.clone();
+        let visit = visit.clone();
+        routes.call(request).inspect_ok(move |answer| {
+            let is_charged = answer.extensions().get::<Charged>().is_some()
+                && !(is_head || answer.body().is_end_stream());
+            if !is_charged && !slate.lock().grow(SHORT_ANSWER_BYTES) {
+                visit.end();
+            }
+        })
+    });
+    let mut server = auto::Builder::new(Spawner(visit.clone()));
+    server.http1().timer(TokioTimer::new()).max_buf_size(32 << 10);
+    // One connection may carry the long polls of thousands, who cancel them when another answers.
+    (server.http2())
+        .max_concurrent_streams(1 << 16)
+        .max_pending_accept_reset_streams(1 << 12)
+        .initial_stream_window_size(1 << 20)
+        .initial_connection_window_size(2 << 20)
+        .max_frame_size(32 << 10);
+    let quiet = async {
+        let mut spells = if timeout(SLOW, asked.notified()).await.is_ok() { 0 } else { usize::MAX };
+        while spells == 0 || (spells < QUIET_SPELLS && !connections.is_tight()) {
+            spells = if timeout(QUIET, asked.notified()).await.is_ok() { 0 } else { spells + 1 };
+        }
+    };
+    tokio::select! {
+        _ = server.serve_connection(TokioIo::new(stream), service) => {}
+        () = quiet => {}
+    }
+}
+
+/// Charges a page, or some JSON, to its asker for as long as it is unread.
+async fn show(
+    State(desk): State<Desk>,
+    Extension(to): Extension<Line>,
+    request: hyper::Request<Body>,
+    next: Next,
+) -> Result<Response, StatusCode> {
+    let busy = StatusCode::SERVICE_UNAVAILABLE;
+    let _waiting = desk.memory.take(to, REQUEST_BYTES).ok_or(busy)?;
+    let (head, body) = next.run(request).await.into_parts();
+    let body = body.collect().await.or(Err(busy))?.to_bytes();
+    Ok((head, Extension(Charged), Body::from(desk.charge(to, body.into()).or(Err(busy))?))
+        .into_response())
+}
+
+async fn exchange(
+    State(desk): State<Desk>,
+    Extension(from): Extension<Line>,
+    Extension(visit): Extension<CpuAccount>,
+    Extension(encrypted): Extension<Option<Encrypted>>,
+    body: Body,
+) -> Response {
+    let reply = async {
+        encrypted.ok_or_else(|| RpcError::Malformed("requests are taken only over TLS".into()))?;
+        let _waiting = desk.memory.take(from, REQUEST_BYTES).ok_or(RpcError::Busy)?;
+        let request = timeout(SLOW, read(&desk, from, body)).await;
+        let (request, proof) =
+            request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))??;
+        visit.charge(work_elsewhere(&request)).then_some(()).ok_or(RpcError::Busy)?;
+        desk.validator.answer_from(request, Origin { address: from, proof }).await
+    };
+    let reply: Reply = reply.await;
+    let malformed = matches!(reply, Err(RpcError::Malformed(_)));
+    let status = if malformed { StatusCode::BAD_REQUEST } else { StatusCode::OK };
+    match desk.charge(from, rpc::encode(&reply)) {
+        Ok(bytes) => (status, Extension(Charged), bytes).into_response(),
+        Err(busy) => (status, rpc::encode(&Reply::Err(busy))).into_response(),
+    }
+}
+
+/// What a request takes on other threads than its connection's. A transaction is
+/// [charged](crate::admission::charges) for that by itself.
+fn work_elsewhere(request: &Request) -> Duration {
+    match request {
+        Request::Discover(_) => Duration::from_micros(request.cost_us()),
+        Request::Announce(_) | Request::Locate(_) | Request::Meet(_) => SIGNATURE,
+        _ => Duration::ZERO,
+    }
+}
+
+/// Memory is charged as bytes arrive, so that merely announcing a large body costs nothing.
+async fn read(
+    desk: &Desk,
+    from: Line,
+    mut body: Body,
+) -> Result<(Request, Option<ProofOfWork>), RpcError> {
+    let malformed = |error: &dyn std::error::Error| RpcError::Malformed(error.to_string());
+    let mut bytes = Vec::new();
+    let mut grant = desk.memory.take(from, 0).ok_or(RpcError::Busy)?;
+    while bytes.len() <= rpc::MAX_REQUEST_BYTES
+        && let Some(frame) = body.frame().await
+    {
+        let data = frame.map_err(|error| malformed(&error))?.into_data().unwrap_or_default();
+        if !grant.grow(data.len()) {
+            return Err(RpcError::Busy);
+        }
+        bytes.extend_from_slice(&data);
+    }
+    rpc::decode_with_proof(&bytes).map_err(|error| malformed(&error))
+}

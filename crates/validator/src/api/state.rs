@@ -1,0 +1,40 @@
+//! What the handlers of the public port share: the RPC's, the JSON API's and the explorer's.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tollgate_protocol::Line;
+use tollgate_protocol::rpc::RpcError;
+
+use crate::Validator;
+use crate::api::history::History;
+use crate::api::quota::{Budget, Grant};
+
+/// What a request or its answer costs while it waits, besides its body.
+pub const REQUEST_BYTES: usize = 4096;
+
+/// What every handler has.
+#[derive(Clone)]
+pub struct Desk {
+    pub validator: Arc<Validator>,
+    pub history: History,
+    /// For requests and answers on their way.
+    pub memory: Budget,
+}
+
+/// An answer, charged to its asker until the last byte has left.
+struct Charged(Vec<u8>, #[expect(dead_code, reason = "it is only held")] Grant);
+
+impl Desk {
+    /// An answer's bytes, unless the asker already has too many that it is not reading.
+    pub fn charge(&self, to: Line, bytes: Vec<u8>) -> Result<Bytes, RpcError> {
+        let grant = self.memory.take(to, REQUEST_BYTES + bytes.len()).ok_or(RpcError::Busy)?;
+        Ok(Bytes::from_owner(Charged(bytes, grant)))
+    }
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}

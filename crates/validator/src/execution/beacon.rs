@@ -1,0 +1,83 @@
+//! The beacon that draws each epoch's committees.
+//!
+//! It is signed only once the ledger has frozen the roster, so nobody can know it while they can
+//! still change who is drawn. Every validator then submits it, so no one of them can hold it back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tollgate_engine::Watch;
+use tollgate_protocol::{Beacon, DrawProof, Epoch, Transaction};
+
+use crate::admission::service::Intake;
+use crate::context::Context;
+
+const RETRY: Duration = Duration::from_millis(500);
+
+pub struct Draws {
+    state: Watch<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Of the oldest epoch that is not settled.
+    current: Option<Arc<DrawProof>>,
+    awaited: Option<Beacon>,
+}
+
+impl Draws {
+    pub fn start(context: &Arc<Context>, intake: Arc<Intake>) -> Arc<Self> {
+        let draws = Arc::new(Self { state: Watch::default() });
+        context.spawn(draws.clone().supply(context.clone(), intake));
+        draws
+    }
+
+    pub fn set(&self, current: Option<Arc<DrawProof>>, awaited: Option<Beacon>) {
+        self.state.set(State { current, awaited });
+    }
+
+    pub fn current(&self) -> Option<Arc<DrawProof>> {
+        self.state.read(|state| state.current.clone())
+    }
+
+    /// Waits for an epoch's draw. `None` means that the epoch has settled, and is in the archive.
+    pub async fn get(&self, epoch: Epoch) -> Option<Arc<DrawProof>> {
+        let find = |state: &State| match (&state.current, state.awaited) {
+            (Some(draw), _) if draw.roster.epoch == epoch => Some(Some(draw.clone())),
+            (Some(draw), _) => (draw.roster.epoch > epoch).then_some(None),
+            (None, awaited) => (awaited?.epoch > epoch).then_some(None),
+        };
+        self.state.find(find).await
+    }
+
+    /// Whether the ledger here has frozen the same roster.
+    pub async fn endorses(&self, beacon: Beacon) -> bool {
+        let known = |state: &State| {
+            let drawn = state.current.as_ref().map(|draw| *draw.beacon.unverified());
+            drawn.or(state.awaited).filter(|known| known.epoch >= beacon.epoch)
+        };
+        self.state.find(known).await == beacon
+    }
+
+    async fn supply(self: Arc<Self>, context: Arc<Context>, intake: Arc<Intake>) {
+        loop {
+            let beacon = self.state.find(|state| state.awaited).await;
+            let submit = async {
+                // Most of the rosters that a replay passes were drawn long ago.
+                while !context.engine.status().caught_up {
+                    context.host.sleep(RETRY / 5).await;
+                }
+                let certified = context.engine.sign(beacon).await;
+                while intake.submit_own(Transaction::Beacon(certified.clone())).await.is_err() {
+                    context.host.sleep(RETRY).await;
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = self.state.until(|state| state.awaited != Some(beacon)) => {}
+                () = submit => {}
+            }
+        }
+    }
+}

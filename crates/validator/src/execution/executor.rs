@@ -1,0 +1,288 @@
+//! Runs final blocks through the ledger, one at a time, and hands out what follows from each.
+//!
+//! Nothing here waits for a signature or a file of its own making. The log is durable, so whatever
+//! a crash interrupts is done again when the blocks since the last snapshot are replayed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tollgate_engine::{Block, Bookmark, Committee, Log, Stop};
+use tollgate_ledger::{Event, Executed, Ledger, Lookup, Membership, Recalled};
+use tollgate_protocol::{
+    Body, Checked, Checkpoint, Digest, Epoch, RelayId, Role, Timestamp, Transaction, ValidatorId,
+    ValidatorList, Verified,
+};
+
+use crate::Validator;
+use crate::context::Progress;
+use crate::mempool::dissemination::Transactions;
+use crate::restart::Uncertified;
+use crate::storage::snapshot::{Loaded, Manifest, Position};
+use crate::sync::snapshots;
+use crate::wire::batch::Payload;
+
+const WATCH_EVERY: Duration = Duration::from_millis(300);
+/// Peers may have a block and no longer its batches, which the engine cannot know.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
+/// Replaying a block takes a sync or two, so this many take longer than fetching a small snapshot.
+const LONG_LOG: u64 = 32;
+/// All that a silent peer can add to that replay.
+const SHORTCUT_WITHIN: Duration = Duration::from_secs(2);
+
+pub struct Executor {
+    validator: Arc<Validator>,
+    log: Log,
+    /// The weight of the batches executed since the last snapshot.
+    unsaved_bytes: u64,
+}
+
+/// Where a ledger is, even before its first block.
+pub fn tip_of(ledger: &Ledger) -> Checkpoint {
+    ledger.checkpoint().unwrap_or(Checkpoint {
+        height: 0,
+        time: Timestamp(0),
+        epoch: Epoch(0),
+        epoch_ends: Timestamp(0),
+        settled: None,
+        outcomes: Digest::ZERO,
+    })
+}
+
+/// Relays announce their addresses to whoever is listed, so nominees are not.
+pub fn list_of(ledger: &Ledger, committee: &Committee) -> ValidatorList {
+    let mut members = ledger.validators();
+    members.retain(|candidate| committee.contains(candidate.id));
+    ValidatorList {
+        epoch: tip_of(ledger).epoch,
+        members: committee.members().to_vec(),
+        endpoints: members.into_iter().filter_map(|member| member.endpoint).collect(),
+    }
+}
+
+/// Runs the block that follows `before` through the ledger.
+pub fn apply(
+    ledger: &mut Ledger,
+    before: &Bookmark,
+    block: &Block,
+    payload: &Payload,
+    transactions: &[Verified<Checked>],
+    recalled: Recalled,
+) -> Executed {
+    let members = before.committee().members();
+    ledger.follow_committee(members, before.incoming());
+    let block = tollgate_ledger::Block {
+        height: block.height,
+        time: block.time,
+        proposer: block.proposer,
+        committee: members.len(),
+        backlog: payload.drained.is_none() || payload.drained != tip_of(ledger).closing(),
+        transactions,
+    };
+    ledger.execute_with(&block, recalled)
+}
+
+impl Executor {
+    pub fn new(validator: Arc<Validator>, log: Log) -> Self {
+        Self { validator, log, unsaved_bytes: 0 }
+    }
+
+    pub async fn run(mut self, uncertified: Vec<Uncertified>) -> Stop {
+        let validator = self.validator.clone();
+        for settled in uncertified {
+            validator.archive.expect(settled.epoch().previous()).await;
+            let (settlement, draw) = settled.into_parts();
+            validator.archive.add(settlement, draw);
+        }
+        self.resume().await;
+        if let Some((manifest, loaded)) = self.shortcut().await {
+            self.jump(manifest, loaded).await;
+        }
+        loop {
+            let next = async {
+                let block = self.log.next().await?;
+                let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
+                let batches = validator.spread.gather(&block, &payload).await;
+                let recalled = recall(&validator, &batches).await;
+                Ok((block, payload, batches, recalled))
+            };
+            tokio::select! {
+                biased;
+                next = next => match next {
+                    Ok((block, payload, batches, recalled)) => {
+                        self.execute(block, payload, batches, recalled).await;
+                    }
+                    Err(stop) => return stop,
+                },
+                (manifest, loaded) = rescue(&validator) => self.jump(manifest, loaded).await,
+            }
+        }
+    }
+
+    /// A peer's snapshot for a validator that has none, even though the whole log is still to be had.
+    async fn shortcut(&mut self) -> Option<(Manifest, Loaded)> {
+        let Validator { context, snapshots, .. } = &*self.validator;
+        (context.tip().height == 0).then_some(())?;
+        tokio::select! {
+            biased;
+            first = self.log.next() => first.ok()?,
+            fetched = rescue(&self.validator) => return Some(fetched),
+        };
+        (context.engine.status().finalized > LONG_LOG).then_some(())?;
+        context.host.within(SHORTCUT_WITHIN, snapshots.fetch(0, 1)).await?
+    }
+
+    async fn execute(
+        &mut self,
+        block: Block,
+        payload: Payload,
+        batches: Vec<Transactions>,
+        recalled: Recalled,
+    ) {
+        let Validator { context, spread, intake, certifier, snapshots, .. } = &*self.validator;
+        let before = context.tip();
+        let mut ledger = context.ledger.clone().write_owned().await;
+        let began = context.now();
+        let height = block.height;
+        let bookmark = self.log.bookmark();
+        let claimants = bonded_claimants(&ledger, &batches);
+        let relays = ledger.draw().map_or(0, |draw| draw.roster().relays.len());
+        let filed = self.validator.register.filed();
+        let shared = context.clone();
+        let execute = move || {
+            let transactions: Vec<_> = batches.iter().flat_map(|it| it.iter()).cloned().collect();
+            let executed = apply(&mut ledger, &bookmark, &block, &payload, &transactions, recalled);
+            shared.charges.settle(shared.network.params(), &ledger, &transactions, &executed);
+            ledger.forget_marks(filed);
+            (executed, ledger.downgrade(), payload)
+        };
+        let (executed, ledger, payload) = context.host.compute(execute).await;
+        let Executed { outcomes, paid, tree, checkpoint, events } = executed;
+        context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
+
+        intake.backlog(|backlog| backlog.saw_claims(&claimants, relays, context.now()));
+        let digests = outcomes.iter().map(|outcome| outcome.transaction);
+        intake.refund(digests.clone().zip(paid));
+        let replies = intake.claim(digests);
+        certifier.certify(&before, checkpoint, outcomes, tree, replies);
+        let expired = spread.executed(height, &payload.batches);
+        let lost = expired.iter().flat_map(|batch| batch.iter().map(|checked| checked.digest));
+        drop(intake.claim(lost));
+        for event in events {
+            self.act_on(event, &ledger);
+        }
+        self.log.acknowledge(&ledger.nominees());
+        self.publish(&ledger);
+
+        self.unsaved_bytes += payload.size() as u64;
+        if snapshots::is_due(context.network.params(), &before, &checkpoint, self.unsaved_bytes) {
+            self.unsaved_bytes = 0;
+            let bookmark = self.log.bookmark();
+            let draw = self.validator.draws.current();
+            snapshots
+                .take(Position { bookmark, draw, ledger: ledger.snapshot() }, checkpoint.settled);
+        }
+    }
+
+    fn act_on(&self, event: Event, ledger: &Ledger) {
+        let Validator { context, archive, draws, .. } = &*self.validator;
+        match event {
+            Event::Frozen(_) => draws.set(None, ledger.awaited_beacon()),
+            Event::Drawn(proof) => draws.set(Some(Arc::new(proof)), None),
+            Event::Settled(settlement) => {
+                let epoch = settlement.summary.epoch;
+                let relays = settlement.payouts.len();
+                if context.engine.status().caught_up {
+                    tracing::info!(%epoch, relays, "settled");
+                }
+                archive.add(*settlement, draws.current());
+            }
+        }
+    }
+
+    async fn jump(&mut self, manifest: Manifest, (position, catalogue): Loaded) {
+        let Validator { context, snapshots, draws, .. } = &*self.validator;
+        let Position { bookmark, draw, ledger } = position;
+        tracing::info!(height = bookmark.height(), "going on from a peer's snapshot");
+        snapshots.adopt(manifest, catalogue).await;
+        draws.set(draw, ledger.awaited_beacon());
+        *context.ledger.write().await = ledger;
+        assert!(self.log.jump(bookmark), "a certified snapshot is of this network, and was later");
+        self.unsaved_bytes = 0;
+        self.resume().await;
+    }
+
+    /// Brings everything into line with a ledger that was loaded instead of executed.
+    async fn resume(&self) {
+        let Validator { context, archive, .. } = &*self.validator;
+        let ledger = context.ledger.read().await;
+        archive.expect(tip_of(&ledger).settled).await;
+        self.publish(&ledger);
+    }
+
+    fn publish(&self, ledger: &Ledger) {
+        let Validator { context, intake, .. } = &*self.validator;
+        let tip = tip_of(ledger);
+        let admitted = self.admit_peers(ledger);
+        let committee = self.log.bookmark().committee().clone();
+        let now = context.now();
+        let params = context.network.params();
+        let closing = tip.closing();
+        // An outage in a grace can put the closing epoch's end ahead again, and its cutoff with it.
+        let closing = closing.filter(|_| tip.time.plus_ms(params.epoch_ms) >= tip.epoch_ends);
+        intake.backlog(|backlog| {
+            backlog.follow(closing, Duration::from_millis(params.grace_ms), now)
+        });
+        let list = Arc::new(list_of(ledger, &committee));
+        context.progress.set(Progress { tip, committee, admitted, list, executed_at: now });
+    }
+
+    /// Lets members and nominees connect, and returns who they are. Applicants may not.
+    fn admit_peers(&self, ledger: &Ledger) -> Arc<[ValidatorId]> {
+        let mut peers = ledger.validators();
+        peers.retain(|candidate| candidate.membership != Membership::Applicant);
+        let admitted = peers.iter().map(|candidate| candidate.id).collect();
+        let endpoints = peers.into_iter().filter_map(|candidate| candidate.endpoint);
+        self.validator.context.engine.locate(endpoints.collect());
+        admitted
+    }
+}
+
+/// The filed marks that the next block may need.
+async fn recall(validator: &Validator, batches: &[Transactions]) -> Recalled {
+    let params = validator.context.network.params();
+    let epoch = validator.context.tip().epoch;
+    let lookups: Vec<_> = batches.iter().flat_map(|it| Lookup::all(params, epoch, it)).collect();
+    let found = validator.register.look_up(&lookups).await;
+    lookups.iter().map(|lookup| lookup.fingerprint).zip(found).collect()
+}
+
+/// In a grace, each bonded relay with claims in these batches, and whether they filled a transaction.
+fn bonded_claimants(ledger: &Ledger, batches: &[Transactions]) -> Vec<(RelayId, bool)> {
+    if !ledger.in_grace() {
+        return Vec::new();
+    }
+    let claimant = |body: &Body| match body {
+        Body::Claims { sender, receipts, .. } => (ledger.stake(sender.key(), Role::Relay))
+            .map(|_| (*sender, receipts.len() == Transaction::MAX_ITEMS)),
+        _ => None,
+    };
+    batches.iter().flat_map(|it| it.iter()).flat_map(|it| &it.body).filter_map(claimant).collect()
+}
+
+/// Ends with a peer's snapshot, if the log alone cannot take this validator further.
+async fn rescue(validator: &Validator) -> (Manifest, Loaded) {
+    let context = &validator.context;
+    let began = validator.context.now();
+    loop {
+        context.host.sleep(WATCH_EVERY).await;
+        let status = context.engine.status();
+        let stuck = status.finalized > status.acknowledged && context.now() > began + STUCK_AFTER;
+        // A liar might offer an old one that only it has, and then send it slowly.
+        let one_honest = context.committee().max_faults() + 1;
+        if (status.needs_snapshot || stuck)
+            && let Some(fetched) = validator.snapshots.fetch(status.acknowledged, one_honest).await
+        {
+            return fetched;
+        }
+    }
+}

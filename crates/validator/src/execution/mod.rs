@@ -1,0 +1,4 @@
+//! Runs final blocks through the ledger, and acts on what they cause.
+
+pub mod beacon;
+pub mod executor;

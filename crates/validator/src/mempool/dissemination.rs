@@ -1,0 +1,410 @@
+//! Getting batches to every validator, checked and on disk, by the time a block names them.
+//!
+//! A batch's signatures are checked as soon as it arrives, so that executing its block is only
+//! bookkeeping. Its origin checked them before admitting them, and does not do so again. Nobody says
+//! that it holds a batch, names it or votes for it before finding it [sound](crate::admission::batcher::open). So
+//! a liar's forgeries never reach the log, where everyone would have to wait for them. And whoever meets
+//! a batch only in a final block, as in catching up, need not check again what a quorum has.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OnceCell, Semaphore};
+use tollgate_engine::{Block, Watch};
+use tollgate_limit::rate::Limit;
+use tollgate_protocol::{Checked, Digest, Transaction, ValidatorId, Verified, codec};
+
+use crate::admission::batcher;
+use crate::context::Context;
+use crate::mempool::pool::{Pool, Step};
+use crate::storage::batches::{Store, Stored};
+use crate::sync::batches::Fetcher;
+use crate::sync::nullifiers::Register;
+use crate::sync::peers::Peers;
+use crate::wire::batch::{Batch, Entry, Payload};
+use crate::wire::message::Letter;
+
+/// How long a batch that a block names gets to arrive by itself.
+const STRAGGLER: Duration = Duration::from_millis(50);
+/// How long an origin's batches are ignored after one that no honest validator would have made.
+const SHUN_FOR: Duration = Duration::from_secs(60);
+/// The work that a lying leader can cause with one block, before the first unsound batch ends it.
+const STRAYS_AT_ONCE: usize = 8;
+const REMEMBERED_STRAYS: usize = 64;
+/// From one origin: more than all of Driftway's receipts.
+const STOWED_BYTES_PER_S: u32 = 8 << 20;
+
+/// A batch's transactions, ready for the ledger.
+pub type Transactions = Arc<Vec<Verified<Checked>>>;
+/// Filled by whoever needs it first. `None` is an unsound batch.
+type Checks = Arc<OnceCell<Option<Transactions>>>;
+
+pub struct Spread {
+    context: Arc<Context>,
+    fetcher: Arc<Fetcher>,
+    store: Arc<Store>,
+    register: Arc<Register>,
+    pool: Mutex<Pool<Checks>>,
+    /// Batches that a block named before their origin's letter came.
+    strays: Mutex<BTreeMap<Digest, Checks>>,
+    /// The engine admits only so many peers, so this is bounded.
+    origins: Mutex<BTreeMap<ValidatorId, Origin>>,
+    threads_per_origin: usize,
+    stowed: Limit<ValidatorId>,
+    /// Woken when this validator's window may have opened.
+    room: Notify,
+    /// Its watchers are also woken when a write is done.
+    unwritten: Watch<Vec<Batch>>,
+}
+
+#[derive(Clone, Copy)]
+enum Standing {
+    Unproven,
+    /// A final block names it, so honest validators found it sound.
+    Final,
+}
+
+#[derive(Clone)]
+struct Origin {
+    /// One origin's costly batches queue here, and not in front of everyone else's.
+    threads: Arc<Semaphore>,
+    shunned_until: Duration,
+}
+
+impl Spread {
+    pub fn start(
+        context: Arc<Context>,
+        peers: Arc<Peers>,
+        store: Store,
+        register: Arc<Register>,
+    ) -> Arc<Self> {
+        let spread = Arc::new(Self {
+            fetcher: Fetcher::new(context.clone(), peers),
+            store: Arc::new(store),
+            pool: Mutex::new(Pool::new(context.me)),
+            strays: Mutex::default(),
+            origins: Mutex::default(),
+            threads_per_origin: context.workers.available_permits().div_ceil(2),
+            stowed: Limit::new(STOWED_BYTES_PER_S, u32::MAX),
+            room: Notify::new(),
+            unwritten: Watch::default(),
+            context,
+            register,
+        });
+        spread.context.spawn(spread.clone().write());
+        spread
+    }
+
+    /// Waits until this validator may seal another batch.
+    pub async fn room(&self) {
+        loop {
+            let opened = self.room.notified();
+            let committee = self.context.committee();
+            if self.pool.lock().has_room(&committee) {
+                return;
+            }
+            opened.await;
+        }
+    }
+
+    /// Whether a peer's batch will bring this transaction into the log.
+    pub fn carries(&self, transaction: Digest) -> bool {
+        let committee = self.context.committee();
+        let now = self.context.now();
+        self.pool.lock().carries(transaction, &committee, now)
+    }
+
+    /// Spreads this validator's own batch.
+    pub async fn publish(&self, batch: Batch, checked: Vec<Verified<Checked>>) {
+        self.register.read_ahead(&checked).await;
+        let committee = self.context.committee();
+        let now = self.context.now();
+        let mut pool = self.pool.lock();
+        if pool.companion(batch.digest).is_some() {
+            return;
+        }
+        let eager = pool.may_hurry(&batch, &committee);
+        pool.insert(&batch, eager, now, Arc::new(Some(Arc::new(checked)).into()));
+        pool.mark(batch.digest, Step::Checked);
+        drop(pool);
+        let letter = Letter::Batch { eager, bytes: batch.bytes.to_vec() };
+        self.context.send(&self.context.peers(), &letter);
+        self.unwritten.update(|unwritten| unwritten.push(batch));
+    }
+
+    /// Takes a batch from its origin.
+    pub fn receive(self: &Arc<Self>, from: ValidatorId, eager: bool, bytes: Bytes) {
+        let height = self.context.tip().height;
+        let now = self.context.now();
+        let Origin { threads, shunned_until } = self.origin(from, |origin| origin.clone());
+        let Some(batch) = Batch::parse(bytes).filter(|batch| batch.origin == from) else { return };
+        let mut pool = self.pool.lock();
+        if now < shunned_until
+            || pool.companion(batch.digest).is_some()
+            || self.store.get(batch.digest).is_some_and(|stored| stored.executed)
+        {
+            return;
+        }
+        if !Batch::is_live(batch.expires, height + 1) || !pool.accepts(from) {
+            drop(pool);
+            return self.stow(batch);
+        }
+        let checks = self.strays.lock().remove(&batch.digest).unwrap_or_default();
+        pool.insert(&batch, eager, now, checks.clone());
+        drop(pool);
+        self.unwritten.update(|unwritten| unwritten.push(batch.clone()));
+        let this = self.clone();
+        let digest = batch.digest;
+        self.context.spawn(async move {
+            let _thread = threads.acquire().await;
+            let shunned = this.origin(from, |origin| this.context.now() < origin.shunned_until);
+            if !shunned
+                && checks.get_or_init(|| this.check(batch, Standing::Unproven)).await.is_some()
+            {
+                return this.advance(vec![digest], Step::Checked);
+            }
+            this.pool.lock().remove(digest);
+            if !shunned {
+                tracing::warn!(validator = %from, "a validator sent a batch of forgeries");
+                this.origin(from, |origin| origin.shunned_until = this.context.now() + SHUN_FOR);
+            }
+        });
+    }
+
+    pub fn held(&self, from: ValidatorId, digests: &[Digest]) {
+        if self.context.committee().contains(from) {
+            let mut pool = self.pool.lock();
+            digests.iter().take(Payload::MAX_BATCHES).for_each(|it| pool.mark_held(from, *it));
+            drop(pool);
+            self.room.notify_waiters();
+            self.context.engine.wake();
+        }
+    }
+
+    /// Reminds peers of this validator's batches that are slow to be ordered.
+    pub fn offer(&self) {
+        let overdue = self.pool.lock().overdue(self.context.now());
+        if !overdue.is_empty() {
+            self.context.send(&self.context.peers(), &Letter::Offer(overdue));
+        }
+    }
+
+    pub fn offered(&self, from: ValidatorId, mut digests: Vec<Digest>) {
+        digests.truncate(Payload::MAX_BATCHES);
+        self.held(from, &digests);
+        let mut held = Vec::new();
+        let mut missing = Vec::new();
+        for digest in digests {
+            let executed = self.store.get(digest).is_some_and(|stored| stored.executed);
+            match self.pool.lock().is_ready(digest) {
+                Some(true) => held.push(digest),
+                None if executed => held.push(digest),
+                None => missing.push(digest),
+                Some(false) => {}
+            }
+        }
+        if !held.is_empty() {
+            self.context.send(&self.context.peers(), &Letter::Held(held));
+        }
+        // A validator that is catching up would only throw them away.
+        if !missing.is_empty() && self.context.engine.status().caught_up {
+            self.context.send(&[from], &Letter::Missing(missing));
+        }
+    }
+
+    /// Sends again some of the waiting batches that a peer lacks. The next offer brings up the rest.
+    pub async fn resend(&self, to: ValidatorId, digests: Vec<Digest>) {
+        let mut sent = 0;
+        for digest in digests.into_iter().take(Payload::MAX_BATCHES) {
+            let pooled = self.pool.lock().companion(digest).is_some();
+            if pooled
+                && sent < 4 * Batch::TARGET_BYTES
+                && let Some(batch) = self.read(digest, 0).await.pop()
+            {
+                sent += batch.bytes.len();
+                self.context.send(&[to], &Letter::Batch { eager: true, bytes: batch.bytes.into() });
+            }
+        }
+    }
+
+    /// A batch for a peer, and those after it up to this many bytes.
+    pub async fn serve(&self, digest: Digest, limit: usize) -> Option<Vec<u8>> {
+        let run = self.read(digest, limit).await;
+        let run: Vec<&[u8]> = run.iter().map(|batch| &*batch.bytes).collect();
+        (!run.is_empty()).then(|| codec::encode(&run))
+    }
+
+    /// The batches for a block that follows these.
+    pub fn select(&self, ancestors: &[Block]) -> Vec<Entry> {
+        let payloads = ancestors.iter().filter_map(|block| Payload::decode(&block.payload));
+        let named: BTreeSet<_> = payloads.flat_map(|it| it.batches).map(|it| it.digest).collect();
+        let parent = ancestors.last().map_or(self.context.tip().height, |block| block.height);
+        let committee = self.context.committee();
+        self.pool.lock().select(parent + 1, &named, &committee)
+    }
+
+    /// Waits until every batch that a block names is durable, and says whether it may name them.
+    pub async fn secure(&self, block: &Block, payload: &Payload) -> bool {
+        let fits = async |entry: &Entry| {
+            let stored = self.durable(entry.digest, block.proposer).await;
+            stored.size == entry.size && Batch::is_live(stored.expires, block.height)
+        };
+        let sound = async |entry: Entry| {
+            self.open(entry.digest, block.proposer, Standing::Unproven).await.is_some()
+        };
+        let verdicts = stream::iter(payload.batches.clone()).map(sound);
+        join_all(payload.batches.iter().map(fits)).await.into_iter().all(|fits| fits)
+            && verdicts.buffer_unordered(STRAYS_AT_ONCE).all(std::future::ready).await
+    }
+
+    /// The transactions of a final block's batches, which are durable here on return.
+    pub async fn gather(&self, block: &Block, payload: &Payload) -> Vec<Transactions> {
+        let opened = payload
+            .batches
+            .iter()
+            .map(|entry| self.open(entry.digest, block.proposer, Standing::Final));
+        join_all(opened).await.into_iter().flatten().collect()
+    }
+
+    /// Forgets a block's batches, and returns those that have now expired without being ordered.
+    pub fn executed(&self, height: u64, named: &[Entry]) -> Vec<Transactions> {
+        let committee = self.context.committee();
+        let expired = {
+            let mut pool = self.pool.lock();
+            for entry in named {
+                self.store.mark_executed(entry.digest);
+                pool.remove(entry.digest);
+                self.strays.lock().remove(&entry.digest);
+            }
+            pool.retain_peers(&committee);
+            let expired = pool.expire(height);
+            self.context.metrics.pooled_bytes.set(pool.bytes() as i64);
+            expired
+        };
+        self.room.notify_waiters();
+        expired.iter().filter_map(|checks| checks.get()?.clone()).collect()
+    }
+
+    pub async fn prune(&self, height: u64) {
+        let store = self.store.clone();
+        self.context.host.compute(move || store.prune(height)).await;
+    }
+
+    async fn read(&self, digest: Digest, limit: usize) -> Vec<Batch> {
+        let store = self.store.clone();
+        self.context.host.compute(move || store.read(digest, limit)).await
+    }
+
+    /// One task writes, so that all that arrives during a sync shares the next.
+    async fn write(self: Arc<Self>) {
+        loop {
+            self.unwritten.until(|unwritten| !unwritten.is_empty()).await;
+            let batches = self.unwritten.update(std::mem::take);
+            let store = self.store.clone();
+            let digests = batches.iter().map(|batch| batch.digest).collect();
+            self.context.host.compute(move || store.put(&batches)).await;
+            self.unwritten.update(|_| ());
+            self.advance(digests, Step::Durable);
+        }
+    }
+
+    /// Keeps a batch that is too far ahead for the pool, if this validator is behind. Otherwise it
+    /// would have to fetch all that came while it was catching up, and might never finish.
+    fn stow(&self, batch: Batch) {
+        let status = self.context.engine.status();
+        let size = batch.bytes.len();
+        let waiting = self.unwritten.read(|it| it.iter().map(|it| it.bytes.len()).sum::<usize>());
+        if self.context.is_behind()
+            && Batch::is_live(batch.expires, status.finalized)
+            && waiting < Payload::MAX_BYTES
+            && self.stowed.allows(batch.origin, size, self.context.now())
+        {
+            self.unwritten.update(|unwritten| unwritten.push(batch));
+        }
+    }
+
+    /// Tells the others, and the engine, of batches that this step has made ready.
+    fn advance(&self, mut digests: Vec<Digest>, step: Step) {
+        digests.retain(|digest| self.pool.lock().mark(*digest, step));
+        if !digests.is_empty() {
+            self.context.send(&self.context.peers(), &Letter::Held(digests));
+        }
+        self.context.engine.wake();
+    }
+
+    fn origin<R>(&self, id: ValidatorId, with: impl FnOnce(&mut Origin) -> R) -> R {
+        let threads = || Arc::new(Semaphore::new(self.threads_per_origin));
+        let new = || Origin { threads: threads(), shunned_until: Duration::ZERO };
+        with(self.origins.lock().entry(id).or_insert_with(new))
+    }
+
+    /// A batch that a block names, once it is durable, unless it is unsound.
+    async fn open(
+        &self,
+        digest: Digest,
+        proposer: ValidatorId,
+        standing: Standing,
+    ) -> Option<Transactions> {
+        self.durable(digest, proposer).await;
+        let pooled = self.pool.lock().companion(digest).cloned();
+        let checks = pooled.unwrap_or_else(|| {
+            let mut strays = self.strays.lock();
+            if strays.len() >= REMEMBERED_STRAYS && !strays.contains_key(&digest) {
+                strays.pop_first();
+            }
+            strays.entry(digest).or_default().clone()
+        });
+        let check = async || loop {
+            match self.read(digest, 0).await.pop() {
+                Some(batch) => return self.check(batch, standing).await,
+                None => self.durable(digest, proposer).await,
+            };
+        };
+        checks.get_or_init(check).await.clone()
+    }
+
+    async fn check(&self, batch: Batch, standing: Standing) -> Option<Transactions> {
+        let _worker = self.context.workers.acquire().await;
+        let network = self.context.network.clone();
+        let check = move || match standing {
+            Standing::Unproven => batcher::open(&network, &batch),
+            Standing::Final => Some(Transaction::check_vouched(&network, batch.transactions())),
+        };
+        let checked = self.context.host.compute(check).await?;
+        self.register.read_ahead(&checked).await;
+        Some(Arc::new(checked))
+    }
+
+    async fn durable(&self, digest: Digest, proposer: ValidatorId) -> Stored {
+        let obtain = async {
+            let batch = self.obtain(digest, proposer).await;
+            self.unwritten.update(|unwritten| unwritten.push(batch));
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            stored = self.unwritten.find(|_| self.store.get(digest)) => stored,
+            never = obtain => never,
+        }
+    }
+
+    async fn obtain(&self, digest: Digest, proposer: ValidatorId) -> Batch {
+        // No letter is on its way with an old block's batches.
+        let mut wait = !self.context.is_behind();
+        loop {
+            if std::mem::replace(&mut wait, true) {
+                self.context.host.sleep(STRAGGLER).await;
+            }
+            if !self.pool.lock().is_being_written(digest)
+                && let Some(batch) = self.fetcher.fetch(digest, proposer).await
+            {
+                return batch;
+            }
+        }
+    }
+}

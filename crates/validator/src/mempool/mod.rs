@@ -1,0 +1,5 @@
+//! A Narwhal-style mempool (Danezis et al., EuroSys 2022): each validator disseminates its own
+//! batches, and consensus orders only their digests.
+
+pub mod dissemination;
+pub mod pool;

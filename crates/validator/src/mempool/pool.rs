@@ -1,0 +1,364 @@
+//! The batches that wait to be ordered, and who is known to hold them. It does no I/O.
+//!
+//! A leader names a batch only once a quorum has it checked and on disk, so that its block is never
+//! held up. An *eager* batch skips that wait: it is small and had an idle link to itself, so it
+//! arrives before any block that names it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tollgate_engine::Committee;
+use tollgate_protocol::{Digest, ValidatorId};
+
+use crate::wire::batch::{Batch, Entry, Payload};
+
+/// How much of its own a validator has waiting to be executed: its share of an epoch's last claims
+/// at Driftway, with a peer down. More would only move the queue from where it is fair to where it is not.
+const WINDOW_BYTES: usize = 16 << 20;
+const WINDOW_BATCHES: usize = 512;
+/// How much of that a quorum may not have yet: 160 Mbit/s to each peer across 200 ms.
+const UNSPREAD_BYTES: usize = 4 << 20;
+/// With so much in the pool, a new transaction has to wait wherever it goes.
+const BUSY_BYTES: usize = 2 << 20;
+/// A few packets, so that it takes no longer to arrive than a block does.
+const EAGER_BYTES: usize = 32 << 10;
+/// A peer may be a few blocks ahead, and so have moved its window.
+const SLACK: usize = 3;
+const REMEMBERED_HOLDINGS: usize = 8192;
+const SPREADS_WITHIN: Duration = Duration::from_secs(1);
+const OFFER_EVERY: Duration = Duration::from_secs(1);
+
+/// Each batch comes with a `T`, which is given back when a block names it.
+pub struct Pool<T> {
+    me: ValidatorId,
+    pending: BTreeMap<Digest, Pending<T>>,
+    loads: BTreeMap<ValidatorId, Load>,
+    /// A peer's word can come before the batch does, so it is kept apart.
+    holdings: BTreeMap<ValidatorId, Holdings>,
+    /// For a transaction, the first waiting batch that holds it.
+    carriers: BTreeMap<Digest, Digest>,
+    arrivals: u64,
+}
+
+/// What a batch needs here before it is ready to be named, in either order.
+#[derive(Clone, Copy)]
+pub enum Step {
+    Durable,
+    Checked,
+}
+
+struct Pending<T> {
+    origin: ValidatorId,
+    size: u32,
+    expires: u64,
+    eager: bool,
+    durable: bool,
+    checked: bool,
+    arrival: u64,
+    arrived: Duration,
+    offered: Duration,
+    contents: Vec<Digest>,
+    companion: T,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Load {
+    bytes: usize,
+    batches: usize,
+}
+
+#[derive(Default)]
+struct Holdings {
+    digests: BTreeSet<Digest>,
+    oldest_first: VecDeque<Digest>,
+}
+
+impl<T> Pool<T> {
+    pub fn new(me: ValidatorId) -> Self {
+        let (pending, loads, holdings, carriers) = Default::default();
+        Self { me, pending, loads, holdings, carriers, arrivals: 0 }
+    }
+
+    /// Whether this validator may seal another batch.
+    pub fn has_room(&self, committee: &Committee) -> bool {
+        let load = self.load(self.me);
+        load.bytes < WINDOW_BYTES
+            && load.batches < WINDOW_BATCHES
+            && (load.bytes < UNSPREAD_BYTES || self.unspread(committee) < UNSPREAD_BYTES)
+    }
+
+    /// Whether this validator's own new batch may be named before a quorum has it.
+    pub fn may_hurry(&self, batch: &Batch, committee: &Committee) -> bool {
+        batch.bytes.len() <= EAGER_BYTES && self.unspread(committee) <= Batch::TARGET_BYTES / 2
+    }
+
+    /// Whether a peer is within its window.
+    pub fn accepts(&self, origin: ValidatorId) -> bool {
+        let load = self.load(origin);
+        load.bytes < SLACK * WINDOW_BYTES && load.batches < SLACK * WINDOW_BATCHES
+    }
+
+    /// Adds a batch that is not in the pool.
+    pub fn insert(&mut self, batch: &Batch, eager: bool, now: Duration, companion: T) {
+        let origin = batch.origin;
+        let size = batch.entry().size;
+        let expires = batch.expires;
+        let load = self.loads.entry(origin).or_default();
+        (load.bytes, load.batches) = (load.bytes + size as usize, load.batches + 1);
+        self.arrivals += 1;
+        let eager = eager && size as usize <= EAGER_BYTES;
+        let arrival = self.arrivals;
+        let contents = if origin == self.me { Vec::new() } else { batch.contents() };
+        for transaction in &contents {
+            self.carriers.entry(*transaction).or_insert(batch.digest);
+        }
+        let durable = false;
+        let checked = false;
+        let arrived = now;
+        let offered = now;
+        let pending = Pending {
+            origin,
+            size,
+            expires,
+            eager,
+            durable,
+            checked,
+            arrival,
+            arrived,
+            offered,
+            contents,
+            companion,
+        };
+        self.pending.insert(batch.digest, pending);
+    }
+
+    /// Whether a peer's batch will bring this transaction into the log. One that any leader
+    /// may name surely will. Another that has only just come may be a liar's bait, and is relied on only while
+    /// the log is so busy that the transaction would be waiting anyway.
+    pub fn carries(&self, transaction: Digest, committee: &Committee, now: Duration) -> bool {
+        self.carriers.get(&transaction).is_some_and(|batch| {
+            let it = &self.pending[batch];
+            (it.is_ready() && (it.eager || self.is_spread(*batch, committee)))
+                || (now < it.arrived + SPREADS_WITHIN && self.bytes() >= BUSY_BYTES)
+        })
+    }
+
+    pub fn companion(&self, digest: Digest) -> Option<&T> {
+        self.pending.get(&digest).map(|pending| &pending.companion)
+    }
+
+    pub fn is_being_written(&self, digest: Digest) -> bool {
+        self.pending.get(&digest).is_some_and(|pending| !pending.durable)
+    }
+
+    /// Whether the batch is durable and sound here, if it is in the pool.
+    pub fn is_ready(&self, digest: Digest) -> Option<bool> {
+        self.pending.get(&digest).map(Pending::is_ready)
+    }
+
+    /// Returns whether the batch is now ready, and others wait to hear it.
+    pub fn mark(&mut self, digest: Digest, step: Step) -> bool {
+        self.pending.get_mut(&digest).is_some_and(|pending| {
+            match step {
+                Step::Durable => pending.durable = true,
+                Step::Checked => pending.checked = true,
+            }
+            pending.is_ready() && !pending.eager
+        })
+    }
+
+    /// A peer says that the batch is on its disk.
+    pub fn mark_held(&mut self, peer: ValidatorId, digest: Digest) {
+        let holdings = self.holdings.entry(peer).or_default();
+        if holdings.digests.insert(digest) {
+            holdings.oldest_first.push_back(digest);
+        }
+        if holdings.oldest_first.len() > REMEMBERED_HOLDINGS
+            && let Some(oldest) = holdings.oldest_first.pop_front()
+        {
+            holdings.digests.remove(&oldest);
+        }
+    }
+
+    /// What a block at this height should name, given what its ancestors do. If not everything
+    /// fits, origins take turns, so no validator's batches can crowd out another's.
+    pub fn select(
+        &self,
+        height: u64,
+        named: &BTreeSet<Digest>,
+        committee: &Committee,
+    ) -> Vec<Entry> {
+        let mut ready: Vec<_> = (self.pending.iter())
+            .filter(|(digest, it)| it.is_ready() && !named.contains(digest))
+            .filter(|(_, it)| Batch::is_live(it.expires, height))
+            .filter(|(digest, it)| it.eager || self.is_spread(**digest, committee))
+            .map(|(digest, it)| {
+                (0, it.arrival, it.origin, Entry { digest: *digest, size: it.size })
+            })
+            .collect();
+        ready.sort_unstable_by_key(|(_, arrival, ..)| *arrival);
+        let mut served = BTreeMap::<ValidatorId, usize>::new();
+        for (turn, _, origin, entry) in &mut ready {
+            let served = served.entry(*origin).or_default();
+            *turn = *served;
+            *served += entry.size as usize;
+        }
+        ready.sort_by_key(|(turn, ..)| *turn);
+        let mut room = Payload::MAX_BYTES;
+        let fits =
+            |entry: &Entry| room.checked_sub(entry.size as usize).map(|it| room = it).is_some();
+        ready
+            .into_iter()
+            .map(|(.., entry)| entry)
+            .take(Payload::MAX_BATCHES)
+            .take_while(fits)
+            .collect()
+    }
+
+    /// This validator's batches that have waited so long that a letter may have been lost.
+    pub fn overdue(&mut self, now: Duration) -> Vec<Digest> {
+        let own = self.pending.iter_mut().filter(|(_, it)| it.origin == self.me && it.durable);
+        own.filter(|(_, it)| now >= it.offered + OFFER_EVERY)
+            .map(|(digest, it)| {
+                it.offered = now;
+                *digest
+            })
+            .collect()
+    }
+
+    pub fn remove(&mut self, digest: Digest) -> Option<T> {
+        let Pending { origin, size, contents, companion, .. } = self.pending.remove(&digest)?;
+        for transaction in contents {
+            if self.carriers.get(&transaction) == Some(&digest) {
+                self.carriers.remove(&transaction);
+            }
+        }
+        let load = self.loads.get_mut(&origin).expect("an origin with a batch has a load");
+        (load.bytes, load.batches) = (load.bytes - size as usize, load.batches - 1);
+        if load.batches == 0 {
+            self.loads.remove(&origin);
+        }
+        Some(companion)
+    }
+
+    /// Drops what no block above this height can name.
+    pub fn expire(&mut self, height: u64) -> Vec<T> {
+        let dead = self.pending.iter().filter(|(_, it)| it.expires <= height);
+        let dead: Vec<_> = dead.map(|(digest, _)| *digest).collect();
+        dead.into_iter().filter_map(|digest| self.remove(digest)).collect()
+    }
+
+    /// Forgets the word of validators that have gone.
+    pub fn retain_peers(&mut self, committee: &Committee) {
+        self.holdings.retain(|peer, _| committee.contains(*peer));
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.loads.values().map(|load| load.bytes).sum()
+    }
+
+    fn load(&self, origin: ValidatorId) -> Load {
+        self.loads.get(&origin).copied().unwrap_or_default()
+    }
+
+    fn unspread(&self, committee: &Committee) -> usize {
+        let own = self.pending.iter().filter(|(_, it)| it.origin == self.me && !it.eager);
+        own.filter(|(digest, _)| !self.is_spread(**digest, committee))
+            .map(|(_, it)| it.size as usize)
+            .sum()
+    }
+
+    fn is_spread(&self, digest: Digest, committee: &Committee) -> bool {
+        let holds = |member: &&ValidatorId| {
+            **member == self.me
+                || self.holdings.get(member).is_some_and(|held| held.digests.contains(&digest))
+        };
+        committee.members().iter().filter(holds).count() >= committee.quorum()
+    }
+}
+
+impl<T> Pending<T> {
+    fn is_ready(&self) -> bool {
+        self.durable && self.checked
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::SecretKey;
+
+    use super::*;
+
+    struct Table {
+        pool: Pool<()>,
+        committee: Committee,
+        ids: [ValidatorId; 4],
+    }
+
+    impl Table {
+        fn new() -> Self {
+            let ids = [0, 1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]).id());
+            Self { pool: Pool::new(ids[0]), committee: Committee::new(&ids).unwrap(), ids }
+        }
+
+        fn add(&mut self, origin: usize, size: usize, eager: bool, holders: &[usize]) -> Digest {
+            let serial = self.pool.arrivals.to_le_bytes().to_vec();
+            let batch = Batch::new(self.ids[origin], 0, &[serial, vec![0; size]]);
+            holders.iter().for_each(|peer| self.pool.mark_held(self.ids[*peer], batch.digest));
+            self.pool.insert(&batch, eager, Duration::ZERO, ());
+            self.pool.mark(batch.digest, Step::Durable);
+            self.pool.mark(batch.digest, Step::Checked);
+            batch.digest
+        }
+
+        fn select(&self, height: u64, named: &[Digest]) -> Vec<Digest> {
+            let entries =
+                self.pool.select(height, &named.iter().copied().collect(), &self.committee);
+            entries.iter().map(|entry| entry.digest).collect()
+        }
+    }
+
+    #[test]
+    fn a_large_batch_is_named_only_once_a_quorum_has_it_whatever_its_origin_says() {
+        let mut table = Table::new();
+        let small = table.add(1, 100, true, &[]);
+        let large = table.add(1, 100_000, true, &[1]);
+        assert_eq!(table.select(1, &[]), [small]);
+        table.pool.mark_held(table.ids[2], large);
+        assert_eq!(table.select(1, &[small]), [large]);
+        assert_eq!(table.select(Batch::LIFE_BLOCKS + 1, &[]), []);
+    }
+
+    #[test]
+    fn a_validator_that_floods_fills_its_own_window_and_crowds_nobody_out() {
+        let mut table = Table::new();
+        while table.pool.accepts(table.ids[3]) {
+            table.add(3, 500_000, false, &[2, 3]);
+        }
+        assert!(table.pool.accepts(table.ids[1]));
+        let honest = table.add(1, 500_000, false, &[1, 2]);
+        assert_eq!(table.select(1, &[])[1], honest);
+    }
+
+    #[test]
+    fn a_batch_that_only_this_validator_was_sent_is_not_relied_on_to_carry_anything() {
+        let mut table = Table::new();
+        let bait = table.add(3, 100_000, false, &[3]);
+        let transaction = table.pool.pending[&bait].contents[0];
+        let carried = |it: &Table| it.pool.carries(transaction, &it.committee, Duration::ZERO);
+        assert!(!carried(&table));
+        table.pool.mark_held(table.ids[1], bait);
+        assert!(carried(&table));
+        table.pool.remove(bait);
+        assert!(table.pool.carriers.is_empty());
+    }
+
+    #[test]
+    fn sealing_pauses_while_the_links_are_full() {
+        let mut table = Table::new();
+        let own: Vec<_> = (0..9).map(|_| table.add(0, 500_000, false, &[1])).collect();
+        assert!(!table.pool.has_room(&table.committee));
+        table.pool.mark_held(table.ids[2], own[0]);
+        assert!(table.pool.has_room(&table.committee));
+    }
+}

@@ -1,0 +1,161 @@
+//! Checkpoints: the quorum's word for what a block did.
+//!
+//! A validator signs one only after the block and its batches are on its own disk, so a certificate
+//! means that a quorum could replay the block after a power cut.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tollgate_engine::Watch;
+use tollgate_protocol::merkle::Tree;
+use tollgate_protocol::{Certified, Checkpoint, Digest, Fact, Outcome, Proof, rpc};
+
+use crate::admission::service::Reply;
+use crate::context::Context;
+
+/// Well over [`rpc::WAIT_MS`] at the fastest pace, after which nobody waits for a checkpoint.
+const REMEMBERED: usize = 4096;
+const ACKNOWLEDGEMENTS_KEPT: Duration = Duration::from_secs(5);
+/// A certificate that takes longer than this may never come.
+const CERTIFIED_WITHIN: Duration = Duration::from_secs(1);
+const HEARTBEAT_MS: u64 = 1000;
+
+pub struct Certifier {
+    context: Arc<Context>,
+    recent: Mutex<VecDeque<Checkpoint>>,
+    newest: Watch<Option<Certified<Checkpoint>>>,
+    saved: Mutex<Acknowledgements>,
+}
+
+/// Bounded by what the log can execute in twice [`ACKNOWLEDGEMENTS_KEPT`].
+#[derive(Default)]
+struct Acknowledgements {
+    newer: BTreeMap<Digest, Acknowledgement>,
+    older: BTreeMap<Digest, Acknowledgement>,
+    since: Duration,
+}
+
+/// An [`Answer`] whose certificate may still be on its way.
+#[derive(Clone)]
+struct Acknowledgement {
+    block: Arc<Watch<Option<CertifiedBlock>>>,
+    place: usize,
+    outcome: Outcome,
+}
+
+type CertifiedBlock = Arc<(Tree, Certified<Checkpoint>)>;
+
+/// One transaction's place in a certified block. Its proof is put together by whoever waits for it.
+#[derive(Clone)]
+pub struct Answer {
+    block: CertifiedBlock,
+    place: usize,
+    outcome: Outcome,
+}
+
+impl Answer {
+    pub fn proof(&self) -> Proof {
+        let (tree, checkpoint) = &*self.block;
+        let path = tree.path(self.place).expect("the tree has a leaf for each outcome");
+        Proof::new(self.outcome.clone(), path, checkpoint.clone())
+    }
+}
+
+impl Certifier {
+    pub fn new(context: Arc<Context>) -> Arc<Self> {
+        let (recent, newest, saved) = Default::default();
+        Arc::new(Self { context, recent, newest, saved })
+    }
+
+    /// Has the block after `before` certified, if it did anything or a heartbeat is due, and then
+    /// answers those who wait for its outcomes.
+    pub fn certify(
+        self: &Arc<Self>,
+        before: &Checkpoint,
+        checkpoint: Checkpoint,
+        outcomes: Vec<Outcome>,
+        tree: Tree,
+        replies: Vec<(usize, Reply)>,
+    ) {
+        let beat = |it: &Checkpoint| (it.time.0 / HEARTBEAT_MS, it.epoch, it.settled);
+        if outcomes.is_empty() && beat(before) == beat(&checkpoint) {
+            return;
+        }
+        let mut recent = self.recent.lock();
+        if recent.len() == REMEMBERED {
+            recent.pop_front();
+        }
+        recent.push_back(checkpoint);
+        drop(recent);
+        // Old blocks need no new certificates. If one does, its seeker asks for an endorsement.
+        if replies.is_empty() && !self.context.engine.status().caught_up {
+            return;
+        }
+        let this = self.clone();
+        let awaited = self.remember(&outcomes);
+        self.context.spawn(async move {
+            let context = &this.context;
+            let limit = Duration::from_millis(rpc::WAIT_MS);
+            let Some(certified) = context.host.within(limit, context.engine.sign(checkpoint)).await
+            else {
+                return;
+            };
+            this.newest.update(|newest| {
+                if newest.as_ref().is_none_or(|it| it.unverified().height < checkpoint.height) {
+                    *newest = Some(certified.clone());
+                }
+            });
+            let block = Arc::new((tree, certified));
+            let answer = |place, outcome| Answer { block: block.clone(), place, outcome };
+            for (place, reply) in replies {
+                reply.send(Ok(answer(place, outcomes[place].clone()))).ok();
+            }
+            awaited.set(Some(block));
+        });
+    }
+
+    /// The proof that these claims or reports were all saved a moment ago. That stays true, so a
+    /// copy that was sent to a second validator need not go through the log again.
+    pub async fn acknowledgement(&self, transaction: Digest) -> Option<Answer> {
+        let Acknowledgement { block, place, outcome } = {
+            let saved = self.saved.lock();
+            saved.newer.get(&transaction).or_else(|| saved.older.get(&transaction)).cloned()?
+        };
+        let block = self.context.host.within(CERTIFIED_WITHIN, block.find(Option::clone)).await?;
+        Some(Answer { block, place, outcome })
+    }
+
+    /// The newest certified checkpoint, once there is one.
+    pub async fn newest(&self) -> Certified<Checkpoint> {
+        self.newest.find(Option::clone).await
+    }
+
+    /// Whether this validator came to the same checkpoint.
+    pub async fn endorses(&self, checkpoint: Checkpoint) -> bool {
+        self.context.reach(checkpoint.height).await;
+        let recent = self.recent.lock();
+        let place = recent.binary_search_by_key(&checkpoint.height, |it| it.height);
+        place.is_ok_and(|place| recent[place] == checkpoint)
+    }
+
+    /// Keeps a block's acknowledgements, and returns the place for its certificate.
+    fn remember(&self, outcomes: &[Outcome]) -> Arc<Watch<Option<CertifiedBlock>>> {
+        let block = Arc::default();
+        let now = self.context.now();
+        let mut saved = self.saved.lock();
+        if now >= saved.since + ACKNOWLEDGEMENTS_KEPT {
+            let older = std::mem::take(&mut saved.newer);
+            *saved = Acknowledgements { older, newer: BTreeMap::new(), since: now };
+        }
+        for (place, outcome) in outcomes.iter().enumerate() {
+            if matches!(&outcome.fact, Fact::Saved { refused, .. } if refused.is_empty()) {
+                let block = Arc::clone(&block);
+                let outcome = outcome.clone();
+                saved.newer.insert(outcome.transaction, Acknowledgement { block, place, outcome });
+            }
+        }
+        block
+    }
+}

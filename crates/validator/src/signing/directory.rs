@@ -1,0 +1,183 @@
+//! Relays' addresses: certificates for their lines, and the directory.
+//!
+//! A validator signs a line only when a request reaches it from that line, and never on a peer's
+//! word. So a relay asks all of them, and no liar can have other people's lines signed in order to
+//! learn whose tag is whose.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, RwLock, Semaphore};
+use tollgate_directory::{Directory, DirectorySecret};
+use tollgate_limit::rate::Limit;
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{
+    Certified, Descriptor, Discover, Epoch, Line, Listing, Locate, Meet, Prefix, RelayId, Role,
+    Signed, codec,
+};
+
+use crate::context::Context;
+use crate::storage::epoch::Settled;
+use crate::sync::epochs::Archive;
+
+const FILE: &str = "directory/heard";
+const VERSION: u8 = 2;
+const SAVES_PER_EPOCH: u64 = 20;
+const REMEMBERED_PREFIXES: usize = 1 << 17;
+
+pub struct Addresses {
+    context: Arc<Context>,
+    directory: Arc<RwLock<Directory>>,
+    unsaved: Notify,
+    /// The newest settled epoch, from which listings take their scores.
+    standings: Mutex<Option<Arc<Settled>>>,
+    prefixes: Mutex<BTreeMap<Prefix, Certified<Prefix>>>,
+    signings: Limit<Line>,
+    /// Claims wait for the same workers, and must not do so behind a crowd of pairings.
+    listers: Semaphore,
+}
+
+impl Addresses {
+    pub fn start(context: Arc<Context>, archive: Arc<Archive>, workers: usize) -> Arc<Self> {
+        let this = Arc::new(Self {
+            directory: Arc::new(RwLock::new(recall(&context))),
+            unsaved: Notify::new(),
+            standings: Mutex::default(),
+            prefixes: Mutex::default(),
+            signings: Limit::new(10, 500),
+            listers: Semaphore::new(workers.div_ceil(2)),
+            context,
+        });
+        let unlocked = this.clone();
+        this.context.spawn(async move {
+            let secret = unlocked.context.engine.sign(DirectorySecret).await;
+            unlocked.directory.write().await.unlock(&secret);
+        });
+        this.context.spawn(this.clone().follow(archive));
+        this.context.spawn(this.clone().save());
+        this
+    }
+
+    /// The certificate for the IP prefix that a request came from.
+    pub async fn certify_prefix(&self, line: Line) -> Result<Certified<Prefix>, RpcError> {
+        let prefix = line.prefix();
+        if let Some(known) = self.prefixes.lock().get(&prefix) {
+            return Ok(known.clone());
+        }
+        if !self.signings.allows(line, 1, self.context.now()) {
+            return Err(RpcError::Busy);
+        }
+        let certified = self.context.engine.sign(prefix).await;
+        let mut prefixes = self.prefixes.lock();
+        if prefixes.len() >= REMEMBERED_PREFIXES {
+            prefixes.clear();
+        }
+        prefixes.insert(prefix, certified.clone());
+        Ok(certified)
+    }
+
+    pub async fn is_bonded(&self, relay: RelayId) -> bool {
+        self.context.ledger.read().await.stake(relay.key(), Role::Relay).is_some()
+    }
+
+    pub async fn announce(&self, descriptor: Signed<Descriptor>) -> Result<(), RpcError> {
+        let bonded = self.is_bonded(descriptor.signer()).await;
+        let now = self.context.tip().time;
+        let mut directory = self.directory.clone().write_owned().await;
+        self.context.host.compute(move || directory.announce(descriptor, |_| bonded, now)).await?;
+        self.unsaved.notify_one();
+        Ok(())
+    }
+
+    pub async fn discover(&self, request: Signed<Discover>) -> Result<Vec<Listing>, RpcError> {
+        let now = self.context.tip().time;
+        self.list(move |directory| directory.discover(&request, now)).await
+    }
+
+    pub async fn locate(&self, request: Signed<Locate>) -> Result<Vec<Listing>, RpcError> {
+        let draw = self.context.ledger.read().await.draw().cloned();
+        let is_drawn = move |seat, epoch, relay| {
+            let draw = draw.as_ref().filter(|draw| draw.roster().epoch == epoch);
+            draw.is_some_and(|draw| draw.place(seat, relay).is_some())
+        };
+        self.list(move |directory| directory.locate(&request, is_drawn)).await
+    }
+
+    pub async fn meet(&self, request: Signed<Meet>) -> Result<Vec<Listing>, RpcError> {
+        let bonded = self.is_bonded(request.signer()).await;
+        let now = self.context.tip().time;
+        self.list(move |directory| directory.meet(&request, |_| bonded, now)).await
+    }
+
+    async fn list(
+        &self,
+        pick: impl FnOnce(&Directory) -> Result<Vec<Signed<Descriptor>>, RpcError> + Send + 'static,
+    ) -> Result<Vec<Listing>, RpcError> {
+        let _turn = self.listers.acquire().await;
+        let directory = self.directory.clone().read_owned().await;
+        let _worker = self.context.workers.acquire().await;
+        let picked = self.context.host.compute(move || pick(&directory)).await?;
+        let settled = self.standings.lock().clone();
+        let listing = |descriptor: Signed<Descriptor>| {
+            let relay = descriptor.signer();
+            let standing = settled.as_ref().and_then(|it| it.payouts.prove(relay, &it.summary));
+            Listing { descriptor, standing }
+        };
+        Ok(picked.into_iter().map(listing).collect())
+    }
+
+    /// Relays announce only once an epoch. Without this file, restarting every validator in turn
+    /// would leave seats with nobody to visit and new users with no way in.
+    async fn save(self: Arc<Self>) {
+        let gap = Duration::from_millis(self.context.network.params().epoch_ms / SAVES_PER_EPOCH);
+        loop {
+            self.unsaved.notified().await;
+            let directory = self.directory.clone().read_owned().await;
+            let disk = self.context.disk.clone();
+            let write = move || {
+                let content = codec::encode(&(VERSION, directory.save()));
+                drop(directory);
+                disk.write(FILE, &[blake3::hash(&content).as_bytes(), &*content].concat());
+            };
+            self.context.host.compute(write).await;
+            self.context.host.sleep(gap).await;
+        }
+    }
+
+    async fn follow(self: Arc<Self>, archive: Arc<Archive>) {
+        let mut next = Epoch(0);
+        loop {
+            let settled = archive.newest_from(next).await;
+            next = settled.epoch().next();
+            *self.standings.lock() = Some(settled.clone());
+            let mut directory = self.directory.clone().write_owned().await;
+            let ledger = self.context.ledger.clone().read_owned().await;
+            let now = self.context.tip().time;
+            let settle = move || {
+                let is_bonded = |relay: RelayId| ledger.stake(relay.key(), Role::Relay).is_some();
+                let summary = settled.summary.unverified();
+                let length_ms = summary.end_ms.ms_since(summary.start_ms);
+                directory.settle(settled.payouts.rows(), length_ms, is_bonded, now);
+                directory.known()
+            };
+            let known = self.context.host.compute(settle).await;
+            self.context.metrics.known_relays.set(known as i64);
+        }
+    }
+}
+
+/// The directory as it was last saved. A damaged one is only a loss until relays announce again.
+fn recall(context: &Context) -> Directory {
+    let read = || {
+        let file = context.disk.read(FILE, 0, usize::MAX)?;
+        let whole =
+            file.split_first_chunk::<32>().filter(|(sum, rest)| blake3::hash(rest) == **sum);
+        borsh::from_slice(whole?.1.strip_prefix(&[VERSION])?).ok()
+    };
+    match read() {
+        Some(heard) => Directory::resume(context.network.clone(), heard),
+        None => Directory::new(context.network.clone()),
+    }
+}

@@ -1,0 +1,7 @@
+//! What the committee signs with its threshold keys, and when this validator adds its share.
+
+pub mod checkpoints;
+pub mod directory;
+pub mod gateway;
+pub mod mint;
+pub mod validator_list;

@@ -1,0 +1,172 @@
+//! The few things that a validator asks of a disk, so that a simulation can supply its own.
+//!
+//! Writes cannot fail: after a failed write or sync the disk's state is unknown, and the process
+//! stops. Reads can, and can return garbage. Every reader checks what it gets, and treats the rest
+//! as missing, to be fetched from other validators.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use tollgate_platform::files::{self, FileError};
+use tollgate_platform::process::halt;
+use tollgate_protocol::Network;
+
+use crate::storage::segment;
+use crate::sync::epochs;
+
+/// Files named `shelf/name`. Every method may block.
+pub trait Disk: Send + Sync + 'static {
+    /// Adds to a file, making it if need be. The bytes are durable on return.
+    fn append(&self, name: &str, bytes: &[u8]);
+
+    /// Replaces a file, durably and all at once.
+    fn write(&self, name: &str, bytes: &[u8]);
+
+    /// Up to `limit` bytes from `offset` on, unless the file is missing or unreadable.
+    fn read(&self, name: &str, offset: u64, limit: usize) -> Option<Vec<u8>>;
+
+    /// The names on a shelf, without the shelf's own, in any order.
+    fn list(&self, shelf: &str) -> Vec<String>;
+
+    /// Puts a file in the place of another on the same shelf, durably and all at once.
+    fn rename(&self, from: &str, to: &str);
+
+    /// Deletes a file if it is there. A power cut may bring it back.
+    fn remove(&self, name: &str);
+}
+
+/// A real folder.
+#[derive(Debug)]
+pub struct Folder {
+    /// For settled epochs and notes' marks, which a restarted network takes over.
+    history: PathBuf,
+    /// For all that belongs to one log.
+    log: PathBuf,
+}
+
+/// A disk in memory, which outlives the validators that are started on it.
+#[derive(Debug, Default)]
+pub struct MemoryDisk(Mutex<BTreeMap<String, Vec<u8>>>);
+
+impl Folder {
+    /// Keeps files under this path.
+    pub fn new(path: &Path) -> Self {
+        Self { history: path.to_owned(), log: path.to_owned() }
+    }
+
+    /// The same, but a restarted network keeps its log in a subfolder, and leaves the old one as it is.
+    pub fn of(network: &Network, path: &Path) -> Self {
+        let mut folder = Self::new(path);
+        if !network.genesis().predecessors.is_empty() {
+            folder.log.push(format!("restart-{:.12}", network.genesis_hash()));
+        }
+        folder
+    }
+
+    /// Where a shelf or a file is.
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
+        let is_history = name.starts_with(epochs::SHELF) || name.starts_with(segment::SHELF);
+        if is_history { self.history.join(name) } else { self.log.join(name) }
+    }
+
+    fn change(&self, name: &str, change: impl FnOnce(&Path, &Path) -> Result<(), FileError>) {
+        let path = self.path(name);
+        let shelf = path.parent().unwrap_or(&self.log);
+        let made = if shelf.exists() { Ok(()) } else { files::create_folder(shelf) };
+        if let Err(error) = made.and_then(|()| change(shelf, &path)) {
+            halt(format_args!("the disk is full or failing: {error}"));
+        }
+    }
+}
+
+impl Disk for Folder {
+    fn append(&self, name: &str, bytes: &[u8]) {
+        self.change(name, |shelf, path| {
+            let attempt = || {
+                let mut file = OpenOptions::new().append(true).create(true).open(path)?;
+                let is_new = file.metadata()?.len() == 0;
+                file.write_all(bytes)?;
+                file.sync_data()?;
+                if is_new {
+                    File::open(shelf)?.sync_all()?;
+                }
+                io::Result::Ok(())
+            };
+            attempt().map_err(FileError::at(path))
+        });
+    }
+
+    fn write(&self, name: &str, bytes: &[u8]) {
+        self.change(name, |_, path| files::write(path, bytes));
+    }
+
+    fn read(&self, name: &str, offset: u64, limit: usize) -> Option<Vec<u8>> {
+        let mut file = File::open(self.path(name)).ok()?;
+        let length = file.metadata().ok()?.len().saturating_sub(offset).min(limit as u64);
+        let mut bytes = vec![0; length as usize];
+        file.seek(SeekFrom::Start(offset)).ok()?;
+        file.read_exact(&mut bytes).ok()?;
+        Some(bytes)
+    }
+
+    fn list(&self, shelf: &str) -> Vec<String> {
+        let entries = fs::read_dir(self.path(shelf)).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
+    }
+
+    fn rename(&self, from: &str, to: &str) {
+        self.change(to, |shelf, path| {
+            let renamed = fs::rename(self.path(from), path);
+            renamed.and_then(|()| File::open(shelf)?.sync_all()).map_err(FileError::at(path))
+        });
+    }
+
+    fn remove(&self, name: &str) {
+        if let Err(error) = fs::remove_file(self.path(name))
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(name, %error, "cannot delete a file that is no longer needed");
+        }
+    }
+}
+
+impl Clone for MemoryDisk {
+    /// A backup, from which a validator can be rolled back.
+    fn clone(&self) -> Self {
+        Self(Mutex::new(self.0.lock().clone()))
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn append(&self, name: &str, bytes: &[u8]) {
+        self.0.lock().entry(name.to_owned()).or_default().extend_from_slice(bytes);
+    }
+
+    fn write(&self, name: &str, bytes: &[u8]) {
+        self.0.lock().insert(name.to_owned(), bytes.to_vec());
+    }
+
+    fn read(&self, name: &str, offset: u64, limit: usize) -> Option<Vec<u8>> {
+        let files = self.0.lock();
+        let rest = files.get(name)?.get(offset as usize..).unwrap_or_default();
+        Some(rest[..rest.len().min(limit)].to_vec())
+    }
+
+    fn list(&self, shelf: &str) -> Vec<String> {
+        let within = |name: &String| Some(name.strip_prefix(shelf)?.strip_prefix('/')?.to_owned());
+        self.0.lock().keys().filter_map(within).collect()
+    }
+
+    fn rename(&self, from: &str, to: &str) {
+        let mut files = self.0.lock();
+        let content = files.remove(from).unwrap_or_default();
+        files.insert(to.to_owned(), content);
+    }
+
+    fn remove(&self, name: &str) {
+        self.0.lock().remove(name);
+    }
+}

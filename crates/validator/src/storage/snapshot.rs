@@ -1,0 +1,193 @@
+//! A snapshot on disk: the ledger, the engine's bookmark and the current draw, after one block,
+//! and the catalogue of the marks that the ledger has filed.
+//!
+//! `HEIGHT.state` holds the same bytes on every validator. `HEIGHT.manifest` lists the hash of each
+//! chunk under the validators' certificate, and is written last. So a chunk is checked before it is
+//! decoded, wherever it came from, and a state without a manifest is an unfinished one.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_engine::Bookmark;
+use tollgate_ledger::Ledger;
+use tollgate_protocol::{Certified, Digest, DrawProof, Network, Statement, codec};
+
+use crate::Disk;
+use crate::sync::nullifiers::Catalogue;
+use crate::wire::message::CHUNK_BYTES;
+
+const SHELF: &str = "snapshots";
+const VERSION: u8 = 4;
+/// Small syncs along the way keep one huge one from stalling the log's own.
+pub const SYNC_BYTES: usize = 32 * CHUNK_BYTES;
+
+/// All that a validator needs to go on from a block, but the settled epochs.
+pub struct Position<L> {
+    pub bookmark: Bookmark,
+    pub draw: Option<Arc<DrawProof>>,
+    pub ledger: L,
+}
+
+/// A snapshot as it is read back.
+pub type Loaded = (Position<Ledger>, Catalogue);
+
+/// What validators certify of a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    pub height: u64,
+    chunks: Digest,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Manifest {
+    pub seal: Certified<Seal>,
+    pub chunks: Vec<Digest>,
+}
+
+impl Statement for Seal {
+    const DOMAIN: &'static str = "tollgate/snapshot/1";
+}
+
+impl Seal {
+    pub fn new(height: u64, chunks: &[Digest]) -> Self {
+        Self { height, chunks: Digest::of(Self::DOMAIN, chunks) }
+    }
+}
+
+impl Manifest {
+    pub fn height(&self) -> u64 {
+        self.seal.unverified().height
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&(VERSION, self))
+    }
+
+    /// The manifest in these bytes, if the network certified it.
+    pub fn check(network: &Network, bytes: &[u8]) -> Option<Self> {
+        let manifest: Self = borsh::from_slice(bytes.strip_prefix(&[VERSION])?).ok()?;
+        let seal = Seal::new(manifest.height(), &manifest.chunks);
+        (manifest.seal.verify(network) == Ok(&seal)).then_some(manifest)
+    }
+
+    pub fn covers(&self, chunk: usize, bytes: &[u8]) -> bool {
+        self.chunks.get(chunk) == Some(&hash(bytes))
+    }
+
+    /// Makes the state of the same height a finished snapshot.
+    pub fn save(&self, disk: &dyn Disk) {
+        disk.write(&manifest_name(self.height()), &self.encode());
+    }
+
+    /// The state that it describes, unless that is damaged.
+    pub fn load(&self, network: &Network, disk: &dyn Disk) -> Option<Loaded> {
+        let mut from = Chunks { disk, manifest: self, next: 0, rest: io::Cursor::default() };
+        let (bookmark, draw, catalogue) =
+            <(_, Option<DrawProof>, _)>::deserialize_reader(&mut from).ok()?;
+        let (ledger, _) = Ledger::restore(network, from).ok()?;
+        Some((Position { bookmark, draw: draw.map(Arc::new), ledger }, catalogue))
+    }
+}
+
+/// The finished snapshots on a disk, oldest first. Unfinished ones are deleted.
+pub fn survey(network: &Network, disk: &dyn Disk) -> Vec<Manifest> {
+    let height = |name: &String| name.split('.').next()?.parse::<u64>().ok();
+    let mut heights: Vec<_> = disk.list(SHELF).iter().filter_map(height).collect();
+    heights.sort_unstable();
+    heights.dedup();
+    let finished = |height| {
+        let bytes = disk.read(&manifest_name(height), 0, usize::MAX).unwrap_or_default();
+        let manifest = Manifest::check(network, &bytes).filter(|it| it.height() == height);
+        if manifest.is_none() {
+            delete(disk, height);
+        }
+        manifest
+    };
+    heights.into_iter().filter_map(finished).collect()
+}
+
+/// Writes a state, and returns the hashes of its chunks.
+pub fn write(
+    disk: &dyn Disk,
+    position: Position<tollgate_ledger::Snapshot>,
+    catalogue: &Catalogue,
+) -> Vec<Digest> {
+    let name = state_name(position.bookmark.height());
+    let mut to = Chunker { disk, name, unsynced: Vec::new(), chunks: Vec::new() };
+    let head = (&position.bookmark, position.draw.as_deref(), catalogue).serialize(&mut to);
+    head.and_then(|()| position.ledger.write(&mut to)).expect("a failed write stops the process");
+    to.sync();
+    to.chunks
+}
+
+pub fn delete(disk: &dyn Disk, height: u64) {
+    disk.remove(&manifest_name(height));
+    disk.remove(&state_name(height));
+}
+
+pub fn read_chunk(disk: &dyn Disk, height: u64, chunk: usize) -> Option<Vec<u8>> {
+    disk.read(&state_name(height), chunk as u64 * CHUNK_BYTES as u64, CHUNK_BYTES)
+}
+
+pub fn state_name(height: u64) -> String {
+    format!("{SHELF}/{height}.state")
+}
+
+fn manifest_name(height: u64) -> String {
+    format!("{SHELF}/{height}.manifest")
+}
+
+fn hash(chunk: &[u8]) -> Digest {
+    Digest(blake3::hash(chunk).into())
+}
+
+struct Chunker<'a> {
+    disk: &'a dyn Disk,
+    name: String,
+    unsynced: Vec<u8>,
+    chunks: Vec<Digest>,
+}
+
+impl Chunker<'_> {
+    fn sync(&mut self) {
+        self.chunks.extend(self.unsynced.chunks(CHUNK_BYTES).map(hash));
+        self.disk.append(&self.name, &self.unsynced);
+        self.unsynced.clear();
+    }
+}
+
+impl Write for Chunker<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.unsynced.len() == SYNC_BYTES {
+            self.sync();
+        }
+        let taken = bytes.len().min(SYNC_BYTES - self.unsynced.len());
+        self.unsynced.extend_from_slice(&bytes[..taken]);
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+struct Chunks<'a> {
+    disk: &'a dyn Disk,
+    manifest: &'a Manifest,
+    next: usize,
+    rest: io::Cursor<Vec<u8>>,
+}
+
+impl Read for Chunks<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let used_up = self.rest.position() == self.rest.get_ref().len() as u64;
+        if used_up && self.next < self.manifest.chunks.len() {
+            let chunk = read_chunk(self.disk, self.manifest.height(), self.next);
+            let chunk = chunk.filter(|bytes| self.manifest.covers(self.next, bytes));
+            self.rest = io::Cursor::new(chunk.ok_or(io::ErrorKind::InvalidData)?);
+            self.next += 1;
+        }
+        self.rest.read(into)
+    }
+}

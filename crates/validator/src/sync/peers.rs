@@ -1,0 +1,155 @@
+//! Fetching from other validators. Nothing that comes back is believed until its caller has checked
+//! it against a digest or a certificate.
+//!
+//! A liar can also answer, but slowly. So peers that lag far behind the quickest are asked last, and
+//! a file that can be checked only as a whole is fetched in [turns](Turns) of limited length.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tollgate_protocol::ValidatorId;
+
+use crate::context::Context;
+use crate::wire::message::{Letter, Want};
+
+/// Enough for a window of chunks on a slow link.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// A laggard takes this long for a chunk, and four times the quickest peer's time as well.
+const LAG: Duration = Duration::from_millis(100);
+const MAX_DOUBLINGS: u32 = 8;
+
+pub struct Peers {
+    context: Arc<Context>,
+    asked: Mutex<Asked>,
+    /// What each peer's last chunk took.
+    paces: Mutex<BTreeMap<ValidatorId, Duration>>,
+}
+
+/// One peer after another gets a time in which to send a whole file. Whoever runs out of it goes to
+/// the back, and the time is doubled, in case it is the link that is slow. Who is there to ask is
+/// looked at afresh for each turn, or a liar that was the first to connect would get them all.
+pub struct Turns<'a> {
+    peers: &'a Peers,
+    tried: Vec<ValidatorId>,
+    /// Those that ran out of time, and get another turn when nobody is left untried.
+    again: VecDeque<ValidatorId>,
+    length: Duration,
+    doublings: u32,
+    last: Option<Turn>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Turn {
+    pub peer: ValidatorId,
+    ends: Duration,
+}
+
+struct Asked {
+    serial: u64,
+    open: BTreeMap<(ValidatorId, u64), oneshot::Sender<Option<Vec<u8>>>>,
+}
+
+impl Peers {
+    pub fn new(context: Arc<Context>) -> Self {
+        // An answer to an earlier run's question must not pass for one to this run's.
+        let serial = context.random() as u64;
+        let asked = Mutex::new(Asked { serial, open: BTreeMap::new() });
+        Self { context, asked, paces: Mutex::default() }
+    }
+
+    /// Those that can be reached, starting from a random one so that no liar is always asked first.
+    pub fn shuffled(&self) -> Vec<ValidatorId> {
+        let mut peers = self.context.engine.status().reachable;
+        peers.retain(|peer| *peer != self.context.me);
+        let start = (self.context.random() as usize).checked_rem(peers.len());
+        peers.rotate_left(start.unwrap_or(0));
+        peers
+    }
+
+    /// Moves to the back those whose last chunk came far later than another's, or was no use.
+    pub fn put_laggards_last(&self, peers: &mut [ValidatorId]) {
+        let paces = self.paces.lock();
+        let quickest = peers.iter().filter_map(|peer| paces.get(peer)).min().copied();
+        let limit = quickest.map(|quickest| 4 * quickest + LAG);
+        peers.sort_by_key(|peer| paces.get(peer).is_some_and(|pace| Some(*pace) > limit));
+    }
+
+    /// Turns at a file that should take so long.
+    pub fn turns(&self, length: Duration) -> Turns<'_> {
+        let (tried, again) = Default::default();
+        Turns { peers: self, tried, again, length, doublings: 0, last: None }
+    }
+
+    /// A chunk of a file, unless the turn ends first.
+    pub async fn ask_in(&self, turn: Turn, want: Want) -> Option<Vec<u8>> {
+        let left = turn.ends.saturating_sub(self.context.now());
+        self.context.host.within(left, self.ask_chunk(turn.peer, want)).await?
+    }
+
+    /// A chunk of a file, by which the peer's pace is judged.
+    pub async fn ask_chunk(&self, peer: ValidatorId, want: Want) -> Option<Vec<u8>> {
+        let began = self.context.now();
+        let chunk = self.ask(peer, want).await;
+        self.note_pace(peer, if chunk.is_some() { self.context.now() - began } else { PATIENCE });
+        chunk
+    }
+
+    /// One peer's answer, unless it has none or is too slow.
+    pub async fn ask(&self, peer: ValidatorId, want: Want) -> Option<Vec<u8>> {
+        let (sender, answer) = oneshot::channel();
+        let serial = {
+            let mut asked = self.asked.lock();
+            asked.open.retain(|_, sender| !sender.is_closed());
+            asked.serial = asked.serial.wrapping_add(1);
+            let serial = asked.serial;
+            asked.open.insert((peer, serial), sender);
+            serial
+        };
+        self.context.send(&[peer], &Letter::Ask(serial, want));
+        self.context.host.within(PATIENCE, answer).await?.ok()?
+    }
+
+    pub fn answered(&self, peer: ValidatorId, serial: u64, answer: Option<Vec<u8>>) {
+        if let Some(sender) = self.asked.lock().open.remove(&(peer, serial)) {
+            sender.send(answer).ok();
+        }
+    }
+
+    fn note_pace(&self, peer: ValidatorId, pace: Duration) {
+        let mut paces = self.paces.lock();
+        if paces.insert(peer, pace).is_none() {
+            let reachable = self.shuffled();
+            paces.retain(|peer, _| reachable.contains(peer));
+        }
+    }
+}
+
+impl Iterator for Turns<'_> {
+    type Item = Turn;
+
+    /// The next turn, since the last has failed.
+    fn next(&mut self) -> Option<Turn> {
+        let now = self.peers.context.now();
+        if let Some(Turn { peer, ends }) = self.last {
+            self.peers.note_pace(peer, PATIENCE);
+            if now >= ends && self.doublings < MAX_DOUBLINGS {
+                self.doublings += 1;
+                self.again.push_back(peer);
+            }
+        }
+        let mut untried = self.peers.shuffled();
+        untried.retain(|peer| !self.tried.contains(peer));
+        self.peers.put_laggards_last(&mut untried);
+        self.tried.extend(untried.first());
+        let ends = now + self.length * (1 << self.doublings);
+        self.last = untried
+            .first()
+            .copied()
+            .or_else(|| self.again.pop_front())
+            .map(|peer| Turn { peer, ends });
+        self.last
+    }
+}

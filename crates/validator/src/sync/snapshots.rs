@@ -1,0 +1,278 @@
+//! Taking snapshots, pruning behind them, and fetching one when the log no longer reaches back.
+//!
+//! Every validator takes them at the same blocks, so that they can be certified: in the middle of
+//! an epoch, when no payout waits, and after so many bytes that a restart would be slow. Two are
+//! kept, and the log back to the older: a peer may be fetching it, or the newer may get damaged.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tollgate_engine::Watch;
+use tollgate_ledger::Snapshot;
+use tollgate_protocol::{Checkpoint, Epoch, Params, ValidatorId};
+
+use crate::context::Context;
+use crate::mempool::dissemination::Spread;
+use crate::storage::snapshot::{self, Loaded, Manifest, Position, Seal};
+use crate::sync::epochs::Archive;
+use crate::sync::nullifiers::{Catalogue, Register};
+use crate::sync::peers::Peers;
+use crate::wire::message::Want;
+
+const KEPT: usize = 2;
+/// Five million receipts, which eight cores replay in five seconds.
+const REPLAY_BYTES: u64 = 512 << 20;
+/// However short the epochs, a snapshot must last long enough to be fetched.
+const LEAST_GAP_MS: u64 = 10_000;
+/// How long a finished state waits for the others' signatures once a newer one is due.
+const LAST_CALL: Duration = Duration::from_secs(2);
+/// A round trip to the far side of the world.
+const LAST_OFFERS: Duration = Duration::from_millis(300);
+const CHUNKS_AT_ONCE: usize = 8;
+
+pub struct Snapshots {
+    context: Arc<Context>,
+    peers: Arc<Peers>,
+    register: Arc<Register>,
+    /// The next to write. If the disk is slower than they come, some are skipped.
+    due: Watch<Option<(Position<Snapshot>, Option<Epoch>)>>,
+    /// Oldest first.
+    kept: Mutex<Vec<Manifest>>,
+}
+
+/// Whether a snapshot follows the block that led from `before` to `after`, with so many bytes of
+/// batches executed since the last.
+pub fn is_due(params: &Params, before: &Checkpoint, after: &Checkpoint, bytes: u64) -> bool {
+    let is_late = |it: &Checkpoint| it.epoch_ends.ms_since(it.time) <= params.epoch_ms / 2;
+    let crossed = is_late(after) && !(is_late(before) && before.epoch == after.epoch);
+    (crossed && after.epoch.0.is_multiple_of(LEAST_GAP_MS.div_ceil(params.epoch_ms)))
+        || (bytes >= REPLAY_BYTES && after.closing().is_none())
+}
+
+impl Snapshots {
+    pub fn start(
+        context: Arc<Context>,
+        peers: Arc<Peers>,
+        archive: Arc<Archive>,
+        spread: Arc<Spread>,
+        register: Arc<Register>,
+        kept: Vec<Manifest>,
+    ) -> Arc<Self> {
+        let due = Watch::new(None);
+        let kept = Mutex::new(kept);
+        let this = Arc::new(Self { context, peers, register, due, kept });
+        this.context.spawn(this.clone().keep(archive, spread));
+        this
+    }
+
+    /// Writes and certifies a snapshot in the background.
+    pub fn take(&self, position: Position<Snapshot>, settled: Option<Epoch>) {
+        self.due.set(Some((position, settled)));
+    }
+
+    /// Whether this validator has the same snapshot.
+    pub fn endorses(&self, seal: Seal) -> bool {
+        self.kept.lock().iter().any(|manifest| *manifest.seal.unverified() == seal)
+    }
+
+    /// Answers [`Want::Manifest`].
+    pub fn serve_manifest(&self) -> Option<Vec<u8>> {
+        self.kept.lock().last().map(Manifest::encode)
+    }
+
+    /// Answers [`Want::Snapshot`].
+    pub async fn serve_chunk(&self, height: u64, chunk: u32) -> Option<Vec<u8>> {
+        let disk = self.context.disk.clone();
+        let read = move || snapshot::read_chunk(&*disk, height, chunk as usize);
+        self.context.host.compute(read).await
+    }
+
+    /// The newest certified snapshot that peers have above this height, once it is durable here.
+    /// When `enough` of them have offered one, the rest are not waited for long. It is safe to cancel.
+    pub async fn fetch(&self, above: u64, enough: usize) -> Option<(Manifest, Loaded)> {
+        let context = &self.context;
+        let peers = self.peers.shuffled();
+        let offers = self.offers(&peers, above, enough).await;
+        let silent = peers.iter().copied().filter(|peer| !offers.contains_key(peer)).collect();
+        let manifest = offers.into_values().max_by_key(Manifest::height)?;
+        let height = manifest.height();
+        tracing::info!(height, chunks = manifest.chunks.len(), "fetching a snapshot");
+        let unfinished = Unfinished::new(context, height);
+        self.download(&manifest, &peers, silent).await?;
+        let disk = context.disk.clone();
+        let network = context.network.clone();
+        let load = move || Some((manifest.load(&network, &*disk)?, manifest));
+        let (loaded, manifest) = context.host.compute(load).await?;
+        self.register.fetch(&loaded.1).await?;
+        unfinished.keep();
+        Some((manifest, loaded))
+    }
+
+    /// Makes a fetched snapshot the one that a restart goes on from.
+    pub async fn adopt(&self, manifest: Manifest, catalogue: Catalogue) {
+        self.due.set(None);
+        let filed = catalogue.filed;
+        self.register.adopt(catalogue);
+        self.finish(manifest, filed).await;
+    }
+
+    async fn offers(
+        &self,
+        peers: &[ValidatorId],
+        above: u64,
+        enough: usize,
+    ) -> BTreeMap<ValidatorId, Manifest> {
+        let context = &self.context;
+        let mut offers = BTreeMap::new();
+        let ask = async |peer| {
+            let offer = self.peers.ask(peer, Want::Manifest).await?;
+            let manifest = Manifest::check(&context.network, &offer)?;
+            (manifest.height() > above).then_some((peer, manifest))
+        };
+        let mut asked: FuturesUnordered<_> = peers.iter().copied().map(ask).collect();
+        while offers.len() < enough
+            && let Some(offer) = asked.next().await
+        {
+            offers.extend(offer);
+        }
+        let rest = async {
+            while let Some(offer) = asked.next().await {
+                offers.extend(offer);
+            }
+        };
+        context.host.within(LAST_OFFERS, rest).await;
+        offers
+    }
+
+    /// Peers that have `failed`, before or meanwhile, are asked last.
+    async fn download(
+        &self,
+        manifest: &Manifest,
+        peers: &[ValidatorId],
+        failed: Vec<ValidatorId>,
+    ) -> Option<()> {
+        let height = manifest.height();
+        let failed = Mutex::new(failed);
+        let fetch = async |chunk: usize| {
+            let mut turns: Vec<_> =
+                peers.iter().cycle().skip(chunk).take(peers.len()).copied().collect();
+            self.peers.put_laggards_last(&mut turns);
+            turns.sort_by_key(|peer| failed.lock().contains(peer));
+            for peer in &turns {
+                match self
+                    .peers
+                    .ask_chunk(*peer, Want::Snapshot { height, chunk: chunk as u32 })
+                    .await
+                {
+                    Some(bytes) if manifest.covers(chunk, &bytes) => return Some(bytes),
+                    _ if failed.lock().contains(peer) => {}
+                    _ => failed.lock().push(*peer),
+                }
+            }
+            None
+        };
+        let disk = self.context.disk.clone();
+        self.context.host.compute(move || snapshot::delete(&*disk, height)).await;
+        let count = manifest.chunks.len();
+        let mut unsynced = Vec::new();
+        let mut chunks = stream::iter(0..count).map(fetch).buffered(CHUNKS_AT_ONCE).enumerate();
+        while let Some((chunk, bytes)) = chunks.next().await {
+            unsynced.extend(bytes?);
+            if unsynced.len() >= snapshot::SYNC_BYTES || chunk + 1 == count {
+                let disk = self.context.disk.clone();
+                let bytes = std::mem::take(&mut unsynced);
+                let append = move || disk.append(&snapshot::state_name(height), &bytes);
+                self.context.host.compute(append).await;
+            }
+        }
+        Some(())
+    }
+
+    async fn keep(self: Arc<Self>, archive: Arc<Archive>, spread: Arc<Spread>) {
+        let context = &self.context;
+        let host = &self.context.host;
+        loop {
+            self.due.until(Option::is_some).await;
+            let Some((mut position, settled)) = self.due.update(Option::take) else { continue };
+            let height = position.bookmark.height();
+            let disk = context.disk.clone();
+            let began = context.now();
+            let file = move || (position.ledger.file_marks(), position);
+            let (filing, position) = host.compute(file).await;
+            let Some(catalogue) = self.register.file(filing).await else { continue };
+            let filed = catalogue.filed;
+            let write = move || {
+                snapshot::delete(&*disk, height);
+                snapshot::write(&*disk, position, &catalogue)
+            };
+            let chunks = host.compute(write).await;
+            let unfinished = Unfinished::new(context, height);
+            tracing::debug!(height, took = ?context.now() - began, "wrote a snapshot");
+            let certify = async {
+                // The blocks that settled them are about to be pruned.
+                archive.durable_through(settled).await;
+                context.engine.sign(Seal::new(height, &chunks)).await
+            };
+            let seal = tokio::select! {
+                biased;
+                seal = certify => seal,
+                _ = async { futures::join!(self.due.until(Option::is_some), host.sleep(LAST_CALL)) } => continue,
+            };
+            unfinished.keep();
+            if let Some(oldest) = self.finish(Manifest { seal, chunks }, filed).await {
+                context.engine.prune(oldest);
+                spread.prune(oldest).await;
+            }
+        }
+    }
+
+    /// Returns the height before which the log is no longer needed.
+    async fn finish(&self, manifest: Manifest, filed: Epoch) -> Option<u64> {
+        let disk = self.context.disk.clone();
+        let saved = manifest.clone();
+        self.context.host.compute(move || saved.save(&*disk)).await;
+        self.context.metrics.snapshots.inc();
+        let (dropped, oldest) = {
+            let mut kept = self.kept.lock();
+            kept.push(manifest);
+            kept.sort_by_key(Manifest::height);
+            kept.dedup_by_key(|manifest| manifest.height());
+            let extra = kept.len().saturating_sub(KEPT);
+            let dropped: Vec<_> = kept.drain(..extra).map(|manifest| manifest.height()).collect();
+            (dropped, (kept.len() == KEPT).then(|| kept[0].height()))
+        };
+        let disk = self.context.disk.clone();
+        let delete = move || dropped.into_iter().for_each(|it| snapshot::delete(&*disk, it));
+        self.context.host.compute(delete).await;
+        self.register.prune(filed).await;
+        oldest
+    }
+}
+
+/// Deletes the state at a height when it is given up on.
+struct Unfinished<'a> {
+    context: &'a Context,
+    height: Option<u64>,
+}
+
+impl<'a> Unfinished<'a> {
+    fn new(context: &'a Context, height: u64) -> Self {
+        Self { context, height: Some(height) }
+    }
+
+    fn keep(mut self) {
+        self.height = None;
+    }
+}
+
+impl Drop for Unfinished<'_> {
+    fn drop(&mut self) {
+        if let Some(height) = self.height.filter(|_| !self.context.stop.is_cancelled()) {
+            snapshot::delete(&*self.context.disk, height);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! What validators say to each other outside consensus. Any letter may be lost, or be a lie.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tollgate_engine::MAX_LETTER_BYTES;
+use tollgate_protocol::codec::{self, DecodeError};
+use tollgate_protocol::{Digest, Epoch};
+
+use crate::storage::segment::Span;
+
+const VERSION: u8 = 2;
+
+/// Snapshots and epochs travel in pieces of this size, between which votes can pass.
+pub const CHUNK_BYTES: usize = 256 << 10;
+
+/// One message on the engine's side channel.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum Letter {
+    /// The sender's own batch. An eager one may be ordered without waiting to hear who holds it.
+    Batch { eager: bool, bytes: Vec<u8> },
+    /// These batches are on the sender's disk.
+    Held(Vec<Digest>),
+    /// The sender's own batches that are still not ordered.
+    Offer(Vec<Digest>),
+    /// Those of an offer that the sender lacks.
+    Missing(Vec<Digest>),
+    /// Whether the sender still has claims that came in time for this epoch.
+    Behind(Epoch, bool),
+    /// A request, under a number of the sender's choosing.
+    Ask(u64, Want),
+    /// What was asked for, unless the sender does not have it.
+    Answer(u64, Option<Vec<u8>>),
+}
+
+/// What one validator can fetch from another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum Want {
+    /// A list of batches: this one, and a few that were stored after it.
+    Batches(Digest),
+    /// The same with many more, for a validator that is far behind.
+    Backlog(Digest),
+    /// The manifest of the newest certified snapshot.
+    Manifest,
+    /// A piece of the snapshot at a height.
+    Snapshot { height: u64, chunk: u32 },
+    /// A piece of a settled epoch's file. The last is short.
+    Epoch { epoch: Epoch, chunk: u32 },
+    /// A piece of the file of the notes' marks that were made in a span of epochs.
+    Notes { span: Span, chunk: u64 },
+}
+
+impl Letter {
+    /// Its bytes on the wire.
+    pub fn encode(&self) -> Bytes {
+        codec::encode(&(VERSION, self)).into()
+    }
+
+    /// Reads one from the wire.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match bytes.split_first() {
+            Some((&VERSION, letter)) => codec::decode(letter, MAX_LETTER_BYTES),
+            other => Err(DecodeError::Version(other.map_or(0, |(version, _)| *version))),
+        }
+    }
+}
