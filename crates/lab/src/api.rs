@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tollgate_protocol::{Endpoint, Epoch, Timestamp, ValidatorId};
 
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a validator says of itself.
 #[derive(Clone, Debug, Deserialize)]
@@ -35,8 +35,9 @@ pub async fn status(validator: &Endpoint) -> Option<Status> {
 pub async fn leader(validators: &[Endpoint]) -> Option<usize> {
     let ask = |validator| {
         Box::pin(async move {
-            let leader = status(validator).await.filter(|it| it.caught_up).ok_or(())?.leader;
-            validators.iter().position(|it| Some(it.id) == leader).ok_or(())
+            let leader =
+                status(validator).await.filter(|status| status.caught_up).ok_or(())?.leader;
+            validators.iter().position(|validator| Some(validator.id) == leader).ok_or(())
         })
     };
     Some(select_ok(validators.iter().map(ask)).await.ok()?.0)
@@ -50,5 +51,5 @@ pub async fn get<T: DeserializeOwned>(validator: &Endpoint, path: &str) -> Optio
         let body = client.get(address).await.ok()?.into_body().collect().await.ok()?;
         serde_json::from_slice(&body.to_bytes()).ok()
     };
-    tokio::time::timeout(PATIENCE, fetch).await.ok()?
+    tokio::time::timeout(TIMEOUT, fetch).await.ok()?
 }

@@ -16,7 +16,7 @@ use nix::mount::{MsFlags, mount, umount};
 use nix::sched::{CloneFlags, unshare};
 use rand::RngExt;
 
-use crate::dice::Stream;
+use crate::rng_seed::Prng;
 use crate::tool;
 
 const BLOCK: u64 = 4096;
@@ -132,7 +132,7 @@ impl Disk {
     }
 
     /// Garbles blocks of the data. It picks a file first, so that small ones are hit as often as big.
-    pub fn corrupt(&self, blocks: usize, luck: &mut Stream) -> anyhow::Result<()> {
+    pub fn corrupt(&self, blocks: usize, luck: &mut Prng) -> anyhow::Result<()> {
         let mut files = Vec::new();
         list(&self.data(), &mut files)?;
         files.sort();

@@ -9,7 +9,7 @@
 use std::collections::{HashMap, HashSet};
 
 use crate::population::{Member, Population, headcount};
-use crate::scenario::{Event, Happening, Party, Scenario, Target};
+use crate::scenario::{Event, EventKind, Party, Scenario, Target};
 
 /// A scenario's faults, as they bear on settlement. Times are in epochs.
 pub struct Outages<'a> {
@@ -45,16 +45,16 @@ impl<'a> Outages<'a> {
     /// Works them out beforehand. Any validator stands in for the leader.
     pub fn of(scenario: &'a Scenario, all: &'a Population) -> Self {
         let epoch_s = scenario.size.epoch_s;
-        let settles = |it: &Member| matches!(it, Member::Validator(_) | Member::Relay(_));
+        let settles = |member: &Member| matches!(member, Member::Validator(_) | Member::Relay(_));
         let fault = |(place, event): (usize, &'a Event)| {
             let victims = || all.victims(scenario, place).into_iter().filter(settles).collect();
             let effect = match &event.kind {
-                Happening::Partition { sides, .. } => {
+                EventKind::Partition { sides, .. } => {
                     let mut sides = deal(scenario, all, place, sides, None);
                     sides.retain(|member, _| settles(member));
                     Effect::Parted(sides)
                 }
-                Happening::DisconnectFromSettlement => Effect::Unsettled(victims()),
+                EventKind::DisconnectFromSettlement => Effect::Unsettled(victims()),
                 kind if kind.interrupts() => Effect::Down(victims()),
                 _ => return None,
             };
@@ -70,7 +70,7 @@ impl<'a> Outages<'a> {
 
     /// Those that come before the quiet epoch is over.
     pub fn healings(&self) -> impl Iterator<Item = Healing<'a>> {
-        let in_time = |it: &&Fault| it.until < self.scenario.epochs as f64 + 1.0;
+        let in_time = |fault: &&Fault| fault.until < self.scenario.epochs as f64 + 1.0;
         self.faults.iter().filter(in_time).map(|&Fault { event, until, .. }| {
             let halted = self.with_a_quorum(&self.in_force(until)).is_empty();
             Healing { event, at: until, blocks: halted || event.kind.cuts_settlement() }
@@ -86,7 +86,11 @@ impl<'a> Outages<'a> {
     /// How long a relay took to catch up, if it held the payout that much after a healing.
     pub fn catch_up(&self, relay: usize, healing: &Healing, waited: f64) -> f64 {
         let traits = &self.all.relays[relay];
-        let away = traits.departure.iter().flat_map(|it| [Some(it.at), it.returns]).flatten();
+        let away = traits
+            .departure
+            .iter()
+            .flat_map(|departure| [Some(departure.at), departure.returns])
+            .flatten();
         self.time_while(healing.at, waited, away, |faults, at| {
             traits.present_at(at) && self.can_settle(relay, faults)
         })
@@ -97,10 +101,13 @@ impl<'a> Outages<'a> {
     pub fn rejoin(&self, member: Member, started: f64, waited: f64) -> f64 {
         self.time_while(started, waited, [], |faults, _| {
             // It may be standing in for a leader that is down, so only its links are looked at.
-            let cuts = faults.iter().copied().filter(|it| !matches!(it, Effect::Down(_)));
+            let cuts = faults.iter().copied().filter(|effect| !matches!(effect, Effect::Down(_)));
             let cuts: Vec<_> = cuts.collect();
             !matches!(member, Member::Validator(_))
-                || self.with_a_quorum(faults).into_iter().any(|it| linked(&cuts, member, it))
+                || self
+                    .with_a_quorum(faults)
+                    .into_iter()
+                    .any(|validator| linked(&cuts, member, validator))
         })
     }
 
@@ -113,9 +120,9 @@ impl<'a> Outages<'a> {
         holds: impl Fn(&[&Effect], f64) -> bool,
     ) -> f64 {
         let until = from + length.max(0.0);
-        let edges = self.faults.iter().flat_map(|it| [it.from, it.until]).chain(edges);
+        let edges = self.faults.iter().flat_map(|fault| [fault.from, fault.until]).chain(edges);
         let mut edges: Vec<_> =
-            edges.chain([from, until]).map(|it| it.clamp(from, until)).collect();
+            edges.chain([from, until]).map(|edge| edge.clamp(from, until)).collect();
         edges.sort_by(f64::total_cmp);
         edges.dedup();
         let counts = |span: &&[f64]| {
@@ -126,7 +133,9 @@ impl<'a> Outages<'a> {
     }
 
     fn can_settle(&self, relay: usize, faults: &[&Effect]) -> bool {
-        self.with_a_quorum(faults).into_iter().any(|it| linked(faults, Member::Relay(relay), it))
+        self.with_a_quorum(faults)
+            .into_iter()
+            .any(|validator| linked(faults, Member::Relay(relay), validator))
     }
 
     /// The validators that can reach a quorum, themselves included.
@@ -134,12 +143,14 @@ impl<'a> Outages<'a> {
         let count = self.scenario.size.settlement_nodes;
         let quorum = count - count.saturating_sub(1) / 3;
         let all = || (0..count).map(Member::Validator);
-        all().filter(|&one| all().filter(|&it| linked(faults, one, it)).count() >= quorum).collect()
+        all()
+            .filter(|&one| all().filter(|&other| linked(faults, one, other)).count() >= quorum)
+            .collect()
     }
 
     fn in_force(&self, at: f64) -> Vec<&Effect> {
-        let holds = |it: &&Fault| (it.from..=it.until).contains(&at);
-        self.faults.iter().filter(holds).map(|it| &it.effect).collect()
+        let holds = |fault: &&Fault| (fault.from..=fault.until).contains(&at);
+        self.faults.iter().filter(holds).map(|fault| &fault.effect).collect()
     }
 }
 
@@ -163,8 +174,9 @@ pub fn deal(
     leader: Option<Member>,
 ) -> HashMap<Member, usize> {
     let parties = sides.iter().enumerate();
-    let mut parties: Vec<_> =
-        parties.flat_map(|(side, it)| it.iter().map(move |it| (side, it))).collect();
+    let mut parties: Vec<_> = parties
+        .flat_map(|(side, parties)| parties.iter().map(move |party| (side, party)))
+        .collect();
     parties.sort_by_key(|(_, party)| match party {
         Party::Target(target) => u8::from(*target != Target::Leader),
         Party::Region(name) => 2 + u8::from(name == Party::REST),
@@ -181,9 +193,9 @@ pub fn deal(
                 pool.into_iter().take(count).collect()
             }
             (Party::Region(name), _) => {
-                let region = scenario.network.regions.iter().position(|it| it == name);
+                let region = scenario.network.regions.iter().position(|known| known == name);
                 let lives_there =
-                    |&it: &Member| region.is_none_or(|at| all.traits(it).region == at);
+                    |&member: &Member| region.is_none_or(|at| all.traits(member).region == at);
                 all.members().filter(lives_there).collect()
             }
         };
@@ -211,15 +223,19 @@ mod tests {
     /// For each healing, whether it had blocked settlement, and the catch-up in tenths of an epoch
     /// of the first relay, were it paid at this time.
     fn catch_ups(events: &[&str], paid: f64) -> Vec<(bool, f64)> {
-        let events: String = events.iter().map(|it| format!("[[events]]\n{it}\n")).collect();
+        let events: String = events.iter().map(|event| format!("[[events]]\n{event}\n")).collect();
         let scenario = live(&format!(
             "settlement_nodes = 4\n[network]\nregions = ['a', 'b']\n{}",
             events.replace("; ", "\n")
         ));
         let all = Population::of(&scenario);
         let outages = Outages::of(&scenario, &all);
-        let tenths = |it: &Healing| (10.0 * outages.catch_up(0, it, paid - it.at)).round();
-        outages.healings().map(|it| (outages.had_blocked(0, &it), tenths(&it))).collect()
+        let tenths =
+            |healing: &Healing| (10.0 * outages.catch_up(0, healing, paid - healing.at)).round();
+        outages
+            .healings()
+            .map(|healing| (outages.had_blocked(0, &healing), tenths(&healing)))
+            .collect()
     }
 
     const RESTART: &str = "kind = 'kill'; at = 1.5; target = 'users'";

@@ -13,7 +13,7 @@ use tollgate_uplink::{CallError, Direct, Route, Uplink};
 use crate::population::Member;
 
 /// How long a question may go unanswered, outages included.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A settled epoch, whole.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,13 +77,13 @@ pub async fn fetch(uplink: &Uplink, epoch: Epoch) -> Result<Settled, CallError> 
 }
 
 /// Tries until it succeeds, for longer than an outage.
-pub async fn persist<T, E, F: Future<Output = Result<T, E>>>(
+pub async fn retry<T, E, F: Future<Output = Result<T, E>>>(
     attempt: impl Fn() -> F,
 ) -> Result<T, E> {
     let began = tokio::time::Instant::now();
     loop {
         match attempt().await {
-            Err(_) if began.elapsed() < PATIENCE => {
+            Err(_) if began.elapsed() < TIMEOUT => {
                 tokio::time::sleep(Duration::from_millis(50)).await
             }
             outcome => return outcome,
@@ -95,12 +95,12 @@ async fn verify_epochs(uplink: Uplink, epochs: u64) -> Result<u64, String> {
     let mut previous = Digest::ZERO;
     for epoch in (0..epochs).map(Epoch) {
         let unproved = |error| format!("no validator proves epoch {epoch}: {error}");
-        let settled = persist(|| fetch(&uplink, epoch)).await.map_err(unproved)?;
+        let settled = retry(|| fetch(&uplink, epoch)).await.map_err(unproved)?;
         if settled.summary.previous != previous {
             return Err(format!("epoch {epoch} does not follow from the one before"));
         }
-        if settled.measurements.iter().any(|it| !it.committee.is_empty()) {
-            persist(|| uplink.draw(epoch)).await.map_err(unproved)?;
+        if settled.measurements.iter().any(|row| !row.committee.is_empty()) {
+            retry(|| uplink.draw(epoch)).await.map_err(unproved)?;
         }
         previous = settled.summary.root();
     }

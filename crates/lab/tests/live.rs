@@ -27,7 +27,7 @@ fn processes_in(folder: &Path) -> usize {
         .unwrap()
         .flatten()
         .filter_map(command_line)
-        .filter(|it| it.contains(folder))
+        .filter(|command| command.contains(folder))
         .count()
 }
 
@@ -47,7 +47,7 @@ fn a_relay_that_claims_thirty_times_its_link_gains_nothing_and_the_honest_are_pa
         serde_json::from_slice(&std::fs::read(out.path().join("report.json")).unwrap()).unwrap();
     assert!(status.success() && report.violations.is_empty(), "{:?}", report.violations);
     assert!(
-        report.not_run.iter().all(|it| it.starts_with("the run is void")),
+        report.not_run.iter().all(|line| line.starts_with("the run is void")),
         "{:?}",
         report.not_run
     );

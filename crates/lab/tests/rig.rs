@@ -14,7 +14,7 @@ fn lab(arguments: &[&str]) -> Report {
     let report: Report =
         serde_json::from_slice(&std::fs::read(out.path().join("report.json")).unwrap()).unwrap();
     assert!(status.success() && report.violations.is_empty(), "{:?}", report.violations);
-    let void = |it: &String| it.starts_with("the run is void");
+    let void = |line: &String| line.starts_with("the run is void");
     assert!(report.not_run.iter().all(void), "{:?}", report.not_run);
     report
 }

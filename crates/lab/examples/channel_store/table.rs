@@ -52,8 +52,11 @@ pub fn run(traffic: &Traffic, dir: &Path) -> anyhow::Result<Figures> {
     let start = Instant::now();
     let (ledger, _) = Ledger::restore(&network, File::open(&file)?)?;
     let restart = start.elapsed();
-    let saved = |channel| ledger.channel(traffic.id(channel)).map(|it| it.saved.0);
-    let right = traffic.used().into_par_iter().all(|it| saved(it) == Some(traffic.totals[it]));
+    let saved = |channel| ledger.channel(traffic.id(channel)).map(|state| state.saved.0);
+    let right = traffic
+        .used()
+        .into_par_iter()
+        .all(|channel| saved(channel) == Some(traffic.totals[channel]));
     ensure!(right, "a channel came back with the wrong total");
     Ok(Figures { blocks, restart })
 }

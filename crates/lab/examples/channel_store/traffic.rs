@@ -18,16 +18,16 @@ pub struct Traffic {
 
 impl Traffic {
     pub fn new(channels: usize, blocks: usize) -> Self {
-        let mut dice = rand::rng();
+        let mut rng_seed = rand::rng();
         let mut totals = vec![0; channels];
         let receipt = |_| {
-            let rank = match dice.random() {
-                true => dice.random_range(0..channels),
-                false => (channels as f64).powf(dice.random()) as usize,
+            let rank = match rng_seed.random() {
+                true => rng_seed.random_range(0..channels),
+                false => (channels as f64).powf(rng_seed.random()) as usize,
             };
             // The busiest channels must not be neighbours in the store.
             let channel = rank * 1_000_000_007 % channels;
-            totals[channel] += dice.random_range(1..4_000);
+            totals[channel] += rng_seed.random_range(1..4_000);
             (channel as u32, totals[channel])
         };
         let receipts = (0..blocks * BLOCK).map(receipt).collect();

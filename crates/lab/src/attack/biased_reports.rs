@@ -61,7 +61,8 @@ impl Bias {
         claim_bps: f64,
         (ring_seats, committee): (usize, usize),
     ) -> Option<f64> {
-        let waits = self.waiting.iter().any(|&(it, from)| it == relay && from <= epoch as f64);
+        let waits =
+            self.waiting.iter().any(|&(waiting, from)| waiting == relay && from <= epoch as f64);
         let capture = wait_for_committee::vote(claim_bps, ring_seats, committee).filter(|_| waits);
         if capture.is_some() || (epoch as f64) < self.from {
             capture.or(Some(bps))

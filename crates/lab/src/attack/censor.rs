@@ -13,7 +13,7 @@ use tollgate_directory::Dealer;
 use tollgate_protocol::testing::payout;
 use tollgate_protocol::*;
 
-use crate::dice::Dice;
+use crate::rng_seed::RngSeed;
 use crate::scenario::lognormal;
 
 /// The network that it is up against, and its means.
@@ -45,7 +45,7 @@ impl Censor {
     /// Prints what it has learnt, as it goes.
     pub fn run(&self) -> anyhow::Result<ExitCode> {
         let params = Params::for_epoch_ms(3_600_000 / EPOCHS_AN_HOUR);
-        let stream = &mut Dice(1).stream("censor", 0);
+        let stream = &mut RngSeed(1).prng("censor", 0);
         let score = |_| Rate((70e6 * lognormal(0.9, stream)).clamp(20e6, 1e9) as u64);
         let scores: Vec<_> = (0..self.relays).map(score).collect();
         self.buy_passes(&params, &scores);
@@ -105,7 +105,9 @@ impl Censor {
                 Roster { epoch: Epoch(epoch), relays: relays.clone(), seats: seats.clone() };
             let draw = Draw::new(params, roster, Digest(rand::random()));
             known.extend(
-                draw.duties(seats[0].id).flat_map(|(group, _)| draw.members(group)).map(|it| it.id),
+                draw.duties(seats[0].id)
+                    .flat_map(|(group, _)| draw.members(group))
+                    .map(|member| member.id),
             );
             if epoch % EPOCHS_AN_HOUR == 0 && [1, 3, 6, 12, 24].contains(&(epoch / EPOCHS_AN_HOUR))
             {

@@ -17,10 +17,10 @@ use crate::scenario::Signal;
 
 /// A channel's traffic at one moment, as its relay sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Glimpse {
+pub struct FlowSample {
     /// Which relay, by its place in the population.
     pub relay: usize,
-    /// The same for every glimpse of one channel.
+    /// The same for every flow sample of one channel.
     pub flow: u64,
     /// When, in epochs.
     pub epoch: f64,
@@ -40,7 +40,7 @@ pub struct Glimpse {
 /// A trained relay.
 pub struct Classifier {
     signals: Vec<Signal>,
-    lore: Lore,
+    place_counts: PlaceCounts,
     trees: GBDT,
     threshold: f32,
 }
@@ -51,20 +51,27 @@ impl Classifier {
     /// A score needs most turns at full speed from end to end, so few may be missed.
     const MISSED_PROBES: f64 = 0.05;
 
-    /// Learns from past glimpses, if they have both kinds. With no signals named, it uses them all.
+    /// Learns from past flow samples, if they have both kinds. With no signals named, it uses them all.
     /// Addresses and destinations are remembered only where `pooled` relays saw them.
     pub fn train(
-        past: &[Glimpse],
+        past: &[FlowSample],
         signals: &[Signal],
         pooled: impl Fn(usize) -> bool,
     ) -> Option<Self> {
-        let mut lore = Lore::default();
+        let mut place_counts = PlaceCounts::default();
         let mut kinds = [Vec::new(), Vec::new()];
-        for glimpses in by_epoch(past).into_values() {
-            for glimpse in &glimpses {
-                kinds[usize::from(glimpse.probe)].push(features(glimpse, &lore, signals));
+        for flow_samples in by_epoch(past).into_values() {
+            for flow_sample in &flow_samples {
+                kinds[usize::from(flow_sample.probe)].push(features(
+                    flow_sample,
+                    &place_counts,
+                    signals,
+                ));
             }
-            glimpses.into_iter().filter(|it| pooled(it.relay)).for_each(|it| lore.learn(it));
+            flow_samples
+                .into_iter()
+                .filter(|sample| pooled(sample.relay))
+                .for_each(|sample| place_counts.learn(sample));
         }
         let mut samples = Vec::new();
         for (kind, label) in kinds.iter_mut().zip([0.0, 1.0]) {
@@ -72,7 +79,7 @@ impl Classifier {
             kind.truncate(Self::MAX_OF_A_KIND);
             let weight = Self::MAX_OF_A_KIND as f32 / kind.len() as f32;
             samples.extend(
-                kind.iter().map(|it| Data::new_training_data(it.clone(), weight, label, None)),
+                kind.iter().map(|row| Data::new_training_data(row.clone(), weight, label, None)),
             );
         }
         let mut config = Config::new();
@@ -87,38 +94,42 @@ impl Classifier {
 
         let [_, probes] = kinds;
         let mut scores =
-            trees.predict(&probes.into_iter().map(|it| Data::new_test_data(it, None)).collect());
+            trees.predict(&probes.into_iter().map(|row| Data::new_test_data(row, None)).collect());
         scores.sort_by(f32::total_cmp);
         let threshold = scores[(scores.len() as f64 * Self::MISSED_PROBES) as usize];
-        Some(Self { signals: signals.into(), lore, trees, threshold })
+        Some(Self { signals: signals.into(), place_counts, trees, threshold })
     }
 
     /// Whether to treat this as a probe.
-    pub fn suspects(&self, glimpse: &Glimpse) -> bool {
-        self.score(glimpse) >= self.threshold
+    pub fn suspects(&self, flow_sample: &FlowSample) -> bool {
+        self.score(flow_sample) >= self.threshold
     }
 
-    fn score(&self, glimpse: &Glimpse) -> f32 {
-        let features = features(glimpse, &self.lore, &self.signals);
+    fn score(&self, flow_sample: &FlowSample) -> f32 {
+        let features = features(flow_sample, &self.place_counts, &self.signals);
         self.trees.predict(&vec![Data::new_test_data(features, None)])[0]
     }
 }
 
 /// The chance that a probe's flow scores above a user's, among flows that began after the middle of
 /// the run, for a classifier trained on those before.
-pub fn auc(all: &[Glimpse], signals: &[Signal], pooled: impl Fn(usize) -> bool) -> Option<f64> {
-    let probed = || all.iter().filter(|it| it.probe).map(|it| it.epoch);
+pub fn auc(all: &[FlowSample], signals: &[Signal], pooled: impl Fn(usize) -> bool) -> Option<f64> {
+    let probed = || all.iter().filter(|sample| sample.probe).map(|sample| sample.epoch);
     let middle = ((probed().reduce(f64::min)? + probed().reduce(f64::max)?) / 2.0).round();
-    let (past, held_out): (Vec<_>, Vec<_>) = all.iter().cloned().partition(|it| it.epoch < middle);
+    let (past, held_out): (Vec<_>, Vec<_>) =
+        all.iter().cloned().partition(|sample| sample.epoch < middle);
     let mut classifier = Classifier::train(&past, signals, &pooled)?;
-    let trained_on: std::collections::HashSet<_> = past.iter().map(|it| it.flow).collect();
+    let trained_on: std::collections::HashSet<_> = past.iter().map(|sample| sample.flow).collect();
     let mut flows = HashMap::<_, (f64, f64)>::new();
-    for glimpses in by_epoch(&held_out).into_values() {
-        for glimpse in glimpses.iter().filter(|it| !trained_on.contains(&it.flow)) {
-            let (sum, count) = flows.entry((glimpse.flow, glimpse.probe)).or_default();
-            (*sum, *count) = (*sum + f64::from(classifier.score(glimpse)), *count + 1.0);
+    for flow_samples in by_epoch(&held_out).into_values() {
+        for flow_sample in flow_samples.iter().filter(|sample| !trained_on.contains(&sample.flow)) {
+            let (sum, count) = flows.entry((flow_sample.flow, flow_sample.probe)).or_default();
+            (*sum, *count) = (*sum + f64::from(classifier.score(flow_sample)), *count + 1.0);
         }
-        glimpses.into_iter().filter(|it| pooled(it.relay)).for_each(|it| classifier.lore.learn(it));
+        flow_samples
+            .into_iter()
+            .filter(|sample| pooled(sample.relay))
+            .for_each(|sample| classifier.place_counts.learn(sample));
     }
     let scores = |probe| {
         let kind = flows.iter().filter(|((_, is_probe), _)| *is_probe == probe);
@@ -128,7 +139,7 @@ pub fn auc(all: &[Glimpse], signals: &[Signal], pooled: impl Fn(usize) -> bool) 
     let mut users = scores(false);
     users.sort_by(f64::total_cmp);
     let beaten = |&probe: &f64| {
-        users.partition_point(|&it| it < probe) + users.partition_point(|&it| it <= probe)
+        users.partition_point(|&user| user < probe) + users.partition_point(|&user| user <= probe)
     };
     let halves: usize = probes.iter().map(beaten).sum();
     crate::measures::ratio(halves as f64 / 2.0, (probes.len() * users.len()) as f64)
@@ -136,12 +147,12 @@ pub fn auc(all: &[Glimpse], signals: &[Signal], pooled: impl Fn(usize) -> bool) 
 
 /// How often users, and how often probes, have been seen at each place.
 #[derive(Default)]
-struct Lore(HashMap<String, [f32; 2]>);
+struct PlaceCounts(HashMap<String, [f32; 2]>);
 
-impl Lore {
-    fn learn(&mut self, glimpse: &Glimpse) {
-        for place in places(glimpse) {
-            self.0.entry(place).or_default()[usize::from(glimpse.probe)] += 1.0;
+impl PlaceCounts {
+    fn learn(&mut self, flow_sample: &FlowSample) {
+        for place in places(flow_sample) {
+            self.0.entry(place).or_default()[usize::from(flow_sample.probe)] += 1.0;
         }
     }
 
@@ -152,20 +163,20 @@ impl Lore {
 }
 
 /// The address, its /24 and its /16, and the destination.
-fn places(glimpse: &Glimpse) -> [String; 4] {
-    let address = glimpse.address.to_string();
+fn places(flow_sample: &FlowSample) -> [String; 4] {
+    let address = flow_sample.address.to_string();
     let prefix = |parts| address.split('.').take(parts).collect::<Vec<_>>().join(".");
-    [prefix(4), prefix(3), prefix(2), format!("to {}", glimpse.destination)]
+    [prefix(4), prefix(3), prefix(2), format!("to {}", flow_sample.destination)]
 }
 
-fn features(glimpse: &Glimpse, lore: &Lore, signals: &[Signal]) -> Vec<f32> {
-    let leanings = places(glimpse).map(|place| lore.leaning(&place));
+fn features(flow_sample: &FlowSample, place_counts: &PlaceCounts, signals: &[Signal]) -> Vec<f32> {
+    let leanings = places(flow_sample).map(|place| place_counts.leaning(&place));
     let all = [
         (Signal::SourceAddress, &leanings[..3]),
         (Signal::Destination, &leanings[3..]),
-        (Signal::PayerHistory, &glimpse.payer),
-        (Signal::FlowShape, &glimpse.shape),
-        (Signal::TimeInEpoch, &[glimpse.epoch.fract() as f32]),
+        (Signal::PayerHistory, &flow_sample.payer),
+        (Signal::FlowShape, &flow_sample.shape),
+        (Signal::TimeInEpoch, &[flow_sample.epoch.fract() as f32]),
     ];
     let seen = |(signal, values): (Signal, &[f32])| {
         let heeded = signals.is_empty() || signals.contains(&signal);
@@ -174,9 +185,11 @@ fn features(glimpse: &Glimpse, lore: &Lore, signals: &[Signal]) -> Vec<f32> {
     all.into_iter().flat_map(seen).collect()
 }
 
-fn by_epoch(glimpses: &[Glimpse]) -> BTreeMap<u64, Vec<&Glimpse>> {
+fn by_epoch(flow_samples: &[FlowSample]) -> BTreeMap<u64, Vec<&FlowSample>> {
     let mut epochs = BTreeMap::<_, Vec<_>>::new();
-    glimpses.iter().for_each(|it| epochs.entry(it.epoch as u64).or_default().push(it));
+    flow_samples
+        .iter()
+        .for_each(|sample| epochs.entry(sample.epoch as u64).or_default().push(sample));
     epochs
 }
 
@@ -185,13 +198,13 @@ mod tests {
     use rand::RngExt;
 
     use super::*;
-    use crate::dice::Dice;
+    use crate::rng_seed::RngSeed;
 
     /// Flows that are alike in everything, until the probes are given a tell.
-    fn flows(tell: impl Fn(&mut Glimpse)) -> Vec<Glimpse> {
-        let stream = &mut Dice(1).stream("flows", 0);
+    fn flows(tell: impl Fn(&mut FlowSample)) -> Vec<FlowSample> {
+        let stream = &mut RngSeed(1).prng("flows", 0);
         let flow = |flow| {
-            let mut glimpse = Glimpse {
+            let mut flow_sample = FlowSample {
                 relay: 0,
                 flow,
                 epoch: stream.random_range(0.0..6.0),
@@ -201,10 +214,10 @@ mod tests {
                 payer: stream.random(),
                 shape: stream.random(),
             };
-            if glimpse.probe {
-                tell(&mut glimpse);
+            if flow_sample.probe {
+                tell(&mut flow_sample);
             }
-            glimpse
+            flow_sample
         };
         (0..4_000).map(flow).collect()
     }
@@ -217,12 +230,14 @@ mod tests {
 
     #[test]
     fn each_signal_gives_away_a_probe_that_is_careless_of_it_and_no_other_signal_does() {
-        let tells: [(_, fn(&mut Glimpse)); 5] = [
-            (Signal::SourceAddress, |it| it.address = [11, 32, 7, it.flow as u8].into()),
-            (Signal::Destination, |it| it.destination = "speed test".into()),
-            (Signal::PayerHistory, |it| it.payer[1] = 0.0),
-            (Signal::FlowShape, |it| it.shape[3] = 8.0),
-            (Signal::TimeInEpoch, |it| it.epoch = it.epoch.floor() + 0.5),
+        let tells: [(_, fn(&mut FlowSample)); 5] = [
+            (Signal::SourceAddress, |sample| {
+                sample.address = [11, 32, 7, sample.flow as u8].into()
+            }),
+            (Signal::Destination, |sample| sample.destination = "speed test".into()),
+            (Signal::PayerHistory, |sample| sample.payer[1] = 0.0),
+            (Signal::FlowShape, |sample| sample.shape[3] = 8.0),
+            (Signal::TimeInEpoch, |sample| sample.epoch = sample.epoch.floor() + 0.5),
         ];
         for (place, (signal, tell)) in tells.into_iter().enumerate() {
             let flows = flows(tell);

@@ -9,42 +9,50 @@ use rand::seq::IndexedRandom;
 use tollgate_protocol::{Action, Amount, Denomination, Order, SecretKey, Signed, Transaction};
 use tollgate_uplink::Uplink;
 
-use super::Rogue;
-use super::hand::Hand;
+use super::Attacker;
+use super::raw_session::RawSession;
 
-pub(super) async fn round(rogue: &Rogue, relays_at_once: Option<usize>) -> anyhow::Result<()> {
-    let known = (rogue.marks)();
+pub(super) async fn round(
+    attacker: &Attacker,
+    relays_at_once: Option<usize>,
+) -> anyhow::Result<()> {
+    let known = (attacker.victims)();
     let count = relays_at_once.unwrap_or(3).max(2);
-    let marks: Vec<_> = known.sample(&mut rand::rng(), count).collect();
-    let fee = rogue.network.params().open_fee;
+    let victims: Vec<_> = known.sample(&mut rand::rng(), count).collect();
+    let fee = attacker.network.params().open_fee;
     let size = Denomination::all().find(|size| size.value() > fee).into_iter();
-    let note = rogue.notes(size.map(|size| (SecretKey::generate(), size)).collect()).await?;
+    let note = attacker.notes(size.map(|size| (SecretKey::generate(), size)).collect()).await?;
 
-    let alone = |route: &_| Uplink::new(rogue.network.clone(), vec![Clone::clone(route)]);
-    let uplinks: Vec<_> = rogue.routes.iter().map(alone).collect();
-    let spends = marks.iter().zip(uplinks.iter().cycle());
-    let spends = join_all(spends.map(|(mark, uplink)| rogue.spend(uplink, &note, mark.id))).await;
+    let alone = |route: &_| Uplink::new(attacker.network.clone(), vec![Clone::clone(route)]);
+    let uplinks: Vec<_> = attacker.routes.iter().map(alone).collect();
+    let spends = victims.iter().zip(uplinks.iter().cycle());
+    let spends =
+        join_all(spends.map(|(victim, uplink)| attacker.spend(uplink, &note, victim.id))).await;
     let opened: Vec<_> = spends.into_iter().flatten().collect();
-    rogue.tried("one note for many channels", opened.len() > 1);
+    attacker.tried("one note for many channels", opened.len() > 1);
 
     if let Some(channel) = opened.first() {
-        let losers = marks.iter().filter(|mark| mark.id != channel.terms.relay);
-        for (contact, _) in losers.filter_map(|mark| mark.way.as_ref()) {
-            let Ok(mut hand) = Hand::connect(contact, rogue.source).await else { continue };
-            let served = matches!(hand.attach(rogue.network.id(), channel).await, Ok(Ok(())));
-            rogue.tried("one channel at many relays", served);
+        let losers = victims.iter().filter(|victim| victim.id != channel.terms.relay);
+        for (contact, _) in losers.filter_map(|victim| victim.way.as_ref()) {
+            let Ok(mut raw_session) = RawSession::connect(contact, attacker.source).await else {
+                continue;
+            };
+            let served =
+                matches!(raw_session.attach(attacker.network.id(), channel).await, Ok(Ok(())));
+            attacker.tried("one channel at many relays", served);
         }
     }
 
-    let uplink = rogue.uplink();
+    let uplink = attacker.uplink();
     let valid_through = uplink.tip().await?.epoch.next();
-    let nonce = uplink.account(rogue.key.id()).await?.next_nonce;
+    let nonce = uplink.account(attacker.key.id()).await?.next_nonce;
     let rivals = uplinks.iter().map(|uplink| {
         let action = Action::Transfer { to: SecretKey::generate().id(), amount: Amount(1) };
         let order = Order { nonce, valid_through, action };
-        uplink.submit(Transaction::Order(Signed::new(rogue.network.id(), &rogue.key, order)))
+        uplink.submit(Transaction::Order(Signed::new(attacker.network.id(), &attacker.key, order)))
     });
-    rogue.tried("one nonce for many orders", join_all(rivals).await.iter().flatten().count() > 1);
-    tokio::time::sleep(rogue.epoch_length() / 4).await;
+    attacker
+        .tried("one nonce for many orders", join_all(rivals).await.iter().flatten().count() > 1);
+    tokio::time::sleep(attacker.epoch_length() / 4).await;
     Ok(())
 }

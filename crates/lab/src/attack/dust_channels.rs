@@ -9,29 +9,38 @@ use tokio::time::{Instant, sleep_until};
 use tollgate_protocol::{Denomination, SecretKey, Transaction};
 use tollgate_uplink::Uplink;
 
-use super::hand::Hand;
-use super::{Mark, Rogue};
+use super::raw_session::RawSession;
+use super::{Attacker, Victim};
 
 const AT_ONCE: usize = 32;
 
 /// `channels_each_epoch` is the whole group's.
-pub(super) async fn round(rogue: &Rogue, channels_each_epoch: Option<usize>) -> anyhow::Result<()> {
+pub(super) async fn round(
+    attacker: &Attacker,
+    channels_each_epoch: Option<usize>,
+) -> anyhow::Result<()> {
     let began = Instant::now();
-    let marks = (rogue.marks)();
-    let relays = &rogue.quarry.relays;
-    let validators = &rogue.quarry.validators;
-    let mark = match relays.choose(&mut rand::rng()) {
-        Some(&id) => marks.into_iter().find(|it| it.id == id).unwrap_or(Mark { id, way: None }),
-        None => marks.into_iter().min_by_key(|mark| mark.id).context("it knows no relay")?,
+    let victims = (attacker.victims)();
+    let relays = &attacker.attack_target.relays;
+    let validators = &attacker.attack_target.validators;
+    let victim = match relays.choose(&mut rand::rng()) {
+        Some(&id) => {
+            victims.into_iter().find(|known| known.id == id).unwrap_or(Victim { id, way: None })
+        }
+        None => victims.into_iter().min_by_key(|victim| victim.id).context("it knows no relay")?,
     };
     let routes: Vec<_> =
-        validators.iter().filter_map(|&it| rogue.routes.get(it).cloned()).collect();
-    let uplink =
-        if routes.is_empty() { rogue.uplink() } else { Uplink::new(rogue.network.clone(), routes) };
+        validators.iter().filter_map(|&index| attacker.routes.get(index).cloned()).collect();
+    let uplink = if routes.is_empty() {
+        attacker.uplink()
+    } else {
+        Uplink::new(attacker.network.clone(), routes)
+    };
     let smallest = Denomination::SMALLEST.value();
-    let sizes: Vec<_> = Denomination::split(rogue.network.params().open_fee + smallest).collect();
-    let mut left = channels_each_epoch.unwrap_or(1_000).div_ceil(rogue.accomplices);
-    while left > 0 && began.elapsed() < rogue.epoch_length() {
+    let sizes: Vec<_> =
+        Denomination::split(attacker.network.params().open_fee + smallest).collect();
+    let mut left = channels_each_epoch.unwrap_or(1_000).div_ceil(attacker.accomplices);
+    while left > 0 && began.elapsed() < attacker.epoch_length() {
         let count = left.min(Transaction::MAX_ITEMS / 4 / sizes.len());
         left -= count;
         let one = sizes.clone();
@@ -40,29 +49,35 @@ pub(super) async fn round(rogue: &Rogue, channels_each_epoch: Option<usize>) -> 
             let notes = (0..count).flat_map(|_| one.iter().enumerate());
             notes.map(|(place, size)| (key(place), *size)).collect()
         });
-        let notes = rogue.notes(wanted.await?).await?;
-        let opens: Vec<_> =
-            notes.chunks(sizes.len()).map(|it| rogue.spend(&uplink, it, mark.id)).collect();
+        let notes = attacker.notes(wanted.await?).await?;
+        let opens: Vec<_> = notes
+            .chunks(sizes.len())
+            .map(|chunk| attacker.spend(&uplink, chunk, victim.id))
+            .collect();
         let opened: Vec<_> = futures::stream::iter(opens).buffer_unordered(AT_ONCE).collect().await;
         let mut receipts = Vec::new();
         for channel in opened.iter().flatten() {
-            rogue.tried("opening a channel for nothing", channel.terms.deposit.price() > smallest);
-            receipts.push((channel, rogue.sign(channel, 1)));
+            attacker
+                .tried("opening a channel for nothing", channel.terms.deposit.price() > smallest);
+            receipts.push((channel, attacker.sign(channel, 1)));
         }
-        if let Some((contact, _)) = &mark.way {
+        if let Some((contact, _)) = &victim.way {
             let visit = |(channel, receipt)| async move {
-                let Ok(mut hand) = Hand::connect(contact, rogue.source).await else { return };
-                hand.attach(rogue.network.id(), channel).await.ok();
-                hand.pay(receipt);
-                hand.is_tolerated().await;
+                let Ok(mut raw_session) = RawSession::connect(contact, attacker.source).await
+                else {
+                    return;
+                };
+                raw_session.attach(attacker.network.id(), channel).await.ok();
+                raw_session.pay(receipt);
+                raw_session.is_tolerated().await;
             };
             let visits: Vec<_> = receipts.into_iter().map(visit).collect();
             futures::stream::iter(visits).buffer_unordered(AT_ONCE).count().await;
         } else {
-            rogue.claim(receipts.into_iter().map(|(_, receipt)| receipt).collect()).await?;
+            attacker.claim(receipts.into_iter().map(|(_, receipt)| receipt).collect()).await?;
         }
     }
-    sleep_until(began + rogue.epoch_length()).await;
+    sleep_until(began + attacker.epoch_length()).await;
     Ok(())
 }
 

@@ -5,35 +5,35 @@
 
 use tollgate_protocol::{Action, Amount, Claims, Signed, Transaction};
 
-use super::Rogue;
-use super::hand::Hand;
+use super::Attacker;
+use super::raw_session::RawSession;
 
-pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
-    let mark = rogue.mark()?;
-    let uplink = rogue.uplink();
-    let channel = rogue.open(mark.id, 1 << 20).await?;
-    let receipt = rogue.sign(&channel, 1_000);
-    let mut hand = None;
-    if let Some((contact, _)) = &mark.way {
-        let hand = hand.insert(Hand::connect(contact, rogue.source).await?);
-        hand.attach(rogue.network.id(), &channel).await??;
-        hand.pay(receipt);
+pub(super) async fn round(attacker: &Attacker) -> anyhow::Result<()> {
+    let victim = attacker.victim()?;
+    let uplink = attacker.uplink();
+    let channel = attacker.open(victim.id, 1 << 20).await?;
+    let receipt = attacker.sign(&channel, 1_000);
+    let mut raw_session = None;
+    if let Some((contact, _)) = &victim.way {
+        let raw_session = raw_session.insert(RawSession::connect(contact, attacker.source).await?);
+        raw_session.attach(attacker.network.id(), &channel).await??;
+        raw_session.pay(receipt);
     }
-    for signer in [&channel.key, &rogue.key] {
+    for signer in [&channel.key, &attacker.key] {
         let claims =
-            Claims { receipts: vec![rogue.sign(&channel, 1)], close: vec![channel.terms.id] };
-        rogue
-            .broadcast(&Transaction::Claims(Signed::new(rogue.network.id(), signer, claims)))
+            Claims { receipts: vec![attacker.sign(&channel, 1)], close: vec![channel.terms.id] };
+        attacker
+            .broadcast(&Transaction::Claims(Signed::new(attacker.network.id(), signer, claims)))
             .await;
     }
-    let take_back = Action::Transfer { to: rogue.key.id(), amount: Amount(1) };
+    let take_back = Action::Transfer { to: attacker.key.id(), amount: Amount(1) };
     let refunded = uplink.submit(uplink.sign_order(&channel.key, take_back).await?).await.is_ok();
     // A relay that is leaving closes its channels, but saves their last receipts first.
-    let state = rogue.read(channel.terms.id).await?;
+    let state = attacker.read(channel.terms.id).await?;
     let unpaid = state.saved < receipt.total;
-    rogue.tried("closing a channel alone", state.closed && unpaid);
-    rogue.tried("drawing on an open escrow", refunded && unpaid);
-    drop(hand);
-    tokio::time::sleep(rogue.epoch_length() / 4).await;
+    attacker.tried("closing a channel alone", state.closed && unpaid);
+    attacker.tried("drawing on an open escrow", refunded && unpaid);
+    drop(raw_session);
+    tokio::time::sleep(attacker.epoch_length() / 4).await;
     Ok(())
 }

@@ -17,16 +17,16 @@ use tollgate_protocol::{ChannelId, Digest};
 use tollgate_relay::{Dial, PayingClient};
 use tollgate_transport::{Denial, Target, Transport};
 
-use super::classifier::{Classifier, Glimpse};
+use super::classifier::{Classifier, FlowSample};
 use super::held::Held;
-use super::shared_link::Baton;
-use super::{Posture, Ring};
+use super::shared_link::LinkLock;
+use super::{Ring, Strategy};
 use crate::live::Timetable;
 use crate::live::address::Owner;
 use crate::population::Member;
 
 /// The most that is noted of one channel between two looks by the lab.
-const GLIMPSES_A_FLOW: usize = 12;
+const FLOW_SAMPLES_A_FLOW: usize = 12;
 /// A stream is judged at its first answer, and again each time that it has grown so many times.
 const GROWTH: u64 = 4;
 const FIRST_MILESTONE: u64 = 64 << 10;
@@ -35,10 +35,10 @@ const PIECE: usize = 16 << 10;
 
 pub(super) struct Exit {
     pub honest: Arc<dyn Dial>,
-    pub shared: Arc<Shared>,
+    pub shared: Arc<ExitContext>,
 }
 
-pub(super) struct Shared {
+pub(super) struct ExitContext {
     pub relay: usize,
     pub link_bps: f64,
     pub timetable: Timetable,
@@ -47,10 +47,10 @@ pub(super) struct Shared {
 }
 
 pub(super) struct State {
-    pub posture: Posture,
+    pub strategy: Strategy,
     pub classifier: Option<Arc<Classifier>>,
-    pub baton: Option<Baton>,
-    pub glimpses: Vec<Glimpse>,
+    pub link_lock: Option<LinkLock>,
+    pub flow_samples: Vec<FlowSample>,
     /// Honest users' bytes, and the same each divided by the pace at which it was served.
     pub served: (f64, f64),
     flows: HashMap<ChannelId, Flow>,
@@ -61,7 +61,7 @@ pub(super) struct State {
 struct Flow {
     probe: bool,
     tipped: bool,
-    /// From 0 to 1, and fixed: it gets junk if this is below the posture's share.
+    /// From 0 to 1, and fixed: it gets junk if this is below the strategy's share.
     luck: f64,
     payer: [f32; 2],
     began: Instant,
@@ -73,19 +73,19 @@ struct Flow {
     recent_bytes: u64,
     /// On streams that it was spared.
     spared_bytes: u64,
-    glimpses: usize,
+    flow_samples: usize,
 }
 
 impl State {
-    pub fn new(posture: Posture) -> Self {
-        let (classifier, baton, glimpses, served, flows) = Default::default();
-        Self { posture, classifier, baton, glimpses, served, flows, free: Instant::now() }
+    pub fn new(strategy: Strategy) -> Self {
+        let (classifier, link_lock, flow_samples, served, flows) = Default::default();
+        Self { strategy, classifier, link_lock, flow_samples, served, flows, free: Instant::now() }
     }
 
     /// Lets long flows be seen again, and forgets those that are over.
     pub fn turn_page(&mut self, forget_after: Duration) {
         self.flows.retain(|_, flow| flow.open > 0 || flow.active.elapsed() < forget_after);
-        self.flows.values_mut().for_each(|flow| (flow.glimpses, flow.recent_bytes) = (0, 0));
+        self.flows.values_mut().for_each(|flow| (flow.flow_samples, flow.recent_bytes) = (0, 0));
     }
 }
 
@@ -104,7 +104,7 @@ impl Dial for Exit {
         let shared = self.shared.clone();
         let now = Instant::now();
         let mut state = self.shared.state.lock();
-        let share = state.posture.spared_share;
+        let share = state.strategy.spared_share;
         let flow = state.flows.entry(client.channel).or_insert_with(|| shared.meet(&client, now));
         flow.streams += 1;
         flow.open += 1;
@@ -126,7 +126,7 @@ impl Dial for Exit {
     }
 }
 
-impl Shared {
+impl ExitContext {
     fn meet(&self, client: &PayingClient, now: Instant) -> Flow {
         let visit = self.ring.visit(client.channel);
         let owner =
@@ -145,14 +145,14 @@ impl Shared {
             bytes: [0; 2],
             recent_bytes: 0,
             spared_bytes: 0,
-            glimpses: 0,
+            flow_samples: 0,
         }
     }
 }
 
 struct Tampered {
     inner: Box<dyn Transport>,
-    shared: Arc<Shared>,
+    shared: Arc<ExitContext>,
     client: PayingClient,
     destination: String,
     /// Down and up.
@@ -160,7 +160,7 @@ struct Tampered {
     milestone: u64,
     suspected: bool,
     spared: bool,
-    /// Whether it waits for the baton, which a stream with nothing to send must not.
+    /// Whether it waits for the link lock, which a stream with nothing to send must not.
     takes_turns: bool,
     pause: [Option<Pin<Box<Sleep>>>; 2],
     held: Held,
@@ -177,24 +177,24 @@ impl Tampered {
                 ready!(pause.as_mut().poll(cx));
                 self.pause[way] = None;
             }
-            let State { posture, baton, flows, .. } = &mut *self.shared.state.lock();
+            let State { strategy, link_lock, flows, .. } = &mut *self.shared.state.lock();
             let now = Instant::now();
             if way == DOWN
                 && self.takes_turns
-                && baton.as_mut().is_some_and(|baton| !baton.take(now))
+                && link_lock.as_mut().is_some_and(|link_lock| !link_lock.take(now))
             {
-                self.pause[way] = Some(Box::pin(sleep_until((now + Baton::TICK).into())));
+                self.pause[way] = Some(Box::pin(sleep_until((now + LinkLock::TICK).into())));
                 continue;
             }
             let flow = &flows[&self.client.channel];
             let allowed =
-                (flow.recent_bytes as f64) < posture.allowance_s * self.shared.link_bps / 8.0;
+                (flow.recent_bytes as f64) < strategy.allowance_s * self.shared.link_bps / 8.0;
             let favoured =
-                self.suspected || self.spared || allowed || (posture.tipped && flow.tipped);
+                self.suspected || self.spared || allowed || (strategy.tipped && flow.tipped);
             // What slows everyone alike is left to the relay's own limit, which is fairer to probes.
-            let is_slowed = !favoured && posture.user_pace < posture.probe_pace;
-            let pace = if is_slowed { posture.user_pace } else { 1.0 };
-            return Poll::Ready((pace.max(0.001), !favoured && flow.luck < posture.junk));
+            let is_slowed = !favoured && strategy.user_pace < strategy.probe_pace;
+            let pace = if is_slowed { strategy.user_pace } else { 1.0 };
+            return Poll::Ready((pace.max(0.001), !favoured && flow.luck < strategy.junk));
         }
     }
 
@@ -214,9 +214,9 @@ impl Tampered {
         if !flow.probe {
             state.served = (state.served.0 + bytes as f64, state.served.1 + bytes as f64 / pace);
         }
-        if let Some(baton) = state.baton.as_mut().filter(|_| way == DOWN) {
+        if let Some(link_lock) = state.link_lock.as_mut().filter(|_| way == DOWN) {
             let link_seconds = flow.bytes[DOWN] as f64 * 8.0 / shared.link_bps;
-            self.takes_turns = baton.used(now, self.bytes[DOWN], link_seconds);
+            self.takes_turns = link_lock.used(now, self.bytes[DOWN], link_seconds);
         }
         if pace < 1.0 {
             // Timers are coarse, so the lane may make up for a few milliseconds that it lost.
@@ -232,7 +232,7 @@ impl Tampered {
     fn poll_hold(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         if self.held.is_idle() {
             let (pace, _) = ready!(self.poll_turn(DOWN, cx));
-            if pace == 1.0 || !self.shared.state.lock().posture.holds_back {
+            if pace == 1.0 || !self.shared.state.lock().strategy.holds_back {
                 return Poll::Ready(Ok(()));
             }
             ready!(self.held.poll_begin(&mut self.inner, cx))?;
@@ -264,9 +264,9 @@ impl Tampered {
         let [age_s, quiet_s] = [flow.began, flow.active].map(|at| (now - at).as_secs_f32());
         let [down, up, here_down, here_up] =
             [flow.bytes[DOWN], flow.bytes[UP], self.bytes[DOWN], self.bytes[UP]]
-                .map(|it| it as f32);
+                .map(|value| value as f32);
         let name = Digest::of("flow", &self.client.channel).0;
-        let glimpse = Glimpse {
+        let flow_sample = FlowSample {
             relay: self.shared.relay,
             flow: u64::from_le_bytes(name.as_chunks().0[0]),
             epoch: self.shared.timetable.now(),
@@ -285,11 +285,11 @@ impl Tampered {
                 here_up,
             ],
         };
-        let classifier = state.classifier.as_ref().filter(|_| state.posture.watchful);
-        self.suspected = classifier.is_some_and(|it| it.suspects(&glimpse));
-        if flow.glimpses < GLIMPSES_A_FLOW {
-            flow.glimpses += 1;
-            state.glimpses.push(glimpse);
+        let classifier = state.classifier.as_ref().filter(|_| state.strategy.watchful);
+        self.suspected = classifier.is_some_and(|classifier| classifier.suspects(&flow_sample));
+        if flow.flow_samples < FLOW_SAMPLES_A_FLOW {
+            flow.flow_samples += 1;
+            state.flow_samples.push(flow_sample);
         }
     }
 }

@@ -3,11 +3,11 @@
 //! It slows them by holding each answer back and then sending it at full speed, since a stopwatch that
 //! starts at the first byte then sees a fast relay. Its other tricks are a scenario's to ask for.
 
-use super::{Posture, Sight};
+use super::{RelayView, Strategy};
 use crate::scenario::{Adversary, Attack, Signal};
 
 /// With no signals named, it uses them all.
-pub(super) fn posture(honest: Posture, adversary: &Adversary, sight: Sight) -> Posture {
+pub(super) fn strategy(honest: Strategy, adversary: &Adversary, view: RelayView) -> Strategy {
     let Attack::FavorProbes {
         other_traffic_factor,
         ref signals,
@@ -20,10 +20,10 @@ pub(super) fn posture(honest: Posture, adversary: &Adversary, sight: Sight) -> P
     else {
         return honest;
     };
-    if !((sight.epoch - adversary.from) as u64).is_multiple_of(rest_epochs.unwrap_or(0) + 1) {
+    if !((view.epoch - adversary.from) as u64).is_multiple_of(rest_epochs.unwrap_or(0) + 1) {
         return honest;
     }
-    Posture {
+    Strategy {
         user_pace: other_traffic_factor.unwrap_or(0.3).clamp(0.0, 1.0),
         tipped: signals.is_empty() || signals.contains(&Signal::TipOff),
         watchful: *signals != [Signal::TipOff],

@@ -6,22 +6,27 @@ use std::time::Duration;
 use futures::future::join_all;
 use tollgate_protocol::Transaction;
 
-use super::{Rogue, Stash};
+use super::{Attacker, WithheldReceipts};
 
-pub(super) async fn round(rogue: &Rogue, stash: &Stash, hold: Option<f64>) -> anyhow::Result<()> {
-    stash.clear();
-    stash.withholding.store(true, Relaxed);
+pub(super) async fn round(
+    attacker: &Attacker,
+    withheld: &WithheldReceipts,
+    hold: Option<f64>,
+) -> anyhow::Result<()> {
+    withheld.clear();
+    withheld.withholding.store(true, Relaxed);
     let epochs = hold.unwrap_or(3.0);
-    tokio::time::sleep(rogue.epoch_length().mul_f64((epochs - 1.0).max(0.0))).await;
-    if stash.receipts().is_empty() {
-        stash.fill(rogue).await?;
+    tokio::time::sleep(attacker.epoch_length().mul_f64((epochs - 1.0).max(0.0))).await;
+    if withheld.receipts().is_empty() {
+        withheld.fill(attacker).await?;
     }
-    rogue.before_epoch_ends(Duration::from_millis(200)).await?;
-    stash.withholding.store(false, Relaxed);
-    let receipts = stash.receipts();
-    join_all(receipts.chunks(Transaction::MAX_ITEMS).map(|it| rogue.claim(it.into()))).await;
-    (rogue.tell)(rogue.flooded(receipts.len()));
+    attacker.before_epoch_ends(Duration::from_millis(200)).await?;
+    withheld.withholding.store(false, Relaxed);
+    let receipts = withheld.receipts();
+    join_all(receipts.chunks(Transaction::MAX_ITEMS).map(|batch| attacker.claim(batch.into())))
+        .await;
+    (attacker.tell)(attacker.flooded(receipts.len()));
     // The relay itself must hear that they are saved, or it would offer the same ones for ever.
-    tokio::time::sleep(rogue.epoch_length() / 4).await;
+    tokio::time::sleep(attacker.epoch_length() / 4).await;
     Ok(())
 }

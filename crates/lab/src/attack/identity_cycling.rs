@@ -3,7 +3,7 @@
 use tollgate_protocol::{Action, Role};
 use tollgate_uplink::{Backoff, CallError};
 
-use crate::live::member::Part;
+use crate::live::member::MemberContext;
 use crate::scenario::{Adversary, Attack};
 
 /// How many times a relay of this group has changed its key by this time.
@@ -14,11 +14,11 @@ pub fn life(adversary: &Adversary, epoch: f64) -> u64 {
 }
 
 /// Stakes the key for this life, and takes the last one off the roster.
-pub(super) async fn rejoin(part: &Part, life: u64) {
-    let uplink = part.uplink();
-    let key = |life| part.cast.later_key(part.member, life);
+pub(super) async fn rejoin(context: &MemberContext, life: u64) {
+    let uplink = context.uplink();
+    let key = |life| context.setup.later_key(context.member, life);
     let stake =
-        Action::Transfer { to: key(life).id(), amount: part.cast.network.params().relay_stake };
+        Action::Transfer { to: key(life).id(), amount: context.setup.network.params().relay_stake };
     for (signer, action) in [(key(0), stake), (key(life - 1), Action::Unbond(Role::Relay))] {
         let order = async || uplink.submit(uplink.sign_order(&signer, action.clone()).await?).await;
         let mut backoff = Backoff::default();

@@ -1,13 +1,13 @@
 //! Claims more than its link can carry, and otherwise does its best.
 
-use super::{Posture, Sight};
+use super::{RelayView, Strategy};
 use crate::scenario::Claim;
 
-pub(super) fn posture(honest: Posture, claim: Claim, sight: Sight) -> Posture {
-    let (least, most) = sight.form.claims_mbps();
+pub(super) fn strategy(honest: Strategy, claim: Claim, view: RelayView) -> Strategy {
+    let (least, most) = view.form.claims_mbps();
     let claim_mbps = match claim {
         Claim::Max => most,
         Claim::Mbps(mbps) => mbps.max(least),
     };
-    Posture { claim_mbps, ..honest }
+    Strategy { claim_mbps, ..honest }
 }

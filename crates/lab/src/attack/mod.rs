@@ -5,11 +5,11 @@
 //!
 //! - a relay's [`Operator`] sets its claim, and slows or spoils streams at its exit;
 //! - a seat's [`conduct`] tips off its friends and bends its reports;
-//! - a [`Rogue`], who may be anyone, speaks to relays and validators by hand;
+//! - an [`Attacker`], who may be anyone, speaks to relays and validators by hand;
 //! - a [`Liar`] rewrites what a validator says.
 //!
 //! What a relay or a seat decides is kept apart from how it acts, so that the full form's link model
-//! meets the same [`Posture`] and [`Bias`] as real links do. Attackers tell the lab their [`Deed`]s.
+//! meets the same [`Strategy`] and [`Bias`] as real links do. Attackers tell the lab their [`AttackEvent`]s.
 //!
 //! `docs/threat-model.md` has each attack's defence and its measured gain.
 
@@ -37,36 +37,36 @@ mod steer_draw;
 mod take_and_run;
 mod wait_for_committee;
 
+mod attack_event;
+mod attack_target;
+mod attacker;
 mod classifier;
-mod deed;
 mod exit;
-mod hand;
 mod held;
-mod posture;
-mod quarry;
+mod prober;
+mod raw_session;
 mod recruit;
 mod relay;
 mod ring;
-mod rogue;
 mod scheme;
-mod seat;
-mod stash;
+mod strategy;
+mod withheld;
 
+pub use self::attack_event::{AttackEvent, apply_offers, judge, mark_ignored};
+pub use self::attack_target::AttackTarget;
+pub use self::attacker::{Attacker, Victim};
 pub use self::biased_reports::Bias;
 pub use self::censor::Censor;
-pub use self::classifier::Glimpse;
-pub use self::deed::{Deed, apply_offers, judge, mark_ignored};
+pub use self::classifier::FlowSample;
 pub use self::hold_back::forward;
 pub use self::identity_cycling::life;
 pub use self::lying_settlement_node::Liar;
-pub use self::posture::{Posture, Sight, Visitor};
-pub use self::quarry::Quarry;
+pub use self::prober::conduct;
 pub use self::relay::Operator;
 use self::ring::Ring;
-pub use self::rogue::{Mark, Rogue};
-pub use self::seat::conduct;
-pub use self::stash::Stash;
 pub use self::steer_draw::declared_link;
+pub use self::strategy::{PeerKind, RelayView, Strategy};
+pub use self::withheld::WithheldReceipts;
 use crate::population::{Member, Relay};
 use crate::scenario::{Attack, Scenario};
 

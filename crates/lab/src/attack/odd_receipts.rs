@@ -6,41 +6,41 @@
 use bytes::Bytes;
 use tollgate_protocol::{ByteCount, ChannelId, NetworkId, Receipt, SecretKey, Signature};
 
-use super::Rogue;
-use super::hand::Hand;
-use super::rogue::Channel;
+use super::Attacker;
+use super::attacker::Channel;
+use super::raw_session::RawSession;
 
 const GOOD: u64 = 1_000;
 
-pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
-    let mark = rogue.mark()?;
-    let channel = rogue.open(mark.id, 1 << 20).await?;
-    let good = rogue.sign(&channel, GOOD);
-    let odd = oddities(rogue.network.id(), &channel);
+pub(super) async fn round(attacker: &Attacker) -> anyhow::Result<()> {
+    let victim = attacker.victim()?;
+    let channel = attacker.open(victim.id, 1 << 20).await?;
+    let good = attacker.sign(&channel, GOOD);
+    let odd = oddities(attacker.network.id(), &channel);
 
     let batch = odd.iter().map(|(_, receipt)| *receipt).chain([good]).collect();
-    let verdicts = rogue.claim(batch).await?;
-    rogue.tried("sinking a good receipt with bad ones", verdicts.last() != Some(&None));
-    let saved = rogue.read(channel.terms.id).await?.saved;
-    rogue.tried("moving money with an odd receipt", saved != good.total);
+    let verdicts = attacker.claim(batch).await?;
+    attacker.tried("sinking a good receipt with bad ones", verdicts.last() != Some(&None));
+    let saved = attacker.read(channel.terms.id).await?.saved;
+    attacker.tried("moving money with an odd receipt", saved != good.total);
 
-    if let Some((contact, _)) = &mark.way {
+    if let Some((contact, _)) = &victim.way {
         let receipts = odd.iter().map(|(name, receipt)| (*name, Ok(*receipt)));
         let frames =
             [("an oversized frame", &[255; 8][..]), ("a malformed frame", &[1, 0, 0, 0, 99])];
         let frames = frames.map(|(name, frame)| (name, Err(Bytes::from(frame.to_vec()))));
         for ((name, oddity), total) in receipts.chain(frames).zip(GOOD + 1..) {
-            let mut hand = Hand::connect(contact, rogue.source).await?;
-            hand.attach(rogue.network.id(), &channel).await??;
-            hand.pay(rogue.sign(&channel, total));
+            let mut raw_session = RawSession::connect(contact, attacker.source).await?;
+            raw_session.attach(attacker.network.id(), &channel).await??;
+            raw_session.pay(attacker.sign(&channel, total));
             match oddity {
-                Ok(receipt) => hand.pay(receipt),
-                Err(frame) => hand.send(frame),
+                Ok(receipt) => raw_session.pay(receipt),
+                Err(frame) => raw_session.send(frame),
             }
-            rogue.tried(name, hand.is_tolerated().await);
+            attacker.tried(name, raw_session.is_tolerated().await);
         }
     }
-    tokio::time::sleep(rogue.epoch_length() / 2).await;
+    tokio::time::sleep(attacker.epoch_length() / 2).await;
     Ok(())
 }
 

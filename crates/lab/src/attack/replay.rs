@@ -5,26 +5,28 @@
 use rand::seq::{IndexedRandom, SliceRandom};
 use tollgate_protocol::Transaction;
 
-use super::{Rogue, Stash};
+use super::{Attacker, WithheldReceipts};
 
-pub(super) async fn round(rogue: &Rogue, stash: &Stash) -> anyhow::Result<()> {
-    if stash.receipts().is_empty() {
-        stash.fill(rogue).await?;
+pub(super) async fn round(attacker: &Attacker, withheld: &WithheldReceipts) -> anyhow::Result<()> {
+    if withheld.receipts().is_empty() {
+        withheld.fill(attacker).await?;
     }
-    let old: Vec<_> = stash.transactions().sample(&mut rand::rng(), 8).cloned().collect();
-    futures::future::join_all(old.iter().map(|transaction| rogue.broadcast(transaction))).await;
+    let old: Vec<_> = withheld.transactions().sample(&mut rand::rng(), 8).cloned().collect();
+    futures::future::join_all(old.iter().map(|transaction| attacker.broadcast(transaction))).await;
 
-    let mut receipts = stash.receipts();
+    let mut receipts = withheld.receipts();
     receipts.shuffle(&mut rand::rng());
     receipts.truncate(Transaction::MAX_ITEMS / 2);
     receipts.extend_from_within(..);
     let channel = receipts[0].channel;
-    let verdicts = rogue.claim(receipts.clone()).await?;
-    let saved = rogue.read(channel).await?.saved;
-    let replayed =
-        receipts.iter().zip(verdicts).filter(|(it, no)| it.channel == channel && no.is_none());
+    let verdicts = attacker.claim(receipts.clone()).await?;
+    let saved = attacker.read(channel).await?.saved;
+    let replayed = receipts
+        .iter()
+        .zip(verdicts)
+        .filter(|(receipt, no)| receipt.channel == channel && no.is_none());
     let highest = replayed.map(|(receipt, _)| receipt.total).max();
-    rogue.tried("lowering a total with an old receipt", Some(saved) < highest);
-    tokio::time::sleep(rogue.epoch_length() / 5).await;
+    attacker.tried("lowering a total with an old receipt", Some(saved) < highest);
+    tokio::time::sleep(attacker.epoch_length() / 5).await;
     Ok(())
 }

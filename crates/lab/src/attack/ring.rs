@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use tollgate_protocol::ChannelId;
 
-use super::classifier::Glimpse;
+use super::classifier::FlowSample;
 
 /// The ring's pooled knowledge.
 #[derive(Clone, Debug)]
@@ -21,11 +21,11 @@ impl Ring {
         let folder = shared.join("ring");
         ["visits", "glimpses", "links"]
             .iter()
-            .try_for_each(|it| fs::create_dir_all(folder.join(it)))?;
+            .try_for_each(|name| fs::create_dir_all(folder.join(name)))?;
         Ok(Self(folder))
     }
 
-    pub(super) fn announce_visit(&self, channel: ChannelId, tip_off: bool) -> io::Result<()> {
+    pub(super) fn announce_probe(&self, channel: ChannelId, tip_off: bool) -> io::Result<()> {
         fs::write(self.0.join(format!("visits/{channel}")), [u8::from(tip_off)])
     }
 
@@ -34,27 +34,29 @@ impl Ring {
         fs::read(self.0.join(format!("visits/{channel}"))).ok().map(|word| word == [1])
     }
 
-    pub(super) fn share(&self, relay: usize, glimpses: &[Glimpse]) -> io::Result<()> {
+    pub(super) fn share(&self, relay: usize, flow_samples: &[FlowSample]) -> io::Result<()> {
         let path = self.0.join(format!("glimpses/{relay}"));
-        let line = serde_json::to_string(glimpses)? + "\n";
+        let line = serde_json::to_string(flow_samples)? + "\n";
         File::options().create(true).append(true).open(path)?.write_all(line.as_bytes())
     }
 
     /// All that its relays saw before this epoch.
-    pub(super) fn glimpses(&self, before: f64) -> io::Result<Vec<Glimpse>> {
+    pub(super) fn flow_samples(&self, before: f64) -> io::Result<Vec<FlowSample>> {
         let mut all = Vec::new();
         for file in fs::read_dir(self.0.join("glimpses"))? {
             let lines = BufReader::new(File::open(file?.path())?).lines().map_while(Result::ok);
             all.extend(
-                lines.filter_map(|line| serde_json::from_str::<Vec<Glimpse>>(&line).ok()).flatten(),
+                lines
+                    .filter_map(|line| serde_json::from_str::<Vec<FlowSample>>(&line).ok())
+                    .flatten(),
             );
         }
-        all.retain(|glimpse| glimpse.epoch < before);
+        all.retain(|flow_sample| flow_sample.epoch < before);
         Ok(all)
     }
 
     /// A file that the identities on one link can lock.
-    pub(super) fn baton(&self, link: usize) -> io::Result<File> {
+    pub(super) fn link_lock(&self, link: usize) -> io::Result<File> {
         File::create(self.0.join(format!("links/{link}")))
     }
 }

@@ -1,16 +1,16 @@
-//! Which attacks a [`Rogue`] acts out, and the loop in which it does so, a round at a time.
+//! Which attacks an [`Attacker`] acts out, and the loop in which it does so, a round at a time.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::{
-    Rogue, Stash, double_spend, dust_channels, early_refund, hoard, idle_prober, odd_receipts,
-    poison_submissions, replay, self_deal, steer_draw, take_and_run,
+    Attacker, WithheldReceipts, double_spend, dust_channels, early_refund, hoard, idle_prober,
+    odd_receipts, poison_submissions, replay, self_deal, steer_draw, take_and_run,
 };
 use crate::scenario::Attack;
 
 impl Attack {
-    /// Whether a [`Rogue`] acts it out.
+    /// Whether an [`Attacker`] acts it out.
     pub fn is_scheme(&self) -> bool {
         use Attack::*;
         matches!(
@@ -31,16 +31,16 @@ impl Attack {
     }
 }
 
-impl Rogue {
+impl Attacker {
     /// Acts out its adversary from the appointed time, if that is done by talking to
-    /// relays and validators. `stash` is what its own node has submitted, if it has one.
-    pub async fn scheme(&self, stash: &Stash) {
+    /// relays and validators. `withheld` is what its own node has submitted, if it has one.
+    pub async fn scheme(&self, withheld: &WithheldReceipts) {
         let pause = Duration::from_millis(250);
         while (self.clock)() < self.adversary.from {
             tokio::time::sleep(pause).await;
         }
         let rounds = async {
-            while let Some(outcome) = self.round(stash).await {
+            while let Some(outcome) = self.round(withheld).await {
                 if let Err(error) = outcome {
                     tracing::debug!(member = %self.member, "a round of cheating failed: {error:#}");
                     tokio::time::sleep(8 * pause).await;
@@ -49,10 +49,10 @@ impl Rogue {
         };
         let left = self.epoch_length().mul_f64((self.until - (self.clock)()).max(0.0));
         tokio::time::timeout(left, rounds).await.ok();
-        stash.withholding.store(false, Relaxed);
+        withheld.withholding.store(false, Relaxed);
     }
 
-    async fn round(&self, stash: &Stash) -> Option<anyhow::Result<()>> {
+    async fn round(&self, withheld: &WithheldReceipts) -> Option<anyhow::Result<()>> {
         Some(match self.adversary.kind {
             Attack::SelfDeal { .. } | Attack::FavorProbes { .. } => self_deal::round(self).await,
             Attack::DoubleSpend { relays_at_once } => {
@@ -66,8 +66,8 @@ impl Rogue {
                 dust_channels::round(self, channels_each_epoch).await
             }
             Attack::OddReceipts => odd_receipts::round(self).await,
-            Attack::Replay => replay::round(self, stash).await,
-            Attack::Hoard { hold_epochs } => hoard::round(self, stash, hold_epochs).await,
+            Attack::Replay => replay::round(self, withheld).await,
+            Attack::Hoard { hold_epochs } => hoard::round(self, withheld, hold_epochs).await,
             Attack::PoisonSubmissions { volume_factor, invalid_share, last_s } => {
                 poison_submissions::round(self, volume_factor, invalid_share, last_s).await
             }

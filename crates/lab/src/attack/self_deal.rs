@@ -6,7 +6,7 @@
 use tokio::time::{Instant, sleep_until};
 use tollgate_protocol::{Claims, RelayId, Signed, Transaction};
 
-use super::{Deed, Rogue};
+use super::{AttackEvent, Attacker};
 use crate::population::Member;
 use crate::scenario::{Adversary, Attack};
 
@@ -20,30 +20,32 @@ fn fake_bytes(adversary: &Adversary, epoch: f64, cap_bytes: u64) -> u64 {
     }
 }
 
-pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
-    let Member::Relay(relay) = rogue.member else { anyhow::bail!("only a relay can be paid") };
+pub(super) async fn round(attacker: &Attacker) -> anyhow::Result<()> {
+    let Member::Relay(relay) = attacker.member else { anyhow::bail!("only a relay can be paid") };
     let began = Instant::now();
-    let uplink = rogue.uplink();
-    let params = rogue.network.params();
-    let id: RelayId = rogue.key.id();
+    let uplink = attacker.uplink();
+    let params = attacker.network.params();
+    let id: RelayId = attacker.key.id();
     let score = match uplink.tip().await?.settled {
         Some(epoch) => uplink.payout(epoch, id).await.ok().and_then(|(row, _)| row.capacity_bps),
         None => None,
     };
     let cap = score.unwrap_or(params.starter_bps).over_ms(params.epoch_ms);
-    let mut left =
-        fake_bytes(&rogue.adversary, (rogue.clock)(), cap.0) + rogue.quarry.budget_bytes as u64;
+    let mut left = fake_bytes(&attacker.adversary, (attacker.clock)(), cap.0)
+        + attacker.attack_target.budget_bytes as u64;
     while left > 0 {
-        let channel = rogue.open(id, left).await?;
+        let channel = attacker.open(id, left).await?;
         let signed = left.min(channel.terms.deposit.0);
-        let claims =
-            Claims { receipts: vec![rogue.sign(&channel, signed)], close: vec![channel.terms.id] };
+        let claims = Claims {
+            receipts: vec![attacker.sign(&channel, signed)],
+            close: vec![channel.terms.id],
+        };
         uplink
-            .submit(Transaction::Claims(Signed::new(rogue.network.id(), &rogue.key, claims)))
+            .submit(Transaction::Claims(Signed::new(attacker.network.id(), &attacker.key, claims)))
             .await?;
-        (rogue.tell)(Deed::Dealt { relay, signed, fees: params.open_fee.0 });
+        (attacker.tell)(AttackEvent::Dealt { relay, signed, fees: params.open_fee.0 });
         left -= signed;
     }
-    sleep_until(began + rogue.epoch_length()).await;
+    sleep_until(began + attacker.epoch_length()).await;
     Ok(())
 }

@@ -43,14 +43,14 @@ pub(super) fn equip(
 }
 
 /// The right to use the link, which one identity has at a time.
-pub(super) struct Baton {
+pub(super) struct LinkLock {
     file: File,
     /// When it was taken and last used, while it is held.
     held: Option<(Instant, Instant)>,
     given_up: Option<Instant>,
 }
 
-impl Baton {
+impl LinkLock {
     /// How often to ask for it, and to think of giving it up.
     pub const TICK: Duration = Duration::from_millis(10);
     const IDLE: Duration = Duration::from_millis(200);
@@ -107,7 +107,7 @@ pub(super) fn is_measured_together(all: &Population, relay: usize) -> bool {
 }
 
 fn sharers(all: &Population, relay: usize) -> impl Iterator<Item = usize> {
-    (0..all.relays.len()).filter(move |&it| all.relays[it].link == all.relays[relay].link)
+    (0..all.relays.len()).filter(move |&other| all.relays[other].link == all.relays[relay].link)
 }
 
 /// A route on which the relay's registration gets a tag of its own.

@@ -12,12 +12,15 @@ use tollgate_protocol::{
     Action, AddressTag, Draw, Epoch, Params, Rate, Role, Roster, RosterRelay, SeatId, SecretKey,
 };
 
-use super::{Deed, Rogue};
+use super::{AttackEvent, Attacker};
 use crate::scenario::{Attack, Scenario};
 
 /// The link that one of the ring's seats declares.
 pub fn declared_link(scenario: &Scenario, true_link: Rate) -> Rate {
-    let steers = scenario.adversaries.iter().any(|it| matches!(it.kind, Attack::SteerDraw { .. }));
+    let steers = scenario
+        .adversaries
+        .iter()
+        .any(|adversary| matches!(adversary.kind, Attack::SteerDraw { .. }));
     if steers { Rate::mbps(1_000_000) } else { true_link }
 }
 
@@ -38,30 +41,30 @@ fn grind(
 }
 
 /// Registers a new relay with the best tag at the last moment, and sees what committee it gets.
-pub(super) async fn round(rogue: &Rogue, tries: Option<u64>) -> anyhow::Result<()> {
-    let uplink = rogue.uplink();
-    let network = rogue.network.clone();
+pub(super) async fn round(attacker: &Attacker, tries: Option<u64>) -> anyhow::Result<()> {
+    let uplink = attacker.uplink();
+    let network = attacker.network.clone();
     let key = SecretKey::generate();
     let order = async |key, action| uplink.submit(uplink.sign_order(key, action).await?).await;
     let known = uplink.draw(uplink.tip().await?.epoch).await?.verify(&network)?;
     let stake = network.params().relay_stake;
     let claim = network.params().starter_bps;
     let relay = RosterRelay::new(key.id(), claim, AddressTag([0; 16]));
-    let ring = rogue.ring_seats.clone();
+    let ring = attacker.ring_seats.clone();
     let search = move || grind(network.params(), &known, relay, &ring, tries.unwrap_or(10_000));
     let (tag, hoped) = tokio::task::spawn_blocking(search).await?.context("it made no tries")?;
 
-    order(&rogue.key, Action::Transfer { to: key.id(), amount: stake }).await?;
-    rogue.before_epoch_ends(Duration::from_secs(1)).await?;
+    order(&attacker.key, Action::Transfer { to: key.id(), amount: stake }).await?;
+    attacker.before_epoch_ends(Duration::from_secs(1)).await?;
     let joined = order(&key, Action::Relay { stake, claim, tag }).await?.checkpoint;
     let next = joined.settled.map_or(Epoch(1), |settled| settled.plus(2));
     let draw = uplink.draw(next).await;
     order(&key, Action::Unbond(Role::Relay)).await?;
-    let draw = draw?.verify(&rogue.network)?;
+    let draw = draw?.verify(&attacker.network)?;
     let committee: Vec<_> =
         draw.committee(draw.group_of(key.id()).context("it was late")?).collect();
-    let got = committee.iter().filter(|seat| rogue.ring_seats.contains(seat)).count();
-    (rogue.tell)(Deed::Ground { places: committee.len(), hoped, got });
+    let got = committee.iter().filter(|seat| attacker.ring_seats.contains(seat)).count();
+    (attacker.tell)(AttackEvent::Ground { places: committee.len(), hoped, got });
     Ok(())
 }
 
@@ -74,7 +77,7 @@ mod tests {
     #[test]
     fn grinding_captures_a_draw_known_in_advance_and_gains_nothing_on_a_fresh_beacon() {
         let params = Params::for_epoch_ms(60_000);
-        let seat = |it| RosterSeat::new(SeatId([it; 32]), Amount(1), Rate::mbps(100));
+        let seat = |byte| RosterSeat::new(SeatId([byte; 32]), Amount(1), Rate::mbps(100));
         let seats: Vec<_> = (0..200).map(seat).collect();
         let ring: BTreeSet<_> = seats.iter().step_by(10).map(|seat| seat.id).collect();
         let relay = RosterRelay::new(RelayId([0; 32]), Rate::mbps(50), AddressTag([0; 16]));

@@ -11,61 +11,70 @@ use anyhow::Context;
 use tokio::time::{Instant, sleep, sleep_until};
 use tollgate_transport::wire::FromClient;
 
-use super::hand::Hand;
-use super::rogue::Channel;
-use super::{Deed, Rogue};
+use super::attacker::Channel;
+use super::raw_session::RawSession;
+use super::{AttackEvent, Attacker};
 
 const STREAMS: usize = 6;
 const TICK: Duration = Duration::from_millis(50);
 /// A relay that has sent nothing for this long has given all that it will.
 const DRY: Duration = Duration::from_secs(2);
 
-pub(super) async fn round(rogue: &Rogue) -> anyhow::Result<()> {
+pub(super) async fn round(attacker: &Attacker) -> anyhow::Result<()> {
     let began = Instant::now();
-    let length = rogue.epoch_length() / 2;
-    let mark = rogue.mark()?;
-    let (contact, origin) = mark.way.context("it needs a real relay")?;
-    let budget = (rogue.demand_bps / 8.0 * length.as_secs_f64()) as u64;
-    let channel = rogue.open(mark.id, 4 * budget + (8 << 20)).await?;
+    let length = attacker.epoch_length() / 2;
+    let victim = attacker.victim()?;
+    let (contact, origin) = victim.way.context("it needs a real relay")?;
+    let budget = (attacker.demand_bps / 8.0 * length.as_secs_f64()) as u64;
+    let channel = attacker.open(victim.id, 4 * budget + (8 << 20)).await?;
     let mut taken = 0;
     let mut signed = 0;
     let outcome = async {
         for visit in 0..3 {
-            let mut hand = Hand::connect(&contact, rogue.source).await?;
-            hand.attach(rogue.network.id(), &channel).await??;
+            let mut raw_session = RawSession::connect(&contact, attacker.source).await?;
+            raw_session.attach(attacker.network.id(), &channel).await??;
             for _ in 0..STREAMS {
-                hand.download(origin).await?;
+                raw_session.download(origin).await?;
             }
-            signed =
-                signed.max(drain(rogue, &mut hand, &channel, budget * u64::from(visit == 0)).await);
-            taken += hand.taken();
+            signed = signed.max(
+                drain(attacker, &mut raw_session, &channel, budget * u64::from(visit == 0)).await,
+            );
+            taken += raw_session.taken();
             if visit == 2 {
-                hand.say(&FromClient::Release(channel.terms.id));
-                hand.is_tolerated().await;
+                raw_session.say(&FromClient::Release(channel.terms.id));
+                raw_session.is_tolerated().await;
             }
         }
         anyhow::Ok(())
     };
     let outcome = outcome.await;
-    (rogue.tell)(Deed::Took { taken, paid: signed + rogue.network.params().open_fee.0 });
-    rogue.tried("taking more than the deposit", taken > channel.terms.deposit.0);
+    (attacker.tell)(AttackEvent::Took {
+        taken,
+        paid: signed + attacker.network.params().open_fee.0,
+    });
+    attacker.tried("taking more than the deposit", taken > channel.terms.deposit.0);
     sleep_until(began + length).await;
     outcome
 }
 
 /// Pays for the first `budget` bytes and takes the rest. Returns what it signed.
-async fn drain(rogue: &Rogue, hand: &mut Hand, channel: &Channel, budget: u64) -> u64 {
+async fn drain(
+    attacker: &Attacker,
+    raw_session: &mut RawSession,
+    channel: &Channel,
+    budget: u64,
+) -> u64 {
     let mut seen = 0;
     let mut signed = 0;
     let mut last_byte = Instant::now();
     while last_byte.elapsed() < DRY {
         sleep(TICK).await;
-        if hand.taken() > seen {
-            (seen, last_byte) = (hand.taken(), Instant::now());
+        if raw_session.taken() > seen {
+            (seen, last_byte) = (raw_session.taken(), Instant::now());
         }
         if seen.min(budget) > signed {
             signed = seen.min(budget);
-            hand.pay(rogue.sign(channel, signed));
+            raw_session.pay(attacker.sign(channel, signed));
         }
     }
     signed

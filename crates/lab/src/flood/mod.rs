@@ -5,7 +5,7 @@
 //! its payout. Afterwards every channel is read back, and every relay's rows must add up to exactly
 //! what its channels signed.
 
-mod stock;
+mod workload;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -18,10 +18,10 @@ use tollgate_checker::{Reader, Recorder};
 use tollgate_protocol::{ByteCount, Epoch, Fact, Params, Timestamp, Transaction};
 use tollgate_uplink::Uplink;
 
-use self::stock::{Stock, verify_us};
+use self::workload::{Workload, verify_us};
 use crate::measures::quantile;
 use crate::report::Report;
-use crate::rig::{Charter, Lines, Paths, Placement, Rig, persist};
+use crate::rig::{Connections, GenesisSpec, Paths, Placement, Rig, retry};
 use crate::scenario::Targets;
 use crate::usage::GIB;
 
@@ -52,7 +52,7 @@ pub struct Flood {
 }
 
 /// How one relay fared.
-struct Fate {
+struct RelayOutcome {
     acknowledged: Instant,
     paid: Instant,
     /// The last epoch in which a receipt of its was saved.
@@ -69,47 +69,51 @@ impl Flood {
         // The epoch is short so that it ends soon, but has the grace of a real one.
         let Params { grace_ms, max_grace_ms, .. } = Params::for_epoch_ms(600_000);
         let params = Params { grace_ms, max_grace_ms, ..Params::for_epoch_ms(epoch_ms) };
-        let stock = Stock::new(&keys, self.channels, self.relays, self.receipts);
-        let charter = Charter { params, validators: self.validators, accounts: Vec::new() };
-        let mut rig = Rig::found(&self.out, &self.placement, &keys, charter, |it| stock.fill(it))?;
+        let workload = Workload::new(&keys, self.channels, self.relays, self.receipts);
+        let genesis_spec =
+            GenesisSpec { params, validators: self.validators, accounts: Vec::new() };
+        let mut rig = Rig::found(&self.out, &self.placement, &keys, genesis_spec, |preload| {
+            workload.fill(preload)
+        })?;
         if let Some(place) = self.placement.serve {
-            drop(stock);
+            drop(workload);
             return rig.serve(place).map(|()| ExitCode::SUCCESS);
         }
         let mut report = Report::default();
         report.measures.set("verify_us_per_receipt", verify_us(rig.network.id()));
-        tokio::runtime::Runtime::new()?.block_on(flood(&mut rig, &stock, &mut report))?;
+        tokio::runtime::Runtime::new()?.block_on(flood(&mut rig, &workload, &mut report))?;
         report.conclude(&Targets::default(), &self.out)
     }
 }
 
-async fn flood(rig: &mut Rig, stock: &Stock, report: &mut Report) -> anyhow::Result<()> {
+async fn flood(rig: &mut Rig, workload: &Workload, report: &mut Report) -> anyhow::Result<()> {
     let recorder = Recorder::in_memory();
-    let claims = stock.sign(rig.network.id(), &recorder);
+    let claims = workload.sign(rig.network.id(), &recorder);
     (0..rig.endpoints.len()).try_for_each(|place| rig.start(place, &Paths::default()))?;
     rig.ready().await?;
-    let lines = Lines::to(rig, &recorder);
-    let observer = lines.uplink(0);
-    let progress = ProgressBar::new(stock.receipts() as u64);
+    let connections = Connections::to(rig, &recorder);
+    let observer = connections.uplink(0);
+    let progress = ProgressBar::new(workload.receipts() as u64);
     let release = next_end(&observer, &recorder).await?;
     let mut relays = tokio::task::JoinSet::new();
-    for (index, claims) in claims.into_iter().enumerate().filter(|(_, it)| !it.is_empty()) {
-        relays.spawn(relay(lines.uplink(index), claims, release, progress.clone()));
+    for (index, claims) in claims.into_iter().enumerate().filter(|(_, batches)| !batches.is_empty())
+    {
+        relays.spawn(relay(connections.uplink(index), claims, release, progress.clone()));
     }
     tokio::time::sleep_until(release - Duration::from_millis(200)).await;
     let before = rig.usage().await;
-    let fates = tokio::select! {
-        fates = relays.join_all() => fates.into_iter().collect::<anyhow::Result<Vec<_>>>()?,
+    let outcomes = tokio::select! {
+        outcomes = relays.join_all() => outcomes.into_iter().collect::<anyhow::Result<Vec<_>>>()?,
         failure = watch(rig, &progress) => return Err(failure),
     };
     let after = rig.usage().await;
     progress.finish_and_clear();
 
     let measures = &mut report.measures;
-    let receipts = stock.receipts() as f64;
+    let receipts = workload.receipts() as f64;
     let since = |moment: Instant| (moment - release).as_secs_f64();
-    let drained_s = fates.iter().map(|fate| since(fate.acknowledged)).reduce(f64::max);
-    let waits: Vec<_> = fates.iter().map(|fate| since(fate.paid)).collect();
+    let drained_s = outcomes.iter().map(|outcome| since(outcome.acknowledged)).reduce(f64::max);
+    let waits: Vec<_> = outcomes.iter().map(|outcome| since(outcome.paid)).collect();
     let cpu_s = before.iter().zip(&after).filter_map(|(a, b)| Some((*b)?.cpu_s - (*a)?.cpu_s));
     let peak = after.iter().flatten().map(|usage| usage.peak_bytes).max();
     measures.set("backlog_s", drained_s);
@@ -120,13 +124,14 @@ async fn flood(rig: &mut Rig, stock: &Stock, report: &mut Report) -> anyhow::Res
         .set("validator_cpu_us_per_receipt", cpu_s.reduce(f64::max).map(|s| s * 1e6 / receipts));
     measures.set("validator_rss_gib", peak.map(|bytes| bytes as f64 / GIB));
 
-    let refused: usize = fates.iter().map(|fate| fate.refused).sum();
+    let refused: usize = outcomes.iter().map(|outcome| outcome.refused).sum();
     report
         .violations
         .extend((refused > 0).then(|| format!("{refused} good receipts were refused")));
-    let mut signed = stock.owed();
-    for epoch in (0..=fates.iter().map(|fate| fate.epoch.0).max().unwrap_or(0)).map(Epoch) {
-        for row in persist(|| observer.payouts(epoch)).await?.0 {
+    let mut signed = workload.owed();
+    for epoch in (0..=outcomes.iter().map(|outcome| outcome.epoch.0).max().unwrap_or(0)).map(Epoch)
+    {
+        for row in retry(|| observer.payouts(epoch)).await?.0 {
             signed.entry(row.relay).or_default().1 += row.signed_bytes;
         }
     }
@@ -143,7 +148,7 @@ async fn flood(rig: &mut Rig, stock: &Stock, report: &mut Report) -> anyhow::Res
 /// as near as the hosts' clocks are.
 async fn next_end(uplink: &Uplink, clock: &Recorder) -> anyhow::Result<Instant> {
     loop {
-        let ends: Timestamp = persist(|| uplink.tip()).await?.epoch_ends;
+        let ends: Timestamp = retry(|| uplink.tip()).await?.epoch_ends;
         let left = Duration::from_millis(ends.ms_since(clock.now()));
         if left > Duration::from_secs(3) {
             return Ok(Instant::now() + left);
@@ -157,16 +162,16 @@ async fn relay(
     claims: Vec<Transaction>,
     release: Instant,
     progress: ProgressBar,
-) -> anyhow::Result<Fate> {
+) -> anyhow::Result<RelayOutcome> {
     // A relay has a connection to its validator long before an epoch ends.
-    persist(|| uplink.tip()).await?;
+    retry(|| uplink.tip()).await?;
     tokio::time::sleep_until(release).await;
     let impatient = uplink.with_patience(tollgate_relay::CLAIM_HEDGE_DELAY);
     let mut id = None;
     let mut last = Epoch(0);
     let mut refusals = 0;
     for transaction in claims {
-        let fact = persist(|| impatient.submit(transaction.clone())).await?.fact;
+        let fact = retry(|| impatient.submit(transaction.clone())).await?.fact;
         if let (Fact::Saved { epoch, refused, .. }, Transaction::Claims(sent)) = (fact, transaction)
         {
             (id, last, refusals) = (Some(sent.signer()), epoch, refusals + refused.len());
@@ -177,8 +182,8 @@ async fn relay(
     let acknowledged = Instant::now();
     let patient =
         uplink.with_patience(Duration::from_millis(uplink.network().params().grace_ms + 700));
-    persist(|| patient.payout(last, id)).await?;
-    Ok(Fate { acknowledged, paid: Instant::now(), epoch: last, refused: refusals })
+    retry(|| patient.payout(last, id)).await?;
+    Ok(RelayOutcome { acknowledged, paid: Instant::now(), epoch: last, refused: refusals })
 }
 
 /// Returns only when a validator has died, or nothing has been acknowledged for two minutes.

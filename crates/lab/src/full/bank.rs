@@ -15,7 +15,7 @@ use tollgate_protocol::{
 use tollgate_wallet::ChannelSize;
 
 use super::world::World;
-use crate::rig::{Keys, persist};
+use crate::rig::{Keys, retry};
 
 type Cash = (Note, SecretKey);
 
@@ -23,14 +23,14 @@ pub struct Bank {
     /// Where change is paid back to.
     pub account: AccountId,
     /// One for each denomination.
-    drawers: Vec<Drawer>,
+    queues: Vec<NoteQueue>,
     /// Notes that newcomers have brought, and that the stock is still to shrink by.
     gifts: Semaphore,
 }
 
 /// Takers never queue while there is stock. In a queue each would wait for the one before to be
 /// scheduled, and a busy generator would open a few hundred channels a second.
-struct Drawer {
+struct NoteQueue {
     notes: Mutex<VecDeque<Cash>>,
     stock: Semaphore,
     room: Semaphore,
@@ -39,39 +39,40 @@ struct Drawer {
 impl Bank {
     /// For each denomination. Each has an account, since an account's orders go one at a time.
     /// Each gets about 120 notes a second, and Driftway needs 1,400 besides the stock for its crowd.
-    const TELLERS: usize = 40;
+    const BUYERS: usize = 40;
     const NOTES_AT_ONCE: usize = 128;
 
     /// A bank that keeps enough of the commonest notes in stock for so many channels.
     pub fn new(keys: &Keys, channels: usize) -> Self {
-        let drawer = |size: Denomination| {
+        let queue = |size: Denomination| {
             let stock = match size.value() {
                 usual if usual == ChannelSize::FIRST.value() => channels,
                 large if large > ChannelSize::FIRST.value() => channels / 8,
                 _ => 0,
             };
             let room = Semaphore::new(stock.max(3 * Self::NOTES_AT_ONCE));
-            Drawer { notes: Mutex::default(), stock: Semaphore::new(0), room }
+            NoteQueue { notes: Mutex::default(), stock: Semaphore::new(0), room }
         };
         Self {
             account: keys.of("teller", 0).id(),
             gifts: Semaphore::new(0),
-            drawers: Denomination::all().map(drawer).collect(),
+            queues: Denomination::all().map(queue).collect(),
         }
     }
 
     pub fn allocations(keys: &Keys) -> impl Iterator<Item = Allocation> {
         let allocation =
-            |it| Allocation { account: keys.of("teller", it).id(), amount: Amount(1 << 54) };
-        (0..Denomination::COUNT * Self::TELLERS).map(allocation)
+            |index| Allocation { account: keys.of("teller", index).id(), amount: Amount(1 << 54) };
+        (0..Denomination::COUNT * Self::BUYERS).map(allocation)
     }
 
     /// Starts keeping the drawers full.
     pub fn open(world: &Arc<World>) {
-        let used = Denomination::all().filter(|it| it.value() >= ChannelSize::SMALLEST.value());
+        let used = Denomination::all()
+            .filter(|denomination| denomination.value() >= ChannelSize::SMALLEST.value());
         for size in used {
-            for teller in (0..Self::TELLERS).map(|it| size.index() * Self::TELLERS + it) {
-                world.foreman.spawn(teller, restock(world.clone(), size, teller));
+            for buyer in (0..Self::BUYERS).map(|offset| size.index() * Self::BUYERS + offset) {
+                world.spawner.spawn(buyer, restock(world.clone(), size, buyer));
             }
         }
     }
@@ -86,14 +87,14 @@ impl Bank {
         let mut notes = Vec::new();
         let usual = size == ChannelSize::FIRST;
         for size in size.notes() {
-            let drawer = &self.drawers[size.index()];
-            let soon = world.cast.params.generation(world.ledger_time().epoch.next());
+            let queue = &self.queues[size.index()];
+            let soon = world.setup.params.generation(world.ledger_time().epoch.next());
             notes.push(loop {
-                drawer.stock.acquire().await.ok()?.forget();
-                let cash = drawer.notes.lock().pop_front()?;
+                queue.stock.acquire().await.ok()?.forget();
+                let cash = queue.notes.lock().pop_front()?;
                 match self.gifts.try_acquire().ok().filter(|_| usual) {
                     Some(gift) => gift.forget(),
-                    None => drawer.room.add_permits(1),
+                    None => queue.room.add_permits(1),
                 }
                 if cash.0.generation.0 + 1 >= soon.0 {
                     break cash;
@@ -104,15 +105,15 @@ impl Bank {
     }
 }
 
-async fn restock(world: Arc<World>, denomination: Denomination, teller: usize) {
-    let key = world.cast.keys.of("teller", teller);
-    let uplink = world.lines.uplink(teller);
+async fn restock(world: Arc<World>, denomination: Denomination, buyer: usize) {
+    let key = world.setup.keys.of("teller", buyer);
+    let uplink = world.connections.uplink(buyer);
     let network = world.network.id();
     let mut nonce = 0;
-    let drawer = &world.bank.drawers[denomination.index()];
-    while let Ok(room) = drawer.room.acquire_many(Bank::NOTES_AT_ONCE as u32).await {
+    let queue = &world.bank.queues[denomination.index()];
+    while let Ok(room) = queue.room.acquire_many(Bank::NOTES_AT_ONCE as u32).await {
         let epoch = world.ledger_time().epoch;
-        let generation = world.cast.params.generation(epoch);
+        let generation = world.setup.params.generation(epoch);
         let keys: Vec<_> = (0..Bank::NOTES_AT_ONCE).map(|_| SecretKey::generate()).collect();
         let blanks: Vec<_> = keys.iter().map(|key| Blank::new(key, generation)).collect();
         let request = |blank: &Blank| NoteRequest { denomination, blinded: blank.blind(network) };
@@ -120,14 +121,14 @@ async fn restock(world: Arc<World>, denomination: Denomination, teller: usize) {
             tokio::task::block_in_place(|| Action::Withdraw(blanks.iter().map(request).collect()));
         let order = Order { nonce, valid_through: epoch.plus(Order::LIFE_EPOCHS), action };
         let order = Transaction::Order(Signed::new(network, &key, order));
-        if let Err(refusal) = persist(|| uplink.submit(order.clone())).await {
+        if let Err(refusal) = retry(|| uplink.submit(order.clone())).await {
             return tracing::error!(%refusal, "a withdrawal was refused");
         }
         nonce += 1;
-        if let Ok(notes) = persist(|| uplink.notes(&blanks)).await {
+        if let Ok(notes) = retry(|| uplink.notes(&blanks)).await {
             room.forget();
-            drawer.notes.lock().extend(notes.into_iter().zip(keys));
-            drawer.stock.add_permits(Bank::NOTES_AT_ONCE);
+            queue.notes.lock().extend(notes.into_iter().zip(keys));
+            queue.stock.add_permits(Bank::NOTES_AT_ONCE);
         }
     }
 }

@@ -11,7 +11,7 @@ use tollgate_wallet::ChannelSize;
 
 use super::identity::Identity;
 use super::world::World;
-use crate::rig::persist;
+use crate::rig::retry;
 
 pub struct Channel {
     pub key: SecretKey,
@@ -35,10 +35,10 @@ impl Channel {
     ) -> Option<Self> {
         let notes = world.bank.take(world, size).await?;
         let spend = Spend::new(world.network.id(), &notes, Purpose::Channel(relay.id));
-        let answer = persist(|| uplink.submit(Transaction::Spend(spend.clone()))).await.ok()?;
+        let answer = retry(|| uplink.submit(Transaction::Spend(spend.clone()))).await.ok()?;
         let key = notes[0].1.bind(notes[0].0.generation);
         let terms = answer.fact.channel(key.id())?.terms;
-        world.tally.opened.add(1);
+        world.counters.opened.add(1);
         Some(Self { opened: world.now() as f32, ..Self::new(key, relay, terms, honest) })
     }
 

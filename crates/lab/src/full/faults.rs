@@ -12,13 +12,13 @@ use anyhow::ensure;
 use tollgate_checker::system_time;
 use tollgate_protocol::{Endpoint, Timestamp};
 
-use super::cast::Cast;
-use super::weather::{Weather, is_hands_on};
+use super::member_faults::{MemberFaults, is_hands_on};
+use super::setup::Setup;
 use crate::api;
 use crate::outages::Outages;
 use crate::population::{Member, Population};
 use crate::rig::{Lies, Paths, Rig};
-use crate::scenario::{Attack, Event, Happening, Role, Target};
+use crate::scenario::{Attack, Event, EventKind, Role, Target};
 
 /// How often [`Faults::act`] should be called.
 pub const TICK: Duration = Duration::from_millis(100);
@@ -55,35 +55,36 @@ struct Machine {
 }
 
 /// Runs this host's validator through the scenario, until it is stopped.
-pub async fn serve(cast: &Cast, rig: &mut Rig) -> anyhow::Result<()> {
-    let weather = Weather::new(cast, begin(cast, rig).await?, &mut Vec::new());
-    let mut faults = Faults::new(cast, rig);
+pub async fn serve(setup: &Setup, rig: &mut Rig) -> anyhow::Result<()> {
+    let member_faults = MemberFaults::new(setup, begin(setup, rig).await?, &mut Vec::new());
+    let mut faults = Faults::new(setup, rig);
     loop {
-        faults.act(cast, &weather, rig).await?;
+        faults.act(setup, &member_faults, rig).await?;
         tokio::time::sleep(TICK).await;
     }
 }
 
 /// Starts this host's validators, waits for all, and returns the time of the first block.
-pub async fn begin(cast: &Cast, rig: &mut Rig) -> anyhow::Result<Timestamp> {
-    liars(cast).try_for_each(|(place, lies)| rig.corrupt(place, &lies))?;
-    let harsh = |it: &Event| is_hands_on(&cast.scenario, it) && it.kind.needs_a_file_system();
-    if cast.scenario.events.iter().any(harsh) {
+pub async fn begin(setup: &Setup, rig: &mut Rig) -> anyhow::Result<Timestamp> {
+    liars(setup).try_for_each(|(place, lies)| rig.corrupt(place, &lies))?;
+    let harsh =
+        |event: &Event| is_hands_on(&setup.scenario, event) && event.kind.needs_a_file_system();
+    if setup.scenario.events.iter().any(harsh) {
         rig.make_fragile()?;
     }
-    for (place, validator) in cast.all.validators.iter().enumerate().take(rig.endpoints.len()) {
-        rig.afflict(place, |it| it.clock_ahead_s = validator.clock_error_s);
+    for (place, validator) in setup.all.validators.iter().enumerate().take(rig.endpoints.len()) {
+        rig.inject_fault(place, |condition| condition.clock_ahead_s = validator.clock_error_s);
         rig.start(place, &Paths::default())?;
     }
     let status = rig.ready().await?;
-    let first = Timestamp(status.epoch_ends_ms.0 - cast.params.epoch_ms);
-    let late = status.epoch.0 > 0 || system_time().ms_since(first) > cast.params.epoch_ms / 2;
+    let first = Timestamp(status.epoch_ends_ms.0 - setup.params.epoch_ms);
+    let late = status.epoch.0 > 0 || system_time().ms_since(first) > setup.params.epoch_ms / 2;
     ensure!(!late, "the validators began half an epoch before the load was ready");
     Ok(first)
 }
 
 /// The validators that lie, by their places. As the lead goes round, any one is the leader.
-pub fn liars(Cast { scenario, all, .. }: &Cast) -> impl Iterator<Item = (usize, Lies)> {
+pub fn liars(Setup { scenario, all, .. }: &Setup) -> impl Iterator<Item = (usize, Lies)> {
     let adversaries = scenario.adversaries.iter().zip(&all.groups);
     let lying = adversaries.filter_map(|(adversary, group)| {
         let Attack::LyingSettlementNode { acts, victim_share } = adversary.kind.clone() else {
@@ -94,28 +95,29 @@ pub fn liars(Cast { scenario, all, .. }: &Cast) -> impl Iterator<Item = (usize, 
         let relays = all.relays.len();
         let lies = Lies { name, from, acts, victim_share, relays };
         let count = if adversary.target == Target::Leader { 1 } else { usize::MAX };
-        let validators = group.iter().filter(|it| matches!(it, Member::Validator(_))).take(count);
-        Some(validators.map(move |&it| (it.index(), lies.clone())))
+        let validators =
+            group.iter().filter(|member| matches!(member, Member::Validator(_))).take(count);
+        Some(validators.map(move |&member| (member.index(), lies.clone())))
     });
     lying.flatten()
 }
 
 impl Faults {
-    pub fn new(Cast { scenario, .. }: &Cast, rig: &Rig) -> Self {
+    pub fn new(Setup { scenario, .. }: &Setup, rig: &Rig) -> Self {
         let epoch_s = scenario.size.epoch_s;
         let mut agenda = Vec::new();
         for (place, event) in
-            scenario.events.iter().enumerate().filter(|it| is_hands_on(scenario, it.1))
+            scenario.events.iter().enumerate().filter(|entry| is_hands_on(scenario, entry.1))
         {
             let starts = event.starts(epoch_s);
             let undone = event.undone(epoch_s);
             agenda.extend([(starts, Step::Begin, place), (undone, Step::Undo, place)]);
             agenda.extend(match event.kind {
-                Happening::RollbackDisk { back_epochs } if starts > back_epochs => {
+                EventKind::RollbackDisk { back_epochs } if starts > back_epochs => {
                     Some((starts - back_epochs, Step::BackUp, place))
                 }
-                Happening::PowerLoss { .. } => {
-                    Some((undone + Happening::BOOT_CLOCK_S / epoch_s, Step::LearnTheTime, place))
+                EventKind::PowerLoss { .. } => {
+                    Some((undone + EventKind::BOOT_CLOCK_S / epoch_s, Step::LearnTheTime, place))
                 }
                 _ => None,
             });
@@ -129,22 +131,22 @@ impl Faults {
     /// Does what has fallen due. It fails if a validator has died by itself, for no good reason.
     pub async fn act(
         &mut self,
-        cast: &Cast,
-        weather: &Weather,
+        setup: &Setup,
+        member_faults: &MemberFaults,
         rig: &mut Rig,
     ) -> anyhow::Result<()> {
-        let now = weather.now();
-        while let Some((_, step, place)) = self.agenda.pop_front_if(|it| it.0 <= now) {
+        let now = member_faults.now();
+        while let Some((_, step, place)) = self.agenda.pop_front_if(|entry| entry.0 <= now) {
             match step {
                 Step::BackUp => self.back_up(rig, place)?,
-                Step::Begin => self.strike(cast, rig, place, now).await?,
-                Step::Undo | Step::LearnTheTime => self.undo(cast, rig, step, place, now)?,
+                Step::Begin => self.strike(setup, rig, place, now).await?,
+                Step::Undo | Step::LearnTheTime => self.undo(setup, rig, step, place, now)?,
             }
         }
-        self.shape(weather, rig);
+        self.shape(member_faults, rig);
         for (place, machine) in self.machines.iter_mut().enumerate() {
             if machine.fillings > 0 {
-                machine.excused_until = now + 2.0 / cast.scenario.size.epoch_s;
+                machine.excused_until = now + 2.0 / setup.scenario.size.epoch_s;
                 rig.on_disk(place, |disk| disk.fill())?;
             }
             if let Some(last_words) = rig.ended(place) {
@@ -155,21 +157,22 @@ impl Faults {
                 rig.freeze(place, machine.freezes > 0);
             }
             if let Some(since) = machine.rejoining
-                && rig.status_within(place, 10 * TICK).await.is_some_and(|it| it.caught_up)
+                && rig.status_within(place, 10 * TICK).await.is_some_and(|status| status.caught_up)
             {
                 machine.rejoining = None;
                 eprintln!("{now:6.2}  validator {place} answers, back since {since:.2}");
-                self.rejoins.push((place, since, weather.now()));
+                self.rejoins.push((place, since, member_faults.now()));
             }
         }
         Ok(())
     }
 
     /// The longest that a validator took to answer again. One that never did has taken until now.
-    pub fn longest_rejoin(&self, cast: &Cast, now: f64) -> Option<f64> {
-        let outages = Outages::of(&cast.scenario, &cast.all);
+    pub fn longest_rejoin(&self, setup: &Setup, now: f64) -> Option<f64> {
+        let outages = Outages::of(&setup.scenario, &setup.all);
         let machines = self.machines.iter().enumerate();
-        let waiting = machines.filter_map(|(place, it)| Some((place, it.rejoining?, now)));
+        let waiting =
+            machines.filter_map(|(place, machine)| Some((place, machine.rejoining?, now)));
         let took =
             |(place, since, until)| outages.rejoin(Member::Validator(place), since, until - since);
         self.rejoins.iter().copied().chain(waiting).map(took).reduce(f64::max)
@@ -188,42 +191,45 @@ impl Faults {
 
     async fn strike(
         &mut self,
-        cast: &Cast,
+        setup: &Setup,
         rig: &mut Rig,
         place: usize,
         now: f64,
     ) -> anyhow::Result<()> {
-        let scenario = &cast.scenario;
-        let victims = victims(cast, rig, place).await;
+        let scenario = &setup.scenario;
+        let victims = victims(setup, rig, place).await;
         let event = &scenario.events[place];
         eprintln!("{now:6.2}  {}: validators {victims:?}", event.name);
-        if matches!(event.kind, Happening::PowerLoss { .. }) {
+        if matches!(event.kind, EventKind::PowerLoss { .. }) {
             // They lose power in the same instant, though their disks are cut one after another.
             victims.iter().for_each(|&victim| rig.freeze(victim, true));
         }
         for &victim in &victims {
             let machine = &mut self.machines[victim];
             match event.kind {
-                Happening::Pause => {
+                EventKind::Pause => {
                     machine.freezes += 1;
                     rig.freeze(victim, true);
                 }
-                Happening::DiskFull => machine.fillings += 1,
-                Happening::SlowDisk { sync_ms } => rig.afflict(victim, |it| it.sync_ms += sync_ms),
-                Happening::ClockStep { step_epochs } => rig
-                    .afflict(victim, |it| it.clock_ahead_s += step_epochs * scenario.size.epoch_s),
+                EventKind::DiskFull => machine.fillings += 1,
+                EventKind::SlowDisk { sync_ms } => {
+                    rig.inject_fault(victim, |condition| condition.sync_ms += sync_ms)
+                }
+                EventKind::ClockStep { step_epochs } => rig.inject_fault(victim, |condition| {
+                    condition.clock_ahead_s += step_epochs * scenario.size.epoch_s
+                }),
                 _ => {
                     machine.holds += 1;
                     rig.kill(victim);
                 }
             }
             rig.on_disk(victim, |disk| match event.kind {
-                Happening::PowerLoss { .. } => disk.power_off().and_then(|()| disk.power_on()),
-                Happening::RollbackDisk { .. } => disk.restore(place),
-                Happening::WipeDisk => disk.wipe(),
-                Happening::CorruptDisk { blocks } => {
+                EventKind::PowerLoss { .. } => disk.power_off().and_then(|()| disk.power_on()),
+                EventKind::RollbackDisk { .. } => disk.restore(place),
+                EventKind::WipeDisk => disk.wipe(),
+                EventKind::CorruptDisk { blocks } => {
                     machine.excused_until = event.undone(scenario.size.epoch_s) + 1.0;
-                    let luck = &mut scenario.dice.stream(&format!("rot of {victim}"), place);
+                    let luck = &mut scenario.rng_seed.prng(&format!("rot of {victim}"), place);
                     disk.corrupt(blocks.unwrap_or(1), luck)
                 }
                 _ => Ok(()),
@@ -235,7 +241,7 @@ impl Faults {
 
     fn undo(
         &mut self,
-        Cast { scenario, .. }: &Cast,
+        Setup { scenario, .. }: &Setup,
         rig: &mut Rig,
         step: Step,
         place: usize,
@@ -247,22 +253,25 @@ impl Faults {
             let machine = &mut self.machines[victim];
             match *kind {
                 _ if step == Step::LearnTheTime => {
-                    rig.afflict(victim, |it| it.clock_ahead_s -= wrong_s)
+                    rig.inject_fault(victim, |condition| condition.clock_ahead_s -= wrong_s)
                 }
-                Happening::SlowDisk { sync_ms } => rig.afflict(victim, |it| it.sync_ms -= sync_ms),
-                Happening::ClockStep { step_epochs } => rig
-                    .afflict(victim, |it| it.clock_ahead_s -= step_epochs * scenario.size.epoch_s),
-                Happening::Pause => {
+                EventKind::SlowDisk { sync_ms } => {
+                    rig.inject_fault(victim, |condition| condition.sync_ms -= sync_ms)
+                }
+                EventKind::ClockStep { step_epochs } => rig.inject_fault(victim, |condition| {
+                    condition.clock_ahead_s -= step_epochs * scenario.size.epoch_s
+                }),
+                EventKind::Pause => {
                     machine.freezes -= 1;
                     rig.freeze(victim, machine.freezes > 0);
                 }
-                Happening::DiskFull => {
+                EventKind::DiskFull => {
                     machine.fillings -= 1;
                     rig.on_disk(victim, |disk| disk.free())?;
                 }
                 _ => {
                     machine.holds -= 1;
-                    rig.afflict(victim, |it| it.clock_ahead_s += wrong_s);
+                    rig.inject_fault(victim, |condition| condition.clock_ahead_s += wrong_s);
                 }
             }
             if step == Step::Undo && kind.interrupts() {
@@ -272,14 +281,14 @@ impl Faults {
         Ok(())
     }
 
-    fn shape(&mut self, weather: &Weather, rig: &mut Rig) {
+    fn shape(&mut self, member_faults: &MemberFaults, rig: &mut Rig) {
         for (place, machine) in self.machines.iter_mut().enumerate() {
             let path = |(to, endpoint): (usize, &Endpoint)| {
                 let from = Member::Validator(place);
-                let open = weather.carries(from, Member::Validator(to), weather.now());
-                (endpoint.id, open.then(|| weather.distance(from, to) / 2))
+                let open = member_faults.carries(from, Member::Validator(to), member_faults.now());
+                (endpoint.id, open.then(|| member_faults.distance(from, to) / 2))
             };
-            let factor = weather.throttle(Member::Validator(place), weather.now());
+            let factor = member_faults.throttle(Member::Validator(place), member_faults.now());
             let mbps = (factor != 1.0).then(|| (factor * Population::VALIDATOR_MBPS).max(0.001));
             let paths =
                 Paths { delays: rig.endpoints.iter().enumerate().map(path).collect(), mbps };
@@ -293,10 +302,10 @@ impl Faults {
 
 /// Hosts could not agree on who leads at some moment, since that changes with every block. So there
 /// the leader is the validator that the scenario's dice pick, whose turn is at most a second away.
-async fn victims(Cast { scenario, all, .. }: &Cast, rig: &Rig, event: usize) -> Vec<usize> {
+async fn victims(Setup { scenario, all, .. }: &Setup, rig: &Rig, event: usize) -> Vec<usize> {
     let victims = all.victims(scenario, event).into_iter();
     let mut victims: Vec<_> =
-        victims.filter(|it| it.role() == Role::Validator).map(Member::index).collect();
+        victims.filter(|victim| victim.role() == Role::Validator).map(Member::index).collect();
     if rig.local
         && scenario.events[event].target == Some(Target::Leader)
         && let Some(leader) = api::leader(&rig.endpoints).await

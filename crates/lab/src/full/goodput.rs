@@ -23,17 +23,17 @@ impl Goodput {
         let cuts = scenario.events.iter().filter(|event| event.kind.cuts_settlement());
         let users = if scenario.targets.need(Self::MEASURE) { scenario.size.users } else { 0 };
         Self {
-            spans: cuts.map(|it| it.starts(epoch_s)..it.undone(epoch_s)).collect(),
+            spans: cuts.map(|event| event.starts(epoch_s)..event.undone(epoch_s)).collect(),
             users: (0..users).map(|_| Default::default()).collect(),
         }
     }
 
     pub fn moved(&self, user: usize, at: f64, bytes: u64) {
-        self.counted(user, at).inspect(|it| _ = it.0.fetch_add(bytes, Relaxed));
+        self.counted(user, at).inspect(|counter| _ = counter.0.fetch_add(bytes, Relaxed));
     }
 
     pub fn needed_a_channel(&self, user: usize, at: f64) {
-        self.counted(user, at).inspect(|it| it.1.store(true, Relaxed));
+        self.counted(user, at).inspect(|counter| counter.1.store(true, Relaxed));
     }
 
     /// Compares it with a calm run's, for users whose channels lasted and for all.
@@ -42,7 +42,7 @@ impl Goodput {
             let sum = |run: &Self| {
                 let users = run.users.iter().zip(&self.users);
                 let counted = users.filter(|(_, here)| dry_too || !here.1.load(Relaxed));
-                counted.map(|(it, _)| it.0.load(Relaxed) as f64).sum()
+                counted.map(|(counter, _)| counter.0.load(Relaxed) as f64).sum()
             };
             measures.set(&format!("{}{suffix}", Self::MEASURE), ratio(sum(self), sum(calm)));
         }

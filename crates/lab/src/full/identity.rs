@@ -15,10 +15,10 @@ use tollgate_relay::{CLAIM_HEDGE_DELAY, CLAIM_TIMEOUT, ClaimBook, PayoutPolling}
 use tollgate_session::relay::{Account, CreditRule};
 use tollgate_uplink::{Answer, Backoff, CallError, Uplink};
 
-use super::cast::rate;
+use super::setup::rate;
 use super::world::World;
 use crate::population::Member;
-use crate::rig::persist;
+use crate::rig::retry;
 use crate::scenario::Attack;
 
 pub struct Identity {
@@ -28,10 +28,10 @@ pub struct Identity {
     pub key: SecretKey,
     pub uplink: Uplink,
     pub credit: CreditRule,
-    desk: Mutex<Desk>,
+    receipt_state: Mutex<ReceiptState>,
 }
 
-struct Desk {
+struct ReceiptState {
     book: ClaimBook,
     /// Signed by honest users, and not refused.
     honest_bytes: u64,
@@ -48,26 +48,28 @@ struct Desk {
 impl Identity {
     /// Makes it known to the run, and starts its claiming. It may not be bonded yet.
     pub fn start(world: &Arc<World>, index: usize, life: u64) -> Arc<Self> {
-        let key = world.cast.relay_key(index, life);
-        let params = &world.cast.params;
+        let key = world.setup.relay_key(index, life);
+        let params = &world.setup.params;
         let id = key.id();
-        let speed = rate(world.cast.all.relays[index].claim_mbps * 1e6);
+        let speed = rate(world.setup.all.relays[index].claim_mbps * 1e6);
         let (honest_bytes, foreign, closing, saved_in, paid_at) = Default::default();
         let book = ClaimBook::new(id, params, Vec::new());
-        let desk = Mutex::new(Desk { book, honest_bytes, foreign, closing, saved_in, paid_at });
+        let receipt_state =
+            Mutex::new(ReceiptState { book, honest_bytes, foreign, closing, saved_in, paid_at });
         let member = Member::Relay(index);
         let credit = CreditRule::new(params, speed);
         let mut routes = world.routes(member);
-        let kind = world.cast.adversary(member).map(|adversary| &adversary.kind);
+        let kind = world.setup.adversary(member).map(|adversary| &adversary.kind);
         if matches!(kind, Some(Attack::Hoard { .. } | Attack::Replay)) {
-            routes = routes.into_iter().map(|it| world.relays[index].stash.watch(it)).collect();
+            routes =
+                routes.into_iter().map(|route| world.relays[index].withheld.watch(route)).collect();
         }
         let uplink = Uplink::new(world.network.clone(), routes);
-        let identity = Arc::new(Self { index, id, key, uplink, credit, desk });
+        let identity = Arc::new(Self { index, id, key, uplink, credit, receipt_state });
         world.identities.write().insert(id, identity.clone());
         world.spawn(member, identity.clone().claim(world.clone()));
         world.spawn(member, identity.clone().collect(world.clone()));
-        for loss in world.weather.losses(member).filter(|(at, _)| *at > world.now()) {
+        for loss in world.member_faults.losses(member).filter(|(at, _)| *at > world.now()) {
             tokio::spawn(identity.clone().forget(world.clone(), loss));
         }
         identity
@@ -75,36 +77,36 @@ impl Identity {
 
     pub fn take_receipt(&self, world: &World, receipt: Receipt, more: ByteCount, honest: bool) {
         let time = world.ledger_time();
-        let mut desk = self.desk.lock();
-        desk.book.handle_receipt(receipt, more, time);
+        let mut receipt_state = self.receipt_state.lock();
+        receipt_state.book.handle_receipt(receipt, more, time);
         if honest {
-            desk.honest_bytes += more.0;
+            receipt_state.honest_bytes += more.0;
         } else {
-            desk.foreign.insert(receipt.channel);
+            receipt_state.foreign.insert(receipt.channel);
         }
-        world.tally.receipts.add(1);
+        world.counters.receipts.add(1);
     }
 
     pub fn close(&self, world: &World, key: SecretKey, account: Account) {
         let change = Denomination::split(account.left().price()).map(Denomination::value).sum();
         let time = world.ledger_time();
-        let mut desk = self.desk.lock();
-        desk.book.handle_close(account.terms.id, time);
-        desk.closing.insert(account.terms.id, (key, change));
+        let mut receipt_state = self.receipt_state.lock();
+        receipt_state.book.handle_close(account.terms.id, time);
+        receipt_state.closing.insert(account.terms.id, (key, change));
     }
 
     /// Has the ledger carry out an order of its own.
     pub async fn order(&self, action: Action) -> bool {
-        let Ok(order) = persist(|| self.uplink.sign_order(&self.key, action.clone())).await else {
+        let Ok(order) = retry(|| self.uplink.sign_order(&self.key, action.clone())).await else {
             return false;
         };
-        persist(|| self.uplink.submit(order.clone())).await.is_ok()
+        retry(|| self.uplink.submit(order.clone())).await.is_ok()
     }
 
     /// Sends all that it holds, as a relay does when it is stopped.
     pub async fn flush(self: &Arc<Self>, world: &Arc<World>) {
-        self.desk.lock().book.flush();
-        let due = || self.desk.lock().book.poll_claims(world.ledger_time());
+        self.receipt_state.lock().book.flush();
+        let due = || self.receipt_state.lock().book.poll_claims(world.ledger_time());
         while let Some(claims) = due() {
             self.submit(world, &claims).await;
         }
@@ -112,54 +114,61 @@ impl Identity {
 
     /// What the ledger has saved of all that honest users signed.
     pub fn honest_saved_bytes(&self) -> u64 {
-        let desk = self.desk.lock();
-        let unsaved = desk.book.unsaved().filter(|it| !desk.foreign.contains(&it.channel));
-        desk.honest_bytes.saturating_sub(unsaved.map(|it| it.bytes.0).sum())
+        let receipt_state = self.receipt_state.lock();
+        let unsaved = receipt_state
+            .book
+            .unsaved()
+            .filter(|claim| !receipt_state.foreign.contains(&claim.channel));
+        receipt_state.honest_bytes.saturating_sub(unsaved.map(|claim| claim.bytes.0).sum())
     }
 
     /// When it held a verified payout that covered all of an epoch's receipts: never, so far, if
     /// that is `Some(None)`. It waits for nothing if it was given none.
     pub fn covered_at(&self, epoch: Epoch) -> Option<Option<Timestamp>> {
-        let desk = self.desk.lock();
-        if desk.book.unsaved().any(|it| it.receipt.is_some() && it.since <= epoch) {
+        let receipt_state = self.receipt_state.lock();
+        if receipt_state.book.unsaved().any(|claim| claim.receipt.is_some() && claim.since <= epoch)
+        {
             return Some(None);
         }
-        desk.saved_in.get(&epoch).map(|last| desk.paid_at.get(last).copied())
+        receipt_state.saved_in.get(&epoch).map(|last| receipt_state.paid_at.get(last).copied())
     }
 
     /// Starts again, `at` some time, with its receipts as they were at an earlier one.
     async fn forget(self: Arc<Self>, world: Arc<World>, (at, since): (f64, f64)) {
         world.until(since).await;
-        let on_disk = self.desk.lock().book.unsaved().copied().filter(|_| since > 0.0).collect();
+        let on_disk =
+            self.receipt_state.lock().book.unsaved().copied().filter(|_| since > 0.0).collect();
         world.until(at).await;
-        self.desk.lock().book = ClaimBook::new(self.id, &world.cast.params, on_disk);
+        self.receipt_state.lock().book = ClaimBook::new(self.id, &world.setup.params, on_disk);
     }
 
     async fn claim(self: Arc<Self>, world: Arc<World>) {
         loop {
             let time = world.ledger_time();
             if world.relays[self.index].is_running(&world) {
-                let due = || self.desk.lock().book.poll_claims(time);
+                let due = || self.receipt_state.lock().book.poll_claims(time);
                 while let Some(claims) = due() {
                     let this = self.clone();
                     let world = world.clone();
-                    tokio::spawn(async move { this.insist(&world, claims).await });
+                    tokio::spawn(async move { this.submit_until_saved(&world, claims).await });
                 }
             }
-            let next = self.desk.lock().book.poll_timeout(time);
+            let next = self.receipt_state.lock().book.poll_timeout(time);
             let pause = Duration::from_millis(next.map_or(u64::MAX, |at| at.ms_since(time.now)));
             world.sleep_until(tokio::time::Instant::now() + pause.min(world.epochs(0.05))).await;
         }
     }
 
     /// Submits claims, and after each answer or failure whatever is due by then.
-    async fn insist(self: &Arc<Self>, world: &Arc<World>, mut claims: Claims) {
+    async fn submit_until_saved(self: &Arc<Self>, world: &Arc<World>, mut claims: Claims) {
         loop {
             self.submit(world, &claims).await;
             if !world.relays[self.index].is_running(world) {
                 return;
             }
-            let Some(due) = self.desk.lock().book.poll_claims(world.ledger_time()) else { return };
+            let Some(due) = self.receipt_state.lock().book.poll_claims(world.ledger_time()) else {
+                return;
+            };
             claims = due;
         }
     }
@@ -171,10 +180,11 @@ impl Identity {
         let answer = timeout(CLAIM_TIMEOUT, uplink.submit(signed)).await;
         let Ok(Ok(Answer { fact: Fact::Saved { epoch, refused, .. }, .. })) = answer else {
             sleep(Duration::from_millis(rand::random_range(200..600))).await;
-            return self.desk.lock().book.handle_failure(claims);
+            return self.receipt_state.lock().book.handle_failure(claims);
         };
-        world.tally.submitted.add(claims.receipts.len() as u64);
-        let Desk { book, honest_bytes, foreign, closing, saved_in, .. } = &mut *self.desk.lock();
+        world.counters.submitted.add(claims.receipts.len() as u64);
+        let ReceiptState { book, honest_bytes, foreign, closing, saved_in, .. } =
+            &mut *self.receipt_state.lock();
         let outcome = book.handle_saved(claims, &refused);
         *honest_bytes = honest_bytes.saturating_sub(outcome.refused.0);
         for given in outcome.since.into_iter().flat_map(|since| since.0..=epoch.0) {
@@ -191,9 +201,9 @@ impl Identity {
 
     /// Verifies each epoch's payout as soon as it can, and then reads how it was measured.
     async fn collect(self: Arc<Self>, world: Arc<World>) {
-        let PayoutPolling { first_delay: pause, hedge_delay: patience, .. } =
-            PayoutPolling::new(&world.cast.params);
-        let uplink = self.uplink.with_patience(patience);
+        let PayoutPolling { first_delay: pause, hedge_delay: timeout, .. } =
+            PayoutPolling::new(&world.setup.params);
+        let uplink = self.uplink.with_patience(timeout);
         let mut ended = world.ended.subscribe();
         for epoch in (world.ledger_time().epoch.0..).map(Epoch) {
             ended.wait_for(|&ended| ended > epoch.0).await.map(drop).ok();
@@ -207,7 +217,7 @@ impl Identity {
     }
 
     async fn verify_payout(&self, world: &World, uplink: &Uplink, epoch: Epoch) {
-        let has_saved = || self.desk.lock().saved_in.values().any(|&last| last == epoch);
+        let has_saved = || self.receipt_state.lock().saved_in.values().any(|&last| last == epoch);
         let mut backoff = Backoff::default();
         loop {
             match uplink.payout(epoch, self.id).await {
@@ -223,11 +233,11 @@ impl Identity {
                 Err(_) => backoff.pause().await,
             }
         }
-        self.desk.lock().paid_at.insert(epoch, world.recorder.now());
-        sleep(PayoutPolling::new(&world.cast.params).measurement_delay()).await;
+        self.receipt_state.lock().paid_at.insert(epoch, world.recorder.now());
+        sleep(PayoutPolling::new(&world.setup.params).measurement_delay()).await;
         let measured = timeout(Duration::from_secs(5), uplink.measurement(epoch, self.id)).await;
         for channel in measured.into_iter().flatten().flat_map(|(row, _)| row.unclosed) {
-            self.desk.lock().book.handle_close(channel, world.ledger_time());
+            self.receipt_state.lock().book.handle_close(channel, world.ledger_time());
         }
     }
 }
@@ -242,6 +252,6 @@ async fn collect_change(world: Arc<World>, key: SecretKey, amount: Amount) {
         action,
     };
     let order = Transaction::Order(Signed::new(world.network.id(), &key, order));
-    let uplink = world.lines.uplink(rand::random::<u16>().into());
+    let uplink = world.connections.uplink(rand::random::<u16>().into());
     timeout(world.epochs(1.0), Box::pin(uplink.submit(order))).await.ok();
 }

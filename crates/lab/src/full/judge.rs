@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tollgate_protocol::{Epoch, EpochSummary, Payout, Timestamp};
 
-use super::cast::Cast;
 use super::identity::Identity;
+use super::setup::Setup;
 use super::world::World;
 use crate::attack;
 use crate::measures::{Histories, RelayEpoch, RelayHistory, quantile, ratio};
@@ -47,15 +47,16 @@ impl Judge {
     }
 
     pub fn note_epoch(&mut self, settled: Settled, usage: &[Option<Usage>]) {
-        let bytes = usage.iter().flatten().map(|it| it.bytes as f64).reduce(f64::max);
+        let bytes = usage.iter().flatten().map(|used| used.bytes as f64).reduce(f64::max);
         self.footprints.push(bytes);
         self.peak_bytes =
-            usage.iter().flatten().map(|it| it.peak_bytes).fold(self.peak_bytes, u64::max);
-        let tally = &self.world.tally;
-        let counts =
-            [&tally.receipts, &tally.submitted, &tally.opened, &tally.reports].map(|it| it.get());
+            usage.iter().flatten().map(|used| used.peak_bytes).fold(self.peak_bytes, u64::max);
+        let counters = &self.world.counters;
+        let counts = [&counters.receipts, &counters.submitted, &counters.opened, &counters.reports]
+            .map(|counter| counter.get());
         let before = std::mem::replace(&mut self.counts, counts);
-        let [receipts, claims, opened, reports] = std::array::from_fn(|it| counts[it] - before[it]);
+        let [receipts, claims, opened, reports] =
+            std::array::from_fn(|column| counts[column] - before[column]);
         let scored = settled.rows.iter().filter(|(_, row)| row.capacity_bps.is_some()).count();
         eprintln!(
             "{:6.2}  epoch {} settled: {receipts} receipts, {claims} claimed, {opened} channels \
@@ -63,7 +64,7 @@ impl Judge {
             settled.at,
             settled.summary.epoch,
             bytes.map_or(f64::NAN, |bytes| bytes / GIB),
-            tally.late_wakings.get(),
+            counters.late_wakings.get(),
         );
         let relays = self.world.relays.iter();
         self.delivered
@@ -77,59 +78,75 @@ impl Judge {
         let after = self.epochs.iter().filter(|epoch| epoch.at >= closing).count();
         let Some(last) = self.epochs.last().filter(|_| after > 0) else { return false };
         let honest =
-            |(index, _): &&(usize, Payout)| self.world.cast.all.relays[*index].traits.honest();
+            |(index, _): &&(usize, Payout)| self.world.setup.all.relays[*index].traits.honest();
         let held: u64 = last.rows.iter().filter(honest).map(|(_, row)| row.held_bytes.0).sum();
         let rows = self.epochs.iter().flat_map(|epoch| &epoch.rows).filter(honest);
         let paid: u64 = rows.map(|(_, row)| row.paid_bytes.0).sum();
         let delivered: u64 = self.world.relays.iter().map(|relay| relay.delivered.get()).sum();
-        let saved: u64 =
-            self.world.identities.read().values().map(|it| it.honest_saved_bytes()).sum();
+        let saved: u64 = self
+            .world
+            .identities
+            .read()
+            .values()
+            .map(|identity| identity.honest_saved_bytes())
+            .sum();
         after > 2 || (held + delivered.saturating_sub(saved)) as f64 <= Self::DRAINED * paid as f64
     }
 
     pub fn conclude(self, usage: &[Option<Usage>], report: &mut Report) -> Histories {
         let mut seen = self.histories();
-        let World { cast, tally, .. } = &*self.world;
+        let World { setup, counters, .. } = &*self.world;
         let measures = &mut report.measures;
         let busy_s = self.world.epochs(self.world.closing_time());
         self.costs(usage, measures);
-        measures.set("receipts_per_s", tally.receipts.get() as f64 / busy_s.as_secs_f64());
+        measures.set("receipts_per_s", counters.receipts.get() as f64 / busy_s.as_secs_f64());
         measures
-            .set("carried_gbps", tally.carried_bytes.get() as f64 * 8e-9 / busy_s.as_secs_f64());
-        measures.set("channels_opened", tally.opened.get() as f64);
+            .set("carried_gbps", counters.carried_bytes.get() as f64 * 8e-9 / busy_s.as_secs_f64());
+        measures.set("channels_opened", counters.opened.get() as f64);
         measures.set("new_user_first_byte_p95_s", self.first_byte_p95_s());
 
         measures.set("catch_up_epochs", self.catch_up_epochs());
 
-        let late = ratio(tally.late_wakings.get() as f64, tally.wakings.get() as f64);
+        let late = ratio(counters.late_wakings.get() as f64, counters.wakings.get() as f64);
         measures.set("generator_late_share", late);
         if let Some(late) = late.filter(|&late| late > Self::MAX_LATE) {
             report.void(format!("the generator fell behind, for {:.1}% of its work", 100.0 * late));
         }
-        let deeds = tally.deeds.lock();
-        attack::apply_offers(&*deeds, &mut seen);
+        let attack_events = counters.attack_events.lock();
+        attack::apply_offers(&*attack_events, &mut seen);
         let place_of =
             |relay| self.world.identities.read().get(&relay).map(|identity| identity.index);
-        attack::mark_ignored(&*deeds, place_of, &mut seen);
-        attack::judge(&cast.scenario, &cast.all, &seen, cast.params.fee_ppm, &*deeds, report);
+        attack::mark_ignored(&*attack_events, place_of, &mut seen);
+        attack::judge(
+            &setup.scenario,
+            &setup.all,
+            &seen,
+            setup.params.fee_ppm,
+            &*attack_events,
+            report,
+        );
         seen
     }
 
     fn costs(&self, usage: &[Option<Usage>], measures: &mut Measures) {
-        let peak = usage.iter().flatten().map(|it| it.peak_bytes).fold(self.peak_bytes, u64::max);
+        let peak =
+            usage.iter().flatten().map(|used| used.peak_bytes).fold(self.peak_bytes, u64::max);
         measures.set("validator_rss_gib", peak as f64 / GIB);
-        let cpu_s = usage.iter().flatten().map(|it| it.cpu_s).reduce(f64::max);
+        let cpu_s = usage.iter().flatten().map(|used| used.cpu_s).reduce(f64::max);
         let lasted_s = self.world.epochs(self.world.now()).as_secs_f64();
         measures.set("validator_cores", cpu_s.map(|cpu_s| cpu_s / lasted_s));
-        let last = self.footprints.len().min(self.world.cast.scenario.epochs as usize) - 1;
+        let last = self.footprints.len().min(self.world.setup.scenario.epochs as usize) - 1;
         let earlier = last.checked_sub(4).and_then(|epoch| self.footprints[epoch]);
-        measures.set("footprint_growth", earlier.and_then(|it| ratio(self.footprints[last]?, it)));
+        measures.set(
+            "footprint_growth",
+            earlier.and_then(|before| ratio(self.footprints[last]?, before)),
+        );
     }
 
     /// A relay whose backlog was never covered has waited until the end.
     fn catch_up_epochs(&self) -> Option<f64> {
         let world = &*self.world;
-        let Cast { scenario, all, .. } = &self.world.cast;
+        let Setup { scenario, all, .. } = &self.world.setup;
         let outages = Outages::of(scenario, all);
         let now = world.now();
         let clock = world.recorder.now();
@@ -139,17 +156,19 @@ impl Judge {
         let slowest = |healing: Healing| {
             let catch_up = |identity: &Arc<Identity>| {
                 let blocked = outages.had_blocked(identity.index, &healing);
-                let edge = |it: &EpochSummary| if blocked { it.start_ms } else { it.end_ms };
-                let summaries = self.epochs.iter().map(|it| &it.summary);
-                let backlog = summaries.take_while(|it| at(edge(it)) <= healing.at);
+                let edge = |summary: &EpochSummary| {
+                    if blocked { summary.start_ms } else { summary.end_ms }
+                };
+                let summaries = self.epochs.iter().map(|epoch| &epoch.summary);
+                let backlog = summaries.take_while(|summary| at(edge(summary)) <= healing.at);
                 let covered = identity.covered_at(backlog.last()?.epoch)?;
                 let waited = at(covered.unwrap_or(clock)) - healing.at;
                 Some(outages.catch_up(identity.index, &healing, waited))
             };
-            let counts = |it: &&Arc<Identity>| {
-                let relay = &all.relays[it.index];
-                let left = relay.departure.is_some_and(|it| it.at < healing.at + 2.0);
-                relay.traits.honest() && !left && world.relays[it.index].is_running(world)
+            let counts = |identity: &&Arc<Identity>| {
+                let relay = &all.relays[identity.index];
+                let left = relay.departure.is_some_and(|departure| departure.at < healing.at + 2.0);
+                relay.traits.honest() && !left && world.relays[identity.index].is_running(world)
             };
             healing.slowest(identities.values().filter(counts).filter_map(catch_up))
         };
@@ -159,8 +178,8 @@ impl Judge {
     /// One who never got a byte has waited until the end.
     fn first_byte_p95_s(&self) -> Option<f64> {
         let world = &self.world;
-        let mut waits = self.world.tally.first_byte_s.lock().clone();
-        let newcomers = world.cast.all.users.iter().skip(world.cast.scenario.size.users);
+        let mut waits = self.world.counters.first_byte_s.lock().clone();
+        let newcomers = world.setup.all.users.iter().skip(world.setup.scenario.size.users);
         let due = newcomers.filter(|user| user.traits.arrives < world.closing_time()).count();
         waits.resize(due.max(waits.len()), world.epochs(world.now()).as_secs_f64());
         quantile(&waits, 0.95)
@@ -204,12 +223,12 @@ impl Judge {
                 let covered = identity.covered_at(Epoch(epoch as u64));
                 let until = covered.map(|at| at.unwrap_or_else(|| world.recorder.now()));
                 let it = &mut history.epochs[epoch];
-                let ended = Timestamp(settled.summary.end_ms.0 - world.cast.all.lead_ms());
+                let ended = Timestamp(settled.summary.end_ms.0 - world.setup.all.lead_ms());
                 let wait_s = until.map(|until| until.ms_since(ended) as f64 / 1e3);
                 it.payout_wait_s = wait_s.filter(|_| it.up && connected);
                 let length_s =
                     settled.summary.end_ms.ms_since(settled.summary.start_ms) as f64 / 1e3;
-                it.overtime_s = (length_s - world.cast.scenario.size.epoch_s).max(0.0);
+                it.overtime_s = (length_s - world.setup.scenario.size.epoch_s).max(0.0);
             }
         }
         seen
@@ -241,8 +260,9 @@ impl Judge {
     fn is_up(&self, index: usize, from: f64) -> bool {
         let world = &*self.world;
         let reaches = |at| {
-            let mut validators = (0..world.cast.all.validators.len()).map(Member::Validator);
-            validators.any(|it| world.weather.carries(Member::Relay(index), it, at))
+            let mut validators = (0..world.setup.all.validators.len()).map(Member::Validator);
+            validators
+                .any(|validator| world.member_faults.carries(Member::Relay(index), validator, at))
         };
         let mut samples = (0..=20).map(|step| from + f64::from(step) / 20.0);
         samples.all(|at| world.relays[index].is_running_at(world, at) && reaches(at))

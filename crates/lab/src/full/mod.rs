@@ -13,23 +13,23 @@
 //! [`ClaimBook`]: tollgate_relay::ClaimBook
 //! [`Plan`]: tollgate_prober::Plan
 
+mod attackers;
 mod bank;
-mod cast;
 mod channel;
-mod conductor;
-mod crews;
 mod faults;
 mod goodput;
 mod identity;
 mod judge;
+mod latency;
 mod link;
+mod member_faults;
+mod orchestrator;
+mod prober;
 mod relay;
-mod rogues;
-mod seat;
+mod runtimes;
+mod setup;
 mod twin;
 mod user;
-mod way;
-mod weather;
 mod world;
 
 use std::path::Path;
@@ -40,8 +40,8 @@ use anyhow::Context;
 use tollgate_protocol::Params;
 
 use self::bank::Bank;
-use self::cast::Cast;
 use self::goodput::Goodput;
+use self::setup::Setup;
 use crate::measures::{self, Histories};
 use crate::population::Population;
 use crate::report::Report;
@@ -133,20 +133,25 @@ fn act(
     out: &Path,
     report: &mut Report,
 ) -> anyhow::Result<Option<Histories>> {
-    let cast = Cast::new(scenario.clone(), params.clone(), placement.keys());
-    let founders = user::founders(&cast);
-    let charter = cast.charter(Bank::allocations(&cast.keys).collect());
-    let mut rig = Rig::found(out, placement, &cast.keys, charter, |preload| {
-        cast.fill(preload);
+    let setup = Setup::new(scenario.clone(), params.clone(), placement.keys());
+    let founders = user::founders(&setup);
+    let genesis_spec = setup.genesis_spec(Bank::allocations(&setup.keys).collect());
+    let mut rig = Rig::found(out, placement, &setup.keys, genesis_spec, |preload| {
+        setup.fill(preload);
         founders.iter().flatten().for_each(|channel| preload.channel(channel.terms()));
     })?;
     let runtime = tokio::runtime::Runtime::new()?;
     if placement.serve.is_some() {
         drop(founders);
-        return runtime.block_on(faults::serve(&cast, &mut rig)).map(|()| None);
+        return runtime.block_on(faults::serve(&setup, &mut rig)).map(|()| None);
     }
-    let seen =
-        runtime.block_on(conductor::conduct(cast, founders, goodput.clone(), &mut rig, report));
+    let seen = runtime.block_on(orchestrator::orchestrate(
+        setup,
+        founders,
+        goodput.clone(),
+        &mut rig,
+        report,
+    ));
     runtime.shutdown_background();
     seen.map(Some)
 }

@@ -6,13 +6,13 @@ use parking_lot::Mutex;
 use tollgate_checker::Entry;
 use tollgate_protocol::{Action, Role};
 
-use super::cast::rate;
 use super::identity::Identity;
+use super::setup::rate;
 use super::world::{Counter, World};
-use crate::attack::{self, Deed, Posture, Stash};
+use crate::attack::{self, AttackEvent, Strategy, WithheldReceipts};
 use crate::population::Member;
 
-pub struct Volunteer {
+pub struct ModelRelay {
     index: usize,
     pub state: Mutex<State>,
     /// Good bytes that honest users got through it.
@@ -20,7 +20,7 @@ pub struct Volunteer {
     /// The part of those for which it was their second hop.
     pub indirect: Counter,
     /// What it has submitted, if it hoards or replays.
-    pub stash: Arc<Stash>,
+    pub withheld: Arc<WithheldReceipts>,
 }
 
 #[derive(Default)]
@@ -32,11 +32,11 @@ pub struct State {
     pub probed_bytes: Vec<u64>,
 }
 
-impl Volunteer {
+impl ModelRelay {
     pub fn new(index: usize, score_bps: Option<f64>) -> Self {
         let state = Mutex::new(State { score_bps, ..State::default() });
-        let (delivered, indirect, stash) = Default::default();
-        Self { index, state, delivered, indirect, stash }
+        let (delivered, indirect, withheld) = Default::default();
+        Self { index, state, delivered, indirect, withheld }
     }
 
     pub fn is_running(&self, world: &World) -> bool {
@@ -44,43 +44,46 @@ impl Volunteer {
     }
 
     pub fn is_running_at(&self, world: &World, at: f64) -> bool {
-        world.cast.all.relays[self.index].present_at(at)
-            && !world.weather.is_down(Member::Relay(self.index), at)
+        world.setup.all.relays[self.index].present_at(at)
+            && !world.member_faults.is_down(Member::Relay(self.index), at)
     }
 
     /// Its identity, if a user could connect to it just now.
     pub fn open_to_users(&self, world: &World) -> Option<Arc<Identity>> {
         let now = world.now();
-        let open = self.is_running_at(world, now) && !world.weather.is_blocked(self.index, now);
+        let open =
+            self.is_running_at(world, now) && !world.member_faults.is_blocked(self.index, now);
         open.then(|| self.state.lock().identity.clone())?
     }
 
-    pub fn posture(&self, world: &World) -> Posture {
-        world.cast.posture(self.index, world.now(), self.state.lock().score_bps)
+    pub fn strategy(&self, world: &World) -> Strategy {
+        world.setup.strategy(self.index, world.now(), self.state.lock().score_bps)
     }
 
     /// What the link that it is behind can truly carry at some time.
     pub fn link_bps(&self, world: &World, at: f64) -> f64 {
-        let link = world.cast.all.relays[self.index].link;
-        world.cast.all.relays[link].mbps() * 1e6 * world.weather.throttle(Member::Relay(link), at)
+        let link = world.setup.all.relays[self.index].link;
+        world.setup.all.relays[link].mbps()
+            * 1e6
+            * world.member_faults.throttle(Member::Relay(link), at)
     }
 }
 
 /// Lives the life of the relay at this place. A founder has its first identity already.
 pub async fn live(world: Arc<World>, index: usize) {
     let me = &world.relays[index];
-    let relay = &world.cast.all.relays[index];
-    let adversary = world.cast.adversary(Member::Relay(index));
+    let relay = &world.setup.all.relays[index];
+    let adversary = world.setup.adversary(Member::Relay(index));
     world.until(relay.traits.arrives).await;
     let founder = me.state.lock().identity.clone();
     let mut identity = founder.clone().unwrap_or_else(|| begin(&world, index, 0));
-    let mut registered = founder.map(|_| world.cast.posture(index, 0.0, None).claim_mbps);
+    let mut registered = founder.map(|_| world.setup.strategy(index, 0.0, None).claim_mbps);
     let mut life = 0;
     let mut departure = relay.departure;
     let phase = rand::random_range(0.05..0.15);
     loop {
         let now = world.now();
-        if let Some(leaving) = departure.take_if(|it| it.at <= now) {
+        if let Some(leaving) = departure.take_if(|departure| departure.at <= now) {
             if !leaving.silent {
                 identity.flush(&world).await;
             }
@@ -92,23 +95,25 @@ pub async fn live(world: Arc<World>, index: usize) {
             };
             world.until(returns).await;
         }
-        if let Some(next) = adversary.map(|it| attack::life(it, now)).filter(|&next| next > life) {
+        if let Some(next) =
+            adversary.map(|adversary| attack::life(adversary, now)).filter(|&next| next > life)
+        {
             identity.flush(&world).await;
             identity.order(Action::Unbond(Role::Relay)).await;
             (identity, registered, life) = (begin(&world, index, next), None, next);
         }
-        let posture = me.posture(&world);
-        let stake = world.cast.params.relay_stake;
-        let claim = rate(posture.claim_mbps * 1e6);
-        let entry = Action::Relay { stake, claim, tag: world.cast.tag(index) };
-        if registered != Some(posture.claim_mbps) && identity.order(entry).await {
-            registered = Some(posture.claim_mbps);
+        let strategy = me.strategy(&world);
+        let stake = world.setup.params.relay_stake;
+        let claim = rate(strategy.claim_mbps * 1e6);
+        let entry = Action::Relay { stake, claim, tag: world.setup.tag(index) };
+        if registered != Some(strategy.claim_mbps) && identity.order(entry).await {
+            registered = Some(strategy.claim_mbps);
             me.state.lock().identity = Some(identity.clone());
         }
         if adversary.is_some() {
             let epoch = now as usize;
-            let share = posture.offered();
-            world.tally.deeds.lock().push(Deed::Offered {
+            let share = strategy.offered();
+            world.counters.attack_events.lock().push(AttackEvent::Offered {
                 relay: index,
                 epoch,
                 span: phase,
@@ -116,14 +121,14 @@ pub async fn live(world: Arc<World>, index: usize) {
             });
         }
         let next = if relay.traits.honest() { now + 1.0 } else { now + phase };
-        world.until(departure.map_or(next, |it| it.at.min(next))).await;
+        world.until(departure.map_or(next, |departure| departure.at.min(next))).await;
     }
 }
 
 /// Takes up a key.
 pub fn begin(world: &Arc<World>, index: usize, life: u64) -> Arc<Identity> {
     let identity = Identity::start(world, index, life);
-    if !world.cast.all.relays[index].traits.honest() {
+    if !world.setup.all.relays[index].traits.honest() {
         world.recorder.record(Entry::Dishonest(identity.id.key()));
     }
     identity

@@ -13,18 +13,18 @@ use tollgate_checker::Entry;
 use tollgate_protocol::{ByteCount, ChannelState, Epoch, RelayId, SecretKey, Terms};
 use tollgate_wallet::ChannelSize;
 
-use super::cast::Cast;
 use super::channel::Channel;
+use super::latency;
 use super::link::Link;
-use super::way;
+use super::setup::Setup;
 use super::world::World;
-use crate::attack::Deed;
-use crate::dice::Stream;
+use crate::attack::AttackEvent;
 use crate::population::Member;
+use crate::rng_seed::Prng;
 use crate::scenario::Attack;
 
 /// A channel that a founder has from the start.
-pub struct Heirloom {
+pub struct GenesisChannel {
     key: SecretKey,
     /// Which of its user's places it is in.
     place: usize,
@@ -41,27 +41,29 @@ const UNSIGNED_S: f64 = 0.25;
 const RUNNERS_EPOCHS: f64 = 0.5;
 
 /// Every founding user's channels, in the population's order.
-pub fn founders(cast: &Cast) -> Vec<Vec<Heirloom>> {
-    let size = &cast.scenario.size;
-    let relays = &cast.all.relays;
+pub fn founders(setup: &Setup) -> Vec<Vec<GenesisChannel>> {
+    let size = &setup.scenario.size;
+    let relays = &setup.all.relays;
     let ids: Vec<RelayId> =
-        (0..size.relays).into_par_iter().map(|it| cast.relay_key(it, 0).id()).collect();
-    let odds = cast.odds(|it| cast.first_score_bps(it).or((it >= size.relays).then_some(0.0)));
+        (0..size.relays).into_par_iter().map(|relay| setup.relay_key(relay, 0).id()).collect();
+    let odds =
+        setup.odds(|relay| setup.first_score_bps(relay).or((relay >= size.relays).then_some(0.0)));
     let Some(odds) = odds else { return (0..size.users).map(|_| Vec::new()).collect() };
     let mut links: Vec<_> = relays.iter().map(|_| Link::default()).collect();
     let choose = |user| {
-        let stream = &mut cast.scenario.dice.stream("first relays", user);
-        let count = relays_at_once(cast, stream);
-        let demand_bps = cast.all.users[user].demand_bps / count as f64;
+        let prng = &mut setup.scenario.rng_seed.prng("first relays", user);
+        let count = relays_at_once(setup, prng);
+        let demand_bps = setup.all.users[user].demand_bps / count as f64;
         let mut pick = |exit: bool| {
-            let admits = |&it: &usize| {
-                (relays[it].exit || !exit)
-                    && links[relays[it].link].admit(demand_bps, relays[it].mbps() * 1e6)
+            let admits = |&candidate: &usize| {
+                (relays[candidate].exit || !exit)
+                    && links[relays[candidate].link]
+                        .admit(demand_bps, relays[candidate].mbps() * 1e6)
             };
-            (0..8 << u8::from(exit)).map(|_| odds.sample(stream)).find(admits)
+            (0..8 << u8::from(exit)).map(|_| odds.sample(prng)).find(admits)
         };
         let mut chosen = Vec::new();
-        for place in (0..count).map(|path| path * hops(cast)) {
+        for place in (0..count).map(|path| path * hops(setup)) {
             let Some(first) = pick(false) else { continue };
             chosen.push((place, first));
             chosen.extend((!relays[first].exit).then(|| Some((place + 1, pick(true)?))).flatten());
@@ -70,27 +72,27 @@ pub fn founders(cast: &Cast) -> Vec<Vec<Heirloom>> {
     };
     let chosen: Vec<_> = (0..size.users).map(choose).collect();
     let inherit = |(user, chosen): (usize, Vec<(usize, usize)>)| {
-        let two_epochs = ByteCount((cast.all.users[user].demand_bps * size.epoch_s / 4.0) as u64);
-        let stream = &mut cast.scenario.dice.stream("first deposit", user);
+        let two_epochs = ByteCount((setup.all.users[user].demand_bps * size.epoch_s / 4.0) as u64);
+        let prng = &mut setup.scenario.rng_seed.prng("first deposit", user);
         let usual = ChannelSize::covering(two_epochs).max(ChannelSize::FIRST);
-        let value = prepaid(cast, two_epochs.0 as f64 / 2.0, stream).unwrap_or(usual).value();
-        let heirloom = |(place, relay): (usize, usize)| {
-            let key = cast.keys.of(&format!("heirloom/{place}"), user);
-            let deposit = (value - cast.params.open_fee).buys();
-            let expires = Epoch(cast.params.channel_epochs);
-            Heirloom {
+        let value = prepaid(setup, two_epochs.0 as f64 / 2.0, prng).unwrap_or(usual).value();
+        let genesis_channel = |(place, relay): (usize, usize)| {
+            let key = setup.keys.of(&format!("heirloom/{place}"), user);
+            let deposit = (value - setup.params.open_fee).buys();
+            let expires = Epoch(setup.params.channel_epochs);
+            GenesisChannel {
                 terms: Terms { id: key.id(), relay: ids[relay], deposit, expires },
                 key,
                 place,
                 relay,
             }
         };
-        chosen.into_iter().map(heirloom).collect()
+        chosen.into_iter().map(genesis_channel).collect()
     };
     chosen.into_par_iter().enumerate().map(inherit).collect()
 }
 
-impl Heirloom {
+impl GenesisChannel {
     pub fn terms(&self) -> Terms {
         self.terms
     }
@@ -101,30 +103,31 @@ impl Heirloom {
 }
 
 /// Lives the life of the user at this place.
-pub async fn live(world: Arc<World>, index: usize, heirlooms: Vec<Heirloom>) {
-    let Cast { scenario, all, .. } = &world.cast;
+pub async fn live(world: Arc<World>, index: usize, genesis_channels: Vec<GenesisChannel>) {
+    let Setup { scenario, all, .. } = &world.setup;
     let traits = &all.users[index].traits;
     let habits = &scenario.sessions;
-    let places =
-        heirlooms.last().map_or(0, |it| (it.place + 1).next_multiple_of(hops(&world.cast)));
+    let places = genesis_channels
+        .last()
+        .map_or(0, |last| (last.place + 1).next_multiple_of(hops(&world.setup)));
     let mut channels: Vec<_> = (0..places).map(|_| None).collect();
-    for Heirloom { key, place, relay, terms } in heirlooms {
+    for GenesisChannel { key, place, relay, terms } in genesis_channels {
         let identity = world.relays[relay].state.lock().identity.clone();
         channels[place] = identity.map(|identity| Channel::new(key, identity, terms, true));
     }
-    let stream = scenario.dice.stream("sessions", index);
+    let prng = scenario.rng_seed.prng("sessions", index);
     let online = scenario.traffic.online_share;
-    let mut user = User { world: &world, index, stream, channels, is_new: traits.arrives > 0.0 };
+    let mut user = User { world: &world, index, prng, channels, is_new: traits.arrives > 0.0 };
     world.until(traits.arrives).await;
     if user.is_new {
         world.bank.welcome();
     }
     // A founder is somewhere in the middle of a session, or of the time between two.
-    let mut under_way = (!user.is_new).then(|| user.stream.random::<f64>());
-    let mut offline = under_way.is_some() && user.stream.random::<f64>() >= online;
+    let mut under_way = (!user.is_new).then(|| user.prng.random::<f64>());
+    let mut offline = under_way.is_some() && user.prng.random::<f64>() >= online;
     while world.now() < world.closing_time() {
         let length =
-            habits.length_epochs.as_ref().map_or(f64::MAX, |it| it.sample(&mut user.stream));
+            habits.length_epochs.as_ref().map_or(f64::MAX, |length| length.sample(&mut user.prng));
         let length = (length * under_way.take().unwrap_or(1.0)).min(world.closing_time());
         let length = user
             .runs_from()
@@ -139,7 +142,7 @@ pub async fn live(world: Arc<World>, index: usize, heirlooms: Vec<Heirloom>) {
 struct User<'a> {
     world: &'a World,
     index: usize,
-    stream: Stream,
+    prng: Prng,
     /// One place for each hop of each path that it uses at once.
     channels: Vec<Option<Channel>>,
     is_new: bool,
@@ -149,9 +152,9 @@ impl User<'_> {
     async fn session(&mut self, ends: f64) {
         let world = self.world;
         let member = Member::User(self.index);
-        let scenario = &world.cast.scenario;
+        let scenario = &world.setup.scenario;
         if self.channels.is_empty() {
-            let places = relays_at_once(&world.cast, &mut self.stream) * hops(&world.cast);
+            let places = relays_at_once(&world.setup, &mut self.prng) * hops(&world.setup);
             self.channels.resize_with(places, || None);
         }
         self.book_all(1.0);
@@ -162,30 +165,34 @@ impl User<'_> {
             for place in 0..self.channels.len() {
                 if !self.needs(place) {
                     self.leave(place).into_iter().for_each(|channel| channel.release(world));
-                } else if self.channels[place].is_none() && !world.weather.is_down(member, last) {
+                } else if self.channels[place].is_none()
+                    && !world.member_faults.is_down(member, last)
+                {
                     Box::pin(self.connect(place, ends)).await;
                 }
             }
-            let devices = 1.0 + f64::from(world.weather.is_cloned(member, last));
+            let devices = 1.0 + f64::from(world.member_faults.is_cloned(member, last));
             let load = scenario.traffic.load_at(last) * devices;
             let gap = (RECEIPT_BYTES / (epoch_bytes * load)).min(1.0);
             // The first gap is of any length, so that those who start together do not stay in step.
-            let gap = gap * self.stream.random_range(std::mem::replace(&mut spread, 0.5..1.5));
+            let gap = gap * self.prng.random_range(std::mem::replace(&mut spread, 0.5..1.5));
             let from = world.now();
             last = (from + gap).min(ends).max(from);
             world.until(last).await;
             if world.now() >= world.closing_time() {
                 return;
             }
-            for (_, since) in world.weather.losses(member).filter(|it| (from..last).contains(&it.0))
+            for (_, since) in
+                world.member_faults.losses(member).filter(|loss| (from..last).contains(&loss.0))
             {
                 self.forget(since);
             }
-            let first = self.stream.random_range(0..self.paths()) * hops(&world.cast);
-            let path = first..first + hops(&world.cast);
-            let is_broken = path.clone().any(|it| self.needs(it) && self.channels[it].is_none());
-            if !is_broken && !world.weather.is_down(member, last) {
-                let most = way::most_bps(world, self.index) * scenario.size.epoch_s / 8.0;
+            let first = self.prng.random_range(0..self.paths()) * hops(&world.setup);
+            let path = first..first + hops(&world.setup);
+            let is_broken =
+                path.clone().any(|slot| self.needs(slot) && self.channels[slot].is_none());
+            if !is_broken && !world.member_faults.is_down(member, last) {
+                let most = latency::most_bps(world, self.index) * scenario.size.epoch_s / 8.0;
                 let wanted = (epoch_bytes * load).min(most) * (last - from);
                 for place in path {
                     if let Some((size, rest)) = self.fetch(place, wanted) {
@@ -203,11 +210,13 @@ impl User<'_> {
         let demand_bps = self.demand_bps();
         let second = self.is_second(place);
         let admits = |_| {
-            let index = world.pick_relay().filter(|&it| !second || world.cast.all.relays[it].exit);
+            let index = world
+                .pick_relay()
+                .filter(|&candidate| !second || world.setup.all.relays[candidate].exit);
             let relay = &world.relays[index?];
             let identity = relay.open_to_users(world)?;
             let link_bps = relay.link_bps(world, world.now());
-            let claim_bps = world.cast.all.relays[identity.index].claim_mbps * 1e6;
+            let claim_bps = world.setup.all.relays[identity.index].claim_mbps * 1e6;
             let limit_bps = link_bps.min(relay.state.lock().score_bps.unwrap_or(claim_bps));
             link(world, identity.index).admit(demand_bps, limit_bps).then_some(identity)
         };
@@ -215,16 +224,16 @@ impl User<'_> {
         let index = relay.index;
         let uplink = world.uplink_by(self.index, relay.index);
         let need = demand_bps / 8.0 * world.epochs(ends - world.now()).as_secs_f64();
-        let size = prepaid(&world.cast, need, &mut self.stream).unwrap_or(ChannelSize::FIRST);
+        let size = prepaid(&world.setup, need, &mut self.prng).unwrap_or(ChannelSize::FIRST);
         world.goodput.needed_a_channel(self.index, world.now());
         self.channels[place] = Channel::open(world, &uplink, relay, size, true).await;
         if self.channels[place].is_none() {
             link(world, index).book(-demand_bps);
-        } else if world.cast.all.relays[index].exit && std::mem::take(&mut self.is_new) {
-            let user = &world.cast.all.users[self.index];
+        } else if world.setup.all.relays[index].exit && std::mem::take(&mut self.is_new) {
+            let user = &world.setup.all.users[self.index];
             let waited = world.epochs(world.now() - user.traits.arrives).as_secs_f64();
-            let first_byte_s = waited + way::first_byte_s(world, self.index, index);
-            world.tally.first_byte_s.lock().push(first_byte_s);
+            let first_byte_s = waited + latency::first_byte_s(world, self.index, index);
+            world.counters.first_byte_s.lock().push(first_byte_s);
         }
     }
 
@@ -235,7 +244,10 @@ impl User<'_> {
         let channel = self.channels[place].as_mut()?;
         let relay = &world.relays[channel.relay.index];
         let now = world.now();
-        if !relay.open_to_users(world).is_some_and(|it| Arc::ptr_eq(&it, &channel.relay)) {
+        if !relay
+            .open_to_users(world)
+            .is_some_and(|identity| Arc::ptr_eq(&identity, &channel.relay))
+        {
             self.leave(place);
             return None;
         }
@@ -243,18 +255,18 @@ impl User<'_> {
             self.leave(place)?.release(world);
             return None;
         }
-        let posture = relay.posture(world);
-        if f64::from(channel.account.terms.id.0[0]) < posture.junk * 256.0 {
+        let strategy = relay.strategy(world);
+        if f64::from(channel.account.terms.id.0[0]) < strategy.junk * 256.0 {
             channel.pay(world, JUNK_BYTES);
             self.leave(place)?.release(world);
             return None;
         }
-        let speed_bps = relay.link_bps(world, now) * posture.user_pace;
+        let speed_bps = relay.link_bps(world, now) * strategy.user_pace;
         let affordable = wanted.min(channel.account.left().0 as f64);
         let now_s = world.epochs(now).as_secs_f64();
         let carried = link(world, channel.relay.index).carry(affordable, speed_bps, now_s) as u64;
         channel.pay(world, ByteCount(carried));
-        if second { &relay.indirect } else { &world.tally.carried_bytes }.add(carried);
+        if second { &relay.indirect } else { &world.counters.carried_bytes }.add(carried);
         relay.delivered.add(carried);
         world.goodput.moved(self.index, now, if second { 0 } else { carried });
         let size = ChannelSize::covering(channel.account.terms.deposit);
@@ -265,7 +277,7 @@ impl User<'_> {
     async fn top_up(&mut self, place: usize, size: ChannelSize, wanted: f64) {
         let (world, Some(spent)) = (self.world, self.leave(place)) else { return };
         world.goodput.needed_a_channel(self.index, world.now());
-        if self.stream.random::<f64>() < world.cast.scenario.sessions.top_up_share {
+        if self.prng.random::<f64>() < world.setup.scenario.sessions.top_up_share {
             let index = spent.relay.index;
             let uplink = world.uplink_by(self.index, index);
             let opening = Channel::open(world, &uplink, spent.relay, size.grown(), true);
@@ -279,23 +291,23 @@ impl User<'_> {
 
     fn end_session(&mut self) {
         let world = self.world;
-        let habits = &self.world.cast.scenario.sessions;
+        let habits = &self.world.setup.scenario.sessions;
         let runs = self.runs_from().is_some_and(|from| from <= world.now());
-        let class = &world.cast.scenario.traffic.classes[world.cast.all.users[self.index].class];
-        let silent = self.stream.random::<f64>() < habits.silent_end_share;
+        let class = &world.setup.scenario.traffic.classes[world.setup.all.users[self.index].class];
+        let silent = self.prng.random::<f64>() < habits.silent_end_share;
         self.book_all(-1.0);
         for channel in self.channels.iter().flatten() {
             if runs {
                 let signed = channel.account.paid;
                 let taken = (signed + channel.credit()).0;
-                let paid = signed.0 + world.cast.params.open_fee.0;
-                world.tally.deeds.lock().push(Deed::Took { taken, paid });
+                let paid = signed.0 + world.setup.params.open_fee.0;
+                world.counters.attack_events.lock().push(AttackEvent::Took { taken, paid });
             } else if silent {
                 let unsigned = (self.demand_bps() * UNSIGNED_S / 8.0).min(class.object_kb * 1e3);
                 world.relays[channel.relay.index].delivered.add(unsigned as u64);
             }
         }
-        if runs || self.stream.random::<f64>() >= habits.same_relay_next_time {
+        if runs || self.prng.random::<f64>() >= habits.same_relay_next_time {
             let channels = self.channels.drain(..).flatten();
             channels.filter(|_| !silent && !runs).for_each(|channel| channel.release(world));
         }
@@ -303,30 +315,33 @@ impl User<'_> {
 
     /// From when it takes and runs, if it does.
     fn runs_from(&self) -> Option<f64> {
-        let adversary = self.world.cast.adversary(Member::User(self.index))?;
+        let adversary = self.world.setup.adversary(Member::User(self.index))?;
         matches!(adversary.kind, Attack::TakeAndRun).then_some(adversary.from)
     }
 
     /// Loses the keys of the channels that it has opened since some time.
     fn forget(&mut self, since: f64) {
         for place in 0..self.channels.len() {
-            if self.channels[place].as_ref().is_some_and(|it| f64::from(it.opened) > since) {
+            if self.channels[place]
+                .as_ref()
+                .is_some_and(|channel| f64::from(channel.opened) > since)
+            {
                 self.leave(place);
             }
         }
     }
 
     fn paths(&self) -> usize {
-        self.channels.len() / hops(&self.world.cast)
+        self.channels.len() / hops(&self.world.setup)
     }
 
     fn is_second(&self, place: usize) -> bool {
-        !place.is_multiple_of(hops(&self.world.cast))
+        !place.is_multiple_of(hops(&self.world.setup))
     }
 
     /// Whether a place should have a channel.
     fn needs(&self, place: usize) -> bool {
-        let is_no_exit = |first: &Channel| !self.world.cast.all.relays[first.relay.index].exit;
+        let is_no_exit = |first: &Channel| !self.world.setup.all.relays[first.relay.index].exit;
         !self.is_second(place) || self.channels[place - 1].as_ref().is_some_and(is_no_exit)
     }
 
@@ -344,29 +359,29 @@ impl User<'_> {
 
     /// What it asks of each of its relays during a session.
     fn demand_bps(&self) -> f64 {
-        let Cast { scenario, all, .. } = &self.world.cast;
+        let Setup { scenario, all, .. } = &self.world.setup;
         all.users[self.index].demand_bps / scenario.traffic.online_share / self.paths() as f64
     }
 }
 
 fn link(world: &World, relay: usize) -> parking_lot::MutexGuard<'_, Link> {
-    world.links[world.cast.all.relays[relay].link].lock()
+    world.links[world.setup.all.relays[relay].link].lock()
 }
 
 /// How many places a path has.
-fn hops(cast: &Cast) -> usize {
-    1 + usize::from(cast.scenario.relays.exit_share < 1.0)
+fn hops(setup: &Setup) -> usize {
+    1 + usize::from(setup.scenario.relays.exit_share < 1.0)
 }
 
 /// The channel for a session that will need so many bytes, if the scenario has a say.
-fn prepaid(cast: &Cast, need: f64, stream: &mut Stream) -> Option<ChannelSize> {
-    let bytes = need * cast.scenario.sessions.prepaid_over_need.as_ref()?.sample(stream);
+fn prepaid(setup: &Setup, need: f64, prng: &mut Prng) -> Option<ChannelSize> {
+    let bytes = need * setup.scenario.sessions.prepaid_over_need.as_ref()?.sample(prng);
     Some(ChannelSize::covering(
-        ByteCount(bytes.max(1.0) as u64).saturating_add(cast.params.open_fee.buys()),
+        ByteCount(bytes.max(1.0) as u64).saturating_add(setup.params.open_fee.buys()),
     ))
 }
 
-fn relays_at_once(cast: &Cast, stream: &mut Stream) -> usize {
-    let given = cast.scenario.sessions.relays_at_once.as_ref();
-    given.map_or(1, |it| it.sample(stream).round() as usize).max(1)
+fn relays_at_once(setup: &Setup, prng: &mut Prng) -> usize {
+    let given = setup.scenario.sessions.relays_at_once.as_ref();
+    given.map_or(1, |distribution| distribution.sample(prng).round() as usize).max(1)
 }

@@ -16,30 +16,30 @@ use tollgate_relay::LedgerTime;
 use tollgate_uplink::{Route, Uplink};
 
 use super::bank::Bank;
-use super::cast::Cast;
-use super::crews::Foreman;
 use super::goodput::Goodput;
 use super::identity::Identity;
 use super::link::Link;
-use super::relay::Volunteer;
-use super::twin::Twinned;
-use super::weather::Weather;
-use crate::attack::Deed;
+use super::member_faults::MemberFaults;
+use super::relay::ModelRelay;
+use super::runtimes::Spawner;
+use super::setup::Setup;
+use super::twin::DuplicatedRoute;
+use crate::attack::AttackEvent;
+use crate::libc_shim;
 use crate::population::Member;
-use crate::quirks;
-use crate::rig::{Lines, Reach};
+use crate::rig::{Connections, RoundTrip};
 
 /// A run under way.
 pub struct World {
-    pub cast: Cast,
+    pub setup: Setup,
     pub network: Network,
     pub recorder: Recorder,
-    pub lines: Lines,
-    pub weather: Arc<Weather>,
+    pub connections: Connections,
+    pub member_faults: Arc<MemberFaults>,
     pub bank: Bank,
-    pub foreman: Foreman,
+    pub spawner: Spawner,
     /// In the population's order, as are `links`.
-    pub relays: Vec<Volunteer>,
+    pub relays: Vec<ModelRelay>,
     pub links: Vec<Mutex<Link>>,
     pub identities: RwLock<HashMap<RelayId, Arc<Identity>>>,
     /// How likely a user is to try each relay.
@@ -50,13 +50,13 @@ pub struct World {
     pub clock: RwLock<(LedgerTime, Instant)>,
     /// How many epochs have ended.
     pub ended: watch::Sender<u64>,
-    pub tally: Tally,
+    pub counters: RunCounters,
     pub goodput: Arc<Goodput>,
 }
 
 /// What a run counts as it goes.
 #[derive(Default)]
-pub struct Tally {
+pub struct RunCounters {
     pub receipts: Counter,
     pub submitted: Counter,
     pub opened: Counter,
@@ -66,7 +66,7 @@ pub struct Tally {
     pub wakings: Counter,
     pub late_wakings: Counter,
     pub first_byte_s: Mutex<Vec<f64>>,
-    pub deeds: Mutex<Vec<Deed>>,
+    pub attack_events: Mutex<Vec<AttackEvent>>,
 }
 
 #[derive(Default)]
@@ -75,21 +75,21 @@ pub struct Counter(AtomicU64);
 impl World {
     /// The time, in epochs of the usual length since the first block.
     pub fn now(&self) -> f64 {
-        self.weather.now()
+        self.member_faults.now()
     }
 
     /// When users stop.
     pub fn closing_time(&self) -> f64 {
-        self.cast.scenario.epochs as f64
+        self.setup.scenario.epochs as f64
     }
 
     pub fn epochs(&self, count: f64) -> Duration {
-        Duration::from_secs_f64(count.max(0.0) * self.cast.scenario.size.epoch_s)
+        Duration::from_secs_f64(count.max(0.0) * self.setup.scenario.size.epoch_s)
     }
 
     /// Sleeps until a time in epochs.
     pub async fn until(&self, epoch: f64) {
-        self.sleep_until(self.weather.start + self.epochs(epoch)).await;
+        self.sleep_until(self.member_faults.start + self.epochs(epoch)).await;
     }
 
     /// Sleeps, and notes whether this machine was too busy to wake it in time.
@@ -97,10 +97,10 @@ impl World {
         const TOO_LATE: Duration = Duration::from_secs(1);
         if moment > Instant::now() {
             tokio::time::sleep_until(moment).await;
-            self.tally.wakings.add(1);
+            self.counters.wakings.add(1);
             if moment.elapsed() > TOO_LATE {
-                self.tally.late_wakings.add(1);
-                if self.tally.late_wakings.get().is_multiple_of(20_000) {
+                self.counters.late_wakings.add(1);
+                if self.counters.late_wakings.get().is_multiple_of(20_000) {
                     eprintln!(
                         "{:6.3}  the generator is {:.1?} behind",
                         self.now(),
@@ -123,16 +123,18 @@ impl World {
         task: impl Future<Output = ()> + Send + 'static,
     ) {
         let place = member.index();
-        let error_s = self.cast.all.traits(member).clock_error_s;
-        if error_s == 0.0 && !self.weather.ever_skews(member) {
-            return self.foreman.spawn(place, task);
+        let error_s = self.setup.all.traits(member).clock_error_s;
+        if error_s == 0.0 && !self.member_faults.ever_skews(member) {
+            return self.spawner.spawn(place, task);
         }
-        let weather = self.weather.clone();
+        let member_faults = self.member_faults.clone();
         let mut task = Box::pin(task);
-        self.foreman.spawn(
+        self.spawner.spawn(
             place,
             std::future::poll_fn(move |context| {
-                quirks::skewed(error_s + weather.skew_s(member), || task.as_mut().poll(context))
+                libc_shim::skewed(error_s + member_faults.skew_s(member), || {
+                    task.as_mut().poll(context)
+                })
             }),
         );
     }
@@ -145,7 +147,7 @@ impl World {
     /// The same for a user, which behind a wall is by way of this relay.
     pub fn uplink_by(&self, user: usize, relay: usize) -> Uplink {
         let member = Member::User(user);
-        if !self.cast.scenario.network.users_reach_only_relays {
+        if !self.setup.scenario.network.users_reach_only_relays {
             return self.uplink(member);
         }
         Uplink::new(self.network.clone(), self.routes_from(member, Member::Relay(relay)))
@@ -156,11 +158,12 @@ impl World {
     }
 
     fn routes_from(&self, member: Member, sender: Member) -> Vec<Arc<dyn Route>> {
-        let weather = self.weather.clone();
-        let reach: Reach =
-            Arc::new(move |place| Some(weather.round_trip(sender, place)? + weather.sync(member)?));
-        let routes = self.lines.routes(member.index(), &reach);
-        Twinned::fit(routes, member, &self.weather)
+        let member_faults = self.member_faults.clone();
+        let reach: RoundTrip = Arc::new(move |place| {
+            Some(member_faults.round_trip(sender, place)? + member_faults.sync(member)?)
+        });
+        let routes = self.connections.routes(member.index(), &reach);
+        DuplicatedRoute::fit(routes, member, &self.member_faults)
     }
 
     /// A relay, as a client would pick one.

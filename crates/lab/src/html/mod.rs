@@ -27,7 +27,7 @@ pub fn write(
 ) -> std::io::Result<()> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for (relay, history) in all.relays.iter().zip(seen) {
-        let name = relay.traits.adversary_in(scenario).map(|it| it.name.as_str());
+        let name = relay.traits.adversary_in(scenario).map(|adversary| adversary.name.as_str());
         let name = name.or(relay.traits.ring.then_some("ring"));
         groups.entry(name).or_default().push((relay, history));
     }
@@ -67,10 +67,11 @@ fn table(scenario: &Scenario, all: &Population, seen: &Histories) -> String {
     let mut text = "relay,adversary,nat,exit,pull,claim_mbps,epoch,up,link_mbps,offered_mbps,\
                     score_mbps,probed_bytes,earned_bytes,paid_bytes,payout_wait_s\n"
         .to_owned();
-    let figure = |value: Option<f64>| value.map(|it| format!("{it:.3}")).unwrap_or_default();
+    let figure =
+        |value: Option<f64>| value.map(|number| format!("{number:.3}")).unwrap_or_default();
     for (index, (relay, history)) in all.relays.iter().zip(seen).enumerate() {
         let Relay { traits, nat, exit, pull, claim_mbps, .. } = relay;
-        let adversary = traits.adversary_in(scenario).map_or("", |it| &it.name);
+        let adversary = traits.adversary_in(scenario).map_or("", |adversary| &adversary.name);
         for (epoch, seen) in history.epochs.iter().enumerate() {
             let RelayEpoch { up, probed_bytes, earned_bytes, paid_bytes, .. } = seen;
             let rates = [Some(seen.link_bps), Some(seen.offered_bps), seen.score_bps];
@@ -105,7 +106,7 @@ impl Page<'_> {
                             td { (name) }
                             td { (format!("{value:.3}")) }
                             td {
-                                @for bound in self.scenario.targets.bounds().filter(|it| it.measure == name) {
+                                @for bound in self.scenario.targets.bounds().filter(|bound| bound.measure == name) {
                                     @let (class, verdict) = if bound.admits(value) { ("good", "met") } else { ("bad", "missed") };
                                     span class=(class) { (if bound.least { "≥ " } else { "≤ " }) (bound.limit) " " (verdict) " " }
                                 }
@@ -131,10 +132,12 @@ impl Page<'_> {
 
     fn scores(&self) -> Markup {
         let series = self.by_group(|group| {
-            let epochs = group.iter().flat_map(|(_, it)| {
-                self.scenario.judged().filter(|&n| it.seasoned(n)).map(|n| it.epochs[n])
+            let epochs = group.iter().flat_map(|(_, history)| {
+                self.scenario.judged().filter(|&n| history.seasoned(n)).map(|n| history.epochs[n])
             });
-            epochs.map(|it| (it.link_bps / 1e6, it.score_bps.unwrap_or(0.0) / 1e6)).collect()
+            epochs
+                .map(|record| (record.link_bps / 1e6, record.score_bps.unwrap_or(0.0) / 1e6))
+                .collect()
         });
         let plot = Plot {
             across: "True link, Mbps",
@@ -150,8 +153,8 @@ impl Page<'_> {
     }
 
     fn pay(&self) -> Markup {
-        let point = |(_, it): &(&Relay, &RelayHistory)| {
-            (it.delivered_bytes as f64 / 1e6, it.honest_pay_bytes() / 1e6)
+        let point = |(_, history): &(&Relay, &RelayHistory)| {
+            (history.delivered_bytes as f64 / 1e6, history.honest_pay_bytes() / 1e6)
         };
         let series = self.by_group(|group| group.iter().map(point).collect());
         let plot = Plot {
@@ -171,15 +174,21 @@ impl Page<'_> {
         let series = self.by_group(|group| {
             let gain = |epoch| {
                 let seen = || {
-                    group.iter().filter_map(move |(relay, it)| {
-                        Some((relay.link, *it.epochs.get(epoch).filter(|it: &&RelayEpoch| it.up)?))
+                    group.iter().filter_map(move |(relay, history)| {
+                        Some((
+                            relay.link,
+                            *history.epochs.get(epoch).filter(|record: &&RelayEpoch| record.up)?,
+                        ))
                     })
                 };
                 let links: BTreeMap<_, _> =
-                    seen().map(|(link, it)| (link, it.offered_bps)).collect();
+                    seen().map(|(link, record)| (link, record.offered_bps)).collect();
                 Some((
                     epoch as f64,
-                    ratio(seen().filter_map(|(_, it)| it.score_bps).sum(), links.values().sum())?,
+                    ratio(
+                        seen().filter_map(|(_, record)| record.score_bps).sum(),
+                        links.values().sum(),
+                    )?,
                 ))
             };
             (0..self.scenario.judged().end).filter_map(gain).collect()
@@ -204,7 +213,7 @@ impl Page<'_> {
                 let wait = |epoch: usize| {
                     let waits: Vec<_> = honest
                         .iter()
-                        .filter_map(|(_, it)| it.epochs.get(epoch)?.payout_wait_s)
+                        .filter_map(|(_, history)| history.epochs.get(epoch)?.payout_wait_s)
                         .collect();
                     Some((epoch as f64, quantile(&waits, share)?))
                 };
@@ -234,8 +243,8 @@ impl Page<'_> {
                 .collect()
         };
         let series = vec![
-            ("moved".to_owned(), points(|it| it.1)),
-            ("asked for".to_owned(), points(|it| it.0)),
+            ("moved".to_owned(), points(|rates| rates.1)),
+            ("asked for".to_owned(), points(|rates| rates.0)),
         ];
         let events =
             self.scenario.events.iter().map(|event| format!(" At {}, {}.", event.at, event.name));

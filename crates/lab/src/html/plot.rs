@@ -48,14 +48,18 @@ impl Plot {
         let x = |value: f64| (LEFT + value / right * (WIDTH - LEFT - MARGIN)).round();
         let y = |value: f64| (HEIGHT - BOTTOM - value / top * (HEIGHT - BOTTOM - MARGIN)).round();
         let line = |points: &[(f64, f64)]| {
-            points.iter().map(|it| format!("{},{} ", x(it.0), y(it.1))).collect::<String>()
+            points.iter().map(|point| format!("{},{} ", x(point.0), y(point.1))).collect::<String>()
         };
         let guide = self.guide.map(|guide| match guide {
             Guide::Diagonal => [(0.0, 0.0), (right.min(top), right.min(top))],
             Guide::Level(level) => [(0.0, level), (right, level)],
         });
-        let series =
-            || self.series.iter().zip(COLOURS.iter().cycle()).filter(|((_, it), _)| !it.is_empty());
+        let series = || {
+            self.series
+                .iter()
+                .zip(COLOURS.iter().cycle())
+                .filter(|((_, points), _)| !points.is_empty())
+        };
         html! {
             @if points().next().is_some() {
                 figure {
@@ -93,7 +97,8 @@ fn ticks(most: f64) -> Vec<f64> {
     let most = most.max(1e-3);
     let power = 10f64.powf((most / 6.0).log10().floor());
     let step =
-        [1.0, 2.0, 5.0].into_iter().find(|it| most / (it * power) <= 6.0).unwrap_or(10.0) * power;
+        [1.0, 2.0, 5.0].into_iter().find(|factor| most / (factor * power) <= 6.0).unwrap_or(10.0)
+            * power;
     (0..=(most / step).ceil() as u32)
         .map(|place| (f64::from(place) * step * 1e6).round() / 1e6)
         .collect()

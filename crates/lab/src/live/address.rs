@@ -132,7 +132,9 @@ mod tests {
             (Member::User((1 << 18) - 1), CLONE_ADDRESS),
         ];
         let others = [Owner::Origin(7), Owner::Observer(999)];
-        for owner in members.map(|(it, which)| Owner::Member(it, which)).into_iter().chain(others) {
+        for owner in
+            members.map(|(member, which)| Owner::Member(member, which)).into_iter().chain(others)
+        {
             assert_eq!(Owner::of(owner.address()), Some(owner));
         }
         assert_eq!(Owner::of(Ipv4Addr::new(192, 168, 1, 2)), None);

@@ -7,30 +7,31 @@ use tollgate_protocol::RelayId;
 use tollgate_uplink::Backoff;
 use tollgate_wallet::Wallet;
 
-use super::Stage;
+use super::Testbed;
 use crate::population::Member;
 
 const OPENED_AT_ONCE: usize = 64;
 
 /// Opens this host's share of them, to the relays that are here. They have until the warm-up ends, or
 /// the first epoch if there is none.
-pub fn open(stage: &Arc<Stage>) -> anyhow::Result<()> {
-    let scenario = &stage.cast.scenario;
-    let timetable = stage.timetable();
+pub fn open(testbed: &Arc<Testbed>) -> anyhow::Result<()> {
+    let scenario = &testbed.setup.scenario;
+    let timetable = testbed.timetable();
     let founders = scenario.size.relays;
-    let here = |place: &usize| stage.layout.has(&stage.cast.all, Member::Relay(place % founders));
+    let here =
+        |place: &usize| testbed.layout.has(&testbed.setup.all, Member::Relay(place % founders));
     let places: Vec<_> =
-        (0..scenario.size.idle_channels).filter(|it| founders > 0 && here(it)).collect();
+        (0..scenario.size.idle_channels).filter(|index| founders > 0 && here(index)).collect();
     if places.is_empty() {
         return Ok(());
     }
-    let relay = |index| stage.cast.key(Member::Relay(index)).id();
+    let relay = |index| testbed.setup.key(Member::Relay(index)).id();
     let relays: Vec<RelayId> = (0..founders).map(relay).collect();
-    let key = stage.cast.idle_key(stage.layout.here);
-    let folder = stage.cast.memory().join("idle");
-    let uplink = stage.observer.uplink();
+    let key = testbed.setup.idle_key(testbed.layout.here);
+    let folder = testbed.setup.memory().join("idle");
+    let uplink = testbed.observer.uplink();
     let deadline = timetable.until(scenario.warmup_epochs.max(1) as f64);
-    let opened = stage.observer.run(async move {
+    let opened = testbed.observer.run(async move {
         let wallet = &Wallet::open(key, &folder, uplink)?;
         let size = wallet.least_size();
         wallet.expect(size, OPENED_AT_ONCE);

@@ -7,16 +7,16 @@ use std::collections::{BTreeMap, HashMap};
 
 use tollgate_protocol::{Epoch, Timestamp};
 
-use super::note::{DONE, Seen};
-use super::{Cast, Note};
-use crate::attack::{self, Deed, Posture, Sight};
+use super::observation::{DONE, Observations};
+use super::{Observation, Setup};
+use crate::attack::{self, AttackEvent, RelayView, Strategy};
 use crate::measures::{
     self, Histories, RelayEpoch, RelayHistory, completion_time, quantile, ratio,
 };
 use crate::outages::Outages;
 use crate::population::Member;
 use crate::report::Report;
-use crate::scenario::{Form, Happening};
+use crate::scenario::{EventKind, Form};
 use crate::usage::GIB;
 
 /// A run is void if, over its judged epochs, any host was behind for more than this share of the time.
@@ -24,8 +24,8 @@ const TOLERATED_STRAIN: f64 = 0.05;
 
 /// One run, and what was seen of it.
 pub struct Judge<'a> {
-    cast: &'a Cast,
-    seen: &'a Seen,
+    setup: &'a Setup,
+    seen: &'a Observations,
     /// For each relay, when it was given the earliest receipt that counted in each epoch, or in none.
     claimed: HashMap<usize, BTreeMap<Epoch, Timestamp>>,
     paid: HashMap<usize, BTreeMap<Epoch, Timestamp>>,
@@ -33,14 +33,14 @@ pub struct Judge<'a> {
 
 impl<'a> Judge<'a> {
     /// Sorts the notes.
-    pub fn new(cast: &'a Cast, seen: &'a Seen) -> Self {
-        let mut judge = Self { cast, seen, claimed: HashMap::new(), paid: HashMap::new() };
-        for note in &seen.notes {
-            let (table, relay, epoch, at) = match *note {
-                Note::Claimed { relay, epoch, given } => {
+    pub fn new(setup: &'a Setup, seen: &'a Observations) -> Self {
+        let mut judge = Self { setup, seen, claimed: HashMap::new(), paid: HashMap::new() };
+        for observation in &seen.observations {
+            let (table, relay, epoch, at) = match *observation {
+                Observation::Claimed { relay, epoch, given } => {
                     (&mut judge.claimed, relay, epoch.unwrap_or(Epoch(u64::MAX)), given)
                 }
-                Note::Paid { relay, epoch, at } => (&mut judge.paid, relay, epoch, at),
+                Observation::Paid { relay, epoch, at } => (&mut judge.paid, relay, epoch, at),
                 _ => continue,
             };
             let earliest = table.entry(relay).or_default().entry(epoch).or_insert(at);
@@ -51,21 +51,21 @@ impl<'a> Judge<'a> {
 
     /// The report, but for the measures that need a control run.
     pub fn report(&self, histories: &Histories) -> Report {
-        let Cast { scenario, all, .. } = self.cast;
+        let Setup { scenario, all, .. } = self.setup;
         let mut report = Report { not_run: scenario.not_run.clone(), ..Report::default() };
         measures::of_relays(scenario, all, histories, &mut report);
-        let fee_ppm = self.cast.network.params().fee_ppm;
-        attack::judge(scenario, all, histories, fee_ppm, self.deeds(), &mut report);
+        let fee_ppm = self.setup.network.params().fee_ppm;
+        attack::judge(scenario, all, histories, fee_ppm, self.attack_events(), &mut report);
         self.users(&mut report);
         self.recoveries(histories, &mut report);
         self.footprints(&mut report);
         self.strain(&mut report);
-        for note in &self.seen.notes {
-            match note {
-                Note::NotRun(what) => report.not_run.push(what.clone()),
-                Note::Violation(what) => report.violations.push(what.clone()),
-                Note::WrongBytes { user, relays }
-                    if relays.iter().all(|&it| all.relays[it].traits.honest()) =>
+        for observation in &self.seen.observations {
+            match observation {
+                Observation::NotRun(what) => report.not_run.push(what.clone()),
+                Observation::Violation(what) => report.violations.push(what.clone()),
+                Observation::WrongBytes { user, relays }
+                    if relays.iter().all(|&relay| all.relays[relay].traits.honest()) =>
                 {
                     report
                         .violations
@@ -82,12 +82,12 @@ impl<'a> Judge<'a> {
     /// Why transfers failed and clients left relays, the commonest first.
     pub fn complaints(&self) -> Vec<(u64, String)> {
         let mut counts = BTreeMap::<_, u64>::new();
-        for note in &self.seen.notes {
-            let (what, count) = match note {
-                Note::Transfers { outcome, count } if outcome != DONE => {
+        for observation in &self.seen.observations {
+            let (what, count) = match observation {
+                Observation::Transfers { outcome, count } if outcome != DONE => {
                     (format!("a transfer failed: {outcome}"), *count)
                 }
-                Note::Departures { why, count } => {
+                Observation::Departures { why, count } => {
                     (format!("a client left a relay: {why}"), *count)
                 }
                 _ => continue,
@@ -101,23 +101,24 @@ impl<'a> Judge<'a> {
 
     /// What became of each relay.
     pub fn histories(&self) -> Histories {
-        let Cast { scenario, all, .. } = self.cast;
-        let filed = self.seen.settled.iter().map(|it| self.epoch_of(it.ended));
+        let Setup { scenario, all, .. } = self.setup;
+        let filed = self.seen.settled.iter().map(|settled| self.epoch_of(settled.ended));
         let epochs = filed.max().map_or(0, |last| last + 1).max(scenario.epochs as usize);
         let blank = |relay: &crate::population::Relay| {
             let epoch = RelayEpoch { link_bps: relay.mbps() * 1e6, ..RelayEpoch::default() };
             RelayHistory { epochs: vec![epoch; epochs], ..RelayHistory::default() }
         };
         let mut histories: Histories = all.relays.iter().map(blank).collect();
-        let relays = self.cast.relays_by_id();
+        let relays = self.setup.relays_by_id();
         for settled in &self.seen.settled {
             let epoch = self.epoch_of(settled.ended);
             let began = self.seen.timetable.epoch_at(settled.began);
             let overtime_s =
                 settled.ended.ms_since(settled.began) as f64 / 1e3 - scenario.size.epoch_s;
             for (relay, history) in all.relays.iter().zip(&mut histories) {
-                let gone =
-                    relay.departure.is_some_and(|it| (began..epoch as f64 + 1.0).contains(&it.at));
+                let gone = relay
+                    .departure
+                    .is_some_and(|departure| (began..epoch as f64 + 1.0).contains(&departure.at));
                 history.epochs[epoch].up = relay.present_at(began) && !gone;
                 history.epochs[epoch].overtime_s = overtime_s.max(history.epochs[epoch].overtime_s);
             }
@@ -133,10 +134,14 @@ impl<'a> Judge<'a> {
             }
         }
         self.apply_events(&mut histories);
-        self.apply_notes(&mut histories);
-        self.apply_postures(&mut histories);
-        attack::apply_offers(self.deeds(), &mut histories);
-        attack::mark_ignored(self.deeds(), |relay| relays.get(&relay).copied(), &mut histories);
+        self.apply_observations(&mut histories);
+        self.apply_strategies(&mut histories);
+        attack::apply_offers(self.attack_events(), &mut histories);
+        attack::mark_ignored(
+            self.attack_events(),
+            |relay| relays.get(&relay).copied(),
+            &mut histories,
+        );
         self.apply_unnamed_probes(&mut histories);
         self.apply_waits(&mut histories);
         histories
@@ -145,8 +150,8 @@ impl<'a> Judge<'a> {
     /// Bytes that honest users asked for and moved, in each second.
     pub fn seconds(&self) -> BTreeMap<usize, (f64, f64)> {
         let mut seconds = BTreeMap::<_, (f64, f64)>::new();
-        for note in &self.seen.notes {
-            if let Note::Second { second, asked, moved } = *note {
+        for observation in &self.seen.observations {
+            if let Observation::Second { second, asked, moved } = *observation {
                 let sum = seconds.entry(second).or_default();
                 *sum = (sum.0 + asked as f64, sum.1 + moved as f64);
             }
@@ -156,20 +161,20 @@ impl<'a> Judge<'a> {
 
     /// Those bytes over the judged epochs.
     pub fn goodput(&self) -> (f64, f64) {
-        let scenario = &self.cast.scenario;
+        let scenario = &self.setup.scenario;
         let second = |epoch: u64| (epoch as f64 * scenario.size.epoch_s) as usize;
         let seconds = self.seconds();
         let judged = seconds.range(second(scenario.warmup_epochs)..second(scenario.epochs));
-        judged.fold((0.0, 0.0), |sum, (_, it)| (sum.0 + it.0, sum.1 + it.1))
+        judged.fold((0.0, 0.0), |sum, (_, rates)| (sum.0 + rates.0, sum.1 + rates.1))
     }
 
     /// Compares what users moved in the partitions with what the same users moved in a calm run.
     pub fn partition_goodput(&self, calm: &Self, report: &mut Report) {
-        let founders = self.cast.scenario.size.users;
+        let founders = self.setup.scenario.size.users;
         let moved = |judge: &Self| {
             let mut users = vec![(0.0, false); founders];
-            for note in &judge.seen.notes {
-                if let Note::Partitioned { user, bytes, ran_dry } = *note
+            for observation in &judge.seen.observations {
+                if let Observation::Partitioned { user, bytes, ran_dry } = *observation
                     && let Some(sum) = users.get_mut(user)
                 {
                     *sum = (sum.0 + bytes as f64, sum.1 || ran_dry);
@@ -183,10 +188,11 @@ impl<'a> Judge<'a> {
             [("partition_goodput_share", false), ("partition_goodput_share_all_users", true)]
         {
             let counted = |&user: &usize| {
-                self.cast.all.users[user].traits.adversary.is_none() && (dry_too || !here[user].1)
+                self.setup.all.users[user].traits.adversary.is_none() && (dry_too || !here[user].1)
             };
-            let sum =
-                |users: &[(f64, bool)]| (0..founders).filter(counted).map(|it| users[it].0).sum();
+            let sum = |users: &[(f64, bool)]| {
+                (0..founders).filter(counted).map(|user| users[user].0).sum()
+            };
             report.measures.set(name, ratio(sum(&here), sum(&there)));
         }
     }
@@ -196,7 +202,7 @@ impl<'a> Judge<'a> {
     }
 
     fn apply_events(&self, histories: &mut Histories) {
-        let Cast { scenario, all, .. } = self.cast;
+        let Setup { scenario, all, .. } = self.setup;
         for (place, event) in scenario.events.iter().enumerate() {
             let starts = event.starts(scenario.size.epoch_s);
             let ends = event.undone(scenario.size.epoch_s);
@@ -208,11 +214,11 @@ impl<'a> Judge<'a> {
                     match event.kind {
                         _ if overlap < 0.0 => {}
                         // In an epoch that had both speeds, a score may truly reach the higher.
-                        Happening::ThrottleLinks { factor } if overlap >= 1.0 => {
+                        EventKind::ThrottleLinks { factor } if overlap >= 1.0 => {
                             seen.link_bps *= factor
                         }
-                        Happening::ThrottleLinks { .. } => seen.up &= overlap == 0.0,
-                        Happening::DisconnectFromSettlement => seen.up = false,
+                        EventKind::ThrottleLinks { .. } => seen.up &= overlap == 0.0,
+                        EventKind::DisconnectFromSettlement => seen.up = false,
                         _ => seen.up &= !event.kind.interrupts(),
                     }
                 }
@@ -220,23 +226,23 @@ impl<'a> Judge<'a> {
         }
     }
 
-    fn apply_notes(&self, histories: &mut Histories) {
+    fn apply_observations(&self, histories: &mut Histories) {
         let mut probed = HashMap::<_, [u64; 2]>::new();
-        for note in &self.seen.notes {
-            match *note {
-                Note::Carried { relay, delivered, direct, saved } => {
+        for observation in &self.seen.observations {
+            match *observation {
+                Observation::Carried { relay, delivered, direct, saved } => {
                     histories[relay].delivered_bytes += delivered;
                     histories[relay].direct_bytes += direct;
                     histories[relay].honest_saved_bytes += saved;
                 }
-                Note::Delivered { relay, epoch, delivered, direct } => {
+                Observation::Delivered { relay, epoch, delivered, direct } => {
                     if let Some(seen) = histories[relay].epochs.get_mut(epoch) {
                         seen.delivered_bytes += delivered;
                         seen.direct_bytes += direct;
                     }
                 }
-                Note::Probed { relay, epoch, bytes, on_wire } => {
-                    let line = self.cast.all.relays[relay].link;
+                Observation::Probed { relay, epoch, bytes, on_wire } => {
+                    let line = self.setup.all.relays[relay].link;
                     probed.entry((line, epoch)).or_default()[usize::from(on_wire)] += bytes;
                 }
                 _ => {}
@@ -248,27 +254,26 @@ impl<'a> Judge<'a> {
                 .epochs
                 .get_mut(epoch)
                 .into_iter()
-                .for_each(|it| it.probed_bytes = signed.max(on_wire));
+                .for_each(|record| record.probed_bytes = signed.max(on_wire));
         }
     }
 
-    fn deeds(&self) -> impl Iterator<Item = &'a Deed> {
-        self.seen
-            .notes
-            .iter()
-            .filter_map(|note| if let Note::Deed(it) = note { Some(it) } else { None })
+    fn attack_events(&self) -> impl Iterator<Item = &'a AttackEvent> {
+        self.seen.observations.iter().filter_map(|observation| {
+            if let Observation::AttackEvent(it) = observation { Some(it) } else { None }
+        })
     }
 
     fn apply_unnamed_probes(&self, histories: &mut Histories) {
-        for note in &self.seen.notes {
+        for observation in &self.seen.observations {
             // The run ends a moment into an epoch, whose probes are never reported and never paid.
-            if let Note::Probed { relay, epoch, bytes, on_wire: false } = *note
+            if let Observation::Probed { relay, epoch, bytes, on_wire: false } = *observation
                 && epoch < histories[relay].epochs.len()
             {
                 histories[relay].unnamed_probe_bytes += bytes;
             }
         }
-        let relays = self.cast.relays_by_id();
+        let relays = self.setup.relays_by_id();
         for row in self.seen.settled.iter().flat_map(|settled| &settled.payouts) {
             if let Some(history) = relays.get(&row.relay).map(|&index| &mut histories[index]) {
                 history.unnamed_probe_bytes = history
@@ -278,8 +283,8 @@ impl<'a> Judge<'a> {
         }
     }
 
-    fn apply_postures(&self, histories: &mut Histories) {
-        let Cast { scenario, all, .. } = self.cast;
+    fn apply_strategies(&self, histories: &mut Histories) {
+        let Setup { scenario, all, .. } = self.setup;
         for (relay, history) in all.relays.iter().zip(histories) {
             let adversary = relay.traits.adversary_in(scenario);
             let mut score_mbps = None;
@@ -287,16 +292,16 @@ impl<'a> Judge<'a> {
                 let epoch = epoch as f64 + 0.5;
                 let link_mbps = seen.link_bps / 1e6;
                 let claim_mbps = relay.claim_mbps;
-                let sight = Sight { form: Form::Live, epoch, link_mbps, claim_mbps, score_mbps };
-                seen.offered_bps = seen.link_bps * Posture::of(adversary, sight).offered();
+                let view = RelayView { form: Form::Live, epoch, link_mbps, claim_mbps, score_mbps };
+                seen.offered_bps = seen.link_bps * Strategy::of(adversary, view).offered();
                 score_mbps = seen.score_bps.map(|score| score / 1e6);
             }
         }
     }
 
     fn apply_waits(&self, histories: &mut Histories) {
-        let lead_ms = self.cast.all.lead_ms();
-        let relays = self.cast.relays_by_id();
+        let lead_ms = self.setup.all.lead_ms();
+        let relays = self.setup.relays_by_id();
         for settled in &self.seen.settled {
             let summary = &settled.summary;
             let epoch = self.epoch_of(settled.ended);
@@ -323,7 +328,7 @@ impl<'a> Judge<'a> {
             .fold(epoch, Epoch::max);
         let paid =
             self.paid.get(&relay).and_then(|paid| paid.range(covering..).map(|(_, at)| *at).min());
-        let last = self.seen.settled.last().map_or(moment, |it| it.ended);
+        let last = self.seen.settled.last().map_or(moment, |settled| settled.ended);
         paid.unwrap_or(last).ms_since(moment) as f64 / 1e3
     }
 
@@ -335,21 +340,23 @@ impl<'a> Judge<'a> {
         let mut failures = 0.0;
         let mut restorations = Vec::new();
         let mut transfer_times = Vec::new();
-        for note in &self.seen.notes {
-            match note {
-                Note::FirstByte { wait_s } => first_bytes.push(*wait_s),
-                Note::Recovered { wait_s } => recoveries.push(*wait_s),
-                Note::Restored { wait_s } => restorations.push(*wait_s),
-                Note::TransferTimes(times) => transfer_times.extend_from_slice(times),
-                Note::Stalls { seconds } => stalls.extend(seconds.iter().copied().map(f64::from)),
-                Note::Transfers { outcome, count } => {
+        for observation in &self.seen.observations {
+            match observation {
+                Observation::FirstByte { wait_s } => first_bytes.push(*wait_s),
+                Observation::Recovered { wait_s } => recoveries.push(*wait_s),
+                Observation::Restored { wait_s } => restorations.push(*wait_s),
+                Observation::TransferTimes(times) => transfer_times.extend_from_slice(times),
+                Observation::Stalls { seconds } => {
+                    stalls.extend(seconds.iter().copied().map(f64::from))
+                }
+                Observation::Transfers { outcome, count } => {
                     transfers += *count as f64;
                     failures += if outcome == DONE { 0.0 } else { *count as f64 };
                 }
                 _ => {}
             }
         }
-        let scenario = &self.cast.scenario;
+        let scenario = &self.setup.scenario;
         let (asked, moved) = self.goodput();
         let judged_s = (scenario.epochs - scenario.warmup_epochs) as f64 * scenario.size.epoch_s;
         let measures = &mut report.measures;
@@ -366,7 +373,7 @@ impl<'a> Judge<'a> {
     }
 
     fn recoveries(&self, histories: &Histories, report: &mut Report) {
-        let Cast { scenario, all, .. } = self.cast;
+        let Setup { scenario, all, .. } = self.setup;
         let timetable = self.seen.timetable;
         let epoch_s = scenario.size.epoch_s;
         let outages = Outages::of(scenario, all);
@@ -374,11 +381,11 @@ impl<'a> Judge<'a> {
         for healing in outages.healings() {
             let there = |index: usize| {
                 let mut later = histories[index].epochs.iter().skip(healing.at as usize + 1);
-                let next = later.find(|it| it.score_bps.is_some() || it.up);
-                all.relays[index].present_at(healing.at) && next.is_some_and(|it| it.up)
+                let next = later.find(|record| record.score_bps.is_some() || record.up);
+                all.relays[index].present_at(healing.at) && next.is_some_and(|record| record.up)
             };
             let moment = timetable.moment(healing.at);
-            let ends = self.seen.settled.iter().map(|it| it.ended);
+            let ends = self.seen.settled.iter().map(|settled| settled.ended);
             let last_end = ends.take_while(|&end| end <= moment).last().unwrap_or(timetable.zero);
             let cutoff =
                 |relay| if outages.had_blocked(relay, &healing) { moment } else { last_end };
@@ -386,8 +393,9 @@ impl<'a> Judge<'a> {
                 let mut given = self.claimed.get(&relay).into_iter().flat_map(BTreeMap::values);
                 given.any(|&given| given < cutoff(relay))
             };
-            let relays = (0..all.relays.len())
-                .filter(|&it| all.relays[it].traits.honest() && there(it) && had_receipts(it));
+            let relays = (0..all.relays.len()).filter(|&relay| {
+                all.relays[relay].traits.honest() && there(relay) && had_receipts(relay)
+            });
             let catch_up = |relay| {
                 let cutoff = cutoff(relay);
                 let head_start_s = moment.ms_since(cutoff) as f64 / 1e3;
@@ -399,16 +407,19 @@ impl<'a> Judge<'a> {
         report.measures.set("catch_up_epochs", quantile(&catch_ups, 1.0));
 
         let (mut answers, mut deaths) = (HashMap::<_, Vec<_>>::new(), 0.0);
-        for note in &self.seen.notes {
-            match *note {
-                Note::Answering { member, at } => answers.entry(member).or_default().push(at),
-                Note::Died { expected: false, .. } => deaths += 1.0,
+        for observation in &self.seen.observations {
+            match *observation {
+                Observation::Answering { member, at } => {
+                    answers.entry(member).or_default().push(at)
+                }
+                Observation::Died { expected: false, .. } => deaths += 1.0,
                 _ => {}
             }
         }
-        let end = timetable.moment(histories.first().map_or(0, |it| it.epochs.len()) as f64);
-        let rejoins = self.seen.notes.iter().filter_map(|note| {
-            let Note::Restarted { member, at } = *note else { return None };
+        let end =
+            timetable.moment(histories.first().map_or(0, |history| history.epochs.len()) as f64);
+        let rejoins = self.seen.observations.iter().filter_map(|observation| {
+            let Observation::Restarted { member, at } = *observation else { return None };
             let answered = answers.get(&member)?.iter().filter(|&&answered| answered >= at).min();
             let waited = answered.unwrap_or(&end).ms_since(at) as f64 / 1e3 / epoch_s;
             Some(outages.rejoin(member, timetable.epoch_at(at), waited))
@@ -420,10 +431,14 @@ impl<'a> Judge<'a> {
     fn footprints(&self, report: &mut Report) {
         let (mut validators, mut validator_peak, mut relay_peak) =
             (BTreeMap::<_, u64>::new(), None, None);
-        for note in &self.seen.notes {
-            match *note {
-                Note::Footprint {
-                    member: Member::Validator(_), epoch, bytes, peak_bytes, ..
+        for observation in &self.seen.observations {
+            match *observation {
+                Observation::Footprint {
+                    member: Member::Validator(_),
+                    epoch,
+                    bytes,
+                    peak_bytes,
+                    ..
                 } => {
                     validators
                         .entry(epoch)
@@ -431,14 +446,14 @@ impl<'a> Judge<'a> {
                         .or_insert(bytes);
                     validator_peak = validator_peak.max(Some(peak_bytes));
                 }
-                Note::Footprint { member: Member::Relay(_), peak_bytes, .. } => {
+                Observation::Footprint { member: Member::Relay(_), peak_bytes, .. } => {
                     relay_peak = relay_peak.max(Some(peak_bytes));
                 }
                 _ => {}
             }
         }
         let before_end =
-            |epochs| validators.get(&(self.cast.scenario.epochs as usize).checked_sub(epochs)?);
+            |epochs| validators.get(&(self.setup.scenario.epochs as usize).checked_sub(epochs)?);
         let growth = before_end(1)
             .zip(before_end(5))
             .and_then(|(now, then)| ratio(*now as f64, *then as f64));
@@ -449,10 +464,10 @@ impl<'a> Judge<'a> {
 
     /// Voids the run if a host's processors, and not the shapers, set its limits.
     pub fn strain(&self, report: &mut Report) {
-        let judged = self.cast.scenario.judged();
+        let judged = self.setup.scenario.judged();
         let mut hosts = BTreeMap::<_, [f64; 3]>::new();
-        for note in &self.seen.notes {
-            if let Note::Strain { host, epoch, lagging, starved, busy } = *note
+        for observation in &self.seen.observations {
+            if let Observation::Strain { host, epoch, lagging, starved, busy } = *observation
                 && judged.contains(&epoch)
             {
                 let means = hosts.entry(host).or_default().iter_mut().zip([lagging, starved, busy]);
@@ -467,7 +482,7 @@ impl<'a> Judge<'a> {
             let busy = busy * 100.0;
             report.void(format!("a host's processors were {busy:.0}% busy, and it was behind {behind:.0}% of the time"));
         }
-        if self.cast.script.control.is_none() {
+        if self.setup.spec.control.is_none() {
             report.measures.set("host_behind_share", behind);
             report.measures.set("host_busy_share", busy);
         }

@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::node::{Circumstances, Node};
+use super::node::{Environment, Node};
 use super::process::Process;
 use super::user::Device;
-use super::{Note, Stage};
+use super::{Observation, Testbed};
 use crate::disk::Disk;
+use crate::libc_shim::{Condition, true_time};
 use crate::population::Member;
-use crate::quirks::{Condition, true_time};
 
 /// One member's machine.
 #[derive(Debug)]
@@ -30,7 +30,7 @@ pub struct Machine {
 #[derive(Debug)]
 struct State {
     node: Option<Box<dyn Node>>,
-    circumstances: Circumstances,
+    environment: Environment,
     holds: usize,
     freezes: usize,
     /// Until then, the node has a good reason to die.
@@ -41,9 +41,9 @@ impl Machine {
     /// A machine that is held down until its member arrives.
     pub fn new(member: Member, disk: Disk, clock_ahead_s: f64) -> Self {
         let condition = Condition { clock_ahead_s, sync_ms: 0.0 };
-        let host_behind_ns = crate::quirks::host_behind_ns();
-        let circumstances = Circumstances { condition, host_behind_ns, ..Circumstances::default() };
-        let state = State { node: None, circumstances, holds: 1, freezes: 0, excused_until: None };
+        let host_behind_ns = crate::libc_shim::host_behind_ns();
+        let environment = Environment { condition, host_behind_ns, ..Environment::default() };
+        let state = State { node: None, environment, holds: 1, freezes: 0, excused_until: None };
         Self { member, disk, state: Mutex::new(state), returned: Mutex::default() }
     }
 
@@ -55,26 +55,26 @@ impl Machine {
     }
 
     /// Asks the node to finish, and holds it down once it has.
-    pub fn dismiss(&self) {
+    pub fn terminate(&self) {
         let mut state = self.state.lock();
         state.holds += 1;
-        state.node.iter_mut().for_each(|node| node.dismiss());
+        state.node.iter_mut().for_each(|node| node.terminate());
     }
 
     /// Gives a hold back.
-    pub fn release(&self, stage: &Arc<Stage>) -> anyhow::Result<()> {
+    pub fn release(&self, testbed: &Arc<Testbed>) -> anyhow::Result<()> {
         let mut state = self.state.lock();
         state.holds -= 1;
         if state.holds == 0 {
             state.node.take().into_iter().for_each(|mut node| node.kill());
         }
-        self.start(&mut state, stage)
+        self.start(&mut state, testbed)
     }
 
     /// Gives back the hold of a fault, from which the node now has to recover.
-    pub fn restart(&self, stage: &Arc<Stage>) -> anyhow::Result<()> {
-        stage.note(Note::Restarted { member: self.member, at: true_time() });
-        self.release(stage)
+    pub fn restart(&self, testbed: &Arc<Testbed>) -> anyhow::Result<()> {
+        testbed.observe(Observation::Restarted { member: self.member, at: true_time() });
+        self.release(testbed)
     }
 
     /// Freezes the node, or takes one freeze back.
@@ -85,11 +85,11 @@ impl Machine {
         state.node.iter_mut().for_each(|node| node.freeze(frozen));
     }
 
-    /// Changes its circumstances, for this node and any after it.
-    pub fn change(&self, change: impl FnOnce(&mut Circumstances)) {
-        let State { node, circumstances, .. } = &mut *self.state.lock();
-        change(circumstances);
-        node.iter_mut().for_each(|node| node.brief(circumstances));
+    /// Changes its environment, for this node and any after it.
+    pub fn change(&self, change: impl FnOnce(&mut Environment)) {
+        let State { node, environment, .. } = &mut *self.state.lock();
+        change(environment);
+        node.iter_mut().for_each(|node| node.update(environment));
     }
 
     /// Expects that the node may die in the next while.
@@ -109,20 +109,25 @@ impl Machine {
     }
 
     /// Starts the node again if it has died by itself.
-    pub fn tend(&self, stage: &Arc<Stage>) -> anyhow::Result<()> {
+    pub fn supervise(&self, testbed: &Arc<Testbed>) -> anyhow::Result<()> {
         let mut state = self.state.lock();
-        let Some(last_words) = state.node.as_mut().and_then(|node| node.ended()) else {
+        let Some(last_log_line) = state.node.as_mut().and_then(|node| node.ended()) else {
             return Ok(());
         };
         state.node = None;
         if state.holds == 0 {
             let expected = state.excused_until.is_some_and(|until| Instant::now() < until);
             if !expected {
-                stage.say(format!("{} died: {last_words}", self.member));
+                testbed.say(format!("{} died: {last_log_line}", self.member));
             }
-            stage.note(Note::Died { member: self.member, at: true_time(), expected, last_words });
+            testbed.observe(Observation::Died {
+                member: self.member,
+                at: true_time(),
+                expected,
+                last_log_line,
+            });
         }
-        self.start(&mut state, stage)
+        self.start(&mut state, testbed)
     }
 
     /// The node's process, if it is running in one of its own.
@@ -131,24 +136,24 @@ impl Machine {
     }
 
     /// Starts a second copy of the member beside it, from the folder that this event has filled.
-    pub fn twin(&self, stage: &Arc<Stage>, event: usize) -> anyhow::Result<Box<dyn Node>> {
-        let circumstances = self.state.lock().circumstances.clone();
-        self.launch(stage, &Circumstances { twin: Some(event), ..circumstances })
+    pub fn twin(&self, testbed: &Arc<Testbed>, event: usize) -> anyhow::Result<Box<dyn Node>> {
+        let environment = self.state.lock().environment.clone();
+        self.launch(testbed, &Environment { twin: Some(event), ..environment })
     }
 
-    fn launch(&self, stage: &Arc<Stage>, now: &Circumstances) -> anyhow::Result<Box<dyn Node>> {
+    fn launch(&self, testbed: &Arc<Testbed>, now: &Environment) -> anyhow::Result<Box<dyn Node>> {
         Ok(match self.member {
             Member::User(index) => {
-                let data = now.data(&stage.cast.home(self.member));
-                Box::new(Device::start(stage, index, data, now, now.twin.is_some())?)
+                let data = now.data(&testbed.setup.home(self.member));
+                Box::new(Device::start(testbed, index, data, now, now.twin.is_some())?)
             }
-            member => Box::new(Process::start(stage, member, now)?),
+            member => Box::new(Process::start(testbed, member, now)?),
         })
     }
 
-    fn start(&self, state: &mut State, stage: &Arc<Stage>) -> anyhow::Result<()> {
-        if state.holds == 0 && !stage.over() {
-            let mut node = self.launch(stage, &state.circumstances)?;
+    fn start(&self, state: &mut State, testbed: &Arc<Testbed>) -> anyhow::Result<()> {
+        if state.holds == 0 && !testbed.over() {
+            let mut node = self.launch(testbed, &state.environment)?;
             node.freeze(state.freezes > 0);
             state.node = Some(node);
         }

@@ -6,11 +6,11 @@
 //!
 //! On many hosts, the same command line is started on each. `docs/lab.md` has the details.
 
+mod active_transfers;
 pub mod address;
-mod bulletin;
-mod cast;
+mod coordinator;
+mod counters;
 mod events;
-mod habits;
 mod host;
 mod idle;
 mod judge;
@@ -18,18 +18,18 @@ mod machine;
 pub mod member;
 mod net;
 mod node;
-mod note;
+mod observation;
 mod observer;
 pub mod origin;
 mod process;
+mod reports;
 mod sandbox;
-mod stage;
-mod tally;
+mod setup;
+mod testbed;
 mod timetable;
-mod underway;
 mod user;
-mod visit;
-mod votes;
+mod user_session;
+mod workload;
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
@@ -37,12 +37,12 @@ use std::process::{Child, Command, ExitCode};
 
 use anyhow::{Context, ensure};
 
-pub use self::cast::Cast;
-use self::cast::{Control, Script};
 use self::judge::Judge;
-pub use self::note::Note;
-use self::note::Seen;
-pub use self::stage::Stage;
+pub use self::observation::Observation;
+use self::observation::Observations;
+pub use self::setup::Setup;
+use self::setup::{Control, Spec};
+pub use self::testbed::Testbed;
 pub use self::timetable::Timetable;
 use crate::population::Population;
 use crate::scenario::{Changes, Nat, Scenario};
@@ -84,8 +84,8 @@ pub fn run(
     options: &Options,
     out: &Path,
 ) -> anyhow::Result<ExitCode> {
-    let script = Script { text, changes, tuning: options.tune.clone(), control: options.control };
-    let scenario = script.scenario()?;
+    let spec = Spec { text, changes, tuning: options.tune.clone(), control: options.control };
+    let scenario = spec.scenario()?;
     check_tools(&scenario)?;
     if let Some(code) = sandbox::enter()? {
         return Ok(code);
@@ -104,15 +104,19 @@ pub fn run(
         (Control::Unprobed, "goodput_share"),
         (Control::Truthful, "cheater_gain"),
     ];
-    let mut controls: Vec<_> =
-        wanted.into_iter().filter(|it| scenario.targets.need(it.1)).map(|it| it.0).collect();
+    let mut controls: Vec<_> = wanted
+        .into_iter()
+        .filter(|entry| scenario.targets.need(entry.1))
+        .map(|entry| entry.0)
+        .collect();
     controls.dedup();
     controls.retain(|_| options.control.is_none() && !options.no_control);
     let room = std::thread::available_parallelism()?.get() >= ROOM_FOR_A_CONTROL
         && options.hosts.is_empty();
-    let mut beside = controls.first().filter(|_| room).map(|&it| start_control(it)).transpose()?;
+    let mut beside =
+        controls.first().filter(|_| room).map(|&control| start_control(control)).transpose()?;
 
-    let seen = host::act(script, out, options.addresses()?, options.host_index.unwrap_or(0))?;
+    let seen = host::act(spec, out, options.addresses()?, options.host_index.unwrap_or(0))?;
     for &control in &controls {
         let status = beside.take().map_or_else(|| start_control(control), Ok)?.wait()?;
         ensure!(status.success(), "the {control} control run ended with {status}");
@@ -125,17 +129,17 @@ pub fn run(
 /// Writes the report from what a run left in its folder.
 pub fn conclude(out: &Path) -> anyhow::Result<ExitCode> {
     let load = |folder: &Path| {
-        let seen: Seen = serde_json::from_slice(&std::fs::read(folder.join(SEEN))?)?;
-        anyhow::Ok((Cast::load(folder)?, seen))
+        let seen: Observations = serde_json::from_slice(&std::fs::read(folder.join(SEEN))?)?;
+        anyhow::Ok((Setup::load(folder)?, seen))
     };
-    let (cast, seen) =
+    let (setup, seen) =
         load(out).with_context(|| format!("no live run ended in {}", out.display()))?;
-    let judge = Judge::new(&cast, &seen);
+    let judge = Judge::new(&setup, &seen);
     let histories = judge.histories();
     let mut report = judge.report(&histories);
     for control in Control::ALL {
-        let Ok((its_cast, its_seen)) = load(&control.folder(out)) else { continue };
-        let other = Judge::new(&its_cast, &its_seen);
+        let Ok((its_setup, its_seen)) = load(&control.folder(out)) else { continue };
+        let other = Judge::new(&its_setup, &its_seen);
         let theirs = other.histories();
         let its_report = other.report(&theirs);
         let theirs_too = |line: &String| format!("in the {control} control run, {line}");
@@ -144,12 +148,12 @@ pub fn conclude(out: &Path) -> anyhow::Result<ExitCode> {
             its_report
                 .not_run
                 .iter()
-                .filter(|it| !cast.scenario.not_run.contains(it))
+                .filter(|line| !setup.scenario.not_run.contains(line))
                 .map(theirs_too),
         );
         if control == Control::Calm {
             let share =
-                measures::victim_score_share(&cast.scenario, &cast.all, &histories, &theirs);
+                measures::victim_score_share(&setup.scenario, &setup.all, &histories, &theirs);
             report.measures.set("victim_score_share", share);
             judge.partition_goodput(&other, &mut report);
             let times = [&report, &its_report].map(|run| run.measures.get("transfer_time_p95_s"));
@@ -157,7 +161,7 @@ pub fn conclude(out: &Path) -> anyhow::Result<ExitCode> {
                 report.measures.set("transfer_time_ratio", measures::ratio(here, calm));
             }
         } else if control == Control::Truthful {
-            measures::gain(&cast.scenario, &cast.all, &histories, &theirs, &mut report);
+            measures::gain(&setup.scenario, &setup.all, &histories, &theirs, &mut report);
         } else {
             report
                 .measures
@@ -167,10 +171,10 @@ pub fn conclude(out: &Path) -> anyhow::Result<ExitCode> {
     for (count, what) in judge.complaints().iter().take(12) {
         eprintln!("{count:>8} times, {what}");
     }
-    let code = report.conclude(&cast.scenario.targets, out)?;
+    let code = report.conclude(&setup.scenario.targets, out)?;
     let traffic: Vec<_> = judge.seconds().into_values().collect();
-    std::fs::write(out.join("votes.csv"), votes::table(&cast, &seen)?)?;
-    html::write(&cast.scenario, &cast.all, &histories, &traffic, &report, out)?;
+    std::fs::write(out.join("votes.csv"), reports::table(&setup, &seen)?)?;
+    html::write(&setup.scenario, &setup.all, &histories, &traffic, &report, out)?;
     Ok(code)
 }
 
@@ -184,7 +188,7 @@ impl Options {
         let resolve = |host: &String| {
             let found = (host.as_str(), port).to_socket_addrs().ok();
             found
-                .and_then(|mut it| it.find(SocketAddr::is_ipv4))
+                .and_then(|mut addresses| addresses.find(SocketAddr::is_ipv4))
                 .with_context(|| format!("{host} has no IPv4 address"))
         };
         self.hosts.iter().map(resolve).collect()
@@ -218,12 +222,15 @@ fn check_tools(scenario: &Scenario) -> anyhow::Result<()> {
 
 /// Clears a folder of what an earlier run left, and of nothing else.
 fn clear(out: &Path) {
-    if out.join(Cast::PLAN).exists() {
+    if out.join(Setup::PLAN).exists() {
         let controls = Control::ALL.map(|control| control.folder(out));
-        let folders = ["machines", "logs", "record"].map(|it| out.join(it));
-        folders.into_iter().chain(controls).for_each(|it| drop(std::fs::remove_dir_all(it)));
-        let files = [SEEN, "report.json", "report.html", "relays.csv", "votes.csv", Cast::PLAN];
-        files.into_iter().for_each(|it| drop(std::fs::remove_file(out.join(it))));
+        let folders = ["machines", "logs", "record"].map(|name| out.join(name));
+        folders
+            .into_iter()
+            .chain(controls)
+            .for_each(|folder| drop(std::fs::remove_dir_all(folder)));
+        let files = [SEEN, "report.json", "report.html", "relays.csv", "votes.csv", Setup::PLAN];
+        files.into_iter().for_each(|name| drop(std::fs::remove_file(out.join(name))));
     }
 }
 

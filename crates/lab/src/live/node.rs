@@ -6,16 +6,16 @@ use serde::{Deserialize, Serialize};
 
 use super::Timetable;
 use crate::disk::Disk;
-use crate::quirks::Condition;
+use crate::libc_shim::Condition;
 
 /// A running node: a process, or for a user, a thread.
 pub trait Node: Send + std::fmt::Debug {
     /// Stops it in its tracks, or lets it go on.
     fn freeze(&mut self, frozen: bool);
-    /// Tells it of a change in its circumstances.
-    fn brief(&mut self, circumstances: &Circumstances);
+    /// Tells it of a change in its environment.
+    fn update(&mut self, environment: &Environment);
     /// Asks it to finish.
-    fn dismiss(&mut self);
+    fn terminate(&mut self);
     /// Ends it at once, and waits until it is gone.
     fn kill(&mut self);
     /// What it last said, if it has ended.
@@ -26,7 +26,7 @@ pub trait Node: Send + std::fmt::Debug {
 
 /// What the lab changes about a machine while its node runs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Circumstances {
+pub struct Environment {
     /// Its clock and disk.
     pub condition: Condition,
     /// How far its host's real clock is behind the first host's.
@@ -41,7 +41,7 @@ pub struct Circumstances {
     pub twin: Option<usize>,
 }
 
-impl Circumstances {
+impl Environment {
     /// The node's data folder, on a machine whose disk is under `home`.
     pub fn data(&self, home: &Path) -> PathBuf {
         self.twin.map_or(Disk::data_under(home), |event| Disk::twin_under(home, event))

@@ -12,12 +12,12 @@ use tollgate_checker::{Reader, Recorder};
 use tollgate_protocol::{ChannelId, ChannelState, Endpoint, Epoch, Timestamp, Transaction};
 use tollgate_uplink::Uplink;
 
-use super::Cast;
+use super::Setup;
 use super::net::Namespace;
 use crate::api;
+use crate::libc_shim::true_time;
 use crate::population::Member;
-use crate::quirks::true_time;
-use crate::reading::{Settled, audit, fetch, persist, recorded_uplink};
+use crate::reading::{Settled, audit, fetch, recorded_uplink, retry};
 
 /// A reader on the lab's internet. The origins share its threads.
 pub struct Observer {
@@ -31,7 +31,7 @@ pub struct Observer {
 
 impl Observer {
     /// Starts its threads, in this namespace.
-    pub fn start(cast: &Cast, outside: &Namespace, recorder: Recorder) -> anyhow::Result<Self> {
+    pub fn start(setup: &Setup, outside: &Namespace, recorder: Recorder) -> anyhow::Result<Self> {
         let outside = outside.clone();
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(std::thread::available_parallelism()?.get().min(6))
@@ -39,10 +39,10 @@ impl Observer {
             .on_thread_start(move || outside.enter().expect("the lab made this namespace"))
             .enable_all()
             .build()?;
-        let endpoints = cast.endpoints.clone();
+        let endpoints = setup.endpoints.clone();
         let reader =
-            Arc::new(Reader::new(cast.network.clone(), endpoints.clone(), recorder.clone()));
-        let uplink = recorded_uplink(&cast.network, &endpoints, &recorder);
+            Arc::new(Reader::new(setup.network.clone(), endpoints.clone(), recorder.clone()));
+        let uplink = recorded_uplink(&setup.network, &endpoints, &recorder);
         Ok(Self { runtime, uplink, endpoints, recorder, reader, settled: Arc::default() })
     }
 
@@ -60,9 +60,9 @@ impl Observer {
     }
 
     /// Waits for the first block, and returns when epoch 0 began.
-    pub fn dawn(&self) -> anyhow::Result<Timestamp> {
+    pub fn epoch_zero(&self) -> anyhow::Result<Timestamp> {
         let uplink = self.uplink.clone();
-        let tip = self.run(async move { persist(|| uplink.tip()).await })?;
+        let tip = self.run(async move { retry(|| uplink.tip()).await })?;
         let tip = tip.context("the validators made no block; see logs/validator-0.log")?;
         let epochs_ms = tip.epoch.next().0 * self.uplink.network().params().epoch_ms;
         Ok(Timestamp(tip.epoch_ends.0 - epochs_ms))
@@ -81,7 +81,7 @@ impl Observer {
                 match fetch(&uplink, next).await {
                     Ok(mut epoch) => {
                         let ahead_ms =
-                            uplink.tip().await.map_or(0, |it| it.time.ms_since(true_time()));
+                            uplink.tip().await.map_or(0, |tip| tip.time.ms_since(true_time()));
                         if ahead_ms > lead_ms {
                             epoch.ended = Timestamp(epoch.ended.0 + lead_ms - ahead_ms);
                         }
@@ -113,9 +113,8 @@ impl Observer {
         self.run(async move {
             let mut states = Vec::new();
             for some in ids.chunks(Transaction::MAX_ITEMS) {
-                states.extend(
-                    persist(|| uplink.channels(some.to_vec())).await?.into_iter().flatten(),
-                );
+                states
+                    .extend(retry(|| uplink.channels(some.to_vec())).await?.into_iter().flatten());
             }
             Ok(states)
         })?
@@ -125,10 +124,8 @@ impl Observer {
     pub fn leader(&self) -> anyhow::Result<usize> {
         let endpoints = self.endpoints.clone();
         self.run(async move {
-            persist(|| async {
-                api::leader(&endpoints).await.context("no validator named a leader")
-            })
-            .await
+            retry(|| async { api::leader(&endpoints).await.context("no validator named a leader") })
+                .await
         })?
     }
 

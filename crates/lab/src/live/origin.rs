@@ -17,8 +17,8 @@ use tokio::net::TcpSocket;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::address::Owner;
-use crate::dice::Stream;
 use crate::population::Origin;
+use crate::rng_seed::Prng;
 
 const PORT: u16 = 443;
 const CHUNK: usize = 16 << 10;
@@ -71,8 +71,8 @@ pub fn address(which: u8) -> SocketAddr {
 /// The origins that a seat's operator would choose to fetch from: those that are faster than its own
 /// link, or failing any, the fastest.
 pub fn fast(origins: &[Origin], link_mbps: f64) -> Vec<SocketAddr> {
-    let enough = origins.iter().map(|it| it.mbps).fold(0.0, f64::max).min(link_mbps);
-    let fast = origins.iter().zip(1..=u8::MAX).filter(|(it, _)| it.mbps >= enough);
+    let enough = origins.iter().map(|origin| origin.mbps).fold(0.0, f64::max).min(link_mbps);
+    let fast = origins.iter().zip(1..=u8::MAX).filter(|(origin, _)| origin.mbps >= enough);
     fast.map(|(_, which)| address(which)).collect()
 }
 
@@ -112,7 +112,7 @@ impl Transfer {
 
     /// What asks the origin for it.
     pub fn header(self) -> Vec<u8> {
-        let route = self.route.map(|it| [it.user, it.entry, it.exit.unwrap_or(NOBODY)]);
+        let route = self.route.map(|route| [route.user, route.entry, route.exit.unwrap_or(NOBODY)]);
         let words = [MAGIC, self.up, self.down].into_iter().chain(route.unwrap_or([NOBODY; 3]));
         words.flat_map(u32::to_be_bytes).chain(self.seed.to_be_bytes()).collect()
     }
@@ -139,7 +139,7 @@ impl std::fmt::Display for Transfer {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self { seed, up, down, route } = self;
         write!(f, "transfer {seed:016x} ({up} up, {down} down")?;
-        let relays = route.iter().flat_map(|it| [Some(it.entry), it.exit]).flatten();
+        let relays = route.iter().flat_map(|route| [Some(route.entry), route.exit]).flatten();
         relays.into_iter().try_for_each(|relay| write!(f, ", by relay {relay}"))?;
         write!(f, ")")
     }
@@ -184,7 +184,7 @@ where
 
 /// The chunks of a payload, which no relay could compress or make up.
 fn payload(seed: u64, length: u32) -> impl Iterator<Item = Vec<u8>> {
-    let mut bytes = Stream::seed_from_u64(seed);
+    let mut bytes = Prng::seed_from_u64(seed);
     (0..length as usize).step_by(CHUNK).map(move |start| {
         let mut chunk = vec![0; CHUNK.min(length as usize - start)];
         bytes.fill_bytes(&mut chunk);

@@ -1,6 +1,6 @@
 //! A validator, relay or seat as its host sees it: a process of this same program, on its own line.
 //!
-//! It reads its [`Circumstances`] from its input and writes [`Note`]s to its output, a line of JSON
+//! It reads its [`Environment`] from its input and writes [`Observation`]s to its output, a line of JSON
 //! each. What it logs goes to a file.
 
 use std::fs::File;
@@ -13,8 +13,8 @@ use anyhow::Context;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use super::node::{Circumstances, Node};
-use super::{Note, Stage};
+use super::node::{Environment, Node};
+use super::{Observation, Testbed};
 use crate::population::Member;
 
 /// A member's process.
@@ -26,24 +26,28 @@ pub struct Process {
 
 impl Process {
     /// Starts a member.
-    pub fn start(stage: &Arc<Stage>, member: Member, now: &Circumstances) -> anyhow::Result<Self> {
-        let log = stage.cast.out.join(format!("logs/{member}.log"));
+    pub fn start(
+        testbed: &Arc<Testbed>,
+        member: Member,
+        now: &Environment,
+    ) -> anyhow::Result<Self> {
+        let log = testbed.setup.out.join(format!("logs/{member}.log"));
         let mut command = crate::child::node();
-        command.arg("member").arg(serde_json::to_string(&member)?).arg(&stage.cast.out);
+        command.arg("member").arg(serde_json::to_string(&member)?).arg(&testbed.setup.out);
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
         command.stderr(File::options().create(true).append(true).open(&log)?);
         let spawn = || command.spawn().with_context(|| format!("cannot start {member}"));
-        let mut child = stage.net.machine(stage.wire(member, now.line)).run(spawn)?;
+        let mut child = testbed.net.machine(testbed.wire(member, now.line)).run(spawn)?;
         let output = child.stdout.take().context("no pipe")?;
-        let stage = stage.clone();
+        let testbed = testbed.clone();
         std::thread::spawn(move || {
             let lines = BufReader::new(output).lines().map_while(Result::ok);
             lines
-                .filter_map(|line| serde_json::from_str::<Note>(&line).ok())
-                .for_each(|it| stage.note(it));
+                .filter_map(|line| serde_json::from_str::<Observation>(&line).ok())
+                .for_each(|observation| testbed.observe(observation));
         });
         let mut process = Self { child, log };
-        process.brief(now);
+        process.update(now);
         Ok(process)
     }
 
@@ -58,16 +62,15 @@ impl Node for Process {
         self.signal(if frozen { Signal::SIGSTOP } else { Signal::SIGCONT });
     }
 
-    fn brief(&mut self, circumstances: &Circumstances) {
-        if let (Some(input), Ok(line)) =
-            (&mut self.child.stdin, serde_json::to_string(circumstances))
+    fn update(&mut self, environment: &Environment) {
+        if let (Some(input), Ok(line)) = (&mut self.child.stdin, serde_json::to_string(environment))
         {
             // If it has died, its successor will be told.
             let _ = input.write_all(format!("{line}\n").as_bytes());
         }
     }
 
-    fn dismiss(&mut self) {
+    fn terminate(&mut self) {
         self.signal(Signal::SIGTERM);
     }
 

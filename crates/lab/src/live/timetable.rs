@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::Timestamp;
 
-use crate::quirks::true_time;
+use crate::libc_shim::true_time;
 
 /// Turns epochs into true time and back.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

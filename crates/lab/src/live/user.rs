@@ -15,18 +15,18 @@ use tollgate_uplink::Direct;
 
 use super::address::{CLONE_ADDRESS, Owner};
 use super::net::{Net, Wire};
-use super::node::{Circumstances, Node};
-use super::visit::Visit;
-use super::{Note, Stage, habits};
-use crate::attack::{Rogue, Stash};
+use super::node::{Environment, Node};
+use super::user_session::UserSession;
+use super::{Observation, Testbed, workload};
+use crate::attack::{Attacker, WithheldReceipts};
+use crate::libc_shim::MachineFaults;
 use crate::population::Member;
-use crate::quirks::Quirks;
 
 /// A user's thread, as its host sees it.
 #[derive(Debug)]
 pub struct Device {
     switch: Arc<Switch>,
-    quirks: &'static Quirks,
+    libc_shim: &'static MachineFaults,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -48,24 +48,25 @@ enum Position {
 impl Device {
     /// Starts a user, or a clone of it, with its wallet in `data`.
     pub fn start(
-        stage: &Arc<Stage>,
+        testbed: &Arc<Testbed>,
         user: usize,
         data: PathBuf,
-        now: &Circumstances,
+        now: &Environment,
         clone: bool,
     ) -> anyhow::Result<Self> {
         // The C library's callers cannot be told of a lifetime, and this is sixteen bytes.
-        let quirks: &Quirks = Box::leak(Box::new(Quirks::none()));
-        quirks.set(now.condition);
-        let stage = stage.clone();
+        let libc_shim: &MachineFaults = Box::leak(Box::new(MachineFaults::none()));
+        libc_shim.set(now.condition);
+        let testbed = testbed.clone();
         let switch = Arc::new(Switch::default());
-        let life = Life { stage: stage.clone(), user, data, clone, quirks, switch: switch.clone() };
+        let life =
+            Life { testbed: testbed.clone(), user, data, clone, libc_shim, switch: switch.clone() };
         let thread = std::thread::Builder::new().name("user".to_owned()).spawn(move || {
             if let Err(error) = life.live() {
-                stage.note(Note::NotRun(format!("a user: {error:#}")));
+                testbed.observe(Observation::NotRun(format!("a user: {error:#}")));
             }
         })?;
-        Ok(Self { switch, quirks, thread: Some(thread) })
+        Ok(Self { switch, libc_shim, thread: Some(thread) })
     }
 }
 
@@ -74,22 +75,26 @@ impl Node for Device {
         self.switch.set(if frozen { Position::Frozen } else { Position::On });
     }
 
-    fn brief(&mut self, circumstances: &Circumstances) {
-        self.quirks.set(circumstances.condition);
+    fn update(&mut self, environment: &Environment) {
+        self.libc_shim.set(environment.condition);
     }
 
-    fn dismiss(&mut self) {
+    fn terminate(&mut self) {
         self.switch.set(Position::Off);
     }
 
     fn kill(&mut self) {
-        self.dismiss();
+        self.terminate();
         self.thread.take().map(JoinHandle::join);
     }
 
     /// A user with no sessions left has not died.
     fn ended(&mut self) -> Option<String> {
-        self.thread.take_if(|it| it.is_finished())?.join().err().map(|_| "it panicked".to_owned())
+        self.thread
+            .take_if(|thread| thread.is_finished())?
+            .join()
+            .err()
+            .map(|_| "it panicked".to_owned())
     }
 
     fn pid(&self) -> Option<u32> {
@@ -112,7 +117,7 @@ impl Switch {
         loop {
             let off = {
                 let mut position = self.position.lock();
-                self.moved.1.wait_while(&mut position, |it| *it == Position::Frozen);
+                self.moved.1.wait_while(&mut position, |now| *now == Position::Frozen);
                 *position == Position::Off
             };
             if off {
@@ -124,34 +129,34 @@ impl Switch {
 }
 
 struct Life {
-    stage: Arc<Stage>,
+    testbed: Arc<Testbed>,
     user: usize,
     data: PathBuf,
     clone: bool,
-    quirks: &'static Quirks,
+    libc_shim: &'static MachineFaults,
     switch: Arc<Switch>,
 }
 
 impl Life {
     fn live(self) -> anyhow::Result<()> {
-        let Self { ref stage, user, clone, quirks, .. } = self;
-        let internet = &stage.net.internet;
-        let timetable = stage.timetable();
-        if stage.cast.all.users[user].traits.adversary.is_some() {
+        let Self { ref testbed, user, clone, libc_shim, .. } = self;
+        let internet = &testbed.net.internet;
+        let timetable = testbed.timetable();
+        if testbed.setup.all.users[user].traits.adversary.is_some() {
             return self.cheat();
         }
-        stage.net.machine(Wire::Users).enter()?;
-        quirks.adopt();
-        let sessions = habits::sessions(&stage.cast.scenario, &stage.cast.all, user, clone);
+        testbed.net.machine(Wire::Users).enter()?;
+        libc_shim.adopt();
+        let sessions = workload::sessions(&testbed.setup.scenario, &testbed.setup.all, user, clone);
         for session in sessions.iter().filter(|session| session.ends > timetable.now()) {
             let runtime = tokio::runtime::Builder::new_current_thread()
-                .on_thread_start(|| quirks.adopt())
+                .on_thread_start(|| libc_shim.adopt())
                 .thread_keep_alive(Duration::from_secs(1))
                 .enable_all()
                 .build()?;
             let which = if clone { CLONE_ADDRESS } else { internet.user_address(user) };
             let source = Owner::Member(Member::User(user), which).address().into();
-            let visit = Visit::new(stage, user, session, source, &self.data);
+            let user_session = UserSession::new(testbed, user, session, source, &self.data);
             let vanish = || {
                 if !clone {
                     internet.move_user(user, (which + 1) % CLONE_ADDRESS);
@@ -161,10 +166,10 @@ impl Life {
                 tokio::select! {
                     biased;
                     () = self.switch.obey() => Ok(true),
-                    made = visit.make(vanish) => made.map(|()| false),
+                    made = user_session.make(vanish) => made.map(|()| false),
                 }
             });
-            stage.tally.left(user);
+            testbed.counters.left(user);
             if off? {
                 break;
             }
@@ -174,25 +179,25 @@ impl Life {
 
     /// A cheater does nothing else, and does not trouble to live behind a firewall.
     fn cheat(&self) -> anyhow::Result<()> {
-        let stage = &self.stage;
-        let walled = Net::walled(&self.stage.cast.scenario);
-        stage.net.machine(if walled { Wire::Outside } else { Wire::Users }).enter()?;
+        let testbed = &self.testbed;
+        let walled = Net::walled(&self.testbed.setup.scenario);
+        testbed.net.machine(if walled { Wire::Outside } else { Wire::Users }).enter()?;
         let address =
-            Owner::Member(Member::User(self.user), stage.net.internet.user_address(self.user));
+            Owner::Member(Member::User(self.user), testbed.net.internet.user_address(self.user));
         let source = (!walled).then(|| address.address().into());
-        let routes = stage
-            .cast
-            .endpoints
-            .iter()
-            .map(|endpoint| Arc::new(Direct::new(stage.cast.network.id(), endpoint, source)));
-        let routes = routes.map(|route| stage.recorder.tap(&stage.cast.network, route)).collect();
-        let Some(rogue) = Rogue::of_user(stage, self.user, routes) else { return Ok(()) };
-        let rogue = Rogue { source, ..rogue };
-        let stash = Stash::default();
+        let routes =
+            testbed.setup.endpoints.iter().map(|endpoint| {
+                Arc::new(Direct::new(testbed.setup.network.id(), endpoint, source))
+            });
+        let routes =
+            routes.map(|route| testbed.recorder.tap(&testbed.setup.network, route)).collect();
+        let Some(attacker) = Attacker::of_user(testbed, self.user, routes) else { return Ok(()) };
+        let attacker = Attacker { source, ..attacker };
+        let withheld = WithheldReceipts::default();
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             tokio::select! {
                 () = self.switch.obey() => Ok(()),
-                () = rogue.scheme(&stash) => Ok(()),
+                () = attacker.scheme(&withheld) => Ok(()),
             }
         })
     }

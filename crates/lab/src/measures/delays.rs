@@ -3,7 +3,7 @@
 use super::{RelayHistory, Run, quantile};
 use crate::population::Member;
 use crate::report::Measures;
-use crate::scenario::Happening;
+use crate::scenario::EventKind;
 
 impl Run<'_> {
     /// A score has followed its link once it is no more than this many times the link.
@@ -45,7 +45,7 @@ impl Run<'_> {
         let epoch_s = self.scenario.size.epoch_s;
         let mut times = Vec::new();
         for (place, event) in self.scenario.events.iter().enumerate() {
-            let Happening::ThrottleLinks { factor: factor @ ..1.0 } = event.kind else { continue };
+            let EventKind::ThrottleLinks { factor: factor @ ..1.0 } = event.kind else { continue };
             let starts = event.starts(epoch_s);
             for member in self.all.victims(self.scenario, place) {
                 let Member::Relay(index) = member else { continue };

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use super::{RelayHistory, Run, ratio};
 use crate::population::Member;
 use crate::report::Measures;
-use crate::scenario::Happening;
+use crate::scenario::EventKind;
 
 /// A transfer that is longer than this is timed.
 pub const TIMED_TRANSFER_BYTES: u64 = 256_000;
@@ -106,7 +106,7 @@ impl Run<'_> {
         let epoch_s = self.scenario.size.epoch_s;
         let mut outages = Vec::new();
         for (place, event) in self.scenario.events.iter().enumerate() {
-            if event.kind.interrupts() || matches!(event.kind, Happening::BlockFromUsers) {
+            if event.kind.interrupts() || matches!(event.kind, EventKind::BlockFromUsers) {
                 let victims = self.all.victims(self.scenario, place).into_iter();
                 let links = victims.filter_map(|member| match member {
                     Member::Relay(relay) => Some(self.all.relays[relay].link),

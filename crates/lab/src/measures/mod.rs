@@ -89,7 +89,7 @@ pub fn victims(scenario: &Scenario, all: &Population) -> Vec<usize> {
     let mut honest: Vec<_> = (0..scenario.size.relays).collect();
     honest.retain(|&index| all.relays[index].traits.honest());
     honest.sort_by(|&a, &b| all.relays[b].up_mbps.total_cmp(&all.relays[a].up_mbps));
-    honest.truncate(crate::dice::portion(shares.fold(0.0, f64::max), honest.len()));
+    honest.truncate(crate::rng_seed::portion(shares.fold(0.0, f64::max), honest.len()));
     honest
 }
 
@@ -174,7 +174,8 @@ impl Run<'_> {
         measures.set("honest_score_p50", quantile(&scores, 0.5));
         measures.set("honest_score_top", quantile(&scores, 1.0));
         measures.set("scored_share", ratio(scores.len() as f64, due));
-        let longest = first_scores.iter().filter(|it| it.1).map(|it| it.0).reduce(f64::max);
+        let longest =
+            first_scores.iter().filter(|first| first.1).map(|first| first.0).reduce(f64::max);
         first_scores.retain(|&(wait, scored)| scored || longest.is_some_and(|most| wait > most));
         let waits: Vec<_> = first_scores.into_iter().map(|(wait, _)| wait).collect();
         measures.set("new_relay_scored_p95_epochs", quantile(&waits, 0.95));

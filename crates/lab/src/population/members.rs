@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::dice::Stream;
+use crate::rng_seed::Prng;
 use crate::scenario::{Addresses, Adversary, Distribution, Nat, Role, Scenario, lognormal};
 
 /// One of the cast, by its place in its role's list.
@@ -165,11 +165,11 @@ impl Traits {
         scenario: &Scenario,
         index: usize,
         clock_error_s: f64,
-        stream: &mut Stream,
+        prng: &mut Prng,
     ) -> Self {
         Self {
             region: index % scenario.network.regions.len().max(1),
-            clock_error_s: clock_error_s * stream.random_range(-1.0..=1.0),
+            clock_error_s: clock_error_s * prng.random_range(-1.0..=1.0),
             ..Self::default()
         }
     }
@@ -183,30 +183,32 @@ impl Relay {
 
     /// Whether it has arrived and is not away.
     pub fn present_at(&self, epoch: f64) -> bool {
-        let away = |it: Departure| it.at <= epoch && it.returns.is_none_or(|back| epoch < back);
+        let away = |departure: Departure| {
+            departure.at <= epoch && departure.returns.is_none_or(|back| epoch < back)
+        };
         self.traits.arrives <= epoch && !self.departure.is_some_and(away)
     }
 
     pub(super) fn sample(scenario: &Scenario, index: usize) -> Self {
         let habits = &scenario.relays;
-        let stream = &mut scenario.dice.stream("relay", index);
-        let up_mbps = scenario.size.relay_up_mbps.sample(stream);
+        let prng = &mut scenario.rng_seed.prng("relay", index);
+        let up_mbps = scenario.size.relay_up_mbps.sample(prng);
         let (least, most) = scenario.form.claims_mbps();
         Self {
-            traits: Traits::sample(scenario, index, scenario.network.clock_error_s.relays, stream),
+            traits: Traits::sample(scenario, index, scenario.network.clock_error_s.relays, prng),
             link: index,
             addresses: Addresses::Same,
             place_on_link: 0,
             peak_mbps: None,
             replay_mbps: None,
             up_mbps,
-            down_mbps: up_mbps * habits.down_over_up.sample(stream),
-            claim_mbps: (up_mbps * habits.claim_over_true.sample(stream)).clamp(least, most),
-            queue_ms: habits.queue_ms.sample(stream),
-            burst_s: habits.burst_s.sample(stream),
-            nat: habits.nat.sample(stream),
+            down_mbps: up_mbps * habits.down_over_up.sample(prng),
+            claim_mbps: (up_mbps * habits.claim_over_true.sample(prng)).clamp(least, most),
+            queue_ms: habits.queue_ms.sample(prng),
+            burst_s: habits.burst_s.sample(prng),
+            nat: habits.nat.sample(prng),
             exit: false,
-            pull: scenario.traffic.relay_pull.sample(stream),
+            pull: scenario.traffic.relay_pull.sample(prng),
             departure: None,
         }
     }
@@ -214,10 +216,10 @@ impl Relay {
 
 impl Prober {
     pub(super) fn sample(scenario: &Scenario, index: usize) -> Self {
-        let stream = &mut scenario.dice.stream("prober", index);
+        let prng = &mut scenario.rng_seed.prng("prober", index);
         Self {
-            traits: Traits::sample(scenario, index, scenario.network.clock_error_s.relays, stream),
-            mbps: scenario.size.prober_mbps.sample(stream),
+            traits: Traits::sample(scenario, index, scenario.network.clock_error_s.relays, prng),
+            mbps: scenario.size.prober_mbps.sample(prng),
             stake: 1.0,
         }
     }
@@ -229,18 +231,18 @@ impl User {
 
     pub(super) fn sample(scenario: &Scenario, index: usize) -> Self {
         let network = &scenario.network;
-        let stream = &mut scenario.dice.stream("user", index);
+        let prng = &mut scenario.rng_seed.prng("user", index);
         let classes: Vec<_> = scenario.traffic.classes.iter().enumerate().collect();
-        let chosen = classes.choose_weighted(stream, |(_, class)| class.users.max(0.0));
+        let chosen = classes.choose_weighted(prng, |(_, class)| class.users.max(0.0));
         let &(class, habits) = chosen.expect("a scenario has a class with users");
         Self {
-            traits: Traits::sample(scenario, index, network.clock_error_s.users, stream),
+            traits: Traits::sample(scenario, index, network.clock_error_s.users, prng),
             class,
-            demand_bps: lognormal(habits.weight_sigma, stream),
-            rtt_ms: network.user_rtt_ms.sample(stream),
-            loss: network.user_loss.sample(stream),
-            down_mbps: speed(network.user_down_mbps.as_ref(), stream) as f32,
-            up_mbps: speed(network.user_up_mbps.as_ref(), stream) as f32,
+            demand_bps: lognormal(habits.weight_sigma, prng),
+            rtt_ms: network.user_rtt_ms.sample(prng),
+            loss: network.user_loss.sample(prng),
+            down_mbps: speed(network.user_down_mbps.as_ref(), prng) as f32,
+            up_mbps: speed(network.user_up_mbps.as_ref(), prng) as f32,
         }
     }
 }
@@ -251,15 +253,15 @@ impl Origin {
 
     pub(super) fn sample(scenario: &Scenario, index: usize) -> Self {
         let traffic = &scenario.traffic;
-        let stream = &mut scenario.dice.stream("origin", index);
+        let prng = &mut scenario.rng_seed.prng("origin", index);
         Self {
-            mbps: speed(traffic.origin_mbps.as_ref(), stream),
-            lump_bytes: traffic.origin_lump_kb.sample(stream).max(1.0) * 1e3,
-            wait_ms: traffic.origin_wait_ms.sample(stream).max(0.0),
+            mbps: speed(traffic.origin_mbps.as_ref(), prng),
+            lump_bytes: traffic.origin_lump_kb.sample(prng).max(1.0) * 1e3,
+            wait_ms: traffic.origin_wait_ms.sample(prng).max(0.0),
         }
     }
 }
 
-fn speed(mbps: Option<&Distribution>, stream: &mut Stream) -> f64 {
-    mbps.map_or(f64::INFINITY, |it| it.sample(stream).max(0.001))
+fn speed(mbps: Option<&Distribution>, prng: &mut Prng) -> f64 {
+    mbps.map_or(f64::INFINITY, |distribution| distribution.sample(prng).max(0.001))
 }

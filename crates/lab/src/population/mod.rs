@@ -11,8 +11,8 @@ use rand::RngExt;
 
 pub use self::members::*;
 use crate::attack;
-use crate::dice::portion;
-use crate::scenario::{Event, Happening, Scenario, Target};
+use crate::rng_seed::portion;
+use crate::scenario::{Event, EventKind, Scenario, Target};
 
 /// The cast of one run.
 #[derive(Clone, Debug, Default)]
@@ -48,8 +48,8 @@ impl Population {
         let size = &scenario.size;
         let mut all = Self::default();
         let traits = |index| {
-            let stream = &mut scenario.dice.stream("validator", index);
-            Traits::sample(scenario, index, scenario.network.clock_error_s.settlement, stream)
+            let prng = &mut scenario.rng_seed.prng("validator", index);
+            Traits::sample(scenario, index, scenario.network.clock_error_s.settlement, prng)
         };
         all.validators = (0..size.settlement_nodes).map(traits).collect();
         all.relays = (0..size.relays).map(|index| Relay::sample(scenario, index)).collect();
@@ -59,7 +59,7 @@ impl Population {
         all.form_ring(scenario);
         let departures = all.replace_leavers(scenario);
         for (place, event) in scenario.events.iter().enumerate() {
-            if matches!(event.kind, Happening::Join) {
+            if matches!(event.kind, EventKind::Join) {
                 all.join(scenario, place, event);
             }
         }
@@ -67,7 +67,7 @@ impl Population {
         all.deal_exits(scenario);
         all.recruit_adversaries(scenario);
         let loyal = |&index: &usize| all.relays[index].traits.honest();
-        let order = scenario.dice.pick("leavers", 0, (0..size.relays).collect(), size.relays);
+        let order = scenario.rng_seed.pick("leavers", 0, (0..size.relays).collect(), size.relays);
         let leavers: Vec<_> = order.into_iter().filter(loyal).zip(departures).collect();
         for (index, departure) in leavers {
             all.relays[index].departure = Some(departure);
@@ -132,9 +132,9 @@ impl Population {
             Member::Relay(index) => self.relays[index].present_at(event.at),
             _ => self.traits(member).arrives <= event.at,
         });
-        pool.retain(|member| event.kind.befalls(member.role()));
+        pool.retain(|member| event.kind.applies_to(member.role()));
         let count = headcount(target, share, pool.len());
-        let mut pool = scenario.dice.pick("victims", place, pool, usize::MAX);
+        let mut pool = scenario.rng_seed.pick("victims", place, pool, usize::MAX);
         self.rank(target, &mut pool);
         pool.truncate(count);
         pool
@@ -177,12 +177,14 @@ impl Population {
             (Target::AllValidators, ring.settlement_nodes),
         ];
         for (place, (target, count)) in counts.into_iter().enumerate() {
-            for member in scenario.dice.pick("ring", place, self.pool(target), count) {
+            for member in scenario.rng_seed.pick("ring", place, self.pool(target), count) {
                 self.traits_mut(member).ring = true;
             }
         }
         let others = self.probers.len().saturating_sub(seats);
-        if let Some(stake) = ring.stake.filter(|&it| it > 0.0 && it < 1.0 && seats * others > 0) {
+        if let Some(stake) =
+            ring.stake.filter(|&share| share > 0.0 && share < 1.0 && seats * others > 0)
+        {
             let ratio = (stake / seats as f64) / ((1.0 - stake) / others as f64);
             for prober in &mut self.probers {
                 prober.stake = if prober.traits.ring { ratio } else { ratio.recip() }.max(1.0);
@@ -197,12 +199,12 @@ impl Population {
         let count = portion(habits.churn_per_hour * epochs / 6.0, scenario.size.relays);
         let mut departures = Vec::new();
         for place in 0..count.min(scenario.size.relays) {
-            let stream = &mut scenario.dice.stream("churn", place);
+            let prng = &mut scenario.rng_seed.prng("churn", place);
             // One in each slice of the run, so that even a small world has an early newcomer.
-            let at = epochs * (place as f64 + stream.random_range(0.05..0.7)) / count as f64;
-            let silent = stream.random::<f64>() < habits.silent_exit_share;
-            let returns = (stream.random::<f64>() < habits.return_share)
-                .then(|| at + habits.away_epochs.sample(stream));
+            let at = epochs * (place as f64 + prng.random_range(0.05..0.7)) / count as f64;
+            let silent = prng.random::<f64>() < habits.silent_exit_share;
+            let returns = (prng.random::<f64>() < habits.return_share)
+                .then(|| at + habits.away_epochs.sample(prng));
             if returns.is_none() {
                 let mut newcomer = Relay::sample(scenario, self.relays.len());
                 newcomer.traits.arrives = at;
@@ -220,11 +222,11 @@ impl Population {
         founders.retain(|&member| self.traits(member).arrives == 0.0);
         let ring = target.is_ring();
         let count = portion(event.share.unwrap_or(1.0), founders.len());
-        let models = scenario.dice.pick("joiners", place, founders, usize::MAX);
-        let stream = &mut scenario.dice.stream("arrivals", place);
+        let models = scenario.rng_seed.pick("joiners", place, founders, usize::MAX);
+        let prng = &mut scenario.rng_seed.prng("arrivals", place);
         for model in models.into_iter().cycle().take(count) {
             let newcomer = self.add_like(scenario, model);
-            let delay = stream.random::<f64>() * event.for_epochs.unwrap_or(0.0);
+            let delay = prng.random::<f64>() * event.for_epochs.unwrap_or(0.0);
             let traits = self.traits_mut(newcomer);
             traits.arrives = (event.starts(scenario.size.epoch_s) + delay).max(f64::MIN_POSITIVE);
             traits.ring = ring;
@@ -271,7 +273,7 @@ impl Population {
         let founders = scenario.size.relays;
         for (place, batch) in [0..founders, founders..self.relays.len()].into_iter().enumerate() {
             let count = portion(scenario.relays.exit_share, batch.len());
-            for index in scenario.dice.pick("exits", place, batch.collect(), count) {
+            for index in scenario.rng_seed.pick("exits", place, batch.collect(), count) {
                 self.relays[index].exit = true;
             }
         }
@@ -286,10 +288,12 @@ impl Population {
                 continue;
             }
             let count = headcount(target, adversary.share, pool.len());
-            let mut group = scenario.dice.pick("adversary", place, pool, usize::MAX);
+            let mut group = scenario.rng_seed.pick("adversary", place, pool, usize::MAX);
             group.retain(|&member| self.traits(member).adversary.is_none());
             // Founders outside the ring go first: the ring has business of its own.
-            group.sort_by_key(|&it| (self.traits(it).arrives > 0.0, self.traits(it).ring));
+            group.sort_by_key(|&member| {
+                (self.traits(member).arrives > 0.0, self.traits(member).ring)
+            });
             self.rank(target, &mut group);
             group.truncate(count);
             for &member in &group {
@@ -327,7 +331,7 @@ mod tests {
         assert_eq!(all.groups[..7].iter().flatten().collect::<BTreeSet<_>>().len(), 16);
         let sharers = all.relays.iter().filter(|relay| relay.traits.adversary == Some(3));
         assert_eq!(sharers.map(|relay| relay.link).collect::<BTreeSet<_>>().len(), 1);
-        assert!(all.relays.iter().all(|it| it.traits.honest() || it.departure.is_none()));
+        assert!(all.relays.iter().all(|relay| relay.traits.honest() || relay.departure.is_none()));
     }
 
     #[test]
@@ -355,7 +359,11 @@ mod tests {
     fn the_ring_holds_its_share_of_stake_however_few_its_seats() {
         let all = Population::of(&live("probers = 20\n[ring]\nprobers = 0.05\nstake = 0.3"));
         let stake = |ring| {
-            all.probers.iter().filter(|it| it.traits.ring == ring).map(|it| it.stake).sum::<f64>()
+            all.probers
+                .iter()
+                .filter(|prober| prober.traits.ring == ring)
+                .map(|prober| prober.stake)
+                .sum::<f64>()
         };
         assert!((stake(true) / (stake(true) + stake(false)) - 0.3).abs() < 1e-9);
     }

@@ -2,7 +2,7 @@
 //! its users, and it says so.
 
 use super::Population;
-use crate::attack::{Posture, Sight};
+use crate::attack::{RelayView, Strategy};
 use crate::scenario::{Addresses, Scenario};
 
 impl Population {
@@ -41,16 +41,16 @@ impl Population {
         let mut score_mbps = None;
         let mut total = 0.0;
         for epoch in 0..cheating.epochs {
-            let sight = Sight {
+            let view = RelayView {
                 form: cheating.form,
                 epoch: epoch as f64 + 0.5,
                 link_mbps: relay.up_mbps,
                 claim_mbps: relay.claim_mbps,
                 score_mbps,
             };
-            let posture = Posture::of(relay.traits.adversary_in(cheating), sight);
-            score_mbps = Some(relay.up_mbps.min(posture.claim_mbps) * posture.probe_pace);
-            total += posture.offered();
+            let strategy = Strategy::of(relay.traits.adversary_in(cheating), view);
+            score_mbps = Some(relay.up_mbps.min(strategy.claim_mbps) * strategy.probe_pace);
+            total += strategy.offered();
         }
         total / cheating.epochs as f64
     }

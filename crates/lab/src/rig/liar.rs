@@ -12,11 +12,11 @@ use tollgate_engine::wire::{Courier, Lane, Transport};
 use tollgate_protocol::{Network, SecretKey, ValidatorId};
 use tollgate_validator::{Hooks, Validator};
 
-use crate::attack::{Deed, Liar};
+use crate::attack::{AttackEvent, Liar};
 use crate::scenario::{Adversary, Attack, Lie, Target};
 
 /// Where a lying validator owns up.
-pub(super) const DEEDS: &str = "/lab/deeds";
+pub(super) const ATTACK_EVENTS: &str = "/lab/deeds";
 
 /// What one validator is to do, as in a `lying_settlement_node`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,14 +33,17 @@ pub struct Lies {
 impl Lies {
     /// Puts a liar between a validator and these hooks. Call it on a runtime.
     pub(super) fn fit(&self, network: Network, key: SecretKey, hooks: &mut Hooks) -> Arc<Liar> {
-        let deeds = Arc::new(Mutex::new(Vec::<Deed>::new()));
-        let told = deeds.clone();
-        let liar = Liar::new(network, key, self.relays, Arc::new(move |it| told.lock().push(it)));
+        let attack_events = Arc::new(Mutex::new(Vec::<AttackEvent>::new()));
+        let told = attack_events.clone();
+        let liar =
+            Liar::new(network, key, self.relays, Arc::new(move |event| told.lock().push(event)));
         hooks.courier = hooks.courier.take().map(|next| Arc::new(Both(liar.courier(), next)) as _);
         let front = liar.clone();
         let next = hooks.api.take();
         hooks.api = Some(Box::new(move |api: Router| {
-            let api = front.front(api).route(DEEDS, get(async move || Json(deeds.lock().clone())));
+            let api = front
+                .front(api)
+                .route(ATTACK_EVENTS, get(async move || Json(attack_events.lock().clone())));
             next.into_iter().fold(api, |api, next| next(api))
         }));
         liar

@@ -4,8 +4,8 @@
 //! what is preloaded, so hosts that are given the same command line found the same network, and
 //! each can run its own validator without any file being copied.
 
+mod connections;
 mod liar;
-mod lines;
 mod node;
 mod wan;
 
@@ -26,15 +26,15 @@ use tollgate_protocol::{
     Allocation, Digest, Endpoint, Genesis, Network, NetworkFile, Params, SecretKey,
 };
 
+pub use self::connections::{Connections, RoundTrip, retry};
 pub use self::liar::Lies;
-pub use self::lines::{Lines, Reach, persist};
-use self::node::News;
+use self::node::Update;
 pub use self::node::serve;
 pub use self::wan::Paths;
 use crate::api::{self, Status};
-use crate::attack::Deed;
+use crate::attack::AttackEvent;
 use crate::disk::{self, Disk};
-use crate::quirks::Condition;
+use crate::libc_shim::Condition;
 use crate::usage::Usage;
 
 /// Where the validators run.
@@ -60,7 +60,7 @@ pub struct Placement {
 pub struct Keys(SecretKey);
 
 /// What a network is founded with.
-pub struct Charter {
+pub struct GenesisSpec {
     /// Its rules.
     pub params: Params,
     /// How many validators it has, unless they are placed on other hosts.
@@ -126,7 +126,7 @@ impl Rig {
         out: &Path,
         placement: &Placement,
         keys: &Keys,
-        Charter { params, validators, accounts }: Charter,
+        GenesisSpec { params, validators, accounts }: GenesisSpec,
         fill: impl FnOnce(&mut Preload),
     ) -> anyhow::Result<Self> {
         let folder = out.join("rig");
@@ -135,7 +135,8 @@ impl Rig {
         }
         fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
         let addresses = placement.addresses(validators)?;
-        let founders: Vec<_> = (0..addresses.len()).map(|it| keys.of("validator", it)).collect();
+        let founders: Vec<_> =
+            (0..addresses.len()).map(|index| keys.of("validator", index)).collect();
         let founding = Founding::seeded(&founders, keys.of("ceremony", 0).seed())?;
         fs::write(folder.join(Self::FOUNDING), founding.to_bytes())?;
 
@@ -193,7 +194,7 @@ impl Rig {
             command.arg("rig-validator").arg(&self.folder).arg(place.to_string());
             let process = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).spawn();
             self.processes[place] = Some(process.context("cannot start a validator")?);
-            self.afflict(place, |_| ());
+            self.inject_fault(place, |_| ());
             self.shape(place, paths);
         }
         Ok(())
@@ -205,13 +206,13 @@ impl Rig {
     }
 
     /// The lies that a validator has told since it was started.
-    pub async fn deeds(&self, place: usize) -> Vec<Deed> {
-        api::get(&self.endpoints[place], liar::DEEDS).await.unwrap_or_default()
+    pub async fn attack_events(&self, place: usize) -> Vec<AttackEvent> {
+        api::get(&self.endpoints[place], liar::ATTACK_EVENTS).await.unwrap_or_default()
     }
 
     /// Changes what becomes of a validator's messages to the others.
     pub fn shape(&mut self, place: usize, paths: &Paths) {
-        self.tell(place, &News::Paths(paths.clone()));
+        self.tell(place, &Update::Paths(paths.clone()));
     }
 
     /// Kills a validator, as a crash would.
@@ -230,9 +231,9 @@ impl Rig {
     }
 
     /// Changes a validator's clock or the speed of its disk, now and for later starts.
-    pub fn afflict(&mut self, place: usize, change: impl FnOnce(&mut Condition)) {
+    pub fn inject_fault(&mut self, place: usize, change: impl FnOnce(&mut Condition)) {
         change(&mut self.conditions[place]);
-        self.tell(place, &News::Condition(self.conditions[place]));
+        self.tell(place, &Update::Condition(self.conditions[place]));
     }
 
     /// Gives each validator here a file system of its own, which can lose power or fill up. Only the
@@ -312,10 +313,10 @@ impl Rig {
         self.local || self.served == Some(place)
     }
 
-    fn tell(&mut self, place: usize, news: &News) {
-        if let Some(input) = self.processes[place].as_mut().and_then(|it| it.stdin.as_mut()) {
+    fn tell(&mut self, place: usize, update: &Update) {
+        if let Some(input) = self.processes[place].as_mut().and_then(|child| child.stdin.as_mut()) {
             // One that has died is found out by `check`.
-            let _ = writeln!(input, "{}", json(news));
+            let _ = writeln!(input, "{}", json(update));
         }
     }
 

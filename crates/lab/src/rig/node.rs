@@ -14,7 +14,7 @@ use tollgate_validator::{Allowance, Config, Hooks};
 use super::wan::Wan;
 use super::{Lies, Paths, Rig};
 use crate::disk::Disk;
-use crate::quirks::{self, Condition};
+use crate::libc_shim::{self, Condition};
 use crate::usage::Usage;
 
 /// Where a validator on another host says what it has used.
@@ -22,7 +22,7 @@ pub(super) const USAGE: &str = "/lab/usage";
 
 /// What the rig tells a validator's process.
 #[derive(serde::Serialize, serde::Deserialize)]
-pub(super) enum News {
+pub(super) enum Update {
     Paths(Paths),
     Condition(Condition),
 }
@@ -58,8 +58,8 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
         let wan = wan.clone();
         let hear = move || match std::io::stdin().lines().next() {
             Some(Ok(line)) => match serde_json::from_str(&line).expect("the rig wrote it") {
-                News::Paths(paths) => *wan.paths.write() = paths,
-                News::Condition(condition) => quirks::PROCESS.set(condition),
+                Update::Paths(paths) => *wan.paths.write() = paths,
+                Update::Condition(condition) => libc_shim::PROCESS.set(condition),
             },
             _ => std::process::exit(0),
         };

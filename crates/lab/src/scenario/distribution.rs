@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use rand_distr::StandardNormal;
 use serde::Deserialize;
 
-use crate::dice::Stream;
+use crate::rng_seed::Prng;
 
 /// A number, or a law to draw numbers from.
 #[derive(Clone, Debug, Deserialize)]
@@ -63,14 +63,14 @@ enum ChoiceLaw {
 
 impl Distribution {
     /// One draw.
-    pub fn sample(&self, stream: &mut Stream) -> f64 {
+    pub fn sample(&self, prng: &mut Prng) -> f64 {
         match self {
             Self::Fixed(value) => *value,
             Self::LogNormal(LogNormal { median, sigma, min, max, .. }) => {
-                let value = median * lognormal(*sigma, stream);
+                let value = median * lognormal(*sigma, prng);
                 value.max(min.unwrap_or(0.0)).min(max.unwrap_or(f64::MAX))
             }
-            Self::Choice(choice) => choice.sample(stream),
+            Self::Choice(choice) => choice.sample(prng),
         }
     }
 }
@@ -82,8 +82,8 @@ impl<T: Copy> Choice<T> {
     }
 
     /// One draw.
-    pub fn sample(&self, stream: &mut Stream) -> T {
-        self.0.choose_weighted(stream, |(_, weight)| *weight).expect("checked when parsed").0
+    pub fn sample(&self, prng: &mut Prng) -> T {
+        self.0.choose_weighted(prng, |(_, weight)| *weight).expect("checked when parsed").0
     }
 }
 
@@ -105,6 +105,6 @@ impl<T> TryFrom<Weighted<T>> for Choice<T> {
 }
 
 /// A log-normal draw whose median is 1.
-pub fn lognormal(sigma: f64, stream: &mut Stream) -> f64 {
-    (sigma * stream.sample::<f64, _>(StandardNormal)).exp()
+pub fn lognormal(sigma: f64, prng: &mut Prng) -> f64 {
+    (sigma * prng.sample::<f64, _>(StandardNormal)).exp()
 }

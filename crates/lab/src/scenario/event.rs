@@ -9,7 +9,7 @@ use super::{Party, Target};
 #[derive(Clone, Debug, Deserialize)]
 pub struct Event {
     /// What happens.
-    pub kind: Happening,
+    pub kind: EventKind,
     /// The kind as the file spells it.
     pub name: String,
     /// When, in epochs.
@@ -29,7 +29,7 @@ pub struct Event {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the fields are the file's keys, which each variant explains")]
-pub enum Happening {
+pub enum EventKind {
     /// SIGKILL, then a restart.
     Kill,
     /// SIGSTOP, then SIGCONT.
@@ -73,7 +73,7 @@ pub enum Happening {
     AuditFromScratch,
 }
 
-impl Happening {
+impl EventKind {
     /// How long a machine that has lost its clock takes to hear of the right time.
     pub const BOOT_CLOCK_S: f64 = 30.0;
 
@@ -96,7 +96,7 @@ impl Happening {
 
     /// Whether, without `for_epochs`, it goes on for good. Otherwise it is over at once.
     pub fn lasts(&self) -> bool {
-        use Happening::*;
+        use EventKind::*;
         match self {
             Disconnect { return_within_s } => return_within_s.is_none(),
             Kill | PowerLoss { .. } | RollbackDisk { .. } | WipeDisk | CorruptDisk { .. } => false,
@@ -112,7 +112,7 @@ impl Happening {
 
     /// Whether its victims stop serving anyone meanwhile.
     pub fn interrupts(&self) -> bool {
-        use Happening::*;
+        use EventKind::*;
         let restarts = matches!(self, RollbackDisk { .. } | WipeDisk | CorruptDisk { .. });
         restarts || matches!(self, Kill | Pause | PowerLoss { .. } | DiskFull | Disconnect { .. })
     }

@@ -7,7 +7,7 @@
 mod adversary;
 mod distribution;
 mod event;
-mod repertoire;
+mod supported;
 mod tables;
 mod target;
 
@@ -24,7 +24,7 @@ pub use self::distribution::*;
 pub use self::event::*;
 pub use self::tables::*;
 pub use self::target::*;
-use crate::dice::{Dice, portion};
+use crate::rng_seed::{RngSeed, portion};
 
 /// A scenario, in one of its forms.
 #[derive(Clone, Debug)]
@@ -32,7 +32,7 @@ pub struct Scenario {
     /// For people.
     pub name: String,
     /// Fixes every choice that the lab makes.
-    pub dice: Dice,
+    pub rng_seed: RngSeed,
     /// How long it runs, not counting the quiet epochs in which it drains.
     pub epochs: u64,
     /// Promises hold throughout, targets only after this many epochs.
@@ -177,7 +177,7 @@ impl Scenario {
         let epochs = changes.epochs.unwrap_or(file.epochs);
         let mut scenario = Self {
             name: file.name,
-            dice: Dice(file.seed),
+            rng_seed: RngSeed(file.seed),
             epochs,
             warmup_epochs: file.warmup_epochs.min(epochs.saturating_sub(1)),
             form,
@@ -387,7 +387,7 @@ pub(crate) mod tests {
     #[test]
     fn a_partition_with_one_bare_side_cuts_it_from_the_rest() {
         let scenario = live("[[events]]\nkind = 'partition'\nat = 1\nsides = ['probers']");
-        let Happening::Partition { sides, .. } = &scenario.events[0].kind else { panic!() };
+        let EventKind::Partition { sides, .. } = &scenario.events[0].kind else { panic!() };
         let rest = Party::Region(Party::REST.to_owned());
         assert_eq!(*sides, [[Party::Target(Target::Probers)], [rest]]);
     }

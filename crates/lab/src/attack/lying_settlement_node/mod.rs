@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tollgate_engine::wire::Courier;
 use tollgate_protocol::{Network, RelayId, SecretKey};
 
-use super::Deed;
+use super::AttackEvent;
 use crate::scenario::{Adversary, Attack, Lie};
 
 /// Any validator can be fitted with one. It passes everything through until it is turned.
@@ -21,7 +21,7 @@ pub struct Liar {
     relays: usize,
     turned: Mutex<Option<Adversary>>,
     victims: Mutex<BTreeSet<RelayId>>,
-    tell: Arc<dyn Fn(Deed) + Send + Sync>,
+    tell: Arc<dyn Fn(AttackEvent) + Send + Sync>,
 }
 
 impl Liar {
@@ -30,7 +30,7 @@ impl Liar {
         network: Network,
         key: SecretKey,
         relays: usize,
-        tell: Arc<dyn Fn(Deed) + Send + Sync>,
+        tell: Arc<dyn Fn(AttackEvent) + Send + Sync>,
     ) -> Arc<Self> {
         Arc::new(Self {
             network,
@@ -73,13 +73,15 @@ impl Liar {
         };
         let mut victims = self.victims.lock();
         if claims && (victims.len() as f64) < share * self.relays as f64 && victims.insert(relay) {
-            (self.tell)(Deed::Ignored(relay));
+            (self.tell)(AttackEvent::Ignored(relay));
         }
         victims.contains(&relay)
     }
 
     fn told(&self, lie: Lie) {
-        let Some(kind) = self.turned.lock().as_ref().map(|it| it.name.clone()) else { return };
-        (self.tell)(Deed::Lied { kind, lie });
+        let Some(kind) = self.turned.lock().as_ref().map(|adversary| adversary.name.clone()) else {
+            return;
+        };
+        (self.tell)(AttackEvent::Lied { kind, lie });
     }
 }

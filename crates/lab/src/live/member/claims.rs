@@ -12,20 +12,20 @@ use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{ByteCount, ChannelId, Epoch, Fact, Receipt, Timestamp, Transaction};
 use tollgate_uplink::Route;
 
-use super::Part;
-use crate::live::Note;
-use crate::quirks::true_time;
+use super::MemberContext;
+use crate::libc_shim::true_time;
+use crate::live::Observation;
 
 /// One relay's receipts.
 #[derive(Clone)]
 pub struct Claims {
-    part: Part,
+    context: MemberContext,
     relay: usize,
-    books: Arc<Mutex<Books>>,
+    receipts: Arc<Mutex<Receipts>>,
 }
 
 #[derive(Default)]
-struct Books {
+struct Receipts {
     /// Totals that are not known to be saved, rising, with when each was given.
     waiting: HashMap<ChannelId, VecDeque<(ByteCount, Timestamp)>>,
     saved: HashMap<ChannelId, ByteCount>,
@@ -39,16 +39,17 @@ struct Watched {
 
 impl Claims {
     /// For the relay in this place.
-    pub fn new(part: &Part, relay: usize) -> Self {
-        Self { part: part.clone(), relay, books: Arc::default() }
+    pub fn new(context: &MemberContext, relay: usize) -> Self {
+        Self { context: context.clone(), relay, receipts: Arc::default() }
     }
 
     /// The relay has accepted a receipt.
     pub fn given(&self, receipt: &Receipt) {
-        let mut books = self.books.lock();
-        if books.saved.get(&receipt.channel).map_or(ByteCount::ZERO, |saved| *saved) < receipt.total
+        let mut receipts = self.receipts.lock();
+        if receipts.saved.get(&receipt.channel).map_or(ByteCount::ZERO, |saved| *saved)
+            < receipt.total
         {
-            books
+            receipts
                 .waiting
                 .entry(receipt.channel)
                 .or_default()
@@ -62,13 +63,13 @@ impl Claims {
     }
 
     fn hear(&self, request: Request, response: Response) -> Option<()> {
-        let network = &self.part.cast.network;
+        let network = &self.context.setup.network;
         match (request, response) {
             (Request::Payout(..), Response::Payout(proof)) => {
                 let (row, summary) = proof.verify(network).ok()?;
-                let own = row.relay == self.part.key().id();
+                let own = row.relay == self.context.key().id();
                 own.then(|| {
-                    self.part.note(&Note::Paid {
+                    self.context.observe(&Observation::Paid {
                         relay: self.relay,
                         epoch: summary.epoch,
                         at: true_time(),
@@ -84,7 +85,7 @@ impl Claims {
                 };
                 (outcome.transaction == sent.digest()).then_some(())?;
                 for (place, receipt) in claims.unverified().receipts.iter().enumerate() {
-                    let taken = !refused.iter().any(|(it, _)| usize::from(*it) == place);
+                    let taken = !refused.iter().any(|(refusal, _)| usize::from(*refusal) == place);
                     self.settle(receipt, taken.then_some(*epoch));
                 }
                 Some(())
@@ -95,10 +96,10 @@ impl Claims {
 
     /// A receipt has been saved to count in an epoch, or refused for good, and with it all lower ones.
     fn settle(&self, receipt: &Receipt, epoch: Option<Epoch>) {
-        let Books { waiting, saved, noted } = &mut *self.books.lock();
+        let Receipts { waiting, saved, noted } = &mut *self.receipts.lock();
         saved
             .entry(receipt.channel)
-            .and_modify(|it| *it = receipt.total.max(*it))
+            .and_modify(|highest| *highest = receipt.total.max(*highest))
             .or_insert(receipt.total);
         let Some(waiting) = waiting.get_mut(&receipt.channel) else { return };
         let covered = waiting.partition_point(|(total, _)| *total <= receipt.total);
@@ -107,15 +108,19 @@ impl Claims {
             && noted.get(&epoch).is_none_or(|earliest| given < *earliest)
         {
             noted.insert(epoch, given);
-            self.part.note(&Note::Claimed { relay: self.relay, epoch: Some(epoch), given });
+            self.context.observe(&Observation::Claimed {
+                relay: self.relay,
+                epoch: Some(epoch),
+                given,
+            });
         }
     }
 
     /// Notes the oldest receipt that is still waiting. Call it once all should have been saved.
     pub fn close(&self) {
-        let oldest = self.books.lock().waiting.values().flatten().map(|(_, given)| *given).min();
+        let oldest = self.receipts.lock().waiting.values().flatten().map(|(_, given)| *given).min();
         if let Some(given) = oldest {
-            self.part.note(&Note::Claimed { relay: self.relay, epoch: None, given });
+            self.context.observe(&Observation::Claimed { relay: self.relay, epoch: None, given });
         }
     }
 }

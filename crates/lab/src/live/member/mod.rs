@@ -21,33 +21,33 @@ use tollgate_protocol::SecretKey;
 use tollgate_uplink::{Route, Uplink};
 
 use super::address::Owner;
-use super::node::Circumstances;
-use super::{Cast, Note, Timetable};
+use super::node::Environment;
+use super::{Observation, Setup, Timetable};
+use crate::libc_shim::{self, true_time};
 use crate::population::Member;
-use crate::quirks::{self, true_time};
 use crate::reading::recorded_routes;
 use crate::scenario::Adversary;
 
 /// What one member's process knows.
 #[derive(Clone)]
-pub struct Part {
+pub struct MemberContext {
     /// The whole run, everyone's keys included.
-    pub cast: Arc<Cast>,
+    pub setup: Arc<Setup>,
     /// Who it is.
     pub member: Member,
     /// Its pen in the checker's record.
     pub recorder: Recorder,
-    circumstances: watch::Receiver<Circumstances>,
+    environment: watch::Receiver<Environment>,
 }
 
 /// Plays a member of the run in this folder, until SIGTERM.
 pub fn play(member: &str, out: &Path) -> anyhow::Result<ExitCode> {
     tollgate_platform::process::stop_on_panic();
     let member: Member = serde_json::from_str(member)?;
-    let circumstances = follow_host()?;
-    let cast = Arc::new(Cast::load(out)?);
-    let recorder = Recorder::create(&cast.record(), &member.to_string(), true_time)?;
-    let part = Part { cast, member, recorder, circumstances };
+    let environment = follow_host()?;
+    let setup = Arc::new(Setup::load(out)?);
+    let recorder = Recorder::create(&setup.record(), &member.to_string(), true_time)?;
+    let context = MemberContext { setup, member, recorder, environment };
     // Hundreds of these share a machine, and one thread fills a volunteer's link many times over.
     let threads = match member {
         Member::Validator(_) => validator_threads(),
@@ -59,36 +59,36 @@ pub fn play(member: &str, out: &Path) -> anyhow::Result<ExitCode> {
     runtime.block_on(async {
         let stop = tollgate_platform::process::stop_signal()?;
         match member {
-            Member::Validator(index) => validator::run(&part, index, stop).await,
-            Member::Relay(index) => relay::run(&part, index, stop).await,
-            Member::Prober(index) => prober::run(&part, index, stop).await,
+            Member::Validator(index) => validator::run(&context, index, stop).await,
+            Member::Relay(index) => relay::run(&context, index, stop).await,
+            Member::Prober(index) => prober::run(&context, index, stop).await,
             Member::User(_) => anyhow::bail!("a user is a thread of its host"),
         }
     })?;
     Ok(ExitCode::SUCCESS)
 }
 
-impl Part {
+impl MemberContext {
     /// Tells the host.
-    pub fn note(&self, note: &Note) {
-        if let Ok(line) = serde_json::to_string(note) {
+    pub fn observe(&self, observation: &Observation) {
+        if let Ok(line) = serde_json::to_string(observation) {
             println!("{line}");
         }
     }
 
     /// Its long-term key.
     pub fn key(&self) -> SecretKey {
-        self.cast.key(self.member)
+        self.setup.key(self.member)
     }
 
     /// Its data folder.
     pub fn data(&self) -> PathBuf {
-        self.circumstances.borrow().data(&self.cast.home(self.member))
+        self.environment.borrow().data(&self.setup.home(self.member))
     }
 
     /// The port on which to listen, which a second copy of it cannot share.
     pub fn port(&self, usual: u16) -> u16 {
-        self.circumstances.borrow().twin.map_or(usual, |event| 31_000 + event as u16)
+        self.environment.borrow().twin.map_or(usual, |event| 31_000 + event as u16)
     }
 
     /// One of its addresses. A seat has 1 to 254.
@@ -99,17 +99,17 @@ impl Part {
     /// The address that it must connect from, if it shares its machine with others that have their own.
     pub fn source(&self) -> Option<IpAddr> {
         let Member::Relay(index) = self.member else { return None };
-        Owner::of_sharer(&self.cast.all, index).map(|owner| owner.address().into())
+        Owner::of_sharer(&self.setup.all, index).map(|owner| owner.address().into())
     }
 
     /// Routes straight to the validators, on the record.
     pub fn routes(&self) -> Vec<Arc<dyn Route>> {
-        recorded_routes(&self.cast.network, &self.cast.endpoints, self.source(), &self.recorder)
+        recorded_routes(&self.setup.network, &self.setup.endpoints, self.source(), &self.recorder)
     }
 
     /// An uplink over those.
     pub fn uplink(&self) -> Uplink {
-        Uplink::new(self.cast.network.clone(), self.routes())
+        Uplink::new(self.setup.network.clone(), self.routes())
     }
 
     /// The scenario's clock. Only a founding validator ever has to wait for it.
@@ -119,34 +119,35 @@ impl Part {
 
     /// The adversary that it belongs to from the start, if any.
     pub fn adversary(&self) -> Option<&Adversary> {
-        self.cast.all.traits(self.member).adversary_in(&self.cast.scenario)
+        self.setup.all.traits(self.member).adversary_in(&self.setup.scenario)
     }
 
     /// Waits until it is made a member of an adversary, for being the leader at that moment.
     pub async fn turned(&self) -> &Adversary {
-        &self.cast.scenario.adversaries[self.when(|now| now.turned).await]
+        &self.setup.scenario.adversaries[self.when(|now| now.turned).await]
     }
 
     /// Says so now, and again whenever the host calls, since a node may outlast a fault unharmed.
     fn answering(&self) {
-        let mut part = self.clone();
+        let mut context = self.clone();
         tokio::spawn(async move {
             loop {
-                part.note(&Note::Answering { member: part.member, at: true_time() });
-                if part.circumstances.changed().await.is_err() {
+                context
+                    .observe(&Observation::Answering { member: context.member, at: true_time() });
+                if context.environment.changed().await.is_err() {
                     break;
                 }
             }
         });
     }
 
-    async fn when<T>(&self, known: impl Fn(&Circumstances) -> Option<T>) -> T {
-        let mut circumstances = self.circumstances.clone();
+    async fn when<T>(&self, known: impl Fn(&Environment) -> Option<T>) -> T {
+        let mut environment = self.environment.clone();
         loop {
-            if let Some(value) = known(&circumstances.borrow_and_update()) {
+            if let Some(value) = known(&environment.borrow_and_update()) {
                 return value;
             }
-            if circumstances.changed().await.is_err() {
+            if environment.changed().await.is_err() {
                 std::future::pending::<()>().await;
             }
         }
@@ -158,15 +159,17 @@ fn validator_threads() -> usize {
 }
 
 /// Takes the host's first word before anything can read the clock, and the rest as they come.
-fn follow_host() -> anyhow::Result<watch::Receiver<Circumstances>> {
-    fn next() -> Option<Circumstances> {
+fn follow_host() -> anyhow::Result<watch::Receiver<Environment>> {
+    fn next() -> Option<Environment> {
         let line = std::io::stdin().lock().lines().next()?.ok()?;
-        let circumstances: Circumstances = serde_json::from_str(&line).ok()?;
-        quirks::set_host_behind_ns(circumstances.host_behind_ns);
-        quirks::PROCESS.set(circumstances.condition);
-        Some(circumstances)
+        let environment: Environment = serde_json::from_str(&line).ok()?;
+        libc_shim::set_host_behind_ns(environment.host_behind_ns);
+        libc_shim::PROCESS.set(environment.condition);
+        Some(environment)
     }
     let (sender, receiver) = watch::channel(next().context("only the lab starts a member")?);
-    std::thread::spawn(move || std::iter::from_fn(next).for_each(|it| _ = sender.send_replace(it)));
+    std::thread::spawn(move || {
+        std::iter::from_fn(next).for_each(|update| _ = sender.send_replace(update))
+    });
     Ok(receiver)
 }

@@ -12,36 +12,40 @@ use tollgate_prober::{Config, Download, Hooks, MeasurerConfig, Origin};
 use tollgate_protocol::{Amount, ByteCount, Finding, Rate, Terms};
 use tollgate_transport::{Observer, Stream, Tunnel};
 
-use super::Part;
-use crate::attack::{self, Rogue};
-use crate::live::Note;
-use crate::live::habits::SMALL_BYTES;
+use super::MemberContext;
+use crate::attack::{self, Attacker};
+use crate::libc_shim::true_time;
+use crate::live::Observation;
 use crate::live::origin::{self, Transfer};
-use crate::quirks::true_time;
+use crate::live::workload::SMALL_BYTES;
 use crate::scenario::Attack;
 
 /// Stands for the users' origins. With `--tune prober.measurer.files=[]` a seat has only its own hosts.
 const FILES: &str = "https://origins.invalid/";
 
 /// Runs the seat in this place until `stop`.
-pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
-    let all = &part.cast.all;
-    let config = config(part, index)?;
+pub async fn run(
+    context: &MemberContext,
+    index: usize,
+    stop: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let all = &context.setup.all;
+    let config = config(context, index)?;
     let origins = UsersOrigins(origin::fast(&all.origins, all.probers[index].mbps));
     let hooks = Hooks {
-        signed: Some(count_probes(part).await),
-        conduct: Some(attack::conduct(part, index)?),
+        signed: Some(count_probes(context).await),
+        conduct: Some(attack::conduct(context, index)?),
         origin: (!config.measurer.files.is_empty()).then(|| Arc::new(origins) as _),
     };
-    let prober = tollgate_prober::start(&config, part.key(), part.uplink(), hooks)?;
-    part.answering();
+    let prober = tollgate_prober::start(&config, context.key(), context.uplink(), hooks)?;
+    context.answering();
     if let Some(idler) =
-        part.adversary().filter(|adversary| matches!(adversary.kind, Attack::IdleProber))
+        context.adversary().filter(|adversary| matches!(adversary.kind, Attack::IdleProber))
     {
         let idle = async {
-            part.timetable().await.reach(idler.from).await;
+            context.timetable().await.reach(idler.from).await;
             prober.stop().await?;
-            Rogue::moonlight(part.clone()).await;
+            Attacker::run_alongside(context.clone()).await;
             std::future::pending().await
         };
         return tokio::select! {
@@ -49,7 +53,7 @@ pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> a
             failure = idle => failure,
         };
     }
-    tokio::spawn(Rogue::moonlight(part.clone()));
+    tokio::spawn(Attacker::run_alongside(context.clone()));
     stop.await;
     Ok(prober.stop().await?)
 }
@@ -82,18 +86,20 @@ impl Download for OriginStream {
     }
 }
 
-fn config(part: &Part, index: usize) -> anyhow::Result<Config> {
-    let seat = &part.cast.all.probers[index];
-    let mut sources: Vec<_> = (2..=254).map(|which| part.address(which)).collect();
+fn config(context: &MemberContext, index: usize) -> anyhow::Result<Config> {
+    let seat = &context.setup.all.probers[index];
+    let mut sources: Vec<_> = (2..=254).map(|which| context.address(which)).collect();
     sources.shuffle(&mut rand::rng());
     let link = Rate((seat.mbps * 1e6) as u64);
     let link =
-        if seat.traits.ring { attack::declared_link(&part.cast.scenario, link) } else { link };
+        if seat.traits.ring { attack::declared_link(&context.setup.scenario, link) } else { link };
     let link_mbps = link.0 as f64 / 1e6;
     let config = Config {
-        data: part.data(),
-        stake: Some(Amount((part.cast.network.params().seat_stake.0 as f64 * seat.stake) as u64)),
-        listen: Some(SocketAddr::new(part.address(1), part.port(443))),
+        data: context.data(),
+        stake: Some(Amount(
+            (context.setup.network.params().seat_stake.0 as f64 * seat.stake) as u64,
+        )),
+        listen: Some(SocketAddr::new(context.address(1), context.port(443))),
         measurer: MeasurerConfig {
             link_mbps,
             sources,
@@ -102,25 +108,25 @@ fn config(part: &Part, index: usize) -> anyhow::Result<Config> {
         },
         ..Config::default()
     };
-    part.cast.script.tune("prober", config)
+    context.setup.spec.tune("prober", config)
 }
 
 /// Records each receipt, and tells the host every second what they came to.
-async fn count_probes(part: &Part) -> Observer {
-    let timetable = part.timetable().await;
-    let relays = part.cast.relays_by_id();
+async fn count_probes(context: &MemberContext) -> Observer {
+    let timetable = context.timetable().await;
+    let relays = context.setup.relays_by_id();
     let fresh = Arc::new(Mutex::new(HashMap::new()));
-    let teller = part.clone();
+    let reporter = context.clone();
     let untold = fresh.clone();
     tokio::spawn(async move {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
             for ((relay, epoch), bytes) in std::mem::take(&mut *untold.lock()) {
-                teller.note(&Note::Probed { relay, epoch, bytes, on_wire: false });
+                reporter.observe(&Observation::Probed { relay, epoch, bytes, on_wire: false });
             }
         }
     });
-    let recorder = part.recorder.clone();
+    let recorder = context.recorder.clone();
     let totals = Mutex::new(HashMap::new());
     Arc::new(move |terms: &Terms, total: ByteCount| {
         recorder.signed(terms.id, total);

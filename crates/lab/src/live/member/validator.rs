@@ -9,24 +9,28 @@ use tollgate_protocol::{Action, SecretKey};
 use tollgate_uplink::{Backoff, Uplink};
 use tollgate_validator::{Config, Hooks};
 
-use super::Part;
-use crate::attack::{Liar, Rogue};
-use crate::live::Note;
-use crate::live::cast::{API_PORT, Cast, PEER_PORT};
+use super::MemberContext;
+use crate::attack::{Attacker, Liar};
+use crate::live::Observation;
+use crate::live::setup::{API_PORT, PEER_PORT, Setup};
 use crate::population::Member;
 
 /// Runs the validator in this place until `stop`.
-pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
-    let handle = tollgate_validator::start(&config(part)?, hooks(part))?;
-    tokio::spawn(Rogue::moonlight(part.clone()));
+pub async fn run(
+    context: &MemberContext,
+    index: usize,
+    stop: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let handle = tollgate_validator::start(&config(context)?, hooks(context))?;
+    tokio::spawn(Attacker::run_alongside(context.clone()));
     let ready = async {
-        if index >= part.cast.scenario.size.settlement_nodes {
-            stand(part, index).await;
+        if index >= context.setup.scenario.size.settlement_nodes {
+            stand(context, index).await;
         }
         while !handle.validator().status().caught_up {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
-        part.answering();
+        context.answering();
         std::future::pending().await
     };
     tokio::select! {
@@ -39,20 +43,25 @@ pub async fn run(part: &Part, index: usize, stop: impl Future<Output = ()>) -> a
 }
 
 /// Puts a liar around the validator, which does nothing unless the scenario turns it.
-fn hooks(part: &Part) -> Hooks {
-    let teller = part.clone();
-    let tell = Arc::new(move |deed| teller.note(&Note::Deed(deed)));
-    let liar =
-        Liar::new(part.cast.network.clone(), part.key(), part.cast.scenario.size.relays, tell);
-    let part = part.clone();
+fn hooks(context: &MemberContext) -> Hooks {
+    let reporter = context.clone();
+    let tell =
+        Arc::new(move |attack_event| reporter.observe(&Observation::AttackEvent(attack_event)));
+    let liar = Liar::new(
+        context.setup.network.clone(),
+        context.key(),
+        context.setup.scenario.size.relays,
+        tell,
+    );
+    let context = context.clone();
     let turning = liar.clone();
     let courier = liar.courier();
     tokio::spawn(async move {
-        let adversary = match part.adversary() {
+        let adversary = match context.adversary() {
             Some(adversary) => adversary,
-            None => part.turned().await,
+            None => context.turned().await,
         };
-        part.timetable().await.reach(adversary.from).await;
+        context.timetable().await.reach(adversary.from).await;
         turning.turn(adversary);
     });
     Hooks {
@@ -62,30 +71,30 @@ fn hooks(part: &Part) -> Hooks {
     }
 }
 
-fn config(part: &Part) -> anyhow::Result<Config> {
+fn config(context: &MemberContext) -> anyhow::Result<Config> {
     let any = |port| (Ipv4Addr::UNSPECIFIED, port).into();
     let config = Config {
-        key: part.cast.home(part.member).join("validator.key"),
-        data: part.data(),
-        genesis_snapshot: Some(part.cast.out.join(Cast::SNAPSHOT)),
+        key: context.setup.home(context.member).join("validator.key"),
+        data: context.data(),
+        genesis_snapshot: Some(context.setup.out.join(Setup::SNAPSHOT)),
         workers: std::num::NonZeroUsize::new(super::validator_threads()),
-        ..Config::new(&part.cast.out, any(PEER_PORT), any(API_PORT))
+        ..Config::new(&context.setup.out, any(PEER_PORT), any(API_PORT))
     };
     if !config.key.exists() {
-        tollgate_platform::files::write_key(&config.key, &part.key())?;
+        tollgate_platform::files::write_key(&config.key, &context.key())?;
     }
-    part.cast.script.tune("validator", config)
+    context.setup.spec.tune("validator", config)
 }
 
 /// Bonds a validator that was not among the founders, and has the others approve it.
-async fn stand(part: &Part, index: usize) {
-    let stake = part.cast.network.params().validator_stake;
-    let endpoint = part.cast.endpoints[index].clone();
-    place(part.uplink(), part.key(), Action::Validator { stake, endpoint }).await;
+async fn stand(context: &MemberContext, index: usize) {
+    let stake = context.setup.network.params().validator_stake;
+    let endpoint = context.setup.endpoints[index].clone();
+    place(context.uplink(), context.key(), Action::Validator { stake, endpoint }).await;
     // Earlier newcomers vote too, since the founders alone may no longer be a quorum.
     for earlier in 0..index {
-        let key = part.cast.key(Member::Validator(earlier));
-        tokio::spawn(place(part.uplink(), key, Action::Approve(part.key().id())));
+        let key = context.setup.key(Member::Validator(earlier));
+        tokio::spawn(place(context.uplink(), key, Action::Approve(context.key().id())));
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Many kernels lack netem, and none could give thousands of users a round trip each without thousands
 //! of queues. The kernel shapes each relay's and seat's [`Link`](super::Link), and only users' and
-//! validators' [`Narrows`] are kept here. It notes how long it was too busy to keep time, since a run
+//! validators' [`Shaper`] are kept here. It notes how long it was too busy to keep time, since a run
 //! in which it set the limits is void.
 //!
 //! Packets for members on other hosts travel in UDP, several to a datagram, after their delay.
@@ -24,11 +24,11 @@ use parking_lot::RwLock;
 use rand::RngExt;
 
 use super::link::OFFLOAD_HEADER;
-use super::narrows::{Narrows, Way};
-use super::{Cause, Cut, Weather};
-use crate::dice::Stream;
+use super::shaper::{Direction, Shaper};
+use super::{Cause, Cut, NetworkFaults};
 use crate::live::address::{CLONE_ADDRESS, Layout, Owner};
 use crate::population::{Member, Population};
+use crate::rng_seed::Prng;
 use crate::scenario::Scenario;
 
 /// A round of work that ends this late has distorted the links.
@@ -44,14 +44,14 @@ const TUNNEL: u64 = u64::MAX;
 #[derive(Debug)]
 pub struct Internet {
     /// The lines that have no router.
-    pub narrows: Narrows,
+    pub shaper: Shaper,
     all: Arc<Population>,
     layout: Layout,
     hosts: Vec<SocketAddr>,
     /// One way, between regions.
     delays: Vec<Vec<Duration>>,
     wires: HashMap<Wire, Vec<File>>,
-    weather: RwLock<Arc<Weather>>,
+    faults: RwLock<Arc<NetworkFaults>>,
     user_addresses: Vec<AtomicU8>,
     probed_bytes: Vec<AtomicU64>,
     lag_us: Vec<AtomicU64>,
@@ -88,8 +88,8 @@ impl Internet {
             user_addresses: all.users.iter().map(|_| AtomicU8::default()).collect(),
             probed_bytes: all.relays.iter().map(|_| AtomicU64::default()).collect(),
             lag_us: (0..threads).map(|_| AtomicU64::default()).collect(),
-            weather: RwLock::default(),
-            narrows: Narrows::new(&all),
+            faults: RwLock::default(),
+            shaper: Shaper::new(&all),
             all,
             layout,
             hosts,
@@ -97,17 +97,17 @@ impl Internet {
         });
         for place in 0..threads {
             let tunnel = internet.hosts.get(layout.here).map(|here| open_tunnel(here.port()));
-            let carrier = Carrier {
+            let forwarder = Forwarder {
                 internet: internet.clone(),
                 place,
                 tunnel: tunnel.transpose()?,
                 outbox: vec![Vec::new(); internet.hosts.len()],
                 in_flight: BinaryHeap::new(),
                 packets: 0,
-                luck: scenario.dice.stream("loss", layout.here * threads + place),
+                luck: scenario.rng_seed.prng("loss", layout.here * threads + place),
             };
             std::thread::Builder::new().name("internet".to_owned()).spawn(move || {
-                let Err(error) = carrier.run();
+                let Err(error) = forwarder.run();
                 tracing::error!("the lab's internet failed: {error:#}");
                 std::process::exit(2);
             })?;
@@ -117,12 +117,12 @@ impl Internet {
 
     /// Makes a cut, or with `None`, mends it.
     pub fn cut(&self, cause: Cause, cut: Option<Cut>) {
-        Arc::make_mut(&mut self.weather.write()).set(cause, cut);
+        Arc::make_mut(&mut self.faults.write()).set(cause, cut);
     }
 
     /// The cuts in force.
-    pub fn weather(&self) -> Arc<Weather> {
-        self.weather.read().clone()
+    pub fn faults(&self) -> Arc<NetworkFaults> {
+        self.faults.read().clone()
     }
 
     /// Which of its addresses a user has.
@@ -142,7 +142,7 @@ impl Internet {
 
     /// For how long the busiest thread has been behind.
     pub fn lag(&self) -> Duration {
-        Duration::from_micros(self.lag_us.iter().map(|it| it.load(Relaxed)).max().unwrap_or(0))
+        Duration::from_micros(self.lag_us.iter().map(|lag| lag.load(Relaxed)).max().unwrap_or(0))
     }
 
     fn owner(&self, address: Ipv4Addr) -> Option<Owner> {
@@ -165,7 +165,7 @@ impl Internet {
 
     fn ends(&self, packet: &[u8]) -> Option<(Owner, Owner)> {
         let header =
-            packet.get(OFFLOAD_HEADER..OFFLOAD_HEADER + 20).filter(|it| it[0] >> 4 == 4)?;
+            packet.get(OFFLOAD_HEADER..OFFLOAD_HEADER + 20).filter(|header| header[0] >> 4 == 4)?;
         let at = |at: usize| self.owner((*header[at..].first_chunk::<4>()?).into());
         at(12).zip(at(16))
     }
@@ -175,8 +175,8 @@ impl Internet {
         &self,
         from: Owner,
         to: Owner,
-        weather: &Weather,
-        luck: &mut Stream,
+        faults: &NetworkFaults,
+        luck: &mut Prng,
     ) -> Option<Duration> {
         if let Owner::Member(Member::User(user), which) = from
             && ![self.user_address(user), CLONE_ADDRESS].contains(&which)
@@ -186,7 +186,7 @@ impl Internet {
         let member = |owner| if let Owner::Member(member, _) = owner { Some(member) } else { None };
         let from = member(from);
         let to = member(to);
-        if !weather.passes(from, to) {
+        if !faults.passes(from, to) {
             return None;
         }
         let region = |member| self.all.traits(member).region;
@@ -206,7 +206,7 @@ impl Internet {
 }
 
 /// One thread of the internet. It reads its share of the wires, and writes to any.
-struct Carrier {
+struct Forwarder {
     internet: Arc<Internet>,
     place: usize,
     tunnel: Option<UdpSocket>,
@@ -215,10 +215,10 @@ struct Carrier {
     /// By when they are due, then by their number, so that a flow stays in order.
     in_flight: BinaryHeap<Reverse<(Instant, u64, Vec<u8>)>>,
     packets: u64,
-    luck: Stream,
+    luck: Prng,
 }
 
-impl Carrier {
+impl Forwarder {
     fn run(mut self) -> anyhow::Result<std::convert::Infallible> {
         hurry();
         let internet = self.internet.clone();
@@ -245,7 +245,7 @@ impl Carrier {
                 ready => ready?,
             };
             let awake = Instant::now();
-            let weather = internet.weather();
+            let faults = internet.faults();
             for event in &events[..ready] {
                 let Some(mut wire) = mine.get(event.data() as usize).copied() else {
                     self.unpack(&mut buffer);
@@ -254,7 +254,7 @@ impl Carrier {
                 let now = Instant::now();
                 for _ in 0..PACKETS_PER_TURN {
                     let Ok(length) = wire.read(&mut buffer) else { break };
-                    self.accept(&buffer[..length], &weather, now);
+                    self.accept(&buffer[..length], &faults, now);
                 }
             }
             let now = Instant::now();
@@ -277,7 +277,7 @@ impl Carrier {
         }
     }
 
-    fn accept(&mut self, packet: &[u8], weather: &Weather, now: Instant) {
+    fn accept(&mut self, packet: &[u8], faults: &NetworkFaults, now: Instant) {
         let Some((from, to)) = self.internet.ends(packet) else { return };
         if let (Owner::Member(Member::Relay(link), _), Owner::Member(Member::Prober(_), _)) =
             (from, to)
@@ -286,12 +286,12 @@ impl Carrier {
             let payload = packet.len().saturating_sub(HEADERS);
             self.internet.probed_bytes[link].fetch_add(payload as u64, Relaxed);
         }
-        let Internet { narrows, all, layout, .. } = &*self.internet;
-        let fate = self.internet.fate(from, to, weather, &mut self.luck).and_then(|delay| {
-            let delay = delay + narrows.pass(from, Way::Up, packet.len(), now)?;
+        let Internet { shaper, all, layout, .. } = &*self.internet;
+        let fate = self.internet.fate(from, to, faults, &mut self.luck).and_then(|delay| {
+            let delay = delay + shaper.pass(from, Direction::Up, packet.len(), now)?;
             match to {
                 Owner::Member(member, _) if !layout.has(all, member) => Some(delay),
-                _ => Some(delay + narrows.pass(to, Way::Down, packet.len(), now)?),
+                _ => Some(delay + shaper.pass(to, Direction::Down, packet.len(), now)?),
             }
         });
         self.send(packet, fate, now);
@@ -344,7 +344,8 @@ impl Carrier {
 
     fn unpack(&mut self, buffer: &mut [u8]) {
         for _ in 0..PACKETS_PER_TURN {
-            let Some(Ok((length, from))) = self.tunnel.as_ref().map(|it| it.recv_from(buffer))
+            let Some(Ok((length, from))) =
+                self.tunnel.as_ref().map(|socket| socket.recv_from(buffer))
             else {
                 return;
             };
@@ -355,7 +356,8 @@ impl Carrier {
             {
                 let packet = split.0;
                 let now = Instant::now();
-                let pass = |(_, to)| self.internet.narrows.pass(to, Way::Down, packet.len(), now);
+                let pass =
+                    |(_, to)| self.internet.shaper.pass(to, Direction::Down, packet.len(), now);
                 self.send(packet, self.internet.ends(packet).and_then(pass), now);
                 rest = split.1;
             }

@@ -1,11 +1,11 @@
 //! The network that the live form runs on: a line for each member, and an internet between them.
 
+mod faults;
 mod internet;
 mod link;
 mod namespace;
-mod narrows;
 mod router;
-mod weather;
+mod shaper;
 
 use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -15,14 +15,14 @@ use std::sync::Arc;
 use anyhow::Context;
 use rayon::prelude::*;
 
+pub use self::faults::{Cause, Cut, NetworkFaults};
 pub use self::internet::{Internet, Wire};
 pub use self::link::Link;
 use self::link::{Shape, Wiring};
 pub use self::namespace::Namespace;
-pub use self::weather::{Cause, Cut, Weather};
 use super::address::{Layout, ORIGINS, Owner, USERS};
 use crate::population::{Member, Population};
-use crate::scenario::{Addresses, Happening, Nat, Scenario};
+use crate::scenario::{Addresses, EventKind, Nat, Scenario};
 
 /// This host's lines, joined up.
 #[derive(Debug)]
@@ -58,7 +58,7 @@ impl Net {
             (Wire::Users, shared(first_user, USERS, Self::walled(scenario))),
         ];
         let here = all.members().filter(|&member| layout.has(all, member));
-        plan.extend(here.flat_map(|member| lines_of(all, member)));
+        plan.extend(here.flat_map(|member| links_of(all, member)));
 
         let build = |(wire, wiring): (Wire, Wiring)| {
             let (link, queues) = Link::build(&wiring)?;
@@ -87,7 +87,7 @@ impl Net {
     /// Whether users need a censor in front of them.
     pub fn walled(scenario: &Scenario) -> bool {
         scenario.network.users_reach_only_relays
-            || scenario.events.iter().any(|event| matches!(event.kind, Happening::BlockFromUsers))
+            || scenario.events.iter().any(|event| matches!(event.kind, EventKind::BlockFromUsers))
     }
 
     /// A line on this host.
@@ -124,7 +124,7 @@ fn aliases_of(all: &Population, link: usize) -> Vec<Ipv4Addr> {
     sharers.filter_map(|relay| Owner::of_sharer(all, relay)).map(Owner::address).collect()
 }
 
-fn lines_of(all: &Population, member: Member) -> Vec<(Wire, Wiring)> {
+fn links_of(all: &Population, member: Member) -> Vec<(Wire, Wiring)> {
     let line = |which, shape: Option<Shape>| Wiring {
         address: Owner::Member(member, which).address(),
         range: None,
@@ -157,7 +157,7 @@ fn lines_of(all: &Population, member: Member) -> Vec<(Wire, Wiring)> {
             let is_router_beyond = relay.replay_mbps.is_some();
             let shape =
                 Some(Shape { up_mbps, down_mbps, queue_ms, burst_s, peak_mbps, is_router_beyond });
-            let returns = relay.departure.is_some_and(|it| it.returns.is_some());
+            let returns = relay.departure.is_some_and(|departure| departure.returns.is_some());
             let translated = relay.nat != Nat::Open || is_router_beyond;
             let aliases = aliases_of(all, index);
             let life = |life| {

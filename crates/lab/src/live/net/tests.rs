@@ -66,7 +66,7 @@ fn a_download_takes_its_round_trip_and_its_time_on_the_relays_link() {
 #[test]
 fn a_download_is_no_faster_than_the_users_own_link_as_it_is_throttled() {
     let net = world("relay_up_mbps = 50\n[network]\nuser_down_mbps = 8");
-    net.internet.narrows.throttle(USER, 0.5);
+    net.internet.shaper.throttle(USER, 0.5);
     let listener = inside(&net, RELAY, || TcpListener::bind("0.0.0.0:443"));
     std::thread::spawn(move || listener.accept().unwrap().0.write_all(&[7; 500_000]).unwrap());
     let began = Instant::now();
@@ -128,7 +128,7 @@ fn a_cone_nat_lets_in_replies_and_a_symmetric_one_changes_ports() {
         send(&user, seen, &relay, true);
         let others =
             (1..4).map(|port| send(&relay, at(PROBER, port), &udp(&net, PROBER, port), true));
-        assert_eq!(others.into_iter().all(|it| it == Some(seen)), same_port, "{nat}");
+        assert_eq!(others.into_iter().all(|other| other == Some(seen)), same_port, "{nat}");
     }
 }
 

@@ -1,0 +1,87 @@
+//! Fits a real seat out to tip off the ring and to bend its reports.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tollgate_prober::{Conduct, Notice};
+use tollgate_protocol::{Draw, Epoch, Finding, Rate, RelayId, Report, SeatId};
+
+use super::{Bias, Ring};
+use crate::live::member::MemberContext;
+
+/// The conduct of the seat in this place. An honest one's changes nothing.
+pub fn conduct(context: &MemberContext, seat: usize) -> anyhow::Result<Arc<dyn Conduct>> {
+    let setup = &context.setup;
+    let seat = Arc::new(CheatingProber {
+        ring: Ring::under(&setup.memory())?,
+        cheats: !setup.all.probers[seat].traits.honest(),
+        bias: Bias::of(&setup.scenario, &setup.all, seat),
+        relays: setup.relays_by_id(),
+        friends: super::recruit::ring_seats(setup),
+        draw: Mutex::default(),
+    });
+    if seat.cheats {
+        tokio::spawn(seat.clone().follow_draws(context.clone()));
+    }
+    Ok(seat)
+}
+
+struct CheatingProber {
+    ring: Ring,
+    cheats: bool,
+    bias: Bias,
+    relays: HashMap<RelayId, usize>,
+    friends: BTreeSet<SeatId>,
+    draw: Mutex<Option<Draw>>,
+}
+
+impl CheatingProber {
+    async fn follow_draws(self: Arc<Self>, context: MemberContext) {
+        let uplink = context.uplink();
+        loop {
+            let known = self.draw.lock().as_ref().map(|draw| draw.roster().epoch);
+            if let Ok(tip) = uplink.tip().await
+                && known != Some(tip.epoch)
+                && let Ok(proof) = uplink.draw(tip.epoch).await
+            {
+                *self.draw.lock() = proof.verify(uplink.network()).ok();
+            }
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        }
+    }
+
+    /// A relay's claim, and how many of its committee are friends, out of how many.
+    fn standing(&self, relay: RelayId) -> Option<(Rate, (usize, usize))> {
+        let draw = self.draw.lock();
+        let draw = draw.as_ref()?;
+        let group = draw.group_of(relay)?;
+        let roster = draw.roster();
+        let friends = draw.committee(group).filter(|seat| self.friends.contains(seat)).count();
+        Some((roster.relays[roster.relay_place(relay)?].claim, (friends, group.committee.len())))
+    }
+}
+
+impl Conduct for CheatingProber {
+    fn before_visit(&self, notice: &Notice) {
+        self.ring.announce_probe(notice.channel, self.cheats).ok();
+    }
+
+    fn report(&self, epoch: Epoch, report: Report) -> Option<Report> {
+        let (Some(&relay), Some((claim, seats))) =
+            (self.relays.get(&report.relay), self.standing(report.relay))
+        else {
+            return Some(report);
+        };
+        let bend =
+            |bps: Rate| self.bias.report(epoch.0, relay, bps.0 as f64, claim.0 as f64, seats);
+        let bps = Rate(bend(report.bps)? as u64);
+        let pull_bps = report.pull_bps.and_then(bend).map(|bps| Rate(bps as u64));
+        let finding = match bps {
+            same if same == report.bps => report.finding,
+            Rate::ZERO => Finding::Corrupt,
+            _ => Finding::Measured,
+        };
+        Some(Report { bps, finding, pull_bps, ..report })
+    }
+}

@@ -1,0 +1,127 @@
+//! A session with a relay in which nothing is said unless the cheater says it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::bail;
+use bytes::Bytes;
+use h2::{RecvStream, SendStream};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tollgate_protocol::{Contact, NetworkId, Receipt};
+use tollgate_transport::wire::{self, Attach, Deframer, FromClient, FromRelay, Payment};
+use tollgate_transport::{Link, Rejection};
+
+use super::attacker::Channel;
+use crate::live::origin::Transfer;
+
+/// Longer than a slow path and a busy relay's queue.
+const TIMEOUT: Duration = Duration::from_secs(8);
+
+pub(super) struct RawSession {
+    link: Link,
+    control: SendStream<Bytes>,
+    answers: RecvStream,
+    messages: Deframer<FromRelay>,
+    downloads: JoinSet<()>,
+    taken: Arc<AtomicU64>,
+}
+
+impl RawSession {
+    pub async fn connect(
+        contact: &Contact,
+        source: Option<std::net::IpAddr>,
+    ) -> anyhow::Result<Self> {
+        let link = Link::connect(contact, source).await?;
+        let (answer, control) = link.session().await?;
+        let answers = Link::granted(timeout(TIMEOUT, answer).await??)?;
+        let (messages, downloads, taken) = Default::default();
+        Ok(Self { link, control, answers, messages, downloads, taken })
+    }
+
+    /// Offers a channel, admitting to no earlier receipt.
+    pub async fn attach(
+        &mut self,
+        network: NetworkId,
+        channel: &Channel,
+    ) -> anyhow::Result<Result<(), Rejection>> {
+        let signature = channel.key.sign(network, &self.link.binding());
+        let (channel, proof) = (channel.terms.id, channel.proof.clone());
+        self.say(&FromClient::Attach(Box::new(Attach {
+            channel,
+            proof,
+            signature,
+            receipt: None,
+        })));
+        loop {
+            match self.hear().await? {
+                FromRelay::Attached(verdict) => return Ok(verdict.map(drop)),
+                FromRelay::Ended(ending) => bail!(ending),
+                _ => {}
+            }
+        }
+    }
+
+    /// Asks the origin for more than any window allows, and counts what comes.
+    pub async fn download(&mut self, origin: SocketAddr) -> anyhow::Result<()> {
+        let (answer, mut request) = self.link.stream(&origin.into()).await?;
+        let transfer = Transfer { seed: rand::random(), up: 0, down: u32::MAX, route: None };
+        request.send_data(transfer.header().into(), false)?;
+        let taken = self.taken.clone();
+        self.downloads.spawn(async move {
+            let Ok(Ok(mut body)) = answer.await.map(Link::granted) else { return };
+            while let Some(Ok(chunk)) = body.data().await {
+                taken.fetch_add(chunk.len() as u64, Relaxed);
+                body.flow_control().release_capacity(chunk.len()).ok();
+            }
+            drop(request);
+        });
+        Ok(())
+    }
+
+    /// All that its downloads have brought.
+    pub fn taken(&self) -> u64 {
+        self.taken.load(Relaxed)
+    }
+
+    pub fn pay(&mut self, receipt: Receipt) {
+        self.say(&FromClient::Payment(Payment { receipts: vec![receipt], taken: Vec::new() }));
+    }
+
+    pub fn say(&mut self, message: &FromClient) {
+        self.send(wire::frame(message));
+    }
+
+    pub fn send(&mut self, bytes: Bytes) {
+        // A broken connection shows when it next listens.
+        self.control.send_data(bytes, false).ok();
+    }
+
+    /// Whether the relay is still there after all that was said.
+    pub async fn is_tolerated(&mut self) -> bool {
+        self.say(&FromClient::Ping);
+        loop {
+            match self.hear().await {
+                Ok(FromRelay::Pong) => return true,
+                Ok(FromRelay::Ended(_)) | Err(_) => return false,
+                Ok(_) => {}
+            }
+        }
+    }
+
+    async fn hear(&mut self) -> anyhow::Result<FromRelay> {
+        loop {
+            if let Some(message) = self.messages.pop()? {
+                return Ok(message);
+            }
+            let Some(chunk) = timeout(TIMEOUT, self.answers.data()).await?.transpose()? else {
+                bail!("the relay hung up");
+            };
+            self.answers.flow_control().release_capacity(chunk.len())?;
+            self.messages.push(&chunk);
+        }
+    }
+}

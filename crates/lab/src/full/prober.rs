@@ -1,0 +1,287 @@
+//! A seat: the real timetable, channels and reports, with the link model for a stopwatch.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
+use tollgate_prober::{Names, Plan, Unnamed, Visit};
+use tollgate_protocol::{
+    Action, ByteCount, Delivery, Draw, Epoch, Finding, Lottery, Rate, RelayId, Report, Reports,
+    RosterRelay, SeatId, SecretKey, Signed, Ticket, Transaction,
+};
+use tollgate_uplink::Uplink;
+use tollgate_wallet::ChannelSize;
+
+use super::channel::Channel;
+use super::setup::rate;
+use super::world::World;
+use crate::attack::{Bias, PeerKind};
+use crate::population::Member;
+use crate::rig::retry;
+use crate::scenario::Attack;
+
+pub struct ModelProber {
+    index: usize,
+    pub id: SeatId,
+    key: SecretKey,
+    uplink: Uplink,
+    bias: Bias,
+    unnamed: Unnamed,
+}
+
+/// What all seats know of an epoch.
+#[derive(Clone)]
+pub struct EpochDraw {
+    pub draw: Arc<Draw>,
+    /// When it began, or would have if it had not been stretched.
+    pub start: Instant,
+    pub ring: Arc<BTreeSet<SeatId>>,
+    /// Real seats plan on machines of their own. Hundreds at once here would hold up everyone else.
+    pub planners: Arc<Semaphore>,
+}
+
+impl ModelProber {
+    pub fn new(world: &World, index: usize) -> Self {
+        let key = world.setup.key(Member::Prober(index));
+        let bias = Bias::of(&world.setup.scenario, &world.setup.all, index);
+        let uplink = world.uplink(Member::Prober(index));
+        let unnamed = Unnamed::default();
+        Self { index, id: key.id(), key, uplink, bias, unnamed }
+    }
+
+    /// Bonds a seat that is not a founder, when its time comes.
+    pub async fn join(self: Arc<Self>, world: Arc<World>) {
+        world.until(world.setup.all.probers[self.index].traits.arrives).await;
+        let (stake, link) = world.setup.seat_entry(self.index);
+        let sign = || self.uplink.sign_order(&self.key, Action::Seat { stake, link });
+        if let Ok(order) = retry(sign).await {
+            retry(|| self.uplink.submit(order.clone())).await.ok();
+        }
+    }
+
+    /// Does one epoch's work. Like the real seat, it uses any overtime for the visits that are left.
+    pub async fn work(self: Arc<Self>, world: Arc<World>, mut round: Arc<EpochDraw>) {
+        if let Some(adversary) = world.setup.adversary(Member::Prober(self.index))
+            && matches!(adversary.kind, Attack::IdleProber)
+            && adversary.from <= world.now()
+        {
+            return;
+        }
+        let mut done = BTreeSet::new();
+        let epoch = round.epoch();
+        self.send(&world, &round, &[]);
+        loop {
+            self.pass(&world, &round, &mut done).await;
+            let left = loop {
+                let time = world.ledger_time();
+                let left = Duration::from_millis(time.epoch_ends.ms_since(time.now));
+                if time.epoch > epoch {
+                    return;
+                } else if left > world.epochs(0.05) {
+                    break left;
+                }
+                world.sleep_until(Instant::now() + world.epochs(0.0125)).await;
+            };
+            let start = Instant::now() + left - world.epochs(1.0);
+            round = Arc::new(EpochDraw { start, ..EpochDraw::clone(&round) });
+        }
+    }
+
+    /// Visits the relays that are not `done`, and holds its reports until the last fifth.
+    async fn pass(
+        self: &Arc<Self>,
+        world: &Arc<World>,
+        round: &Arc<EpochDraw>,
+        done: &mut BTreeSet<RelayId>,
+    ) {
+        let params = &world.setup.params;
+        let turn = round.planners.acquire().await;
+        let now_ms = round.start.elapsed().as_millis() as u64;
+        let wanted = |relay: &RosterRelay| !done.contains(&relay.id);
+        let plan = || Plan::new(params, &round.draw, &self.key, now_ms, wanted);
+        let plan = tokio::task::block_in_place(plan);
+        drop(turn);
+        let gathered = Arc::new(Mutex::new(Vec::new()));
+        for visit in plan.visits {
+            let this = self.clone();
+            let world = world.clone();
+            let round = round.clone();
+            let gathered = gathered.clone();
+            tokio::spawn(async move {
+                world.sleep_until(round.at(visit.connect_ms)).await;
+                let meet = |relay| this.meet(&world, &round, &visit, relay, &gathered);
+                join_all(visit.relays.iter().map(meet)).await;
+            });
+        }
+        let ends = round.at(params.epoch_ms);
+        let mut next = ends - world.epochs(0.2) + world.epochs(rand::random_range(0.0..0.025));
+        loop {
+            world.sleep_until(next.min(ends)).await;
+            let reports = std::mem::take(&mut *gathered.lock());
+            done.extend(reports.iter().map(|report: &Report| report.relay));
+            self.send(world, round, &reports);
+            if next >= ends {
+                return;
+            }
+            next += world.epochs(0.025);
+        }
+    }
+
+    /// Visits one of the relays at an address.
+    async fn meet(
+        &self,
+        world: &World,
+        round: &EpochDraw,
+        visit: &Visit,
+        listed: &RosterRelay,
+        gathered: &Mutex<Vec<Report>>,
+    ) -> Option<()> {
+        let params = &world.setup.params;
+        let epoch = round.epoch();
+        let identity = world.identities.read().get(&listed.id).cloned()?;
+        let index = identity.index;
+        let relay = &world.relays[identity.index];
+        let pull_ms = if visit.pull.is_some() { params.pull_ms } else { 0 };
+        let bytes = listed.expected.over_ms(params.probe_ms + pull_ms);
+        let size = ChannelSize::covering(bytes + params.open_fee.buys()).max(ChannelSize::FIRST);
+        let opening = Channel::open(world, &self.uplink, identity.clone(), size, false);
+        let channel = timeout_at(round.at(params.epoch_ms), Box::pin(opening)).await.ok()?;
+        world.sleep_until(round.at(visit.start_ms + params.probe_ms + pull_ms)).await;
+        if world.member_faults.is_down(Member::Prober(self.index), world.now()) {
+            self.unnamed.add(channel?.key, ByteCount::ZERO, None);
+            return None;
+        }
+
+        let mut report = Report::failed(listed.id, Finding::Unreachable);
+        report.pull_bps = visit.pull.map(|_| Rate::ZERO);
+        let mut delivery = None;
+        let mut channel = channel.filter(|_| relay.is_running(world));
+        if listed.tag != world.setup.tag(index) {
+            report.finding = Finding::WrongAddress;
+        } else if let Some(channel) = &mut channel {
+            if f64::from(channel.account.terms.id.0[0]) < relay.strategy(world).junk * 256.0 {
+                report.finding = Finding::Corrupt;
+            } else {
+                let time = |fetch_ms| {
+                    let (bps, finding) = self.time(world, index, fetch_ms, visit.relays.len());
+                    (bps.min(listed.ceiling()), finding)
+                };
+                (report.bps, report.finding) = time(params.probe_ms);
+                report.pull_bps = visit.pull.map(|_| time(pull_ms).0.min(listed.claim));
+                channel.pay(world, bytes);
+                let sent = Delivery { channel: channel.account.terms.id, bytes };
+                delivery = Some(Signed::new(world.network.id(), &identity.key, sent));
+                let probed = &mut relay.state.lock().probed_bytes;
+                probed.resize(probed.len().max(epoch.0 as usize + 1), 0);
+                probed[epoch.0 as usize] += bytes.0;
+            }
+        }
+        channel
+            .as_ref()
+            .inspect(|used| self.unnamed.add(used.key.clone(), used.account.paid, delivery));
+        let report = self.bend(round, index, listed, report);
+        gathered.lock().extend(report);
+        world.sleep_until(Instant::now() + Duration::from_millis(visit.linger_ms)).await;
+        channel?.release(world);
+        Some(())
+    }
+
+    /// What it finds at a relay that shares the seat's attention, and its own link, with others.
+    fn time(&self, world: &World, relay: usize, fetch_ms: u64, together: usize) -> (Rate, Finding) {
+        let seat = &world.setup.all.probers[self.index];
+        let now = world.now();
+        let strategy = world.relays[relay].strategy(world);
+        let tipped = if seat.traits.ring { strategy.pace(PeerKind::RingSeat) } else { 0.0 };
+        let allowed =
+            world.relays[relay].link_bps(world, now) * strategy.pace(PeerKind::Probe).max(tipped);
+        let traits = &world.setup.all.relays[relay];
+        let link = world.links[traits.link].lock();
+        let peak = strategy.claim_mbps * 1e6;
+        let found = link.read_bps(allowed, peak, traits.burst_s, fetch_ms as f64 / 1e3);
+        let own = seat.mbps * 1e6 * world.member_faults.throttle(Member::Prober(self.index), now);
+        let finding = if found > own { Finding::SeatLimited } else { Finding::Measured };
+        (rate(found.min(own) / together as f64), finding)
+    }
+
+    /// What it says, given what it found.
+    fn bend(
+        &self,
+        round: &EpochDraw,
+        relay: usize,
+        listed: &RosterRelay,
+        found: Report,
+    ) -> Option<Report> {
+        let committee = round.draw.committee(round.draw.group_of(listed.id)?);
+        let seats = committee.fold((0, 0), |(ring, all), entry| {
+            (ring + usize::from(round.ring.contains(&entry)), all + 1)
+        });
+        let say = |bps: Rate| {
+            let bps = bps.0 as f64;
+            let claim_bps = listed.claim.0 as f64;
+            self.bias.report(round.epoch().0, relay, bps, claim_bps, seats).map(rate)
+        };
+        let bps = say(found.bps)?;
+        let finding = match bps {
+            same if same == found.bps => found.finding,
+            Rate::ZERO => Finding::Stalled,
+            _ => Finding::Measured,
+        };
+        Some(Report { bps, finding, pull_bps: found.pull_bps.and_then(say), ..found })
+    }
+
+    /// Sends these reports, and the names of all the channels that are waiting.
+    fn send(self: &Arc<Self>, world: &Arc<World>, round: &EpochDraw, reports: &[Report]) {
+        let ticket = Lottery::enter(&self.key, round.draw.randomness()).ticket();
+        let mut batches = reports.chunks(Transaction::MAX_ITEMS);
+        loop {
+            let reports = batches.next().unwrap_or_default();
+            let names = self.unnamed.take();
+            if reports.is_empty() && names.is_empty() {
+                return;
+            }
+            tokio::spawn(self.clone().submit(
+                world.clone(),
+                round.epoch(),
+                ticket,
+                reports.to_vec(),
+                names,
+            ));
+        }
+    }
+
+    async fn submit(
+        self: Arc<Self>,
+        world: Arc<World>,
+        epoch: Epoch,
+        ticket: Ticket,
+        reports: Vec<Report>,
+        names: Names,
+    ) {
+        let network = world.network.id();
+        let count = reports.len() as u64;
+        let channels = names.sign(network, self.id, epoch);
+        let signed = Signed::new(
+            network,
+            &self.key,
+            Reports { epoch, ticket: Some(ticket), reports, channels },
+        );
+        match retry(|| self.uplink.submit(Transaction::Reports(signed.clone()))).await {
+            Ok(_) => world.counters.reports.add(count),
+            Err(_) => self.unnamed.put_back(names),
+        }
+    }
+}
+
+impl EpochDraw {
+    pub fn epoch(&self) -> Epoch {
+        self.draw.roster().epoch
+    }
+
+    fn at(&self, ms: u64) -> Instant {
+        self.start + Duration::from_millis(ms)
+    }
+}

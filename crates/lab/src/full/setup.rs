@@ -1,0 +1,169 @@
+//! A run before it has a network: who is in it, their keys, and what the genesis gives them.
+
+use rand::distr::weighted::WeightedIndex;
+use tollgate_ledger::Preload;
+use tollgate_protocol::{
+    AddressTag, Allocation, Amount, ByteCount, ChannelId, Digest, Epoch, Params, Rate, RelayId,
+    SecretKey, Terms,
+};
+
+use crate::attack::{self, RelayView, Strategy};
+use crate::population::{Member, Population, Relay};
+use crate::rig::{GenesisSpec, Keys};
+use crate::scenario::{Addresses, Adversary, Attack, Scenario, Target};
+
+pub struct Setup {
+    pub scenario: Scenario,
+    pub all: Population,
+    pub params: Params,
+    pub keys: Keys,
+}
+
+impl Setup {
+    pub fn new(scenario: Scenario, params: Params, keys: Keys) -> Self {
+        Self { all: Population::of(&scenario), scenario, params, keys }
+    }
+
+    pub fn adversary(&self, member: Member) -> Option<&Adversary> {
+        self.all.traits(member).adversary_in(&self.scenario)
+    }
+
+    /// A member's first key.
+    pub fn key(&self, member: Member) -> SecretKey {
+        match member {
+            Member::Relay(index) => self.relay_key(index, 0),
+            Member::Prober(index) => self.keys.of("seat", index),
+            Member::User(index) => self.keys.of("user", index),
+            Member::Validator(index) => self.keys.of("validator", index),
+        }
+    }
+
+    /// A relay's key, after it has changed it so many times.
+    pub fn relay_key(&self, relay: usize, life: u64) -> SecretKey {
+        self.keys.of(&format!("relay/{life}"), relay)
+    }
+
+    pub fn tag(&self, relay: usize) -> AddressTag {
+        let Relay { link, addresses, .. } = self.all.relays[relay];
+        let prefix = if addresses == Addresses::Apart { relay } else { link };
+        AddressTag((prefix as u128).to_be_bytes())
+    }
+
+    pub fn strategy(&self, relay: usize, epoch: f64, score_bps: Option<f64>) -> Strategy {
+        let it = &self.all.relays[relay];
+        let link_mbps = self.all.relays[it.link].up_mbps;
+        let score_mbps = score_bps.map(|s| s / 1e6);
+        let form = self.scenario.form;
+        let view = RelayView { form, epoch, link_mbps, claim_mbps: it.claim_mbps, score_mbps };
+        Strategy::of(self.adversary(Member::Relay(relay)), view)
+    }
+
+    /// The score that a founder starts with: what it would have earned by being honest so far.
+    pub fn first_score_bps(&self, relay: usize) -> Option<f64> {
+        let it = &self.all.relays[relay];
+        let alone = it.link == relay || it.addresses == Addresses::Apart;
+        (it.traits.arrives == 0.0 && alone).then(|| it.mbps().min(it.claim_mbps) * 1e6)
+    }
+
+    /// Clients choose by score, and give a relay that has none a small share.
+    pub fn odds(&self, score_bps: impl Fn(usize) -> Option<f64>) -> Option<WeightedIndex<f64>> {
+        let unscored = self.params.starter_bps.0 as f64 / 4.0;
+        let relays = self.all.relays.iter().enumerate();
+        WeightedIndex::new(relays.map(|(at, relay)| score_bps(at).unwrap_or(unscored) * relay.pull))
+            .ok()
+    }
+
+    /// Besides these `accounts`, stake for every key that will have to bond during the run, and money
+    /// for attackers.
+    pub fn genesis_spec(&self, mut accounts: Vec<Allocation>) -> GenesisSpec {
+        let mut fund =
+            |key: SecretKey, amount| accounts.push(Allocation { account: key.id(), amount });
+        for (index, relay) in self.all.relays.iter().enumerate() {
+            let lives = |adversary| attack::life(adversary, self.scenario.epochs as f64 + 4.0);
+            let last = self.adversary(Member::Relay(index)).map_or(0, lives);
+            for life in u64::from(relay.traits.arrives == 0.0)..=last {
+                fund(self.relay_key(index, life), self.params.relay_stake);
+            }
+        }
+        for index in
+            (0..self.all.probers.len()).filter(|&index| self.is_late(Member::Prober(index)))
+        {
+            fund(self.key(Member::Prober(index)), self.seat_entry(index).0);
+        }
+        for (member, _) in self.schemers() {
+            fund(self.key(member), Amount(10_000_000_000_000));
+        }
+        GenesisSpec {
+            params: self.params.clone(),
+            validators: self.scenario.size.settlement_nodes,
+            accounts,
+        }
+    }
+
+    /// Bonds the founders and opens the idle channels.
+    pub fn fill(&self, preload: &mut Preload) {
+        let mut ids = Vec::<RelayId>::new();
+        for index in 0..self.scenario.size.relays {
+            let id = self.relay_key(index, 0).id();
+            preload.relay(
+                id,
+                rate(self.strategy(index, 0.0, None).claim_mbps * 1e6),
+                self.tag(index),
+            );
+            self.first_score_bps(index).into_iter().for_each(|bps| preload.score(id, rate(bps)));
+            ids.push(id);
+        }
+        for index in 0..self.scenario.size.probers {
+            let (stake, link) = self.seat_entry(index);
+            preload.seat(self.key(Member::Prober(index)).id(), stake, link);
+        }
+        for (index, &relay) in (0..self.scenario.size.idle_channels as u64).zip(ids.iter().cycle())
+        {
+            let id = ChannelId(Digest::of("idle", &index).0);
+            let deposit = ByteCount(63 << 20);
+            let expires = Epoch(1 + index % self.params.channel_epochs);
+            preload.channel(Terms { id, relay, deposit, expires });
+        }
+    }
+
+    /// The stake and the link that a seat declares.
+    pub fn seat_entry(&self, seat: usize) -> (Amount, Rate) {
+        let seat = &self.all.probers[seat];
+        let link = rate(seat.mbps * 1e6);
+        let declared =
+            if seat.traits.ring { attack::declared_link(&self.scenario, link) } else { link };
+        (Amount((self.params.seat_stake.0 as f64 * seat.stake) as u64), declared)
+    }
+
+    /// Everyone who schemes, each with its adversary's place in the scenario. What the ring as a whole
+    /// is to do falls to one of its members.
+    pub fn schemers(&self) -> Vec<(Member, usize)> {
+        let Self { scenario, all, .. } = self;
+        let mut schemers = Vec::new();
+        for (place, (adversary, group)) in scenario.adversaries.iter().zip(&all.groups).enumerate()
+        {
+            // Taking and running needs a relay's meter, which modelled users have to hand.
+            if adversary.kind.is_scheme() && !matches!(adversary.kind, Attack::TakeAndRun) {
+                let idle = group.iter().filter(|&&member| all.traits(member).adversary.is_none());
+                match adversary.target {
+                    Target::Ring => {
+                        let able = |candidate: &&Member| adversary.kind.suits(candidate.role());
+                        let able: Vec<_> = idle.chain(group).filter(able).collect();
+                        schemers
+                            .extend(able.iter().cycle().nth(place).map(|&&chosen| (chosen, place)))
+                    }
+                    _ => schemers.extend(group.iter().map(|&member| (member, place))),
+                }
+            }
+        }
+        schemers
+    }
+
+    fn is_late(&self, member: Member) -> bool {
+        self.all.traits(member).arrives > 0.0
+    }
+}
+
+pub fn rate(bps: f64) -> Rate {
+    Rate(bps as u64)
+}

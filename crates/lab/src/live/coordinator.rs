@@ -1,0 +1,227 @@
+//! How the hosts of a run agree on the few things that do not follow from the scenario.
+//!
+//! The first host keeps a coordinator board. It pins up the network that it founded, the moment at which
+//! epoch 0 began and who leads when an event needs to know; the others pin up that they are ready,
+//! and at the end what they saw. All of it is data: each host works out for itself what to run.
+
+use std::collections::HashMap;
+use std::io::{self, Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use parking_lot::{Condvar, Mutex};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Longer than the first host ever takes to decide anything.
+const TIMEOUT: Duration = Duration::from_secs(900);
+/// Asked for by this name, the board tells the time.
+const TIME: &str = "time";
+const TIME_SAMPLES: usize = 64;
+const MAX_VALUE_BYTES: u64 = 1 << 30;
+
+/// One host's view of the board.
+#[derive(Debug)]
+pub enum Coordinator {
+    /// This host keeps it.
+    Here(Arc<Store>),
+    /// That one does.
+    There(SocketAddr),
+}
+
+/// What is pinned up, by name.
+#[derive(Debug, Default)]
+pub struct Store {
+    values: Mutex<HashMap<String, Arc<Vec<u8>>>>,
+    changed: Condvar,
+}
+
+impl Coordinator {
+    /// The board of these hosts, for the one in this place. With no hosts, this one is alone.
+    pub fn open(hosts: &[SocketAddr], here: usize) -> anyhow::Result<Self> {
+        let Some(&first) = hosts.first() else { return Ok(Self::Here(Arc::default())) };
+        if here > 0 {
+            return Ok(Self::There(first));
+        }
+        let listener = TcpListener::bind((Ipv4Addr::UNSPECIFIED, first.port()))
+            .with_context(|| format!("cannot listen on TCP port {}", first.port()))?;
+        Ok(Self::keep(listener, hosts))
+    }
+
+    /// How far the first host's clock is ahead of this one, to within half the quickest round trip.
+    /// Hosts' clocks differ by tens of milliseconds, which decide what epoch a receipt was given in.
+    pub fn first_hosts_lead_ns(&self, clock: impl Fn() -> i64) -> anyhow::Result<i64> {
+        let Self::There(first) = *self else { return Ok(0) };
+        let mut stream = open(first, TIME, &[])?;
+        let mut sample = || {
+            let asked = clock();
+            let mut told = [0; 8];
+            stream.write_all(&[0])?;
+            stream.read_exact(&mut told)?;
+            let round_trip = clock() - asked;
+            io::Result::Ok((round_trip, i64::from_be_bytes(told) - asked - round_trip / 2))
+        };
+        let samples = (0..TIME_SAMPLES).map(|_| sample()).collect::<Result<Vec<_>, _>>();
+        let samples = samples.context("the first host did not tell the time")?;
+        Ok(samples.into_iter().min().map_or(0, |(_, lead)| lead))
+    }
+
+    /// Pins a value up.
+    pub fn post(&self, name: &str, value: &impl Serialize) -> anyhow::Result<()> {
+        self.post_bytes(name, serde_json::to_vec(value)?)
+    }
+
+    /// Waits for a value.
+    pub fn read<T: DeserializeOwned>(&self, name: &str) -> anyhow::Result<T> {
+        Ok(serde_json::from_slice(&self.read_bytes(name)?)?)
+    }
+
+    /// Which of so many hosts have not pinned up their notice in time. Only the first host can tell.
+    pub fn missing_hosts(
+        &self,
+        hosts: usize,
+        name: impl Fn(usize) -> String,
+        time: Duration,
+    ) -> Vec<usize> {
+        let (Self::Here(store), deadline) = (self, Instant::now() + time) else {
+            return Vec::new();
+        };
+        let left = || deadline.saturating_duration_since(Instant::now());
+        (0..hosts).filter(|&host| store.wait(&name(host), left()).is_none()).collect()
+    }
+
+    /// The value that the first host works out, on every host.
+    pub fn agree<T: Serialize + DeserializeOwned>(
+        &self,
+        name: &str,
+        decide: impl FnOnce() -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        if matches!(self, Self::Here(_)) {
+            // A failure is pinned up too, so that the others do not wait in vain.
+            self.post(name, &decide().map_err(|error| format!("{error:#}")))?;
+        }
+        self.read::<Result<T, String>>(name)?.map_err(anyhow::Error::msg)
+    }
+
+    /// Pins some bytes up. There must be at least one.
+    pub fn post_bytes(&self, name: &str, bytes: Vec<u8>) -> anyhow::Result<()> {
+        match self {
+            Self::Here(store) => store.insert(name, bytes),
+            Self::There(first) => drop(ask(*first, name, &bytes)?),
+        }
+        Ok(())
+    }
+
+    /// Waits for some bytes.
+    pub fn read_bytes(&self, name: &str) -> anyhow::Result<Arc<Vec<u8>>> {
+        match self {
+            Self::Here(store) => {
+                store.wait(name, TIMEOUT).with_context(|| format!("no word of {name}"))
+            }
+            Self::There(first) => ask(*first, name, &[]).map(Arc::new),
+        }
+    }
+
+    /// Keeps the board here, for these hosts alone.
+    fn keep(listener: TcpListener, hosts: &[SocketAddr]) -> Self {
+        let store = Arc::new(Store::default());
+        let hosts = hosts.to_vec();
+        let shared = store.clone();
+        std::thread::spawn(move || {
+            let known = |peer: SocketAddr| hosts.iter().any(|host| host.ip() == peer.ip());
+            for stream in
+                listener.incoming().flatten().filter(|stream| stream.peer_addr().is_ok_and(known))
+            {
+                let shared = shared.clone();
+                std::thread::spawn(move || shared.serve(stream));
+            }
+        });
+        Self::Here(store)
+    }
+}
+
+impl Store {
+    fn insert(&self, name: &str, bytes: Vec<u8>) {
+        self.values.lock().insert(name.to_owned(), Arc::new(bytes));
+        self.changed.notify_all();
+    }
+
+    fn wait(&self, name: &str, timeout: Duration) -> Option<Arc<Vec<u8>>> {
+        let mut values = self.values.lock();
+        self.changed.wait_while_for(&mut values, |values| !values.contains_key(name), timeout);
+        values.get(name).cloned()
+    }
+
+    /// A name with bytes pins them up, and a name alone asks for them.
+    fn serve(&self, mut stream: TcpStream) -> io::Result<()> {
+        let name = String::from_utf8(receive(&mut stream)?).map_err(io::Error::other)?;
+        let bytes = receive(&mut stream)?;
+        if name == TIME {
+            stream.set_nodelay(true)?;
+            while stream.read(&mut [0])? > 0 {
+                stream.write_all(&crate::libc_shim::true_time_ns().to_be_bytes())?;
+            }
+            return Ok(());
+        }
+        if bytes.is_empty() {
+            return send(&mut stream, &self.wait(&name, TIMEOUT).ok_or(io::ErrorKind::TimedOut)?);
+        }
+        send(&mut stream, &[])?;
+        self.insert(&name, bytes);
+        Ok(())
+    }
+}
+
+fn ask(first: SocketAddr, name: &str, bytes: &[u8]) -> anyhow::Result<Vec<u8>> {
+    let mut stream = open(first, name, bytes)?;
+    receive(&mut stream).with_context(|| format!("the first host gave no word of {name}"))
+}
+
+fn open(first: SocketAddr, name: &str, bytes: &[u8]) -> anyhow::Result<TcpStream> {
+    let began = Instant::now();
+    let mut stream = loop {
+        match TcpStream::connect(first) {
+            Err(_) if began.elapsed() < TIMEOUT => std::thread::sleep(Duration::from_millis(500)),
+            connected => break connected.context("cannot reach the first host")?,
+        }
+    };
+    stream.set_nodelay(true)?;
+    send(&mut stream, name.as_bytes())?;
+    send(&mut stream, bytes)?;
+    Ok(stream)
+}
+
+fn send(stream: &mut TcpStream, bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(&(bytes.len() as u64).to_be_bytes())?;
+    stream.write_all(bytes)
+}
+
+fn receive(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
+    let mut length = [0; 8];
+    stream.read_exact(&mut length)?;
+    let length = u64::from_be_bytes(length);
+    let mut bytes = Vec::new();
+    let read = stream.take(length.min(MAX_VALUE_BYTES)).read_to_end(&mut bytes)?;
+    if read as u64 == length { Ok(bytes) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::libc_shim::true_time_ns;
+
+    #[test]
+    fn a_host_finds_how_far_its_clock_is_behind_the_first_hosts() {
+        const HOUR_NS: i64 = 3_600_000_000_000;
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let hosts = [listener.local_addr().unwrap(); 2];
+        let _board = Coordinator::keep(listener, &hosts);
+        let second = Coordinator::open(&hosts, 1).unwrap();
+        let began = Instant::now();
+        let lead = second.first_hosts_lead_ns(|| true_time_ns() - HOUR_NS).unwrap();
+        let error = Duration::from_nanos(lead.abs_diff(HOUR_NS));
+        assert!(error <= began.elapsed() / TIME_SAMPLES as u32, "{error:?}");
+    }
+}

@@ -1,0 +1,56 @@
+//! Every vote of a run beside the truth, as a table for whoever tunes the probes.
+
+use std::collections::HashMap;
+use std::fmt::Write;
+
+use tollgate_protocol::{Rate, SeatId};
+
+use super::Setup;
+use super::observation::Observations;
+use crate::population::Member;
+
+const HEADINGS: &str = "epoch,relay,cheat,link_mbps,queue_ms,claim_mbps,paid_bytes,score_mbps,reason,\
+                        seat_mbps,seat_is_ring,vote_mbps,finding,pull_mbps\n";
+
+/// The content of `reports.csv`.
+pub fn table(setup: &Setup, seen: &Observations) -> anyhow::Result<String> {
+    let seat = |(index, seat)| (setup.key(Member::Prober(index)).id(), seat);
+    let seats: HashMap<SeatId, _> = setup.all.probers.iter().enumerate().map(seat).collect();
+    let mbps = |rate: Option<Rate>| {
+        rate.map(|rate| format!("{:.2}", rate.0 as f64 / 1e6)).unwrap_or_default()
+    };
+    let relays = setup.relays_by_id();
+    let mut table = HEADINGS.to_owned();
+    for settled in &seen.settled {
+        for row in &settled.measurements {
+            let Some(&index) = relays.get(&row.relay) else { continue };
+            let relay = &setup.all.relays[index];
+            let cheat =
+                relay.traits.adversary_in(&setup.scenario).map_or("", |adversary| &adversary.name);
+            let paid = settled
+                .payouts
+                .iter()
+                .find(|payout| payout.relay == row.relay)
+                .map_or(0, |payout| payout.paid_bytes.0);
+            let [claim, score] = [Some(row.claim_bps), row.capacity_bps].map(mbps);
+            let epoch = settled.summary.epoch;
+            let link = relay.up_mbps;
+            let queue = relay.queue_ms;
+            let reason = row.reason;
+            for vote in &row.reports {
+                let Some(seat) = seats.get(&vote.seat) else { continue };
+                let [found, pull] = [Some(vote.bps), vote.pull_bps].map(mbps);
+                write!(
+                    table,
+                    "{epoch},{index},{cheat},{link:.2},{queue},{claim},{paid},{score},{reason:?},"
+                )?;
+                writeln!(
+                    table,
+                    "{},{},{found},{:?},{pull}",
+                    seat.mbps, seat.traits.ring, vote.finding
+                )?;
+            }
+        }
+    }
+    Ok(table)
+}

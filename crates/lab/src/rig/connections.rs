@@ -1,0 +1,102 @@
+//! How synthetic nodes reach the validators.
+//!
+//! Each has its own [`Uplink`], and so its own favourite validator and its own failover, as a real
+//! node does. Only the sockets are shared: forty thousand nodes use a few hundred.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tollgate_checker::Recorder;
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{Endpoint, Network, Refusal};
+use tollgate_uplink::{Backoff, CallError, Direct, Route, Uplink};
+
+use super::Rig;
+
+/// Connections to every validator, with all that passes over them on record.
+#[derive(Clone)]
+pub struct Connections {
+    network: Network,
+    /// For each line, a route to each validator.
+    routes: Arc<[Vec<Arc<dyn Route>>]>,
+}
+
+/// The round trip from a node to the validator at some place just now, or `None` if they are cut off.
+pub type RoundTrip = Arc<dyn Fn(usize) -> Option<Duration> + Send + Sync>;
+
+impl Connections {
+    const COUNT: u8 = 200;
+
+    /// On loopback each line has an address of its own, since validators are fair among addresses.
+    pub fn to(rig: &Rig, recorder: &Recorder) -> Self {
+        let line = |line| {
+            let source = rig.local.then_some(Ipv4Addr::new(127, 0, 1, line).into());
+            let route =
+                |endpoint: &Endpoint| Arc::new(Direct::new(rig.network.id(), endpoint, source));
+            rig.endpoints
+                .iter()
+                .map(|endpoint| recorder.tap(&rig.network, route(endpoint)))
+                .collect()
+        };
+        Self { network: rig.network.clone(), routes: (1..=Self::COUNT).map(line).collect() }
+    }
+
+    /// The uplink of a node that is next door to the validators.
+    pub fn uplink(&self, node: usize) -> Uplink {
+        Uplink::new(self.network.clone(), self.routes[node % self.routes.len()].clone())
+    }
+
+    /// The routes of a node that is some way off.
+    pub fn routes(&self, node: usize, reach: &RoundTrip) -> Vec<Arc<dyn Route>> {
+        let far = |(place, route): (usize, &Arc<dyn Route>)| {
+            Arc::new(DelayedRoute { route: route.clone(), place, reach: reach.clone() }) as _
+        };
+        self.routes[node % self.routes.len()].iter().enumerate().map(far).collect()
+    }
+}
+
+/// Calls until the ledger has answered, one way or the other.
+pub async fn retry<T, Call: Future<Output = Result<T, CallError>>>(
+    mut call: impl FnMut() -> Call,
+) -> Result<T, Refusal> {
+    let mut backoff = Backoff::default();
+    loop {
+        match call().await {
+            Ok(answer) => return Ok(answer),
+            Err(CallError::Refused(refusal)) => return Err(refusal),
+            Err(error) => tracing::debug!(%error, "trying again"),
+        }
+        backoff.pause().await;
+    }
+}
+
+struct DelayedRoute {
+    route: Arc<dyn Route>,
+    place: usize,
+    reach: RoundTrip,
+}
+
+#[async_trait]
+impl Route for DelayedRoute {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        self.travel().await?;
+        let reply = self.route.exchange(request).await?;
+        self.travel().await.map(|()| reply)
+    }
+}
+
+impl DelayedRoute {
+    /// How long a real route takes to give up on a silent validator.
+    const SILENCE: Duration = Duration::from_secs(5);
+
+    async fn travel(&self) -> Result<(), RpcError> {
+        let round_trip = (self.reach)(self.place);
+        if round_trip != Some(Duration::ZERO) {
+            tokio::time::sleep(round_trip.map_or(Self::SILENCE, |delay| delay / 2)).await;
+        }
+        round_trip.map(drop).ok_or(RpcError::Unreachable)
+    }
+}
