@@ -5,9 +5,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AccountId, AccountState, Amount, ByteCount, ChannelId, ChannelState, Checkpoint, Digest, Epoch,
-    EpochSummary, Measurement, Payout, PublicKey, Rate, RelayId, Role, SeatId, Terms, Timestamp,
-    ValidatorId,
+    AccountId, AccountState, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Checkpoint,
+    Digest, Epoch, EpochSummary, Measurement, Payout, ProberId, PublicKey, Rate, RelayId, Role,
+    Timestamp, ValidatorId,
 };
 
 use crate::{EpochPart, QueryId};
@@ -25,7 +25,7 @@ pub enum Entry {
     /// The genesis already had this channel.
     Preloaded(ChannelState),
     /// The ledger proved that this channel exists.
-    Opened(Terms),
+    Opened(ChannelTerms),
     /// A channel's key signed this total.
     Signed { channel: ChannelId, total: ByteCount },
     /// An honest user wanted more from this channel, and its relay refused or stalled.
@@ -47,7 +47,7 @@ pub enum Entry {
     /// The ledger took this note for the spend with this digest.
     Spent { note: PublicKey, on: Digest },
     /// A seat signed this figure.
-    Reported { epoch: Epoch, seat: SeatId, relay: RelayId, bps: Rate },
+    Reported { epoch: Epoch, seat: ProberId, relay: RelayId, bps: Rate },
     /// A seat named this channel as a probe.
     ProbeDisclosed(ChannelId),
     /// An account asked to leave this role.

@@ -4,8 +4,8 @@
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Action, Checkpoint, Digest, Fact, Network, Purpose, Query, Refusal, Spend, Timestamp,
-    Transaction,
+    Action, Checkpoint, Digest, Network, Purpose, Query, Refusal, Spend, Timestamp, Transaction,
+    TxResult,
 };
 
 use crate::{Entry, QueryId, ReadSource};
@@ -26,7 +26,7 @@ pub(crate) fn sent(request: &Request) -> Vec<Entry> {
         Some(Transaction::Claims(claims)) => (claims.unverified().close.iter())
             .map(|&channel| Entry::Released { channel, by: claims.signer() })
             .collect(),
-        Some(Transaction::Order(order)) => match order.unverified().action {
+        Some(Transaction::Account(order)) => match order.unverified().action {
             Action::Unbond(role) => vec![Entry::Unbonded { account: order.signer(), role }],
             Action::Transfer { to, .. } => vec![Entry::Credited(to)],
             _ => Vec::new(),
@@ -53,7 +53,7 @@ pub(crate) fn answered(
             let (outcome, checkpoint) = proof.verify(network).ok()?;
             let mut entries = vec![Entry::Checkpoint(*checkpoint)];
             if outcome.transaction == transaction.digest() {
-                entries.extend(outcomes(transaction, &outcome.fact, checkpoint, asked));
+                entries.extend(outcomes(transaction, &outcome.result, checkpoint, asked));
             }
             entries
         }
@@ -78,11 +78,16 @@ pub(crate) fn answered(
     })
 }
 
-fn outcomes(sent: &Transaction, fact: &Fact, block: &Checkpoint, asked: Timestamp) -> Vec<Entry> {
+fn outcomes(
+    sent: &Transaction,
+    result: &TxResult,
+    block: &Checkpoint,
+    asked: Timestamp,
+) -> Vec<Entry> {
     let height = block.height;
-    match (sent, fact) {
-        (_, Fact::Refused(_)) => Vec::new(),
-        (Transaction::Claims(claims), Fact::Saved { epoch, refused, .. }) => {
+    match (sent, result) {
+        (_, TxResult::Refused(_)) => Vec::new(),
+        (Transaction::Claims(claims), TxResult::Saved { epoch, refused, .. }) => {
             let kept = |place| !refused.iter().any(|(at, _)| usize::from(*at) == place);
             let receipts = &claims.unverified().receipts;
             let too_late = (refused.iter().filter(|(_, why)| *why == Refusal::ClosedChannel))
@@ -99,12 +104,12 @@ fn outcomes(sent: &Transaction, fact: &Fact, block: &Checkpoint, asked: Timestam
             let on = Digest::of("tollgate/record/spend/1", &(&spend.notes, spend.purpose));
             let mut entries: Vec<_> =
                 spend.notes.iter().map(|note| Entry::Spent { note: note.key, on }).collect();
-            if let Fact::Channels(channels) = fact {
+            if let TxResult::Channels(channels) = result {
                 entries.extend(channels.iter().flatten().map(|it| Entry::Opened(it.terms)));
             }
             entries
         }
-        (Transaction::Query { query: Query::Channels(ids), .. }, Fact::Channels(channels)) => {
+        (Transaction::Query { query: Query::Channels(ids), .. }, TxResult::Channels(channels)) => {
             let epoch = block.epoch;
             let by = ReadSource::Log(height);
             let question = Some(QueryId::of(sent));
@@ -118,11 +123,12 @@ fn outcomes(sent: &Transaction, fact: &Fact, block: &Checkpoint, asked: Timestam
             }
             entries
         }
-        (Transaction::Query { query: Query::Accounts(ids), .. }, Fact::Accounts(accounts)) => ids
-            .iter()
-            .zip(accounts)
-            .map(|(&account, state)| Entry::Account { account, state: state.clone(), height })
-            .collect(),
+        (Transaction::Query { query: Query::Accounts(ids), .. }, TxResult::Accounts(accounts)) => {
+            ids.iter()
+                .zip(accounts)
+                .map(|(&account, state)| Entry::Account { account, state: state.clone(), height })
+                .collect()
+        }
         _ => Vec::new(),
     }
 }

@@ -5,8 +5,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use tollgate_protocol::{
-    AccountId, AccountState, Amount, ByteCount, ChannelId, Checkpoint, Digest, Epoch, EpochSummary,
-    Measurement, Payout, PublicKey, Rate, RelayId, Role, SeatId, Terms, Timestamp, ValidatorId,
+    AccountId, AccountState, Amount, ByteCount, ChannelId, ChannelTerms, Checkpoint, Digest, Epoch,
+    EpochSummary, Measurement, Payout, ProberId, PublicKey, Rate, RelayId, Role, Timestamp,
+    ValidatorId,
 };
 
 use crate::query::{RecorderId, Sightings};
@@ -43,7 +44,7 @@ pub(crate) struct History {
 
 #[derive(Default)]
 pub(crate) struct Channel {
-    pub terms: Option<Terms>,
+    pub terms: Option<ChannelTerms>,
     /// Saved before the first epoch.
     pub preloaded: ByteCount,
     pub signed: ByteCount,
@@ -81,7 +82,7 @@ pub(crate) struct Settlement {
     pub payouts: Option<Vec<Payout>>,
     pub measurements: Option<Vec<Measurement>>,
     /// The highest figure that each seat signed for each relay.
-    pub reported: HashMap<(RelayId, SeatId), Rate>,
+    pub reported: HashMap<(RelayId, ProberId), Rate>,
     pub shown: BTreeSet<(EpochPart, ValidatorId, Digest)>,
 }
 
@@ -170,7 +171,7 @@ impl History {
     }
 
     /// Whether a channel's own relay asked to close it.
-    pub fn was_released(&self, terms: Terms) -> bool {
+    pub fn was_released(&self, terms: ChannelTerms) -> bool {
         self.channels.get(&terms.id).is_some_and(|it| it.released)
             || self.early_releases.contains(&(terms.id, terms.relay))
     }
@@ -204,7 +205,7 @@ impl History {
         })
     }
 
-    fn open(&mut self, terms: Terms) -> &mut Channel {
+    fn open(&mut self, terms: ChannelTerms) -> &mut Channel {
         if *self.channel(terms.id).terms.get_or_insert(terms) != terms {
             self.reopened.insert(terms.id);
         }

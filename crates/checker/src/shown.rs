@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tollgate_protocol::{
-    Amount, ByteCount, Digest, Epoch, EpochSummary, Measurement, Payout, Rate, RelayId, SeatId,
+    Amount, ByteCount, Digest, Epoch, EpochSummary, Measurement, Payout, ProberId, Rate, RelayId,
     Timestamp,
 };
 
@@ -100,13 +100,13 @@ struct PayoutRow {
 #[derive(Deserialize, BorshSerialize)]
 struct ProbeRow {
     relay: RelayId,
-    committee: Vec<SeatId>,
+    committee: Vec<ProberId>,
     reports: Vec<Figure>,
     capacity_bps: Option<Rate>,
 }
 
 #[derive(Deserialize, BorshSerialize)]
 struct Figure {
-    seat: SeatId,
+    seat: ProberId,
     bps: Rate,
 }

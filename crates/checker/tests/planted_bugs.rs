@@ -141,12 +141,12 @@ impl World {
         let spend = |purpose| Transaction::Spend(Spend::new(self.network(), &notes, purpose));
         let open = spend(Purpose::Channel(self.relay.id()));
         let again = spend(Purpose::Pass);
-        self.submit(Epoch(0), open, Fact::Channels(vec![Some(self.state(0))]));
-        let fact = match self.bug {
-            Bug::TakesNoteTwice => Fact::Pass(note.key),
-            _ => Fact::Refused(Refusal::SpentNote),
+        self.submit(Epoch(0), open, TxResult::Channels(vec![Some(self.state(0))]));
+        let result = match self.bug {
+            Bug::TakesNoteTwice => TxResult::Pass(note.key),
+            _ => TxResult::Refused(Refusal::SpentNote),
         };
-        self.submit(Epoch(0), again, fact);
+        self.submit(Epoch(0), again, result);
     }
 
     fn carry(&mut self, epoch: Epoch) {
@@ -159,7 +159,7 @@ impl World {
         let claims = Transaction::Claims(Signed::new(self.network(), &self.relay, claims));
         let fooled = self.bug == Bug::SavesForgery && epoch == Epoch(2);
         let refused = if fooled { Vec::new() } else { vec![(1, Refusal::BadSignature)] };
-        self.submit(epoch, claims, Fact::Saved { epoch, refused, total: ByteCount::ZERO });
+        self.submit(epoch, claims, TxResult::Saved { epoch, refused, total: ByteCount::ZERO });
         self.saved += if fooled { 501 } else { 0 };
     }
 
@@ -179,7 +179,7 @@ impl World {
         let claims = Signed::new(self.network(), asker, Claims { receipts, close });
         let claims = Transaction::Claims(claims);
         self.recorder.request(&Request::Submit(claims.clone()));
-        self.submit(epoch, claims, Fact::Saved { epoch, refused, total: ByteCount::ZERO });
+        self.submit(epoch, claims, TxResult::Saved { epoch, refused, total: ByteCount::ZERO });
     }
 
     fn read(&mut self, epoch: Epoch) {
@@ -189,7 +189,7 @@ impl World {
             _ => Some(self.state(self.saved)),
         };
         let channel = self.client.id();
-        self.query(epoch, Query::Channels(vec![channel]), Fact::Channels(vec![state]));
+        self.query(epoch, Query::Channels(vec![channel]), TxResult::Channels(vec![state]));
 
         let saved = Some(ByteCount(self.saved - u64::from(self.bug == Bug::AnswersStale)));
         let asked = self.recorder.now().plus_ms(10_000);
@@ -204,7 +204,7 @@ impl World {
         let stake = Amount(if self.bug == Bug::Slashes { 1000 - epoch.0 } else { 1000 });
         let bonds = vec![Bond { role: Role::Relay, stake, earned: Amount::ZERO, returns: None }];
         let state = AccountState { balance: self.balance, next_nonce: 1, bonds };
-        let account = Fact::Accounts(vec![state]);
+        let account = TxResult::Accounts(vec![state]);
         self.query(epoch, Query::Accounts(vec![self.relay.id()]), account);
     }
 
@@ -371,15 +371,15 @@ impl World {
         let deposit = ByteCount(if self.bug == Bug::IgnoresDeposit { 2_999_999 } else { DEPOSIT });
         let id = self.client.id();
         let relay = self.relay.id();
-        let terms = Terms { id, relay, deposit, expires: Epoch(144) };
+        let terms = ChannelTerms { id, relay, deposit, expires: Epoch(144) };
         ChannelState { terms, saved: ByteCount(saved), closed: self.closed }
     }
 
-    fn query(&mut self, epoch: Epoch, query: Query, fact: Fact) {
-        self.submit(epoch, Transaction::query(query), fact);
+    fn query(&mut self, epoch: Epoch, query: Query, result: TxResult) {
+        self.submit(epoch, Transaction::query(query), result);
     }
 
-    fn submit(&mut self, epoch: Epoch, transaction: Transaction, fact: Fact) {
+    fn submit(&mut self, epoch: Epoch, transaction: Transaction, result: TxResult) {
         self.height += u64::from(self.bug != Bug::Forks || self.height != 1);
         let checkpoint = Checkpoint {
             height: self.height,
@@ -389,7 +389,7 @@ impl World {
             settled: epoch.previous(),
             outcomes: Digest::ZERO,
         };
-        let outcome = Outcome { transaction: transaction.digest(), fact };
+        let outcome = Outcome { transaction: transaction.digest(), result };
         let proof = self.authority.prove(outcome, checkpoint);
         self.answer(Request::Submit(transaction), Response::Proof(proof));
     }

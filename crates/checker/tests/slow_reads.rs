@@ -82,9 +82,9 @@ impl Run {
     fn read(&self, by: &Recorder, question: &Transaction, at_ms: u64) {
         let id = CHANNEL;
         let relay = RelayId([2; 32]);
-        let terms = Terms { id, relay, deposit: ByteCount(5_000), expires: Epoch(144) };
+        let terms = ChannelTerms { id, relay, deposit: ByteCount(5_000), expires: Epoch(144) };
         let state = ChannelState { terms, saved: ByteCount(1_000), closed: false };
-        let fact = Fact::Channels(vec![Some(state)]);
+        let result = TxResult::Channels(vec![Some(state)]);
         let checkpoint = Checkpoint {
             height: self.answers_at,
             time: Timestamp(ACKNOWLEDGED_MS),
@@ -93,7 +93,7 @@ impl Run {
             settled: None,
             outcomes: Digest::ZERO,
         };
-        let outcome = Outcome { transaction: question.digest(), fact };
+        let outcome = Outcome { transaction: question.digest(), result };
         let reply = Ok(Response::Proof(self.authority.prove(outcome, checkpoint)));
         let request = send(by, question, at_ms);
         NOW_MS.set(at_ms + 200);

@@ -15,7 +15,7 @@ use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 use tollgate_directory::Dealer;
 use tollgate_protocol::testing::payout;
-use tollgate_protocol::{ByteCount, Digest, Params, Prefix, PublicKey, Rate, RelayId};
+use tollgate_protocol::{ByteCount, Digest, Params, PublicKey, Rate, RelayId, RoutedPrefix};
 
 const STEP_S: f64 = 0.05;
 const EPOCHS: usize = 8;
@@ -207,7 +207,7 @@ impl Run {
             links[link] = capacity;
             relays.push(Relay { link, score: SCORE_PER_LINK * scored_for, is_ring, earned: 0.0 });
             let block = if ring == Ring::SharesInOnePrefix { link } else { number };
-            let prefix = Prefix::of(Ipv4Addr::from_bits((block as u32) << 8).into());
+            let prefix = RoutedPrefix::of(Ipv4Addr::from_bits((block as u32) << 8).into());
             if ring != Ring::Whole || link == number {
                 dealer.insert(id_of(number), prefix, true);
             }

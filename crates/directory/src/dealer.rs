@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_protocol::{Digest, Payout, Prefix, PublicKey, Rate, RelayId};
+use tollgate_protocol::{Digest, Payout, PublicKey, Rate, RelayId, RoutedPrefix};
 
 use crate::sample::{Candidate, Ring};
 use crate::weights::{Knee, Member};
@@ -23,7 +23,7 @@ pub struct Dealer {
 
 #[derive(Clone, Copy, Debug)]
 struct Listed {
-    prefix: Prefix,
+    prefix: RoutedPrefix,
     is_exit: bool,
     weight: f64,
     exit_weight: f64,
@@ -53,7 +53,7 @@ impl Dealer {
     }
 
     /// Adds a relay, or updates one.
-    pub fn insert(&mut self, relay: RelayId, prefix: Prefix, is_exit: bool) {
+    pub fn insert(&mut self, relay: RelayId, prefix: RoutedPrefix, is_exit: bool) {
         let old = self.relays.get(&relay).copied();
         if old.is_some_and(|old| old.prefix == prefix && old.is_exit == is_exit) {
             return;

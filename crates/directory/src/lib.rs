@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    BadListing, Certified, Descriptor, Digest, Discover, Epoch, ExitPolicy, Fact, Locate, Meet,
-    Network, Payout, RelayId, SeatId, Signed, Statement, Timestamp, Transaction,
+    BadListing, Certified, Descriptor, Digest, Discover, Epoch, ExitPolicy, FindRendezvous, Locate,
+    Network, Payout, ProberId, RelayId, Signed, Statement, Timestamp, Transaction, TxResult,
 };
 
 pub use crate::dealer::Dealer;
@@ -137,7 +137,7 @@ impl Directory {
         let Discover { pass } = request.verify(self.network.id()).or(Err(RpcError::Forbidden))?;
         let (outcome, proved) = pass.verify(&self.network).or(Err(RpcError::Forbidden))?;
         let life_ms = params.channel_epochs.saturating_mul(params.epoch_ms);
-        if outcome.fact != Fact::Pass(owner) || now.ms_since(proved.time) > life_ms {
+        if outcome.result != TxResult::Pass(owner) || now.ms_since(proved.time) > life_ms {
             return Err(RpcError::Forbidden);
         }
         let is_fresh =
@@ -148,7 +148,7 @@ impl Directory {
     /// A few other relays that take connections, for a relay that may not.
     pub fn meet(
         &self,
-        request: &Signed<Meet>,
+        request: &Signed<FindRendezvous>,
         is_bonded: impl FnOnce(RelayId) -> bool,
         now: Timestamp,
     ) -> Result<Vec<Signed<Descriptor>>, RpcError> {
@@ -169,7 +169,7 @@ impl Directory {
     pub fn locate(
         &self,
         request: &Signed<Locate>,
-        is_drawn: impl Fn(SeatId, Epoch, RelayId) -> bool,
+        is_drawn: impl Fn(ProberId, Epoch, RelayId) -> bool,
     ) -> Result<Vec<Signed<Descriptor>>, RpcError> {
         if request.unverified().relays.len() > Transaction::MAX_ITEMS {
             return Err(RpcError::Malformed("too many relays at once".into()));

@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 
 use tollgate_protocol::testing::Authority;
-use tollgate_protocol::{Checkpoint, Contact, Digest, Knock, Outcome, Prefix, SecretKey};
+use tollgate_protocol::{
+    BridgeSecret, Checkpoint, Contact, Digest, Outcome, RoutedPrefix, SecretKey,
+};
 
 use super::*;
 
@@ -36,11 +38,11 @@ impl World {
                 relay: relay.id(),
                 address,
                 pin: Digest::ZERO,
-                knock: Knock([0; 16]),
+                bridge_secret: BridgeSecret([0; 16]),
                 via: None,
             },
             exit: Some(Default::default()),
-            prefix: self.authority.certify(Prefix::of(address.ip())),
+            prefix: self.authority.certify(RoutedPrefix::of(address.ip())),
             serial: 1,
         }
     }
@@ -50,7 +52,7 @@ impl World {
     }
 
     fn pass(&self, owner: &SecretKey, height: u64) -> Discover {
-        let outcome = Outcome { transaction: Digest::ZERO, fact: Fact::Pass(owner.public()) };
+        let outcome = Outcome { transaction: Digest::ZERO, result: TxResult::Pass(owner.public()) };
         let checkpoint = Checkpoint {
             height,
             time: NOW,
@@ -94,7 +96,7 @@ fn nobody_can_announce_for_another_relay_from_another_prefix_or_without_stake() 
     let relay = world.relays[0].clone();
     let other = world.relays[1].clone();
     let honest = Descriptor { serial: 2, ..world.descriptor(&relay) };
-    let elsewhere = world.authority.certify(Prefix::of([198, 51, 100, 2].into()));
+    let elsewhere = world.authority.certify(RoutedPrefix::of([198, 51, 100, 2].into()));
     for (signer, descriptor, bonded) in [
         (&other, honest.clone(), true),
         (&relay, Descriptor { prefix: elsewhere, ..honest.clone() }, true),
@@ -132,11 +134,13 @@ fn only_a_bonded_relay_is_told_of_meeting_points_and_always_of_the_same_reachabl
     let mut world = World::new();
     for relay in &world.relays.clone()[5..] {
         let mut hidden = Descriptor { serial: 2, ..world.descriptor(relay) };
-        let Contact { address, pin, knock, .. } = hidden.contact;
-        hidden.contact.via = Some(tollgate_protocol::Meeting { address, pin, knock });
+        let Contact { address, pin, bridge_secret, .. } = hidden.contact;
+        hidden.contact.via = Some(tollgate_protocol::Rendezvous { address, pin, bridge_secret });
         world.directory.announce(world.sign(relay, hidden), |_| true, NOW).unwrap();
     }
-    let ask = |bonded| world.directory.meet(&world.sign(&world.relays[0], Meet), |_| bonded, NOW);
+    let ask = |bonded| {
+        world.directory.meet(&world.sign(&world.relays[0], FindRendezvous), |_| bonded, NOW)
+    };
     assert_eq!(ask(false), Err(RpcError::Forbidden));
     let told = ask(true).unwrap();
     assert_eq!(ask(true).unwrap(), told);

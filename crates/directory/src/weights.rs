@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use tollgate_protocol::{Prefix, Rate};
+use tollgate_protocol::{Rate, RoutedPrefix};
 
 /// Below the knee, the network is kept at most half full.
 const HEADROOM: f64 = 2.0;
@@ -33,7 +33,7 @@ const GROUP_PARTS: f64 = 16.0;
 /// A relay, as far as its weight depends on it.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Member {
-    pub prefix: Prefix,
+    pub prefix: RoutedPrefix,
     pub score: Option<Rate>,
     /// What it carried for users in the last settled epoch.
     pub traffic: Rate,
@@ -99,7 +99,7 @@ impl Knee {
     }
 }
 
-fn by_prefix(members: &[Member]) -> BTreeMap<Prefix, Totals> {
+fn by_prefix(members: &[Member]) -> BTreeMap<RoutedPrefix, Totals> {
     let mut prefixes = BTreeMap::<_, Totals>::new();
     for member in members {
         let totals = prefixes.entry(member.prefix).or_default();
@@ -142,7 +142,7 @@ fn limit_groups<G: Ord>(weights: &mut [f64], groups: Vec<Option<G>>, median: f64
 }
 
 /// The /32 that an IPv6 prefix is in: the smallest block that a registry gives a provider.
-fn ipv6_block(prefix: Prefix) -> Option<u128> {
+fn ipv6_block(prefix: RoutedPrefix) -> Option<u128> {
     match prefix.first_address() {
         IpAddr::V4(_) => None,
         IpAddr::V6(address) => Some(address.to_bits() >> 96),

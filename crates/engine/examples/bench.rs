@@ -20,8 +20,8 @@ use tollgate_engine::{
 };
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    Blank, Denomination, Endpoint, Generation, Genesis, Network, Note, NoteRequest, SecretKey,
-    Statement, ValidatorId,
+    BlindedNote, Denomination, Endpoint, Generation, Genesis, Network, Note, NoteRequest,
+    SecretKey, Statement, ValidatorId,
 };
 
 const WINDOW: Duration = Duration::from_secs(10);
@@ -174,12 +174,13 @@ async fn watch(name: &str, load: &Load, validators: usize) -> anyhow::Result<()>
 /// Withdrawals of mixed sizes, 512 at a time, spread over the validators.
 async fn mint(network: &Network, engines: &[Engine], notes_each: usize) -> anyhow::Result<()> {
     let sizes: Vec<_> = Denomination::all().collect();
-    let blank = |_| {
-        let blank = Blank::new(&SecretKey::generate(), Generation(0));
+    let blinded_note = |_| {
+        let blinded_note = BlindedNote::new(&SecretKey::generate(), Generation(0));
         let denomination = sizes[rand::random_range(..sizes.len())];
-        (NoteRequest { denomination, blinded: blank.blind(network.id()) }, blank)
+        (NoteRequest { denomination, blinded: blinded_note.blind(network.id()) }, blinded_note)
     };
-    let (requests, blanks): (Vec<_>, Vec<_>) = (0..16_384).into_par_iter().map(blank).unzip();
+    let (requests, blinded_notes): (Vec<_>, Vec<_>) =
+        (0..16_384).into_par_iter().map(blinded_note).unzip();
     let started = Instant::now();
     let cpu = cpu_seconds()?;
     let withdrawals = requests.chunks(notes_each).zip(engines.iter().cycle());
@@ -191,13 +192,13 @@ async fn mint(network: &Network, engines: &[Engine], notes_each: usize) -> anyho
 
     let signed: Vec<_> = signed.collect();
     let notes: Vec<_> =
-        blanks.par_iter().zip(&signed).flat_map(|(it, by)| it.unblind(by)).collect();
+        blinded_notes.par_iter().zip(&signed).flat_map(|(it, by)| it.unblind(by)).collect();
     let good = notes.par_chunks(1024).flat_map(|notes| Note::verify_all(network, notes));
-    anyhow::ensure!(good.filter(|&good| good).count() == blanks.len(), "a note was bad");
+    anyhow::ensure!(good.filter(|&good| good).count() == blinded_notes.len(), "a note was bad");
     println!(
         "{notes_each} notes a withdrawal: {:.0} notes/s, {:.0} µs of CPU a note on each validator",
-        blanks.len() as f64 / seconds,
-        1e6 * cpu / (blanks.len() * engines.len()) as f64,
+        blinded_notes.len() as f64 / seconds,
+        1e6 * cpu / (blinded_notes.len() * engines.len()) as f64,
     );
     Ok(())
 }

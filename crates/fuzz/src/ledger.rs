@@ -61,12 +61,12 @@ pub fn sample() -> Run {
             0..3 => {
                 Action::Relay { stake: params.relay_stake, claim, tag: AddressTag([it / 2; 16]) }
             }
-            _ => Action::Seat { stake: params.seat_stake, link: claim },
+            _ => Action::Prober { stake: params.prober_stake, link: claim },
         };
         let bonds = (0..KEYS).map(|it| driver.order(it, bond(it))).collect();
         driver.block(0, bonds);
         let size = Denomination::LARGEST;
-        let request = |it| NoteRequest { denomination: size, blinded: Blinded([it; 48]) };
+        let request = |it| NoteRequest { denomination: size, blinded: BlindedMessage([it; 48]) };
         let withdraw = driver.order(0, Action::Withdraw((0..64).map(request).collect()));
         let claims = Claims { receipts: vec![channel_receipt(KEYS, 5_000)], close: Vec::new() };
         let open = spend(&[0], Generation(0), Purpose::Channel(key(0).id()));
@@ -106,7 +106,7 @@ impl Driver {
                 let tag = AddressTag([other % 3; 16]);
                 self.order(who, Action::Relay { stake: amount, claim: rate, tag })
             }
-            2 => self.order(who, Action::Seat { stake: amount, link: rate }),
+            2 => self.order(who, Action::Prober { stake: amount, link: rate }),
             3 => {
                 let endpoint =
                     Endpoint { id: key(who).id(), peers: input.arbitrary()?, api: String::new() };
@@ -117,7 +117,7 @@ impl Driver {
             4 if amount.0 % 2 == 1 => self.order(who, Action::Collect),
             4 => self.order(
                 who,
-                Action::Unbond(*input.choose(&[Role::Relay, Role::Seat, Role::Validator])?),
+                Action::Unbond(*input.choose(&[Role::Relay, Role::Prober, Role::Validator])?),
             ),
             5 => {
                 let purposes = [
@@ -168,7 +168,10 @@ impl Driver {
 
     fn order(&self, who: u8, action: Action) -> Transaction {
         let nonce = self.ledger.account(key(who).id()).next_nonce;
-        Transaction::Order(signed(who, Order { nonce, valid_through: self.epoch().next(), action }))
+        Transaction::Account(signed(
+            who,
+            AccountTx { nonce, valid_through: self.epoch().next(), action },
+        ))
     }
 
     fn reports(&self, seat: u8, rates: [Rate; 3], receipts: Vec<Receipt>) -> Transaction {

@@ -12,7 +12,7 @@ use crate::world::contact;
 pub fn datagram(bytes: &[u8]) {
     let contact = contact();
     let datagram = &bytes[..bytes.len().min(stun::LONGEST_MESSAGE)];
-    if let Some(answer) = stun::answer(datagram, contact.address, contact.knock) {
+    if let Some(answer) = stun::answer(datagram, contact.address, contact.bridge_secret) {
         assert!(answer.len() <= datagram.len(), "it could be used to amplify a flood");
     }
     drop(messages::<ToMeeting>(bytes));
@@ -24,7 +24,8 @@ pub fn datagrams() -> Vec<Vec<u8>> {
     let encode = |message: StunMessage| {
         let hmac = |key: &[u8], parts: &[&[u8]]| DefaultSha1HmacProvider.sha1_hmac(key, parts);
         let mut bytes = vec![0; stun::LONGEST_MESSAGE];
-        let size = message.to_bytes(Some(&contact.knock.0), &mut bytes, hmac).expect("it fits");
+        let size =
+            message.to_bytes(Some(&contact.bridge_secret.0), &mut bytes, hmac).expect("it fits");
         bytes[..size].to_vec()
     };
     let call = Call { relay: contact.relay, port: 1, nonce: 2, ticket: Digest::ZERO };

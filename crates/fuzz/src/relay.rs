@@ -10,7 +10,7 @@ use arbitrary::{Result, Unstructured};
 use async_trait::async_trait;
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
-use tollgate_protocol::{ByteCount, Epoch, Receipt, SecretKey, Terms};
+use tollgate_protocol::{ByteCount, ChannelTerms, Epoch, Receipt, SecretKey};
 use tollgate_relay::{Config, Dial, PayingClient, Relay, RelayHooks};
 use tollgate_transport::wire::{self, Attach, FromClient, Payment};
 use tollgate_transport::{Denial, Link, Options, Target, Transport, Tunnel};
@@ -61,8 +61,12 @@ async fn misbehave(relay: &Relay, mut input: Unstructured<'_>) -> Result<()> {
         let message = match input.int_in_range(0..=8)? {
             0 | 1 => {
                 let deposit = ByteCount(1 << (16 + key.public().0[0] % 40));
-                let proof =
-                    proof_of(Terms { id: channel, deposit, expires: Epoch(u64::MAX), ..terms(0) });
+                let proof = proof_of(ChannelTerms {
+                    id: channel,
+                    deposit,
+                    expires: Epoch(u64::MAX),
+                    ..terms(0)
+                });
                 let signature = key.sign(id, &link.binding());
                 let receipt = input.arbitrary::<bool>()?.then_some(receipt);
                 wire::frame(&FromClient::Attach(Box::new(Attach {

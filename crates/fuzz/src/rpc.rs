@@ -44,8 +44,8 @@ pub fn reply(bytes: &[u8]) {
         Ok(Response::Tip(tip)) => _ = tip.verify(network()),
         Ok(Response::Proof(proof)) => _ = proof.verify(network()),
         Ok(Response::Minted(signatures)) => {
-            let blank = Blank::new(key(0), Generation(0));
-            let notes = signatures.iter().flatten().filter_map(|it| blank.unblind(it).ok());
+            let blinded_note = BlindedNote::new(key(0), Generation(0));
+            let notes = signatures.iter().flatten().filter_map(|it| blinded_note.unblind(it).ok());
             Note::verify_all(network(), &notes.collect::<Vec<_>>());
         }
         Ok(Response::Payout(row)) => _ = row.verify(network()),
@@ -68,11 +68,11 @@ pub fn requests() -> Vec<Vec<u8>> {
         Request::Sealed(gateway.key().seal(&rpc::encode(&Request::Tip), 0).expect("it is a key").0),
         Request::Mint(vec![(
             Generation(0),
-            Blank::new(key(0), Generation(0)).blind(network().id()),
+            BlindedNote::new(key(0), Generation(0)).blind(network().id()),
         )]),
         Request::Payout(epoch, relay),
         Request::Announce(descriptor()),
-        Request::Discover(signed(1, Discover { pass: proof(Fact::Pass(key(1).public())) })),
+        Request::Discover(signed(1, Discover { pass: proof(TxResult::Pass(key(1).public())) })),
         Request::Locate(signed(1, Locate { epoch, relays: vec![relay] })),
     ];
     let submissions = ledger::sample().sent.into_iter().map(Request::Submit);
@@ -88,7 +88,7 @@ pub fn replies() -> Vec<Vec<u8>> {
     let summary = AUTHORITY.certify(settled.summary);
     let path = settled.payout_tree.path(0).expect("its relay is scored");
     let row = RowProof::new(settled.payouts[0], path, summary.clone());
-    let note = Blank::new(key(0), Generation(0)).blind(network().id());
+    let note = BlindedNote::new(key(0), Generation(0)).blind(network().id());
     let mint = |denomination| Some(AUTHORITY.mint(NoteRequest { denomination, blinded: note }));
     let genesis = network().genesis().clone();
     let responses = [
@@ -100,7 +100,7 @@ pub fn replies() -> Vec<Vec<u8>> {
         Response::Payouts(summary.clone(), settled.payouts),
         Response::Measurements(summary, settled.measurements),
         Response::Draw(draw),
-        Response::Listings(vec![Listing { descriptor: descriptor(), standing: Some(row) }]),
+        Response::Listings(vec![Listing { descriptor: descriptor(), payout: Some(row) }]),
     ];
     let replies = responses.into_iter().map(Ok).chain([Err(RpcError::Malformed("why".into()))]);
     replies.map(|reply: Reply| rpc::encode(&reply)).collect()

@@ -44,8 +44,8 @@ pub fn receipt(channel: u8, total: u64) -> Receipt {
     *Receipt::sign(network().id(), key(channel), ByteCount(total))
 }
 
-pub fn terms(channel: u8) -> Terms {
-    Terms {
+pub fn terms(channel: u8) -> ChannelTerms {
+    ChannelTerms {
         id: key(channel).id(),
         relay: key(0).id(),
         deposit: ByteCount(1 << 20),
@@ -64,28 +64,34 @@ pub fn checkpoint() -> Checkpoint {
     }
 }
 
-pub fn proof(fact: Fact) -> Proof {
-    AUTHORITY.prove(Outcome { transaction: Digest::ZERO, fact }, checkpoint())
+pub fn proof(result: TxResult) -> Proof {
+    AUTHORITY.prove(Outcome { transaction: Digest::ZERO, result }, checkpoint())
 }
 
 pub fn channel_proof(channel: u8) -> Proof {
     proof_of(terms(channel))
 }
 
-pub fn proof_of(terms: Terms) -> Proof {
+pub fn proof_of(terms: ChannelTerms) -> Proof {
     let state = ChannelState { terms, saved: ByteCount(5), closed: false };
-    proof(Fact::Channels(vec![None, Some(state)]))
+    proof(TxResult::Channels(vec![None, Some(state)]))
 }
 
 pub fn contact() -> Contact {
     let address = ([192, 0, 2, 1], 443).into();
     let pin = Digest::ZERO;
-    let knock = Knock([7; 16]);
-    Contact { relay: key(0).id(), address, pin, knock, via: Some(Meeting { address, pin, knock }) }
+    let bridge_secret = BridgeSecret([7; 16]);
+    Contact {
+        relay: key(0).id(),
+        address,
+        pin,
+        bridge_secret,
+        via: Some(Rendezvous { address, pin, bridge_secret }),
+    }
 }
 
 pub fn descriptor() -> Signed<Descriptor> {
-    let prefix = AUTHORITY.certify(Prefix::of(contact().address.ip()));
+    let prefix = AUTHORITY.certify(RoutedPrefix::of(contact().address.ip()));
     signed(0, Descriptor { contact: contact(), exit: Some(Default::default()), prefix, serial: 1 })
 }
 

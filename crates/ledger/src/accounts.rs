@@ -1,7 +1,7 @@
 //! Balances, and the memory that stops an order from running twice.
 //!
 //! An order runs only with its account's next nonce, and only until an epoch that it names, at most
-//! [`Order::LIFE_EPOCHS`] ahead. So an account that has been empty for that long is forgotten, nonce
+//! [`AccountTx::LIFE_EPOCHS`] ahead. So an account that has been empty for that long is forgotten, nonce
 //! and all: every order that it ever ran has expired. One that holds less than the smallest note
 //! is forgotten too, after lying untouched for that share of a note's life: otherwise single units
 //! would buy weeks of every validator's memory.
@@ -10,7 +10,7 @@
 //! for free, which whatever funded it has paid for; a free transfer does not pass that right on.
 
 use tollgate_protocol::{
-    AccountId, Amount, Denomination, Digest, Epoch, Generation, Order, Params, Refusal,
+    AccountId, AccountTx, Amount, Denomination, Digest, Epoch, Generation, Params, Refusal,
 };
 
 use crate::table::{Deadline, Record, Table};
@@ -130,9 +130,9 @@ impl Accounts {
     }
 
     /// Checks that it is this order's turn.
-    pub fn check_turn(&self, now: Now, id: AccountId, order: &Order) -> Result<(), Refusal> {
-        if !(now.epoch..=now.epoch.plus(Order::LIFE_EPOCHS)).contains(&order.valid_through) {
-            return Err(Refusal::OrderExpired);
+    pub fn check_turn(&self, now: Now, id: AccountId, order: &AccountTx) -> Result<(), Refusal> {
+        if !(now.epoch..=now.epoch.plus(AccountTx::LIFE_EPOCHS)).contains(&order.valid_through) {
+            return Err(Refusal::TxExpired);
         }
         let expected = self.next_nonce(id);
         if order.nonce == expected { Ok(()) } else { Err(Refusal::WrongNonce { expected }) }
@@ -141,7 +141,7 @@ impl Accounts {
     /// Notes that an order has run.
     pub fn end_turn(&mut self, now: Now, id: AccountId, transaction: Digest) {
         self.update(now, id, |account| account.next_nonce += 1);
-        self.executed.insert(now.epoch.plus(Order::LIFE_EPOCHS).into(), transaction);
+        self.executed.insert(now.epoch.plus(AccountTx::LIFE_EPOCHS).into(), transaction);
     }
 
     /// Forgets so many of the accounts and of the orders that are due once an epoch has settled, and
@@ -177,7 +177,7 @@ impl Accounts {
 
 impl Account {
     fn deadline(&self, Now { params, epoch }: Now) -> Deadline {
-        let orders_expire = epoch.plus(Order::LIFE_EPOCHS);
+        let orders_expire = epoch.plus(AccountTx::LIFE_EPOCHS);
         match self.balance {
             dust if dust < Denomination::SMALLEST.value() => {
                 let note = Denomination::SMALLEST.value();

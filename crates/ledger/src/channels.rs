@@ -5,7 +5,8 @@
 //! the last epoch of its claim window has settled; its client has no way to hasten that.
 
 use tollgate_protocol::{
-    Amount, ByteCount, ChannelId, ChannelState, Epoch, Params, Receipt, Refusal, RelayId, Terms,
+    Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Epoch, Params, Receipt, Refusal,
+    RelayId,
 };
 
 use crate::books::{Books, Folio};
@@ -87,12 +88,13 @@ impl Channels {
     /// A channel as it is now.
     pub fn state(&self, books: &Books, id: ChannelId) -> Option<ChannelState> {
         let &Channel { deposit, saved, relay, expires, closed, .. } = self.table.get(&id)?;
-        let terms = Terms { id, relay: books.relay(relay), deposit, expires: expires.into() };
+        let terms =
+            ChannelTerms { id, relay: books.relay(relay), deposit, expires: expires.into() };
         Some(ChannelState { terms, saved, closed })
     }
 
     /// Opens a channel whose id is not in use.
-    pub fn open(&mut self, params: &Params, books: &mut Books, terms: Terms) {
+    pub fn open(&mut self, params: &Params, books: &mut Books, terms: ChannelTerms) {
         let channel = Channel {
             id: terms.id,
             deposit: terms.deposit,

@@ -6,19 +6,20 @@
 
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
-    Amount, Body, ByteCount, ChannelId, Checked, Checkpoint, Denomination, Fact, Note, Outcome,
-    Params, Purpose, Query, Receipt, Refusal, RelayId, Reports, Role, SeatId, Terms, Verified,
+    Amount, Body, ByteCount, ChannelId, ChannelTerms, Checked, Checkpoint, Denomination, Note,
+    Outcome, Params, ProberId, Purpose, Query, Receipt, Refusal, RelayId, Reports, Role, TxResult,
+    Verified,
 };
 
 use crate::accounts::Now;
 use crate::channels::{Change, Claimed};
 use crate::ledger::State;
-use crate::{Block, Event, Executed, Ledger, Recalled};
+use crate::{Block, Event, Executed, Ledger, LookupResults};
 
 impl Ledger {
-    /// Runs the next block of the log, for a ledger that has filed no marks.
+    /// Runs the next block of the log, for a ledger that has filed no nullifiers.
     pub fn execute(&mut self, block: &Block) -> Executed {
-        self.execute_with(block, Recalled::new())
+        self.execute_with(block, LookupResults::new())
     }
 
     /// Runs the next block of the log, given the answers to its [`Lookup::all`](crate::Lookup::all).
@@ -26,15 +27,15 @@ impl Ledger {
     /// # Panics
     ///
     /// If its height is not above the last, an answer is missing, or money has appeared or vanished.
-    pub fn execute_with(&mut self, block: &Block, recalled: Recalled) -> Executed {
+    pub fn execute_with(&mut self, block: &Block, recalled: LookupResults) -> Executed {
         let params = self.network.params();
         let state = &mut self.state;
         let last = state.checkpoint;
         assert!(last.is_none_or(|last| block.height > last.height), "a block came twice");
         let time = state.clock.advance(params, block.time);
         let now = Now { params, epoch: state.clock.running().epoch };
-        state.notes.marks.expire(params, now.generation());
-        state.notes.marks.recall(recalled);
+        state.notes.nullifiers.expire(params, now.generation());
+        state.notes.nullifiers.recall(recalled);
 
         let mut run = Run { params, now, state, events: Vec::new(), saved: 0, paid: Amount::ZERO };
         let mut outcomes = Vec::with_capacity(block.transactions.len());
@@ -52,7 +53,7 @@ impl Ledger {
         }
 
         let Run { state, events, .. } = run;
-        state.notes.marks.recall(Recalled::new());
+        state.notes.nullifiers.recall(LookupResults::new());
         assert_eq!(state.supply().total(), state.issued, "money is not conserved");
         let tree = Tree::new(&outcomes);
         let checkpoint = *state.checkpoint.insert(Checkpoint {
@@ -81,21 +82,21 @@ pub(crate) struct Run<'a> {
 
 impl Run<'_> {
     fn transaction(&mut self, Checked { digest, body }: &Checked) -> Outcome {
-        let fact = match body {
+        let result = match body {
             Err(refusal) => Err(*refusal),
             Ok(Body::Claims { sender, receipts, close }) => {
                 Ok(self.claims(*sender, receipts, close))
             }
             Ok(Body::Spend { notes, purpose }) => self.spend(notes, *purpose),
-            Ok(Body::Order { account, order }) => self.order(*digest, *account, order),
-            Ok(Body::Reports { seat, reports }) => Ok(self.reports(*seat, reports)),
+            Ok(Body::Account { account, order }) => self.order(*digest, *account, order),
+            Ok(Body::Reports { prober: seat, reports }) => Ok(self.reports(*seat, reports)),
             Ok(Body::Beacon(beacon)) => self.state.scorer.draw(self.params, beacon).map(|drawn| {
                 self.events.extend(drawn.map(Event::Drawn));
-                Fact::Drawn(beacon.unverified().epoch)
+                TxResult::Drawn(beacon.unverified().epoch)
             }),
             Ok(Body::Query(query)) => Ok(self.query(query)),
         };
-        Outcome { transaction: *digest, fact: fact.unwrap_or_else(Fact::Refused) }
+        Outcome { transaction: *digest, result: result.unwrap_or_else(TxResult::Refused) }
     }
 
     fn claims(
@@ -103,7 +104,7 @@ impl Run<'_> {
         sender: RelayId,
         receipts: &[Option<Verified<Receipt>>],
         close: &[ChannelId],
-    ) -> Fact {
+    ) -> TxResult {
         let epoch = self.state.clock.claiming();
         self.state.channels.prefetch(receipts.iter().flatten().map(|receipt| &receipt.channel));
         let escrow = self.state.channels.escrow();
@@ -120,7 +121,7 @@ impl Run<'_> {
                 self.refund(change);
             }
         }
-        Fact::Saved { epoch, refused, total: self.state.books.signed(sender) }
+        TxResult::Saved { epoch, refused, total: self.state.books.signed(sender) }
     }
 
     pub fn save(&mut self, receipt: &Receipt) -> Result<(), Refusal> {
@@ -144,18 +145,18 @@ impl Run<'_> {
         self.state.accounts.credit(self.now, channel.account(), amount - odd);
     }
 
-    fn reports(&mut self, seat: SeatId, said: &Reports) -> Fact {
+    fn reports(&mut self, seat: ProberId, said: &Reports) -> TxResult {
         let Reports { epoch, ticket, ref reports, ref channels } = *said;
         if let Err(refusal) = self.state.scorer.admit(seat, epoch, ticket) {
-            return Fact::Refused(refusal);
+            return TxResult::Refused(refusal);
         }
         let scorer = &mut self.state.scorer;
         let refused = refusals(reports, |report| scorer.report(self.params, seat, epoch, report));
         channels.iter().for_each(|channel| self.name(seat, channel));
-        Fact::Saved { epoch, refused, total: ByteCount::ZERO }
+        TxResult::Saved { epoch, refused, total: ByteCount::ZERO }
     }
 
-    fn spend(&mut self, notes: &[Note], purpose: Purpose) -> Result<Fact, Refusal> {
+    fn spend(&mut self, notes: &[Note], purpose: Purpose) -> Result<TxResult, Refusal> {
         let now = self.now;
         let repeat = |state: &State| state.notes.have_bought(now, notes, purpose);
         match purpose {
@@ -170,19 +171,19 @@ impl Run<'_> {
                         amount: worth - self.params.pass_fee,
                     });
                 }
-                Ok(Fact::Pass(name))
+                Ok(TxResult::Pass(name))
             }
             Purpose::Deposit(account) => {
                 if !repeat(self.state) {
                     let worth = self.redeem(notes, purpose, Amount::ZERO)?;
                     self.state.accounts.credit(self.now, account, worth);
                 }
-                Ok(Fact::Accounts(vec![self.state.account(account)]))
+                Ok(TxResult::Accounts(vec![self.state.account(account)]))
             }
         }
     }
 
-    fn open(&mut self, notes: &[Note], relay: RelayId) -> Result<Fact, Refusal> {
+    fn open(&mut self, notes: &[Note], relay: RelayId) -> Result<TxResult, Refusal> {
         let id = notes[0].purchase_key().into();
         let fee = self.params.open_fee;
         if let Some(channel) = self.state.channel(id) {
@@ -194,7 +195,7 @@ impl Run<'_> {
                 && channel.terms.deposit.price() + fee == worth
                 && bought;
             return if same {
-                Ok(Fact::Channels(vec![Some(channel)]))
+                Ok(TxResult::Channels(vec![Some(channel)]))
             } else {
                 Err(Refusal::SpentNote)
             };
@@ -206,10 +207,10 @@ impl Run<'_> {
         }
         let worth = self.redeem(notes, Purpose::Channel(relay), fee.saturating_add(Amount(1)))?;
         let expires = self.params.expiry(self.now.epoch);
-        let terms = Terms { id, relay, deposit: (worth - fee).buys(), expires };
+        let terms = ChannelTerms { id, relay, deposit: (worth - fee).buys(), expires };
         self.collect(fee);
         self.state.channels.open(self.params, &mut self.state.books, terms);
-        Ok(Fact::Channels(vec![self.state.channel(id)]))
+        Ok(TxResult::Channels(vec![self.state.channel(id)]))
     }
 
     /// Takes back notes worth at least `needed`, and returns their worth.
@@ -222,16 +223,16 @@ impl Run<'_> {
         Ok(available)
     }
 
-    fn query(&self, query: &Query) -> Fact {
+    fn query(&self, query: &Query) -> TxResult {
         let state = &*self.state;
         match query {
             Query::Accounts(ids) => {
-                Fact::Accounts(ids.iter().map(|&id| state.account(id)).collect())
+                TxResult::Accounts(ids.iter().map(|&id| state.account(id)).collect())
             }
             Query::Channels(ids) => {
-                Fact::Channels(ids.iter().map(|&id| state.channel(id)).collect())
+                TxResult::Channels(ids.iter().map(|&id| state.channel(id)).collect())
             }
-            Query::Notes(serials) => Fact::Notes(
+            Query::Notes(serials) => TxResult::Notes(
                 serials
                     .iter()
                     .map(|&(generation, key)| state.notes.is_spent(self.now, generation, key))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    AccountId, AccountState, Amount, Beacon, Blinded, ChannelId, ChannelState, Checkpoint,
+    AccountId, AccountState, Amount, Beacon, BlindedMessage, ChannelId, ChannelState, Checkpoint,
     Denomination, Digest, Draw, Epoch, Generation, Network, PublicKey, Role, Supply, Timestamp,
     ValidatorId,
 };
@@ -28,13 +28,13 @@ pub struct Ledger {
 
 /// How much a ledger holds, which is what its memory grows with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Census {
+pub struct RecordCounts {
     /// Accounts that are not forgotten.
     pub accounts: usize,
     /// Channels, open or lately closed.
     pub channels: usize,
-    /// Marks of notes issued and of notes spent that are not filed.
-    pub marks: usize,
+    /// Nullifiers of notes issued and of notes spent that are not filed.
+    pub nullifiers: usize,
 }
 
 state! {
@@ -110,8 +110,8 @@ impl Ledger {
     }
 
     /// Whether this validator is in the committee.
-    pub fn sits(&self, id: ValidatorId) -> bool {
-        self.state.validators.sits(id)
+    pub fn in_committee(&self, id: ValidatorId) -> bool {
+        self.state.validators.in_committee(id)
     }
 
     /// The validators that sit, are approved, or have been voted for, in order of id.
@@ -140,15 +140,19 @@ impl Ledger {
     }
 
     /// The size in which the mint should sign this blinded note, if it has been paid for and its
-    /// mark is not filed. [`Lookup::issued`] finds one that is.
-    pub fn issued_note(&self, generation: Generation, blinded: &Blinded) -> Option<Denomination> {
+    /// nullifier is not filed. [`Lookup::issued`] finds one that is.
+    pub fn issued_note(
+        &self,
+        generation: Generation,
+        blinded: &BlindedMessage,
+    ) -> Option<Denomination> {
         let lookup = Lookup::issued(generation, blinded);
-        self.state.notes.marks.find_recent(self.network.params(), &lookup)
+        self.state.notes.nullifiers.find_recent(self.network.params(), &lookup)
     }
 
-    /// Lets go of the marks from before this epoch, which a snapshot has filed.
-    pub fn forget_marks(&mut self, before: Epoch) {
-        self.state.notes.marks.forget(before);
+    /// Lets go of the nullifiers from before this epoch, which a snapshot has filed.
+    pub fn drop_nullifiers(&mut self, before: Epoch) {
+        self.state.notes.nullifiers.forget(before);
     }
 
     /// Where the money is.
@@ -162,16 +166,20 @@ impl Ledger {
     }
 
     /// How many records it holds.
-    pub fn census(&self) -> Census {
+    pub fn record_counts(&self) -> RecordCounts {
         let State { accounts, channels, notes, .. } = &self.state;
-        Census { accounts: accounts.len(), channels: channels.len(), marks: notes.marks.len() }
+        RecordCounts {
+            accounts: accounts.len(),
+            channels: channels.len(),
+            nullifiers: notes.nullifiers.len(),
+        }
     }
 }
 
 impl State {
     /// Replaces an inherited committee with the genesis's founders. Nothing is issued, so a founder
     /// keeps the bond that it has, if any. Other validators get their stake back after the delay.
-    pub fn seat_founders(&mut self, network: &Network) {
+    pub fn install_founders(&mut self, network: &Network) {
         let returns = self.clock.running().epoch.next().plus(network.params().unbond_epochs);
         for former in self.validators.candidates(&self.stakes) {
             // One that has no bond has nothing to get back.
@@ -185,7 +193,7 @@ impl State {
     }
 
     pub fn account(&self, id: AccountId) -> AccountState {
-        let roles = [Role::Relay, Role::Seat, Role::Validator];
+        let roles = [Role::Relay, Role::Prober, Role::Validator];
         AccountState {
             balance: self.accounts.balance(id),
             next_nonce: self.accounts.next_nonce(id),

@@ -27,6 +27,7 @@ macro_rules! state {
     )*};
 }
 
+mod account_txs;
 mod accounts;
 mod block;
 mod books;
@@ -34,10 +35,9 @@ mod channels;
 mod clock;
 mod execute;
 mod ledger;
-mod marks;
 mod measurement;
 mod notes;
-mod orders;
+mod nullifiers;
 mod preload;
 mod prober_pay;
 mod probes;
@@ -48,9 +48,9 @@ mod table;
 mod validators;
 
 pub use block::{Block, Event, Executed, Settlement};
-pub use ledger::{Census, Ledger};
-pub use marks::{Filing, Fingerprint, Lookup, Mark, Recalled};
+pub use ledger::{Ledger, RecordCounts};
 pub use measurement::{Discrepancy, replay_scores};
+pub use nullifiers::{Fingerprint, FlushedNullifiers, Lookup, LookupResults, Nullifier};
 pub use preload::Preload;
 pub use snapshot::{BadSnapshot, Snapshot};
 pub use validators::{Candidate, Membership};

@@ -5,18 +5,18 @@
 //! that everything about its generation is dropped.
 
 use tollgate_protocol::{
-    Action, Amount, Blinded, Body, Checked, Denomination, Epoch, Generation, Note, NoteRequest,
-    Order, Params, PublicKey, Purpose, Query, Refusal, Verified,
+    AccountTx, Action, Amount, BlindedMessage, Body, Checked, Denomination, Epoch, Generation,
+    Note, NoteRequest, Params, PublicKey, Purpose, Query, Refusal, Verified,
 };
 
 use crate::accounts::Now;
-use crate::marks::{Fingerprint, Lookup, Mark, Marks};
+use crate::nullifiers::{Fingerprint, Lookup, Nullifier, Nullifiers};
 
 state! {
     /// The notes that are not void.
     #[derive(Default)]
     pub struct Notes {
-        pub marks: Marks,
+        pub nullifiers: Nullifiers,
         outstanding: Amount,
     }
 }
@@ -30,13 +30,13 @@ impl Notes {
     /// Whether a note has been spent. Nothing is known of one that is void.
     pub fn is_spent(&self, now: Now, generation: Generation, key: PublicKey) -> bool {
         generation.is_redeemable_in(now.generation(), now.params)
-            && self.marks.has(now.params, &Lookup::spent(generation, key))
+            && self.nullifiers.has(now.params, &Lookup::spent(generation, key))
     }
 
     /// What these notes cost. A blinded note is issued once, or it could be had in two sizes.
     pub fn quote(&self, now: Now, requests: &[NoteRequest]) -> Result<Amount, Refusal> {
         let blinded = requests.iter().map(|request| request.blinded);
-        let issued = |note| self.marks.has(now.params, &Lookup::issued_lately(now, &note));
+        let issued = |note| self.nullifiers.has(now.params, &Lookup::issued_lately(now, &note));
         if repeats(blinded.clone()) || blinded.clone().any(issued) {
             return Err(Refusal::IssuedNote);
         }
@@ -84,7 +84,8 @@ impl Notes {
     /// the channel is there.
     pub fn have_bought(&self, now: Now, notes: &[Note], purpose: Purpose) -> bool {
         self.is_spent(now, notes[0].generation, notes[0].key)
-            && Lookup::purchase(notes, purpose).is_none_or(|it| self.marks.has(now.params, &it))
+            && Lookup::purchase(notes, purpose)
+                .is_none_or(|it| self.nullifiers.has(now.params, &it))
     }
 
     /// Counts notes that were signed before the log began.
@@ -93,7 +94,7 @@ impl Notes {
     }
 
     fn add(&mut self, now: Now, Lookup { fingerprint, .. }: Lookup, denomination: Denomination) {
-        self.marks.add(now.epoch, Mark { fingerprint, denomination });
+        self.nullifiers.add(now.epoch, Nullifier { fingerprint, denomination });
     }
 }
 
@@ -108,7 +109,10 @@ impl Lookup {
                     all.extend(notes.iter().map(|note| Self::spent(note.generation, note.key)));
                     all.extend(Self::purchase(notes, *purpose));
                 }
-                Body::Order { order: Order { action: Action::Withdraw(requests), .. }, .. } => {
+                Body::Account {
+                    order: AccountTx { action: Action::Withdraw(requests), .. },
+                    ..
+                } => {
                     all.extend(requests.iter().map(|it| Self::issued_lately(now, &it.blinded)));
                 }
                 Body::Query(Query::Notes(serials)) => {
@@ -127,12 +131,12 @@ impl Lookup {
     ///
     /// Its withdrawal ran in that generation or just after. Blinded notes are public, and once those
     /// two are over anyone can pay for the same again in a smaller size, which must not count.
-    pub fn issued(generation: Generation, blinded: &Blinded) -> Self {
+    pub fn issued(generation: Generation, blinded: &BlindedMessage) -> Self {
         let made_in = generation..=Generation(generation.0.saturating_add(1));
         Self { fingerprint: Fingerprint::of("issued", blinded), made_in }
     }
 
-    fn issued_lately(now: Now, blinded: &Blinded) -> Self {
+    fn issued_lately(now: Now, blinded: &BlindedMessage) -> Self {
         let before = Generation(now.generation().0.saturating_sub(1));
         Self::since(before, Fingerprint::of("issued", blinded))
     }
@@ -142,7 +146,7 @@ impl Lookup {
     }
 
     /// A channel of one note is named after that note, and such channels are most of what
-    /// notes buy. Leaving them out saves a third of the marks.
+    /// notes buy. Leaving them out saves a third of the nullifiers.
     fn purchase(notes: &[Note], purpose: Purpose) -> Option<Self> {
         let is_its_own_record = notes.len() == 1 && matches!(purpose, Purpose::Channel(_));
         (!is_its_own_record)

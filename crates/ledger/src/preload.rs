@@ -1,6 +1,6 @@
 //! A network that is born busy: the snapshot for a genesis to name.
 
-use tollgate_protocol::{AddressTag, Amount, Network, Rate, RelayId, SeatId, Terms};
+use tollgate_protocol::{AddressTag, Amount, ChannelTerms, Network, ProberId, Rate, RelayId};
 
 use crate::stakes::Entry;
 use crate::{Ledger, Snapshot};
@@ -28,12 +28,12 @@ impl Preload {
     }
 
     /// Adds a seat.
-    pub fn seat(&mut self, id: SeatId, stake: Amount, link: Rate) {
-        self.0.state.stakes.enter(id.account(), Entry::Seat { link }, stake);
+    pub fn prober(&mut self, id: ProberId, stake: Amount, link: Rate) {
+        self.0.state.stakes.enter(id.account(), Entry::Prober { link }, stake);
     }
 
     /// Adds an open channel, unless there is one of that id.
-    pub fn channel(&mut self, terms: Terms) {
+    pub fn channel(&mut self, terms: ChannelTerms) {
         let Ledger { network, state } = &mut self.0;
         if state.channel(terms.id).is_none() {
             state.channels.open(network.params(), &mut state.books, terms);

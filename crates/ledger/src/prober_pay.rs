@@ -16,11 +16,11 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_protocol::{Amount, Rate, SeatId};
+use tollgate_protocol::{Amount, ProberId, Rate};
 
 /// One epoch's assignments and proved probes, for each prober.
 #[derive(Default)]
-pub struct Shares(BTreeMap<SeatId, Work>);
+pub struct Shares(BTreeMap<ProberId, Work>);
 
 #[derive(Default)]
 struct Work {
@@ -30,7 +30,7 @@ struct Work {
 
 impl Shares {
     /// Counts one assignment, at a relay with this score.
-    pub fn count(&mut self, prober: SeatId, score: Rate, proved: bool) {
+    pub fn count(&mut self, prober: ProberId, score: Rate, proved: bool) {
         let work = self.0.entry(prober).or_default();
         work.assigned += u128::from(score.0);
         if proved {
@@ -39,7 +39,7 @@ impl Shares {
     }
 
     /// Each prober's pay. The sum is at most `fees`.
-    pub fn divide(&self, fees: Amount) -> impl Iterator<Item = (SeatId, Amount)> {
+    pub fn divide(&self, fees: Amount) -> impl Iterator<Item = (ProberId, Amount)> {
         let all: u128 = self.0.values().map(Work::share).sum();
         self.0.iter().filter(|(_, work)| work.share() > 0).map(move |(&prober, work)| {
             let pay = u128::from(fees.0) * work.share() / all;
@@ -64,7 +64,7 @@ mod tests {
         let mut shares = Shares::default();
         for (prober, &proved) in (0..).zip(proved) {
             (0..100).for_each(|probe| {
-                shares.count(SeatId([prober; 32]), Rate::mbps(50), probe < proved)
+                shares.count(ProberId([prober; 32]), Rate::mbps(50), probe < proved)
             });
         }
         let mut paid = vec![0; proved.len()];
@@ -86,8 +86,8 @@ mod tests {
 
     #[test]
     fn many_identities_on_a_slow_link_decide_nothing() {
-        let idle = SeatId([0; 32]);
-        let diligent = SeatId([1; 32]);
+        let idle = ProberId([0; 32]);
+        let diligent = ProberId([1; 32]);
         let mut shares = Shares::default();
         for prober in [idle, diligent] {
             shares.count(prober, Rate::mbps(50), prober == diligent);

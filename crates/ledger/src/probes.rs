@@ -18,8 +18,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_protocol::{
-    Amount, ByteCount, ChannelId, ChannelState, Denomination, Draw, Epoch, Measurement, Params,
-    Payout, ProbeChannel, RelayId, Reports, Role, Roster, SeatId, Terms,
+    Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Denomination, Draw, Epoch,
+    Measurement, Params, Payout, ProbeChannel, ProberId, RelayId, Reports, Role, Roster,
 };
 
 use crate::execute::Run;
@@ -34,12 +34,12 @@ state! {
         /// For each place of this epoch's committees, end to end, once its seat has named something.
         drawn: Vec<Option<Allowance>>,
         /// Of earlier epochs, under the epoch of each one's draw.
-        kept: BTreeMap<(RelayId, SeatId, Epoch), Allowance>,
-        debts: BTreeMap<RelayId, BTreeMap<SeatId, ByteCount>>,
+        kept: BTreeMap<(RelayId, ProberId, Epoch), Allowance>,
+        debts: BTreeMap<RelayId, BTreeMap<ProberId, ByteCount>>,
         /// Named while they were open, and when. Oldest first.
         unclosed: Vec<(Epoch, RelayId, ChannelId)>,
         /// Those of them that were opened in an earlier epoch, and who named them.
-        late: Vec<(SeatId, ChannelId)>,
+        late: Vec<(ProberId, ChannelId)>,
     }
 
     #[derive(Copy)]
@@ -75,7 +75,7 @@ impl Probes {
         for group in draw.groups() {
             for (&index, relay) in group.members.iter().zip(draw.members(group)) {
                 let row = &rows[index as usize];
-                let first = index as usize * params.committee_seats as usize;
+                let first = index as usize * params.committee_size as usize;
                 for (place, seat) in draw.committee(group).enumerate() {
                     let used = drawn.get(first + place).copied().flatten();
                     if !relay.barred && used.is_none() {
@@ -128,7 +128,7 @@ impl Probes {
         params: &Params,
         scorer: &Scorer,
         relay: RelayId,
-        seat: SeatId,
+        seat: ProberId,
         opened: Epoch,
     ) -> Option<&mut Allowance> {
         let draw = scorer.committees()?;
@@ -136,7 +136,7 @@ impl Probes {
         if opened < roster.epoch {
             return self.kept.get_mut(&(relay, seat, opened));
         }
-        let seats = params.committee_seats as usize;
+        let seats = params.committee_size as usize;
         let index = roster.relay_place(relay)?;
         let place = draw.place(seat, relay)?;
         let with_pull = scorer.is_puller(params, seat, relay);
@@ -157,7 +157,7 @@ impl Allowance {
 
 impl Run<'_> {
     /// Saves a channel's receipt, and takes its bytes from the relay, as far as `seat` may.
-    pub fn name(&mut self, seat: SeatId, ProbeChannel { receipt, delivery, .. }: &ProbeChannel) {
+    pub fn name(&mut self, seat: ProberId, ProbeChannel { receipt, delivery, .. }: &ProbeChannel) {
         if self.state.channel(receipt.channel).is_none() {
             return;
         }
@@ -191,13 +191,13 @@ impl Run<'_> {
 
     fn take_back(
         &mut self,
-        seat: SeatId,
+        seat: ProberId,
         channel: ChannelState,
         epoch: Epoch,
         delivered: ByteCount,
     ) {
         let State { scorer, probes, channels, books, accounts, fees, .. } = self.state;
-        let Terms { id, relay, deposit, expires } = channel.terms;
+        let ChannelTerms { id, relay, deposit, expires } = channel.terms;
         let opened = self.params.opening(expires);
         let allowance = probes.allowance(self.params, scorer, relay, seat, opened);
         let Some(allowance) = allowance.filter(|it| it.channels > 0) else { return };

@@ -55,8 +55,8 @@ impl Run<'_> {
 
         let mut measurements = scored.measurements;
         self.list_unclosed(span.epoch, &mut measurements);
-        let payout_tree = Tree::hurried(&payouts);
-        let measurement_tree = Tree::hurried(&measurements);
+        let payout_tree = Tree::new_parallel(&payouts);
+        let measurement_tree = Tree::new_parallel(&measurements);
         let summary = EpochSummary {
             epoch: span.epoch,
             start_ms: span.start,

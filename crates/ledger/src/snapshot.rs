@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Checkpoint, Digest, Network};
 
 use crate::ledger::State;
-use crate::{Filing, Ledger};
+use crate::{FlushedNullifiers, Ledger};
 
 /// The ledger as it was after one block.
 #[derive(Clone, Debug)]
@@ -39,10 +39,10 @@ impl Snapshot {
         self.0.checkpoint
     }
 
-    /// Gives up the marks of past epochs. What is left is then the same on every validator, however
+    /// Gives up the nullifiers of past epochs. What is left is then the same on every validator, however
     /// many of them its ledger had forgotten before.
-    pub fn file_marks(&mut self) -> Filing {
-        self.0.notes.marks.file(self.0.clock.running().epoch)
+    pub fn flush_nullifiers(&mut self) -> FlushedNullifiers {
+        self.0.notes.nullifiers.file(self.0.clock.running().epoch)
     }
 
     /// Writes it out, and returns its digest. Syncing is the caller's to do.
@@ -71,7 +71,7 @@ impl Ledger {
             return Err(BadSnapshot::Unbalanced);
         }
         state.accounts.warm();
-        state.notes.marks.warm();
+        state.notes.nullifiers.warm();
         state.channels.warm();
         Ok((Self { network: network.clone(), state }, from.get_ref().digest()))
     }
@@ -86,7 +86,7 @@ impl Ledger {
         if let Some(checkpoint) = &mut ledger.state.checkpoint {
             checkpoint.height = 0;
         }
-        ledger.state.seat_founders(network);
+        ledger.state.install_founders(network);
         Ok(ledger)
     }
 }

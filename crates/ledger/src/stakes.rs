@@ -22,7 +22,7 @@ state! {
     #[allow(missing_docs, reason = "the fields are those of the actions")]
     pub enum Entry {
         Relay { claim: Rate, tag: AddressTag },
-        Seat { link: Rate },
+        Prober { link: Rate },
         Validator { endpoint: Option<Box<Endpoint>> },
     }
 
@@ -66,7 +66,7 @@ impl Stakes {
     ) -> Result<Amount, Refusal> {
         let least = match role {
             Role::Relay => params.relay_stake,
-            Role::Seat => params.seat_stake,
+            Role::Prober => params.prober_stake,
             Role::Validator => params.validator_stake,
         };
         if stake < least {
@@ -86,7 +86,7 @@ impl Stakes {
 
     /// Adds pay to a prober's bond, and says whether it has one.
     pub fn earn(&mut self, id: AccountId, pay: Amount) -> bool {
-        let Some(member) = self.members.get_mut(&(Role::Seat, id)) else { return false };
+        let Some(member) = self.members.get_mut(&(Role::Prober, id)) else { return false };
         member.earned += pay;
         self.total += pay;
         true
@@ -94,7 +94,7 @@ impl Stakes {
 
     /// Takes a prober's pay out of its bond.
     pub fn collect(&mut self, id: AccountId) -> Result<Amount, Refusal> {
-        let member = self.members.get_mut(&(Role::Seat, id)).ok_or(Refusal::NotBonded)?;
+        let member = self.members.get_mut(&(Role::Prober, id)).ok_or(Refusal::NotBonded)?;
         let earned = std::mem::take(&mut member.earned);
         self.total -= earned;
         Ok(earned)
@@ -129,14 +129,16 @@ impl Stakes {
     /// All relays and seats that are not leaving.
     pub fn roster(&self, epoch: Epoch) -> Roster {
         let mut roster = Roster { epoch, relays: Vec::new(), seats: Vec::new() };
-        for (id, member) in self.serving(Role::Relay).chain(self.serving(Role::Seat)) {
+        for (id, member) in self.serving(Role::Relay).chain(self.serving(Role::Prober)) {
             let key = id.key();
             let stake = member.worth();
             match member.entry {
                 Entry::Relay { claim, tag } => {
                     roster.relays.push(RosterRelay::new(key.into(), claim, tag));
                 }
-                Entry::Seat { link } => roster.seats.push(RosterSeat::new(key.into(), stake, link)),
+                Entry::Prober { link } => {
+                    roster.seats.push(RosterSeat::new(key.into(), stake, link))
+                }
                 Entry::Validator { .. } => {}
             }
         }
@@ -147,7 +149,7 @@ impl Stakes {
     pub fn endpoint(&self, id: ValidatorId) -> Option<&Endpoint> {
         match &self.members.get(&(Role::Validator, id.account()))?.entry {
             Entry::Validator { endpoint } => endpoint.as_deref(),
-            Entry::Relay { .. } | Entry::Seat { .. } => None,
+            Entry::Relay { .. } | Entry::Prober { .. } => None,
         }
     }
 
@@ -169,7 +171,7 @@ impl Entry {
     pub fn role(&self) -> Role {
         match self {
             Self::Relay { .. } => Role::Relay,
-            Self::Seat { .. } => Role::Seat,
+            Self::Prober { .. } => Role::Prober,
             Self::Validator { .. } => Role::Validator,
         }
     }

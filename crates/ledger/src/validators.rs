@@ -91,7 +91,7 @@ impl Validators {
     }
 
     /// Whether this validator is in the committee.
-    pub fn sits(&self, id: ValidatorId) -> bool {
+    pub fn in_committee(&self, id: ValidatorId) -> bool {
         self.sitting.contains(&id)
     }
 
@@ -187,7 +187,7 @@ impl Validators {
         let mut ids: BTreeSet<_> = self.needed().collect();
         ids.extend(self.approved.iter().chain(self.votes.keys()));
         let describe = |id: ValidatorId| {
-            let membership = match (self.sits(id), self.approved.contains(&id)) {
+            let membership = match (self.in_committee(id), self.approved.contains(&id)) {
                 (true, true) => Membership::Member,
                 (true, false) => Membership::Leaving,
                 (false, true) => Membership::Nominee,
@@ -212,7 +212,7 @@ impl Validators {
     }
 
     fn check_voter(&self, voter: ValidatorId) -> Result<(), Refusal> {
-        if self.sits(voter) { Ok(()) } else { Err(Refusal::NotSitting) }
+        if self.in_committee(voter) { Ok(()) } else { Err(Refusal::NotInCommittee) }
     }
 
     /// Adds a vote to change `subject`'s approval, and returns whether a quorum now wants that.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
-use tollgate_protocol::Line;
+use tollgate_protocol::IpPrefix;
 
 /// Those who are in. Clones share them.
 #[derive(Clone, Debug)]
@@ -23,7 +23,7 @@ pub struct ConnectionCap {
 #[derive(Debug)]
 pub struct Permit {
     room: Arc<Mutex<Room>>,
-    line: Line,
+    line: IpPrefix,
     number: u64,
     /// Cancelled when it has to make room.
     pub evicted: CancellationToken,
@@ -33,9 +33,9 @@ pub struct Permit {
 struct Room {
     arrivals: u64,
     present: usize,
-    lines: BTreeMap<Line, Spots>,
+    lines: BTreeMap<IpPrefix, Spots>,
     /// The last is the next to go.
-    ranks: BTreeSet<(usize, Reverse<u64>, Line)>,
+    ranks: BTreeSet<(usize, Reverse<u64>, IpPrefix)>,
 }
 
 type Spots = BTreeMap<u64, CancellationToken>;
@@ -55,7 +55,7 @@ impl ConnectionCap {
             room.change(line, |spots| spots.remove(&oldest).inspect(|it| it.cancel()));
         }
         room.arrivals += 1;
-        let line = Line::of(address);
+        let line = IpPrefix::of(address);
         let number = room.arrivals;
         let evicted = CancellationToken::new();
         room.change(line, |spots| spots.insert(number, evicted.clone()));
@@ -82,7 +82,7 @@ impl Drop for Permit {
 }
 
 impl Room {
-    fn change<T>(&mut self, line: Line, change: impl FnOnce(&mut Spots) -> T) {
+    fn change<T>(&mut self, line: IpPrefix, change: impl FnOnce(&mut Spots) -> T) {
         let rank = |spots: &Spots| Some((spots.len(), Reverse(*spots.first_key_value()?.0), line));
         let mut spots = self.lines.remove(&line).unwrap_or_default();
         if let Some(before) = rank(&spots) {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use tollgate_protocol::Line;
+use tollgate_protocol::IpPrefix;
 
 use crate::rate::Limit;
 
@@ -30,7 +30,7 @@ thread_local! {
 
 /// Every line's allowance, in microseconds of one core.
 pub struct CpuLimit {
-    limit: Limit<Line>,
+    limit: Limit<IpPrefix>,
     opened: Instant,
 }
 
@@ -40,7 +40,7 @@ pub struct CpuAccount(Arc<Account>);
 
 struct Account {
     cpu_limit: Arc<CpuLimit>,
-    line: Line,
+    line: IpPrefix,
     balance_ns: AtomicI64,
     over: CancellationToken,
 }
@@ -56,14 +56,14 @@ impl CpuLimit {
     }
 
     /// Lets a connection in on its line's allowance, if any is left.
-    pub fn enter(self: &Arc<Self>, line: Line) -> Option<CpuAccount> {
+    pub fn enter(self: &Arc<Self>, line: IpPrefix) -> Option<CpuAccount> {
         let advance_us = ADVANCE_NS as usize / 1000;
         let allowed = self.limit.allows(line, advance_us, self.opened.elapsed());
         allowed.then(|| self.enter_prepaid(line, Duration::ZERO))
     }
 
     /// Lets in a connection that has paid for so much time of its own.
-    pub fn enter_prepaid(self: &Arc<Self>, line: Line, time: Duration) -> CpuAccount {
+    pub fn enter_prepaid(self: &Arc<Self>, line: IpPrefix, time: Duration) -> CpuAccount {
         let cpu_limit = self.clone();
         let balance_ns = nanoseconds(time).into();
         CpuAccount(Arc::new(Account {
@@ -75,7 +75,7 @@ impl CpuLimit {
     }
 
     /// Whether a line has used most of its allowance, so that a connection on it might not last.
-    pub fn is_strained(&self, line: Line) -> bool {
+    pub fn is_strained(&self, line: IpPrefix) -> bool {
         self.limit.is_strained(line, self.opened.elapsed())
     }
 }
@@ -180,7 +180,7 @@ mod tests {
     #[tokio::test]
     async fn a_line_that_has_had_its_time_gets_only_what_it_pays_for_and_others_lose_nothing() {
         let cpu_limit = CpuLimit::new(1, 1_000_000);
-        let [greedy, other] = [1, 2].map(|last| Line::of([192, 0, 2, last].into()));
+        let [greedy, other] = [1, 2].map(|last| IpPrefix::of([192, 0, 2, last].into()));
         let mut free_ms = 0;
         let mut paid_ms = 0;
         assert_eq!(cpu_limit.enter(greedy).unwrap().run(spin(&mut free_ms)).await, None);

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use tollgate_protocol::{
-    ByteCount, ChannelId, Delivery, Epoch, NetworkId, Probe, ProbeChannel, Receipt, RelayId,
-    SeatId, SecretKey, Signed, Transaction,
+    ByteCount, ChannelId, Delivery, Epoch, NetworkId, Probe, ProbeChannel, ProberId, Receipt,
+    RelayId, SecretKey, Signed, Transaction,
 };
 use tollgate_wallet::{Change, Wallet};
 
@@ -79,7 +79,7 @@ impl Names {
     }
 
     /// Each one's word that it is this seat's.
-    pub fn sign(&self, network: NetworkId, seat: SeatId, epoch: Epoch) -> Vec<ProbeChannel> {
+    pub fn sign(&self, network: NetworkId, seat: ProberId, epoch: Epoch) -> Vec<ProbeChannel> {
         let name = |Finished { key, total, delivery }: &Finished| ProbeChannel {
             receipt: *Receipt::sign(network, key, *total),
             signature: key.sign(network, &Probe { seat, epoch }),

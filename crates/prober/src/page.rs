@@ -45,7 +45,7 @@ async fn home(State(seat): State<Arc<Seat>>) -> Html<String> {
 }
 
 fn bond(view: &View) -> Option<Bond> {
-    view.account.as_ref()?.bonds.iter().find(|bond| bond.role == Role::Seat).copied()
+    view.account.as_ref()?.bonds.iter().find(|bond| bond.role == Role::Prober).copied()
 }
 
 fn notices(seat: &Seat, view: &View) -> Markup {

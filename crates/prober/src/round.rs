@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Barrier, OnceCell, mpsc};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tollgate_protocol::{
-    Checkpoint, Descriptor, Draw, Epoch, Fact, Locate, Lottery, Params, Rate, RelayId, Report,
-    Reports, RosterRelay, Signed, Ticket, Timestamp, Transaction,
+    Checkpoint, Descriptor, Draw, Epoch, Locate, Lottery, Params, Rate, RelayId, Report, Reports,
+    RosterRelay, Signed, Ticket, Timestamp, Transaction, TxResult,
 };
 use tollgate_transport::Funding;
 use tollgate_uplink::{Backoff, CallError};
@@ -243,8 +243,8 @@ impl Seat {
         let signed = Transaction::Reports(Signed::new(network, key, reports));
         let mut backoff = Backoff::default();
         while uplink.latest().is_none_or(|tip| tip.settled < Some(epoch)) {
-            match uplink.submit(signed.clone()).await.map(|answer| answer.fact) {
-                Ok(Fact::Saved { refused, .. }) => {
+            match uplink.submit(signed.clone()).await.map(|answer| answer.result) {
+                Ok(TxResult::Saved { refused, .. }) => {
                     // They are linked to the seat now anyway, so their change needs no blinding.
                     names.ids().for_each(|id| wallet.give_back(id, Change::Account));
                     return status.acknowledged(epoch, count.saturating_sub(refused.len()));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::{
-    Action, Amount, ChannelId, Contact, Epoch, Rate, RelayId, Report, Role, SeatId, SecretKey,
+    Action, Amount, ChannelId, Contact, Epoch, ProberId, Rate, RelayId, Report, Role, SecretKey,
 };
 use tollgate_transport::Observer;
 use tollgate_uplink::{Backoff, CallError, Uplink};
@@ -131,7 +131,7 @@ pub struct Notice {
 
 impl Prober {
     /// Its name in the draw.
-    pub fn id(&self) -> SeatId {
+    pub fn id(&self) -> ProberId {
         self.seat.id
     }
 
@@ -154,7 +154,7 @@ impl Prober {
 
 /// What all of a seat's tasks share.
 pub(crate) struct Seat {
-    pub id: SeatId,
+    pub id: ProberId,
     pub key: SecretKey,
     pub uplink: Uplink,
     pub wallet: Wallet,
@@ -203,11 +203,11 @@ impl Seat {
     /// Bonds, and declares the link. A seat that its owner is unbonding is left to leave.
     async fn bond(&self, stake: Amount) -> Result<(), CallError> {
         let account = self.uplink.account(self.id.account()).await?;
-        let bond = account.bonds.iter().find(|bond| bond.role == Role::Seat);
+        let bond = account.bonds.iter().find(|bond| bond.role == Role::Prober);
         if bond.is_none_or(|bond| bond.returns.is_none()) {
-            let least = self.uplink.network().params().seat_stake;
+            let least = self.uplink.network().params().prober_stake;
             let stake = stake.max(least).max(bond.map_or(least, |bond| bond.stake));
-            let action = Action::Seat { stake, link: self.fleet.link() };
+            let action = Action::Prober { stake, link: self.fleet.link() };
             self.uplink.submit(self.uplink.sign_order(&self.key, action).await?).await?;
         }
         Ok(())

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
-use tollgate_protocol::{Descriptor, Finding, Prefix, Rate, Report, RosterRelay};
+use tollgate_protocol::{Descriptor, Finding, Rate, Report, RosterRelay, RoutedPrefix};
 
 use crate::party::Party;
 use crate::round::Round;
@@ -129,7 +129,7 @@ fn check(
 ) -> Result<Descriptor, Finding> {
     let descriptor = found.ok_or(Finding::NotListed)?;
     let prefix = descriptor.prefix.verify(round.seat.uplink.network()).ok();
-    let is_there = prefix == Some(&Prefix::of(descriptor.contact.address.ip()));
+    let is_there = prefix == Some(&RoutedPrefix::of(descriptor.contact.address.ip()));
     if is_there && descriptor.prefix.tag() == relay.tag {
         Ok(descriptor)
     } else {

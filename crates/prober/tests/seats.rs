@@ -248,7 +248,7 @@ impl World {
             name: "test".into(),
             key: founding.key(),
             mint: founding.mint(),
-            params: Params { committee_seats: 3, ..Params::for_epoch_ms(8_000) },
+            params: Params { committee_size: 3, ..Params::for_epoch_ms(8_000) },
             validators: founding.validators(),
             accounts: (10..23).map(funds).collect(),
             snapshot: None,

@@ -9,24 +9,24 @@ use crate::{
 };
 
 byte_string! {
-    /// Equal for relays in one [`Prefix`]. It hashes a certificate, so it cannot be reversed by trying
+    /// Equal for relays in one [`RoutedPrefix`]. It hashes a certificate, so it cannot be reversed by trying
     /// every prefix without a quorum's help.
     AddressTag, 16
 }
 byte_string! {
     /// Shown to a relay, inside TLS, to get past its decoy.
-    Knock, 16
+    BridgeSecret, 16
 }
 
 message! {
     /// One subscriber's line: an IPv4 address, or an IPv6 /56.
     #[derive(Copy, PartialOrd, Ord, Hash)]
-    pub struct Line(IpAddr);
+    pub struct IpPrefix(IpAddr);
 
     /// An IPv4 /24 or an IPv6 /48: the smallest block that is routed by itself, and so the largest
     /// that is likely to hang on one link.
     #[derive(Copy, PartialOrd, Ord, Hash)]
-    pub struct Prefix(IpAddr);
+    pub struct RoutedPrefix(IpAddr);
 
     /// How to reach a relay: all that a client needs to connect.
     pub struct Contact {
@@ -37,20 +37,20 @@ message! {
         /// The digest of its TLS public key.
         pub pin: Digest,
         /// Without this it is an ordinary web server.
-        pub knock: Knock,
+        pub bridge_secret: BridgeSecret,
         /// Set if it is behind NAT. `address` then only tells its line, and takes no connections.
-        pub via: Option<Meeting>,
+        pub via: Option<Rendezvous>,
     }
 
     /// A reachable relay that passes calls on to one behind NAT, so that a hole can be punched.
     #[derive(Copy)]
-    pub struct Meeting {
+    pub struct Rendezvous {
         /// Where it listens.
         pub address: SocketAddr,
         /// The digest of its TLS public key.
         pub pin: Digest,
         /// Its knock.
-        pub knock: Knock,
+        pub bridge_secret: BridgeSecret,
     }
 
     /// What a relay tells the directory, under its own key.
@@ -60,7 +60,7 @@ message! {
         /// Where it connects to on the open internet, unless it connects only to other relays.
         pub exit: Option<ExitPolicy>,
         /// The validators' certificate over its IP prefix, from which its tag follows.
-        pub prefix: Certified<Prefix>,
+        pub prefix: Certified<RoutedPrefix>,
         /// A higher one replaces a lower. Each announcement raises it, to show that the relay lives.
         pub serial: u64,
     }
@@ -70,7 +70,7 @@ message! {
         /// How to reach it.
         pub descriptor: Signed<Descriptor>,
         /// Its latest payout row, which has its score. A new relay has none.
-        pub standing: Option<RowProof<Payout>>,
+        pub payout: Option<RowProof<Payout>>,
     }
 
     /// Asks for the relays that a pass reveals. It is signed by the pass's key.
@@ -81,7 +81,7 @@ message! {
 
     /// Asks for a few relays that can be reached, to test a relay's own door or to meet at. Only a
     /// bonded relay may ask, and it always gets the same few.
-    pub struct Meet;
+    pub struct FindRendezvous;
 
     /// Asks for relays that the signer may know: those that its seat is drawn for.
     pub struct Locate {
@@ -92,7 +92,7 @@ message! {
     }
 }
 
-impl Line {
+impl IpPrefix {
     /// The line that an address is on.
     pub fn of(address: IpAddr) -> Self {
         Self(match address.to_canonical() {
@@ -107,12 +107,12 @@ impl Line {
     }
 
     /// The prefix that it is in.
-    pub fn prefix(self) -> Prefix {
-        Prefix::of(self.0)
+    pub fn routed(self) -> RoutedPrefix {
+        RoutedPrefix::of(self.0)
     }
 }
 
-impl Prefix {
+impl RoutedPrefix {
     /// The prefix that an address is in.
     pub fn of(address: IpAddr) -> Self {
         Self(match address.to_canonical() {
@@ -127,7 +127,7 @@ impl Prefix {
     }
 }
 
-impl Certified<Prefix> {
+impl Certified<RoutedPrefix> {
     /// What the log knows this prefix as.
     pub fn tag(&self) -> AddressTag {
         let digest = Digest::of("tollgate/tag/2", &self.signature());
@@ -145,8 +145,10 @@ impl Signed<Descriptor> {
         if descriptor.exit.as_ref().is_some_and(|policy| !policy.fits()) {
             return Err(BadListing::Policy);
         }
-        if descriptor.prefix.verify(network) != Ok(&Prefix::of(descriptor.contact.address.ip())) {
-            return Err(BadListing::Prefix);
+        if descriptor.prefix.verify(network)
+            != Ok(&RoutedPrefix::of(descriptor.contact.address.ip()))
+        {
+            return Err(BadListing::RoutedPrefix);
         }
         Ok(descriptor)
     }
@@ -156,7 +158,7 @@ impl Listing {
     /// The descriptor and the relay's row, if both are genuine.
     pub fn verify(&self, network: &Network) -> Result<(&Descriptor, Option<&Payout>), BadListing> {
         let descriptor = self.descriptor.verify_descriptor(network)?;
-        match self.standing.as_ref().map(|standing| standing.verify(network)) {
+        match self.payout.as_ref().map(|payout| payout.verify(network)) {
             None => Ok((descriptor, None)),
             Some(Ok((row, _))) if row.relay == descriptor.contact.relay => {
                 Ok((descriptor, Some(row)))
@@ -173,14 +175,14 @@ pub enum BadListing {
     #[error("the descriptor was not signed by its relay")]
     Descriptor,
     #[error("the relay's address is not in the IP prefix that validators certified for it")]
-    Prefix,
+    RoutedPrefix,
     #[error("the relay's exit policy is too long")]
     Policy,
     #[error("the score is forged, or another relay's")]
     Standing,
 }
 
-impl Statement for Prefix {
+impl Statement for RoutedPrefix {
     const DOMAIN: &'static str = "tollgate/prefix/1";
 }
 
@@ -197,7 +199,7 @@ impl Statement for Discover {
     const DOMAIN: &'static str = "tollgate/discover/1";
 }
 
-impl Statement for Meet {
+impl Statement for FindRendezvous {
     const DOMAIN: &'static str = "tollgate/meet/1";
 }
 
@@ -211,7 +213,7 @@ mod tests {
 
     #[test]
     fn a_prefix_is_a_slash_24_or_a_slash_48() {
-        let prefix = |address: &str| Prefix::of(address.parse().unwrap());
+        let prefix = |address: &str| RoutedPrefix::of(address.parse().unwrap());
         assert_eq!(prefix("192.0.2.1"), prefix("192.0.2.254"));
         assert_eq!(prefix("192.0.2.1"), prefix("::ffff:192.0.2.7"));
         assert_ne!(prefix("192.0.2.1"), prefix("192.0.3.1"));

@@ -5,7 +5,7 @@ use crate::{ByteCount, ChannelId, Epoch, RelayId};
 document! {
     /// What a channel is. Terms never change, so a proof of them never goes stale.
     #[derive(Copy)]
-    pub struct Terms {
+    pub struct ChannelTerms {
         /// The [purchase key](crate::Note::purchase_key) of its first note. It is never reused.
         pub id: ChannelId,
         /// The only relay that it can pay.
@@ -20,7 +20,7 @@ document! {
     #[derive(Copy)]
     pub struct ChannelState {
         /// What never changes.
-        pub terms: Terms,
+        pub terms: ChannelTerms,
         /// The highest total that the log has acknowledged.
         pub saved: ByteCount,
         /// Whether it takes no more receipts, and its change has gone to the account of its key.

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use crate::{
     AddressTag, Amount, BadCertificate, ByteCount, Certified, Digest, Epoch, Network, Params,
-    Predecessor, Rate, RelayId, SeatId, Statement,
+    Predecessor, ProberId, Rate, RelayId, Statement,
 };
 
 document! {
@@ -52,7 +52,7 @@ document! {
     #[derive(Copy)]
     pub struct RosterSeat {
         /// Who.
-        pub id: SeatId,
+        pub id: ProberId,
         /// Its weight.
         pub stake: Amount,
         /// What its measurers can pull together.
@@ -120,7 +120,7 @@ impl Roster {
     }
 
     /// A seat's place in the list.
-    pub fn seat_place(&self, seat: SeatId) -> Option<usize> {
+    pub fn seat_place(&self, seat: ProberId) -> Option<usize> {
         self.seats.binary_search_by_key(&seat, |entry| entry.id).ok()
     }
 }
@@ -173,7 +173,7 @@ impl RosterRelay {
 
 impl RosterSeat {
     /// An entry for a roster.
-    pub fn new(id: SeatId, stake: Amount, link: Rate) -> Self {
+    pub fn new(id: ProberId, stake: Amount, link: Rate) -> Self {
         Self { id, stake, link }
     }
 }
@@ -202,7 +202,7 @@ impl Draw {
         for (place, relay) in (0..).zip(&roster.relays) {
             lines.entry(relay.tag).or_default().push(place);
         }
-        let urn = Urn::new(&roster.seats, params.committee_seats as usize, randomness);
+        let urn = Urn::new(&roster.seats, params.committee_size as usize, randomness);
         let group = |(tag, members): (AddressTag, Vec<u32>)| {
             let relays = || members.iter().map(|&place| &roster.relays[place as usize]);
             let speed = relays().map(|relay| relay.expected).fold(Rate::ZERO, Rate::saturating_add);
@@ -241,17 +241,17 @@ impl Draw {
     }
 
     /// A group's seats, as drawn.
-    pub fn committee<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = SeatId> {
+    pub fn committee<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = ProberId> {
         group.committee.iter().map(|&place| self.roster.seats[place as usize].id)
     }
 
     /// A seat's place in a relay's committee. Only such a seat may locate the relay or report on it.
-    pub fn place(&self, seat: SeatId, relay: RelayId) -> Option<usize> {
+    pub fn place(&self, seat: ProberId, relay: RelayId) -> Option<usize> {
         self.committee(self.group_of(relay)?).position(|drawn| drawn == seat)
     }
 
     /// The groups that a seat is drawn for, each with its place in the committee.
-    pub fn duties(&self, seat: SeatId) -> impl Iterator<Item = (&Group, usize)> {
+    pub fn duties(&self, seat: ProberId) -> impl Iterator<Item = (&Group, usize)> {
         let seat = self.roster.seat_place(seat);
         self.groups.iter().filter_map(move |group| {
             let place = group.committee.iter().position(|&drawn| Some(drawn as usize) == seat)?;
@@ -336,7 +336,7 @@ mod tests {
         }
         let relay = |it| RosterRelay::new(RelayId(name(it)), Rate::mbps(100), AddressTag(name(it)));
         let seat = |(it, (stake, mbps))| {
-            RosterSeat::new(SeatId(name(it)), Amount(stake), Rate::mbps(mbps))
+            RosterSeat::new(ProberId(name(it)), Amount(stake), Rate::mbps(mbps))
         };
         let relays = (0..relays).map(relay);
         let seats = (0..).zip(seats).map(seat);

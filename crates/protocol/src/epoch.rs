@@ -147,7 +147,7 @@ impl<R: Row> RowProof<R> {
 
     /// The row and its epoch, if a quorum certified them.
     pub fn verify(&self, network: &Network) -> Result<(&R, &EpochSummary), BadCertificate> {
-        if !self.path.leads(&self.row, R::table(self.summary.unverified())) {
+        if !self.path.proves(&self.row, R::table(self.summary.unverified())) {
             return Err(BadCertificate::NotCovered);
         }
         Ok((&self.row, self.summary.verify(network)?))

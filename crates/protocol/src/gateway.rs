@@ -140,13 +140,13 @@ impl Gateway {
     }
 }
 
-/// What a user needs. The request arrives from the relay's address, so `Line` would give away the
+/// What a user needs. The request arrives from the relay's address, so `IpPrefix` would give away the
 /// relay's own certificate; and whole tables are more than a relay should carry for free.
 fn may_be_forwarded(request: &Request) -> bool {
     match request.transaction() {
         Some(transaction) => matches!(
             transaction,
-            Transaction::Spend(_) | Transaction::Order(_) | Transaction::Query { .. }
+            Transaction::Spend(_) | Transaction::Account(_) | Transaction::Query { .. }
         ),
         None => matches!(
             request,
@@ -239,7 +239,7 @@ mod tests {
     #[test]
     fn a_user_cannot_ask_in_the_relays_name() {
         let nested = Request::Sealed(seal(&Request::Tip).0);
-        for request in [Request::Line, Request::Payouts(Epoch(0)), Request::Network, nested] {
+        for request in [Request::IpPrefix, Request::Payouts(Epoch(0)), Request::Network, nested] {
             assert_eq!(ask(&request), Err(RpcError::Forbidden));
         }
     }

@@ -59,7 +59,7 @@ identities! {
     /// Carries bytes.
     RelayId,
     /// A prober's staked place in the draw.
-    SeatId,
+    ProberId,
     /// Orders and executes the log.
     ValidatorId,
     /// A channel's one-time key. Being the name too, it lets a receipt be checked with no state.

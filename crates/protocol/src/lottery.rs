@@ -11,7 +11,7 @@ use vrf_rfc9381::ec::edwards25519::tai::{
 };
 use vrf_rfc9381::{Proof, Prover, Verifier};
 
-use crate::{AddressTag, Digest, Params, SeatId, SecretKey};
+use crate::{AddressTag, Digest, Params, ProberId, SecretKey};
 
 byte_string! {
     /// A prober's VRF proof for one epoch. Whoever sees it can tell all of that prober's routine pulls.
@@ -36,7 +36,7 @@ impl Lottery {
     }
 
     /// The lottery that a ticket proves, if it is this prober's for this draw.
-    pub fn verify(prober: SeatId, randomness: Digest, ticket: Ticket) -> Option<Self> {
+    pub fn verify(prober: ProberId, randomness: Digest, ticket: Ticket) -> Option<Self> {
         let key = EdVrfEdwards25519TaiPublicKey::from_slice(&prober.0).ok()?;
         let proof = EdVrfProof::decode_pi(&ticket.0).ok()?;
         let output = key.verify(&input(randomness), proof).ok()?;
@@ -51,7 +51,7 @@ impl Lottery {
     /// Whether the prober pulls from this prefix. Over a whole committee, that comes to one pull in
     /// [`Params::pull_epochs`].
     pub fn picks(&self, params: &Params, tag: AddressTag) -> bool {
-        let odds = params.pull_epochs.saturating_mul(params.committee_seats.into());
+        let odds = params.pull_epochs.saturating_mul(params.committee_size.into());
         let digest = Digest::of("tollgate/lottery-pick/1", &(self.output, tag));
         u64::from_le_bytes(digest.prefix()).is_multiple_of(odds)
     }

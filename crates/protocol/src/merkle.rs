@@ -20,7 +20,7 @@ impl Tree {
     }
 
     /// The same tree, hashed on several threads if it is large. For when everyone waits for it.
-    pub fn hurried<T: BorshSerialize + Sync>(items: &[T]) -> Self {
+    pub fn new_parallel<T: BorshSerialize + Sync>(items: &[T]) -> Self {
         const THREADS: usize = 8;
         const LEAST_EACH: usize = 2048;
         if items.len() <= LEAST_EACH {
@@ -73,7 +73,7 @@ message! {
 
 impl Path {
     /// Whether this path leads from the item to the root.
-    pub fn leads<T: BorshSerialize>(&self, from: &T, to: Digest) -> bool {
+    pub fn proves<T: BorshSerialize>(&self, from: &T, to: Digest) -> bool {
         let mut index = self.index;
         let mut width = self.leaves;
         let mut hash = leaf(from);
@@ -112,7 +112,7 @@ mod tests {
     #[test]
     fn a_hurried_tree_is_the_same_tree() {
         let items: Vec<_> = (0..20_001u32).collect();
-        assert_eq!(Tree::hurried(&items).levels, Tree::new(&items).levels);
+        assert_eq!(Tree::new_parallel(&items).levels, Tree::new(&items).levels);
     }
 
     #[test]
@@ -123,10 +123,10 @@ mod tests {
             assert_eq!(tree.path(items.len()), None);
             for (index, item) in items.iter().enumerate() {
                 let path = tree.path(index).unwrap();
-                assert!(path.leads(item, tree.root()));
-                assert!(!path.leads(&(item + 1), tree.root()));
-                assert!(!Path { index: path.index + 1, ..path.clone() }.leads(item, tree.root()));
-                assert!(!Path { leaves: path.leaves + 1, ..path }.leads(item, tree.root()));
+                assert!(path.proves(item, tree.root()));
+                assert!(!path.proves(&(item + 1), tree.root()));
+                assert!(!Path { index: path.index + 1, ..path.clone() }.proves(item, tree.root()));
+                assert!(!Path { leaves: path.leaves + 1, ..path }.proves(item, tree.root()));
             }
         }
     }

@@ -86,10 +86,10 @@ impl BorshDeserialize for Denomination {
 
 byte_string! {
     /// A note as the mint sees it: a curve point that says nothing about the note.
-    Blinded, 48
+    BlindedMessage, 48
 }
 
-impl Blinded {
+impl BlindedMessage {
     /// The point for a signer to multiply by its share, if these bytes are one.
     pub fn point(&self) -> Option<G1> {
         ThresholdSignature(self.0).point()
@@ -103,10 +103,10 @@ message! {
         /// The size paid for.
         pub denomination: Denomination,
         /// The hidden note.
-        pub blinded: Blinded,
+        pub blinded: BlindedMessage,
     }
 
-    /// The mint's signature over a [`Blinded`] note.
+    /// The mint's signature over a [`BlindedMessage`] note.
     #[derive(Copy)]
     pub struct BlindSignature {
         /// The size that was paid for, and so the key that signed.
@@ -147,12 +147,12 @@ impl Serial {
 }
 
 /// A note that is not signed yet. All of it follows from its key, so a seed phrase restores it.
-pub struct Blank {
+pub struct BlindedNote {
     serial: Serial,
     factor: Scalar,
 }
 
-impl Blank {
+impl BlindedNote {
     /// The note with this key. Use a key for one generation only.
     pub fn new(key: &SecretKey, generation: Generation) -> Self {
         let factor = Scalar::map(b"tollgate/blinding/1", &key.derive("blinding", &generation));
@@ -165,8 +165,8 @@ impl Blank {
     }
 
     /// What to show the mint.
-    pub fn blind(&self, network: NetworkId) -> Blinded {
-        Blinded(ThresholdSignature::from(self.serial.point(network) * &self.factor).0)
+    pub fn blind(&self, network: NetworkId) -> BlindedMessage {
+        BlindedMessage(ThresholdSignature::from(self.serial.point(network) * &self.factor).0)
     }
 
     /// Takes the blinding off. The note is worth nothing until [`Note::verify_all`] has passed it.

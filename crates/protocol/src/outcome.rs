@@ -33,11 +33,11 @@ message! {
         /// Its digest.
         pub transaction: Digest,
         /// The result.
-        pub fact: Fact,
+        pub result: TxResult,
     }
 
     /// Something that was true of the ledger right after a transaction.
-    pub enum Fact {
+    pub enum TxResult {
         /// The transaction changed nothing.
         Refused(Refusal),
         /// Answers claims: each receipt's total, or a higher one, is saved, except those listed.
@@ -127,7 +127,7 @@ document! {
         #[error("the order is out of turn: the account's next nonce is {expected}")]
         WrongNonce { expected: u64 },
         #[error("the order has expired, or reaches too far ahead")]
-        OrderExpired,
+        TxExpired,
         #[error("that role takes a stake of at least {least}")]
         TooLittleStake { least: Amount },
         #[error("the account does not have that role")]
@@ -141,7 +141,7 @@ document! {
         #[error("too few validators would stay: another must sit first, or a quorum vote to evict")]
         TooFewValidators,
         #[error("only a validator that sits in the committee may vote")]
-        NotSitting,
+        NotInCommittee,
     }
 }
 
@@ -164,7 +164,7 @@ impl Proof {
 
     /// The outcome and its block, if a quorum certified them.
     pub fn verify(&self, network: &Network) -> Result<(&Outcome, &Checkpoint), BadCertificate> {
-        if !self.path.leads(&self.outcome, self.checkpoint.unverified().outcomes) {
+        if !self.path.proves(&self.outcome, self.checkpoint.unverified().outcomes) {
             return Err(BadCertificate::NotCovered);
         }
         Ok((&self.outcome, self.checkpoint.verify(network)?))
@@ -181,7 +181,7 @@ impl Proof {
     }
 }
 
-impl Fact {
+impl TxResult {
     /// What this says about one channel, if anything.
     pub fn channel(&self, id: ChannelId) -> Option<&ChannelState> {
         let Self::Channels(channels) = self else { return None };

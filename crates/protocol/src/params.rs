@@ -31,7 +31,8 @@ document! {
         /// The least that a relay bonds.
         pub relay_stake: Amount,
         /// The least that a seat bonds.
-        pub seat_stake: Amount,
+        #[serde(rename = "seat_stake", alias = "prober_stake")]
+        pub prober_stake: Amount,
         /// The least that a validator bonds.
         pub validator_stake: Amount,
         /// How long stake stays at risk after its owner leaves.
@@ -41,7 +42,8 @@ document! {
         /// For how many generations after its own a note can still be paid into an account.
         pub redeem_generations: u64,
         /// The size of a probe committee.
-        pub committee_seats: u32,
+        #[serde(rename = "committee_seats", alias = "committee_size")]
+        pub committee_size: u32,
         /// The size of a short probe from nearby, in time at the relay's expected rate.
         pub probe_ms: u64,
         /// The length of a long pull. A token bucket of `b` seconds gains at most `(b + 1 s) / pull`.
@@ -72,12 +74,12 @@ impl Params {
             open_fee: Amount(1 << 20),
             pass_fee: Amount(1 << 20),
             relay_stake: Amount(1_000_000_000),
-            seat_stake: Amount(100_000_000_000),
+            prober_stake: Amount(100_000_000_000),
             validator_stake: Amount(1_000_000_000_000),
             unbond_epochs: DAY,
             generation_epochs: 7 * DAY,
             redeem_generations: 52,
-            committee_seats: 9,
+            committee_size: 9,
             // Short epochs are for tests, and must still have room for three pulls and the probes.
             probe_ms: (epoch_ms / 40).min(200),
             pull_ms: (epoch_ms / 12).min(34_000),
@@ -95,7 +97,7 @@ impl Params {
     /// How much of a relay's link probes take in an epoch, on average, when probers are far from it: a
     /// short probe from 200 ms away is 2.5 times the size of one from nearby.
     pub fn probe_budget_ms(&self) -> u64 {
-        u64::from(self.committee_seats) * self.probe_ms * 5 / 2 + self.pull_ms / self.pull_epochs
+        u64::from(self.committee_size) * self.probe_ms * 5 / 2 + self.pull_ms / self.pull_epochs
     }
 
     /// The generation of the notes that are made in this epoch.
@@ -131,7 +133,7 @@ impl Params {
             (self.max_grace_ms < self.epoch_ms, "max_grace_ms must be less than epoch_ms"),
             (!lives.contains(&0), "every span of epochs must be at least 1"),
             (self.fee_ppm <= 1_000_000, "fee_ppm must be at most 1000000"),
-            ((1..=255).contains(&self.committee_seats), "committee_seats must be from 1 to 255"),
+            ((1..=255).contains(&self.committee_size), "committee_seats must be from 1 to 255"),
             ((1..=self.pull_ms).contains(&self.probe_ms), "probe_ms must be from 1 to pull_ms"),
             (self.pull_ms <= self.epoch_ms / 8, "pull_ms must be at most an eighth of epoch_ms"),
             (self.pull_ms <= 50_000, "pull_ms must be at most 50000"),

@@ -1,8 +1,8 @@
 //! What seats measured, and what the ledger made of it.
 
 use crate::{
-    ByteCount, ChannelId, Epoch, Rate, Receipt, RelayId, SeatId, Signature, SignatureBatch, Signed,
-    Statement, Ticket,
+    ByteCount, ChannelId, Epoch, ProberId, Rate, Receipt, RelayId, Signature, SignatureBatch,
+    Signed, Statement, Ticket,
 };
 
 message! {
@@ -55,7 +55,7 @@ message! {
     /// A channel's word that it was a probe.
     pub struct Probe {
         /// Whose.
-        pub seat: SeatId,
+        pub seat: ProberId,
         /// The epoch of the reports that name it.
         pub epoch: Epoch,
     }
@@ -67,11 +67,11 @@ document! {
         /// Whose it is.
         pub relay: RelayId,
         /// The seats drawn.
-        pub committee: Vec<SeatId>,
+        pub committee: Vec<ProberId>,
         /// What those that reported said, in the committee's order.
         pub reports: Vec<Vote>,
         /// The lottery tickets of those that made routine pulls.
-        pub tickets: Vec<(SeatId, Ticket)>,
+        pub tickets: Vec<(ProberId, Ticket)>,
         /// What most of its last five long pulls sustained, this epoch's included. Zero is none.
         pub sustained_bps: Rate,
         /// The score, unless it was withheld.
@@ -90,7 +90,7 @@ document! {
     #[derive(Copy)]
     pub struct Vote {
         /// Who.
-        pub seat: SeatId,
+        pub seat: ProberId,
         /// What its short probe read.
         pub bps: Rate,
         /// How the short probe went.
@@ -291,7 +291,7 @@ impl Reports {
     /// The most channels that one visit may use at one relay.
     pub const CHANNELS_A_VISIT: usize = 4;
 
-    pub(crate) fn gather(&self, seat: SeatId, batch: &mut SignatureBatch) {
+    pub(crate) fn gather(&self, seat: ProberId, batch: &mut SignatureBatch) {
         for ProbeChannel { receipt, signature, delivery } in &self.channels {
             receipt.verify_in(batch);
             batch.push(receipt.channel.key(), &Probe { seat, epoch: self.epoch }, signature);

@@ -8,10 +8,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::{self, DecodeError};
 use crate::{
-    BlindSignature, Blinded, Certified, Challenge, Checkpoint, Descriptor, Discover, DrawProof,
-    Endpoint, Epoch, EpochSummary, GatewayKey, Generation, Line, Listing, Locate, Measurement,
-    Meet, NetworkFile, Payout, Prefix, Proof, ProofOfWork, Refusal, RelayId, RowProof, Sealed,
-    Signed, Transaction, ValidatorList,
+    BlindSignature, BlindedMessage, Certified, Challenge, Checkpoint, Descriptor, Discover,
+    DrawProof, Endpoint, Epoch, EpochSummary, FindRendezvous, GatewayKey, Generation, IpPrefix,
+    Listing, Locate, Measurement, NetworkFile, Payout, Proof, ProofOfWork, Refusal, RelayId,
+    RoutedPrefix, RowProof, Sealed, Signed, Transaction, ValidatorList,
 };
 
 /// Where requests are posted.
@@ -37,7 +37,7 @@ message! {
         Submit(Transaction),
         /// The signatures of notes that have been paid for. They are of no use to anyone else.
         /// The generation says only where to look for the payment, which is on the log anyway.
-        Mint(Vec<(Generation, Blinded)>),
+        Mint(Vec<(Generation, BlindedMessage)>),
         /// A settled epoch. It waits for the next to settle.
         Epoch(Epoch),
         /// One relay's payout. It waits likewise.
@@ -51,7 +51,7 @@ message! {
         /// An epoch's roster and beacon. It waits for the next draw.
         Draw(Epoch),
         /// The line that this request comes from, and the certificate for its IP prefix.
-        Line,
+        IpPrefix,
         /// Gives this validator a relay's address. Relays tell every validator, every so often.
         Announce(Signed<Descriptor>),
         /// The relays that a pass reveals.
@@ -59,7 +59,7 @@ message! {
         /// The relays that a seat is drawn for.
         Locate(Signed<Locate>),
         /// Meeting points for a relay.
-        Meet(Signed<Meet>),
+        FindRendezvous(Signed<FindRendezvous>),
         /// The key to seal requests to.
         GatewayKey,
         /// A user's request, which a relay forwards.
@@ -82,9 +82,9 @@ message! {
         Payouts(Certified<EpochSummary>, Vec<Payout>),
         Measurements(Certified<EpochSummary>, Vec<Measurement>),
         Draw(DrawProof),
-        Line(Line, Certified<Prefix>),
+        IpPrefix(IpPrefix, Certified<RoutedPrefix>),
         Announced,
-        /// Answers `Discover`, `Locate` and `Meet`.
+        /// Answers `Discover`, `Locate` and `FindRendezvous`.
         Listings(Vec<Listing>),
         GatewayKey(Certified<GatewayKey>),
         /// A [`Reply`] that only the user can open.

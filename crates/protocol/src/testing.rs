@@ -10,9 +10,9 @@ use commonware_cryptography::bls12381::primitives::variant::MinSig;
 use crate::merkle::Tree;
 use crate::rpc::{Reply, Request, Response};
 use crate::{
-    Allocation, Amount, Blank, BlindSignature, ByteCount, Certified, Checkpoint, Denomination,
-    Epoch, Gateway, GatewayKey, GatewaySecret, Generation, Genesis, Network, Note, NoteRequest,
-    Outcome, Params, Payout, Proof, Rate, RelayId, SecretKey, Statement, ValidatorId,
+    Allocation, Amount, BlindSignature, BlindedNote, ByteCount, Certified, Checkpoint,
+    Denomination, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, Genesis, Network, Note,
+    NoteRequest, Outcome, Params, Payout, Proof, Rate, RelayId, SecretKey, Statement, ValidatorId,
 };
 
 /// Stands in for a quorum of validators. Its keys are the same every time, and no secret.
@@ -93,9 +93,10 @@ impl Authority {
 
     /// A note that nobody paid for.
     pub fn note(&self, key: &SecretKey, generation: Generation, size: Denomination) -> Note {
-        let blank = Blank::new(key, generation);
-        let request = NoteRequest { denomination: size, blinded: blank.blind(self.network.id()) };
-        blank.unblind(&self.mint(request)).expect("the mint signs with a point")
+        let blinded_note = BlindedNote::new(key, generation);
+        let request =
+            NoteRequest { denomination: size, blinded: blinded_note.blind(self.network.id()) };
+        blinded_note.unblind(&self.mint(request)).expect("the mint signs with a point")
     }
 }
 

@@ -1,14 +1,14 @@
 //! What can be put in the log.
 //!
 //! Every transaction is safe to repeat: a second copy moves no money and is answered with the same
-//! kind of [`Fact`](crate::Fact). So a sender that hears nothing just sends again, to anyone.
+//! kind of [`TxResult`](crate::TxResult). So a sender that hears nothing just sends again, to anyone.
 
 use std::iter::{once, repeat};
 
 use crate::{
     AccountId, AddressTag, Amount, Beacon, Certified, ChannelId, Digest, Endpoint, Epoch,
-    Generation, Network, NetworkId, Note, NoteRequest, PublicKey, Rate, Receipt, Refusal, RelayId,
-    Reports, SeatId, SecretKey, Signature, SignatureBatch, Signed, Statement, ValidatorId,
+    Generation, Network, NetworkId, Note, NoteRequest, ProberId, PublicKey, Rate, Receipt, Refusal,
+    RelayId, Reports, SecretKey, Signature, SignatureBatch, Signed, Statement, ValidatorId,
     Verified,
 };
 
@@ -20,7 +20,7 @@ message! {
         /// Spends notes.
         Spend(Spend),
         /// Acts for the account that signed.
-        Order(Signed<Order>),
+        Account(Signed<AccountTx>),
         /// A seat's measurements.
         Reports(Signed<Reports>),
         /// The randomness that draws an epoch's committees.
@@ -64,10 +64,10 @@ message! {
     }
 
     /// An account's instruction.
-    pub struct Order {
+    pub struct AccountTx {
         /// The account's [`next_nonce`](crate::AccountState::next_nonce).
         pub nonce: u64,
-        /// The last epoch in which it may take effect, at most [`Order::LIFE_EPOCHS`] ahead. The
+        /// The last epoch in which it may take effect, at most [`AccountTx::LIFE_EPOCHS`] ahead. The
         /// ledger can then forget an empty account without letting its orders be replayed.
         pub valid_through: Epoch,
         /// What to do.
@@ -97,7 +97,7 @@ message! {
             tag: AddressTag,
         },
         /// Becomes a seat, or changes its entry.
-        Seat {
+        Prober {
             /// The whole bond, which is its weight in draws.
             stake: Amount,
             /// What its measurers can pull together.
@@ -142,7 +142,8 @@ document! {
     #[allow(missing_docs, reason = "the names say it all")]
     pub enum Role {
         Relay,
-        Seat,
+        #[serde(alias = "seat")]
+        Prober,
         Validator,
     }
 }
@@ -156,7 +157,7 @@ impl Statement for Claims {
     }
 }
 
-impl Statement for Order {
+impl Statement for AccountTx {
     const DOMAIN: &'static str = "tollgate/order/1";
 }
 
@@ -164,7 +165,7 @@ impl Statement for Consent {
     const DOMAIN: &'static str = "tollgate/spend/1";
 }
 
-impl Order {
+impl AccountTx {
     /// How far ahead `valid_through` may be.
     pub const LIFE_EPOCHS: u64 = 6;
 }
@@ -229,7 +230,7 @@ impl Transaction {
                 }
                 notes.len()
             }
-            Self::Order(order) => match &order.unverified().action {
+            Self::Account(order) => match &order.unverified().action {
                 Action::Withdraw(notes) => notes.len(),
                 Action::Validator { endpoint, .. } => endpoint.peers.len() + endpoint.api.len(),
                 _ => 0,
@@ -271,7 +272,10 @@ impl Transaction {
 
     /// The same answer at a fraction of the cost, for transactions of which a quorum has found that
     /// [`Self::check_all`] refuses none. Only receipts are checked, as claims may hold forged ones.
-    pub fn check_vouched(network: &Network, transactions: Vec<Self>) -> Vec<Verified<Checked>> {
+    pub fn check_prevalidated(
+        network: &Network,
+        transactions: Vec<Self>,
+    ) -> Vec<Verified<Checked>> {
         let mut batch = SignatureBatch::new(network.id());
         for receipt in transactions.iter().flat_map(Self::claimed) {
             receipt.verify_in(&mut batch);
@@ -307,7 +311,7 @@ impl Transaction {
                 }
                 notes.extend(&spend.notes);
             }
-            Self::Order(order) => order.verify_in(batch),
+            Self::Account(order) => order.verify_in(batch),
             Self::Reports(reports) => {
                 reports.verify_in(batch);
                 reports.unverified().gather(reports.signer(), batch);
@@ -341,15 +345,15 @@ impl Transaction {
                 }
                 (authentic, Body::Spend { notes: spent, purpose })
             }
-            Self::Order(order) => {
+            Self::Account(order) => {
                 let account = order.signer();
                 let order = order.unverified().clone();
-                (signed(1), Body::Order { account, order })
+                (signed(1), Body::Account { account, order })
             }
             Self::Reports(reports) => {
                 let seat = reports.signer();
                 let reports = reports.unverified().clone();
-                (signed(1 + reports.signature_count()), Body::Reports { seat, reports })
+                (signed(1 + reports.signature_count()), Body::Reports { prober: seat, reports })
             }
             Self::Beacon(beacon) => (beacon.verify(network).is_ok(), Body::Beacon(beacon)),
             Self::Query { query, .. } => (true, Body::Query(query)),
@@ -386,12 +390,12 @@ pub enum Body {
         notes: Vec<Note>,
         purpose: Purpose,
     },
-    Order {
+    Account {
         account: AccountId,
-        order: Order,
+        order: AccountTx,
     },
     Reports {
-        seat: SeatId,
+        prober: ProberId,
         reports: Reports,
     },
     Beacon(Certified<Beacon>),
@@ -439,7 +443,7 @@ mod tests {
             Transaction::Spend(spend(note)),
             claims(vec![forged, receipt]),
         ];
-        let [all, vouched] = [Transaction::check_all, Transaction::check_vouched]
+        let [all, vouched] = [Transaction::check_all, Transaction::check_prevalidated]
             .map(|check| format!("{:?}", check(authority.network(), sound.clone())));
         assert_eq!(all, vouched);
     }

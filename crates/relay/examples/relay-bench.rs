@@ -91,8 +91,8 @@ fn key() -> SecretKey {
 }
 
 fn contact(address: SocketAddr) -> Contact {
-    let Identity { pin, knock, .. } = Identity::of(&key());
-    Contact { relay: key().id(), address, pin, knock, via: None }
+    let Identity { pin, bridge_secret, .. } = Identity::of(&key());
+    Contact { relay: key().id(), address, pin, bridge_secret, via: None }
 }
 
 async fn client(
@@ -102,14 +102,14 @@ async fn client(
     let owner = SecretKey::generate();
     let deposit = ByteCount(1 << 40);
     let zero = ByteCount::ZERO;
-    let terms = Terms { id: owner.id(), relay: key().id(), deposit, expires: Epoch(100) };
-    let fact = Fact::Channels(vec![Some(ChannelState { terms, saved: zero, closed: false })]);
+    let terms = ChannelTerms { id: owner.id(), relay: key().id(), deposit, expires: Epoch(100) };
+    let result = TxResult::Channels(vec![Some(ChannelState { terms, saved: zero, closed: false })]);
     let time = Timestamp(0);
     let epoch_ends = Timestamp(60_000);
     let outcomes = Digest::ZERO;
     let checkpoint =
         Checkpoint { height: 1, time, epoch: Epoch(0), epoch_ends, settled: None, outcomes };
-    let proof = authority.prove(Outcome { transaction: Digest::ZERO, fact }, checkpoint);
+    let proof = authority.prove(Outcome { transaction: Digest::ZERO, result }, checkpoint);
     let tunnel = Tunnel::connect(&contact(relay), &Options::default()).await?;
     let network = authority.network().clone();
     let funding = Funding { key: owner, proof, signed: zero };

@@ -8,8 +8,8 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, Fact, Line, Prefix,
-    Rate, Refusal, Role, Signed,
+    AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, IpPrefix, Rate,
+    Refusal, Role, RoutedPrefix, Signed, TxResult,
 };
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
@@ -120,15 +120,15 @@ pub(crate) async fn run(
 pub(crate) async fn line(
     uplink: &Uplink,
     config: &Config,
-) -> Result<(Line, Certified<Prefix>), CallError> {
+) -> Result<(IpPrefix, Certified<RoutedPrefix>), CallError> {
     let mut votes = HashMap::new();
-    for response in uplink.ask_all(&Request::Line).await? {
-        let Response::Line(line, certificate) = response else { continue };
-        if certificate.verify(uplink.network()) == Ok(&line.prefix()) {
+    for response in uplink.ask_all(&Request::IpPrefix).await? {
+        let Response::IpPrefix(line, certificate) = response else { continue };
+        if certificate.verify(uplink.network()) == Ok(&line.routed()) {
             votes.entry(line).or_insert((0, certificate)).0 += 1;
         }
     }
-    let stated = config.public_address.map(|address| Line::of(address.ip()));
+    let stated = config.public_address.map(|address| IpPrefix::of(address.ip()));
     let best = votes.into_iter().max_by_key(|(line, (votes, _))| (Some(*line) == stated, *votes));
     best.map(|(line, (_, certificate))| (line, certificate)).ok_or(CallError::Forged)
 }
@@ -139,7 +139,7 @@ struct Registrar {
     listening: SocketAddr,
     registered: Option<(Rate, AddressTag)>,
     /// The public address that is on disk.
-    recorded: Option<Line>,
+    recorded: Option<IpPrefix>,
     door: Option<Ingress>,
 }
 
@@ -190,7 +190,7 @@ impl Registrar {
             return Err(Refusal::InsufficientFunds { needed: stake, available }.into());
         }
         let order = uplink.sign_order(key, Action::Relay { stake, claim, tag }).await?;
-        if let Fact::Accounts(mut accounts) = uplink.submit(order).await?.fact {
+        if let TxResult::Accounts(mut accounts) = uplink.submit(order).await?.result {
             self.registration.send_modify(|registration| registration.account = accounts.pop());
         }
         tracing::info!(%claim, %stake, "registered");

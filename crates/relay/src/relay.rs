@@ -161,7 +161,7 @@ pub fn start_with(
         status.subscribe(),
         registration,
     ));
-    tasks.spawn(carry::reflect(identity.knock, address));
+    tasks.spawn(carry::reflect(identity.bridge_secret, address));
     if let Some(api) = api {
         tokio::spawn(tollgate_web::serve(api, crate::web::routes(&sources), tasks.killed.clone()));
     }
@@ -176,7 +176,7 @@ pub fn start_with(
             relay: id,
             address,
             pin: identity.pin,
-            knock: identity.knock,
+            bridge_secret: identity.bridge_secret,
             via: None,
         },
         api_address,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tollgate_protocol::{ByteCount, ChannelId, Delivery, Network, SecretKey, Signed, Terms};
+use tollgate_protocol::{ByteCount, ChannelId, ChannelTerms, Delivery, Network, SecretKey, Signed};
 use tollgate_runtime::Instant;
 
 use crate::liveness::Due;
@@ -38,7 +38,7 @@ pub struct Offer {
     /// Its key.
     pub key: SecretKey,
     /// What the ledger certified.
-    pub terms: Terms,
+    pub terms: ChannelTerms,
     /// The highest total known to have been signed.
     pub signed: ByteCount,
 }
@@ -49,7 +49,7 @@ pub enum Output {
     /// Put this on the control stream.
     Send(FromClient),
     /// The receipt for this total is about to be sent.
-    Signed(Terms, ByteCount),
+    Signed(ChannelTerms, ByteCount),
     /// The oldest [offer](ClientSession::offer) resumes from this total, or is rejected.
     Attached(Result<ByteCount, Rejection>),
     /// The oldest [ping](ClientSession::ping) took this long.
@@ -297,7 +297,7 @@ fn proved(
         }
         Highest::Saved(proof) => {
             let proved = proof.verify(network).ok();
-            proved.and_then(|(outcome, _)| outcome.fact.channel(channel)).map(|state| state.saved)
+            proved.and_then(|(outcome, _)| outcome.result.channel(channel)).map(|state| state.saved)
         }
     };
     shown.ok_or(SessionError::FalseTotal)

@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tollgate_protocol::{ByteCount, ChannelId, NetworkId, Receipt, SecretKey, Terms};
+use tollgate_protocol::{ByteCount, ChannelId, ChannelTerms, NetworkId, Receipt, SecretKey};
 use tollgate_runtime::Instant;
 
 use crate::SessionError;
@@ -41,7 +41,7 @@ pub struct Payer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChannelUse {
     /// The channel.
-    pub terms: Terms,
+    pub terms: ChannelTerms,
     /// Its highest total, from this connection or an earlier one.
     pub signed: ByteCount,
     /// Another copy of the wallet has come to share it, and should be left with it.
@@ -69,7 +69,13 @@ impl Payer {
     const SPENT_CHANNELS_KEPT: usize = 64;
 
     /// Adds a channel, which has `signed` on it already, after those that it has.
-    pub fn attach(&mut self, network: NetworkId, key: SecretKey, terms: Terms, signed: ByteCount) {
+    pub fn attach(
+        &mut self,
+        network: NetworkId,
+        key: SecretKey,
+        terms: ChannelTerms,
+        signed: ByteCount,
+    ) {
         if self.channels().filter(|it| it.remaining().0 == 0).count() >= Self::SPENT_CHANNELS_KEPT {
             self.purses.pop_front();
         }

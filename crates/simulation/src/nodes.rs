@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tollgate_client::Client;
 use tollgate_prober::MeasurerConfig;
-use tollgate_protocol::{Amount, ByteCount, Endpoint, Receipt, SecretKey, Terms};
+use tollgate_protocol::{Amount, ByteCount, ChannelTerms, Endpoint, Receipt, SecretKey};
 use tollgate_relay::{ExitConfig, Internet, RelayHooks};
 use tollgate_transport::Observer;
 use tollgate_uplink::Uplink;
@@ -160,6 +160,6 @@ impl Launch {
 
     fn observer(&self, user: Option<usize>) -> Observer {
         let record = self.record.clone();
-        Arc::new(move |terms: &Terms, total| record.lock().handle_signed(user, terms, total))
+        Arc::new(move |terms: &ChannelTerms, total| record.lock().handle_signed(user, terms, total))
     }
 }

@@ -27,9 +27,9 @@ use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    Certified, Challenge, Checkpoint, Descriptor, DrawProof, Endpoint, Epoch, EpochSummary, Line,
-    Listing, Network, NetworkFile, NoteRequest, Proof, RelayId, Role, Row, RowProof, SecretKey,
-    Signed, Timestamp, Transaction,
+    Certified, Challenge, Checkpoint, Descriptor, DrawProof, Endpoint, Epoch, EpochSummary,
+    IpPrefix, Listing, Network, NetworkFile, NoteRequest, Proof, RelayId, Role, Row, RowProof,
+    SecretKey, Signed, Timestamp, Transaction,
 };
 use tollgate_runtime::net::{TcpListener, TcpStream};
 use tollgate_uplink::tls;
@@ -114,7 +114,7 @@ impl Validators {
         let acceptor = tls::acceptor(self.network().id(), &self.key);
         let serving = async {
             while let Ok((stream, from)) = listener.accept().await {
-                tokio::spawn(self.clone().serve(stream, acceptor.clone(), Line::of(from.ip())));
+                tokio::spawn(self.clone().serve(stream, acceptor.clone(), IpPrefix::of(from.ip())));
             }
         };
         tokio::join!(self.make_blocks(), serving);
@@ -186,7 +186,7 @@ impl Validators {
         self: Arc<Self>,
         mut stream: TcpStream,
         acceptor: TlsAcceptor,
-        from: Line,
+        from: IpPrefix,
     ) -> anyhow::Result<()> {
         let mut first = [stream.read_u8().await?];
         if first == [Challenge::ASK] {
@@ -207,7 +207,7 @@ impl Validators {
     async fn respond(
         self: Arc<Self>,
         request: hyper::Request<Incoming>,
-        from: Line,
+        from: IpPrefix,
     ) -> anyhow::Result<hyper::Response<Full<Bytes>>> {
         let request = rpc::decode_request(&request.into_body().collect().await?.to_bytes())?;
         let epoch = self.state.lock().ledger.checkpoint().map_or(Epoch(0), |tip| tip.epoch);
@@ -219,7 +219,7 @@ impl Validators {
         Ok(hyper::Response::new(rpc::encode(&reply).into()))
     }
 
-    async fn answer(&self, request: Request, from: Line) -> Reply {
+    async fn answer(&self, request: Request, from: IpPrefix) -> Reply {
         Ok(match request {
             Request::Network => {
                 let genesis = self.network().genesis().clone();
@@ -265,9 +265,9 @@ impl Validators {
                 };
                 Response::Draw(self.wait_for(find).await?)
             }
-            Request::Line => {
+            Request::IpPrefix => {
                 self.quorum().await;
-                Response::Line(from, self.authority.certify(from.prefix()))
+                Response::IpPrefix(from, self.authority.certify(from.routed()))
             }
             Request::Announce(descriptor) => {
                 let State { directory, ledger, .. } = &mut *self.state.lock();
@@ -277,9 +277,11 @@ impl Validators {
             Request::Discover(pass) => {
                 self.list(|state| state.directory.discover(&pass, time()))?
             }
-            Request::Meet(request) => self.list(|State { directory, ledger, .. }| {
-                directory.meet(&request, |relay| is_bonded(ledger, relay), time())
-            })?,
+            Request::FindRendezvous(request) => {
+                self.list(|State { directory, ledger, .. }| {
+                    directory.meet(&request, |relay| is_bonded(ledger, relay), time())
+                })?
+            }
             Request::Locate(request) => self.list(|state| {
                 let is_drawn = |seat, epoch, relay| {
                     let draw = state.ledger.draw().filter(|draw| draw.roster().epoch == epoch);
@@ -299,7 +301,7 @@ impl Validators {
         let newest = state.settled.values().next_back();
         let listing = |descriptor: Signed<Descriptor>| {
             let standing = newest.and_then(|settled| settled.payout(descriptor.signer()));
-            Listing { descriptor, standing }
+            Listing { descriptor, payout: standing }
         };
         Ok(Response::Listings(pick(&state)?.into_iter().map(listing).collect()))
     }

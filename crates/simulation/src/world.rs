@@ -82,7 +82,7 @@ impl World {
         let relay_ids = (0..plan.relays.len()).map(|relay| members[&Node::Relay(relay)].key.id());
         let record = Arc::new(Mutex::new(Record::new(&plan, relay_ids.collect(), is_tracing)));
         let params =
-            Params { committee_seats: 3, ..Params::for_epoch_ms(plan.epoch.as_millis() as u64) };
+            Params { committee_size: 3, ..Params::for_epoch_ms(plan.epoch.as_millis() as u64) };
         let validators = Validators::new(Authority::new(params, accounts), record.clone(), bug);
         let folder = folder.to_owned();
         Self {

@@ -8,7 +8,7 @@ use serde_json::json;
 use tollgate_platform::files;
 use tollgate_platform::process;
 use tollgate_prober::{Config, Hooks, Host, HostConfig, MeasurerConfig, host_key};
-use tollgate_protocol::SeatId;
+use tollgate_protocol::ProberId;
 use tollgate_uplink::Uplink;
 
 use crate::output::Output;
@@ -103,7 +103,7 @@ fn init(
     output: Output,
 ) -> anyhow::Result<()> {
     anyhow::ensure!(!path.exists(), "{} already exists; edit it, or name another", path.display());
-    let stake = tollgate_config::load_network(&network)?.0.params().seat_stake;
+    let stake = tollgate_config::load_network(&network)?.0.params().prober_stake;
     let anywhere = if origin.is_ipv4() { [0u8; 4].into() } else { [0u8; 16].into() };
     let config = Config {
         network: std::path::absolute(network)?,
@@ -115,7 +115,7 @@ fn init(
     let key = files::read_or_create_key(&path.with_file_name(&config.key))?;
     files::write_key(&path.with_file_name("host.key"), &host_key(&key))?;
     tollgate_config::save_changes(&path, &config)?;
-    let (seat, path): (SeatId, _) = (key.id(), path.display());
+    let (seat, path): (ProberId, _) = (key.id(), path.display());
     output.show(
         &json!({ "seat": seat, "least_stake": stake }),
         format_args!(

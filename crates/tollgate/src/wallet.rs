@@ -293,8 +293,8 @@ impl Owner {
                 let stake = bond.stake.unwrap_or(params.relay_stake);
                 Action::Relay { stake, claim: Rate::mbps(claim_mbps), tag: prefix.tag() }
             }
-            Stake::Seat { bond, link_mbps } => Action::Seat {
-                stake: bond.stake.unwrap_or(params.seat_stake),
+            Stake::Seat { bond, link_mbps } => Action::Prober {
+                stake: bond.stake.unwrap_or(params.prober_stake),
                 link: Rate::mbps(link_mbps),
             },
             Stake::Validator { bond, peers, api } => {
@@ -324,7 +324,7 @@ impl Owner {
     async fn unstake(&self, role: RoleName) -> anyhow::Result<()> {
         let role = match role {
             RoleName::Relay => Role::Relay,
-            RoleName::Seat => Role::Seat,
+            RoleName::Seat => Role::Prober,
             RoleName::Validator => Role::Validator,
         };
         self.show_bonds(&order::place(self.uplink(), &self.key, Action::Unbond(role)).await?)

@@ -13,7 +13,7 @@ use http::{HeaderValue, Method, Request, Response, header};
 use tokio_util::io::InspectReader;
 use tokio_util::task::AbortOnDropHandle;
 use tollgate_protocol::codec::{self, DecodeError};
-use tollgate_protocol::{Contact, Digest, Knock, Meeting};
+use tollgate_protocol::{BridgeSecret, Contact, Digest, Rendezvous};
 use tollgate_runtime::net::TcpStream;
 use tollgate_session::{Liveness, Resume};
 
@@ -70,11 +70,11 @@ impl Link {
     }
 
     /// Reaches a relay that serves as a meeting point.
-    pub async fn meet(meeting: Meeting, source: Option<IpAddr>) -> Result<Self, TunnelError> {
+    pub async fn meet(meeting: Rendezvous, source: Option<IpAddr>) -> Result<Self, TunnelError> {
         Self::start(
             Self::dial_tcp(meeting.address, source).await?,
             meeting.pin,
-            meeting.knock,
+            meeting.bridge_secret,
             Self::DIAL_TIMEOUT,
         )
         .await
@@ -82,7 +82,7 @@ impl Link {
 
     /// Speaks to a relay at the far end of a byte stream.
     pub async fn over(transport: impl Transport, contact: &Contact) -> Result<Self, TunnelError> {
-        Self::start(transport, contact.pin, contact.knock, Self::HANDSHAKE_TIMEOUT).await
+        Self::start(transport, contact.pin, contact.bridge_secret, Self::HANDSHAKE_TIMEOUT).await
     }
 
     /// Shakes hands with the same relay again, at the far end of another byte stream.
@@ -92,9 +92,15 @@ impl Link {
         contact: &Contact,
     ) -> Result<Leg, TunnelError> {
         let heard = self.heard.clone();
-        Ok(Self::shake(transport, contact.pin, contact.knock, heard, Self::HANDSHAKE_TIMEOUT)
-            .await?
-            .0)
+        Ok(Self::shake(
+            transport,
+            contact.pin,
+            contact.bridge_secret,
+            heard,
+            Self::HANDSHAKE_TIMEOUT,
+        )
+        .await?
+        .0)
     }
 
     /// What a channel's key has to sign to be used here.
@@ -187,13 +193,13 @@ impl Link {
     async fn start(
         transport: impl Transport,
         pin: Digest,
-        knock: Knock,
+        bridge_secret: BridgeSecret,
         patience: Duration,
     ) -> Result<Self, TunnelError> {
         let heard = Arc::<AtomicU64>::default();
         let (Leg(leg), binding) =
-            Self::shake(transport, pin, knock, heard.clone(), patience).await?;
-        let (stream, legs) = Resumable::client(leg, knock, Resume::ticket(binding));
+            Self::shake(transport, pin, bridge_secret, heard.clone(), patience).await?;
+        let (stream, legs) = Resumable::client(leg, bridge_secret, Resume::ticket(binding));
         let (requests, connection) = h2::client::Builder::new()
             .initial_window_size(Self::STREAM_WINDOW)
             .initial_connection_window_size(Self::CONNECTION_WINDOW)
@@ -205,7 +211,7 @@ impl Link {
             .await?;
         // How the connection ended is told to each of its streams.
         let connection = tokio::spawn(async move { drop(connection.await) });
-        let token = HeaderValue::try_from(format!("Bearer {knock}"))
+        let token = HeaderValue::try_from(format!("Bearer {bridge_secret}"))
             .expect("hexadecimal digits are allowed in a header");
         let connection = AbortOnDropHandle::new(connection).into();
         Ok(Self { requests, token, binding, heard, legs, connection })
@@ -214,7 +220,7 @@ impl Link {
     async fn shake(
         transport: impl Transport,
         pin: Digest,
-        knock: Knock,
+        bridge_secret: BridgeSecret,
         heard: Arc<AtomicU64>,
         patience: Duration,
     ) -> Result<(Leg, Binding), TunnelError> {
@@ -230,7 +236,8 @@ impl Link {
         });
         // TLS asks for a few kilobytes at a time, and each asking would be a system call.
         let transport = tokio::io::BufReader::with_capacity(Self::READ_BYTES, transport);
-        let handshake = waking_timeout(patience, tls::connect_to_relay(transport, pin, knock));
+        let handshake =
+            waking_timeout(patience, tls::connect_to_relay(transport, pin, bridge_secret));
         let (stream, binding) = handshake.await.map_err(|_| TunnelError::Silent)??;
         is_counted.store(true, Relaxed);
         Ok((Leg(Box::new(stream)), binding))

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, Waker, ready};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
 use tokio::sync::{Notify, mpsc};
-use tollgate_protocol::{Digest, Knock, codec};
+use tollgate_protocol::{BridgeSecret, Digest, codec};
 use tollgate_session::{Expected, Resume, Sequence};
 
 use crate::Transport;
@@ -35,7 +35,7 @@ pub struct Resumable {
 }
 
 enum Role {
-    Client { knock: Knock, ticket: Digest },
+    Client { bridge_secret: BridgeSecret, ticket: Digest },
     Relay,
 }
 
@@ -96,10 +96,14 @@ impl Legs {
 
 impl Resumable {
     /// The client's end, on the first leg of a session.
-    pub fn client(leg: impl Transport, knock: Knock, ticket: Digest) -> (Self, Legs) {
-        let (mut stream, legs) = Self::new(leg, Role::Client { knock, ticket });
+    pub fn client(
+        leg: impl Transport,
+        bridge_secret: BridgeSecret,
+        ticket: Digest,
+    ) -> (Self, Legs) {
+        let (mut stream, legs) = Self::new(leg, Role::Client { bridge_secret, ticket });
         legs.raise_capacity(Sequence::MOST_CAPACITY);
-        stream.greeting = codec::encode(&(knock, stream.sequence.start_leg(ticket, 0)));
+        stream.greeting = codec::encode(&(bridge_secret, stream.sequence.start_leg(ticket, 0)));
         (stream, legs)
     }
 
@@ -110,12 +114,13 @@ impl Resumable {
 
     /// The greeting at the start of a connection's first bytes, and its length. Anyone who lacks the
     /// knock is taken to be speaking plain HTTP/2.
-    pub fn greeting(first_bytes: &[u8], knock: Knock) -> Option<(Resume, usize)> {
-        let length = size_of::<Knock>() + Resume::BYTES;
-        let (shown, resume): (Knock, _) = codec::decode(first_bytes.get(..length)?, length).ok()?;
+    pub fn greeting(first_bytes: &[u8], bridge_secret: BridgeSecret) -> Option<(Resume, usize)> {
+        let length = size_of::<BridgeSecret>() + Resume::BYTES;
+        let (shown, resume): (BridgeSecret, _) =
+            codec::decode(first_bytes.get(..length)?, length).ok()?;
         // Digests are compared, so the time taken says nothing about the knock.
-        let digest = |knock| Digest::of("tollgate/greeting/1", &knock);
-        (digest(shown) == digest(knock)).then_some((resume, length))
+        let digest = |bridge_secret| Digest::of("tollgate/greeting/1", &bridge_secret);
+        (digest(shown) == digest(bridge_secret)).then_some((resume, length))
     }
 
     fn new(leg: impl Transport, role: Role) -> (Self, Legs) {
@@ -139,10 +144,12 @@ impl Resumable {
     fn take_offers(&mut self, cx: &mut Context<'_>) {
         while let Poll::Ready(Some((mut leg, resume))) = self.offers.poll_recv(cx) {
             match (&self.role, resume) {
-                (&Role::Client { knock, ticket }, _) => {
+                (&Role::Client { bridge_secret, ticket }, _) => {
                     self.number += 1;
-                    self.greeting =
-                        codec::encode(&(knock, self.sequence.start_leg(ticket, self.number)));
+                    self.greeting = codec::encode(&(
+                        bridge_secret,
+                        self.sequence.start_leg(ticket, self.number),
+                    ));
                     self.awaits_answer = true;
                 }
                 (Role::Relay, Some(resume))

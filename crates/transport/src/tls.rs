@@ -14,7 +14,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{ClientConfig, ConnectionCommon, DigitallySignedStruct, ServerConfig};
 use tokio_rustls::TlsAcceptor;
-use tollgate_protocol::{Digest, Knock, SecretKey};
+use tollgate_protocol::{BridgeSecret, Digest, SecretKey};
 use tollgate_runtime::host;
 
 #[cfg(feature = "browser-hello")]
@@ -29,7 +29,7 @@ pub struct Identity {
     /// What clients check its certificate against.
     pub pin: Digest,
     /// What they must show in return.
-    pub knock: Knock,
+    pub bridge_secret: BridgeSecret,
     config: Arc<ServerConfig>,
 }
 
@@ -53,9 +53,9 @@ impl Identity {
         params.not_after = rcgen::date_time_ymd(year + 10 * (1 + i32::from(life % 2)), month, day);
         params.distinguished_name = rcgen::DistinguishedName::new();
         params.distinguished_name.push(rcgen::DnType::CommonName, name);
-        let knock = key.derive("tollgate/knock/1", &());
-        let knock = Knock(std::array::from_fn(|at| knock[at]));
-        params.serial_number = Some(serial_number(knock).to_vec().into());
+        let bridge_secret = key.derive("tollgate/knock/1", &());
+        let bridge_secret = BridgeSecret(std::array::from_fn(|at| bridge_secret[at]));
+        params.serial_number = Some(serial_number(bridge_secret).to_vec().into());
         let certificate = params.self_signed(&pair).expect(OURS).der().clone();
         let pin = pin_of(&certificate).expect(OURS);
 
@@ -66,7 +66,7 @@ impl Identity {
             .with_single_cert(vec![certificate], secret)
             .expect(OURS);
         config.alpn_protocols = alpn();
-        Self { pin, knock, config: Arc::new(config) }
+        Self { pin, bridge_secret, config: Arc::new(config) }
     }
 
     /// Answers handshakes.
@@ -84,7 +84,7 @@ pub async fn connect<T: Transport>(
     transport: T,
     pin: Digest,
 ) -> Result<(impl Transport, Binding), TunnelError> {
-    shake(transport, Pinned { pin, knock: None }).await
+    shake(transport, Pinned { pin, bridge_secret: None }).await
 }
 
 /// Like [`connect`], and also makes sure that the server is a Tollgate node with this knock.
@@ -94,9 +94,9 @@ pub async fn connect<T: Transport>(
 pub async fn connect_to_relay<T: Transport>(
     transport: T,
     pin: Digest,
-    knock: Knock,
+    bridge_secret: BridgeSecret,
 ) -> Result<(impl Transport, Binding), TunnelError> {
-    shake(transport, Pinned { pin, knock: Some(knock) }).await
+    shake(transport, Pinned { pin, bridge_secret: Some(bridge_secret) }).await
 }
 
 #[cfg(not(feature = "browser-hello"))]
@@ -172,8 +172,8 @@ fn host_name([length, ending, letters @ ..]: [u8; 32]) -> String {
 }
 
 /// Twenty bytes, as OpenSSL makes them, with no leading zero or sign bit for DER to adjust.
-fn serial_number(knock: Knock) -> [u8; 20] {
-    let digest = Digest::of("tollgate/tls-serial/1", &knock).0;
+fn serial_number(bridge_secret: BridgeSecret) -> [u8; 20] {
+    let digest = Digest::of("tollgate/tls-serial/1", &bridge_secret).0;
     std::array::from_fn(|at| if at == 0 { 1 + digest[0] % 0x7f } else { digest[at] })
 }
 
@@ -181,14 +181,14 @@ fn serial_number(knock: Knock) -> [u8; 20] {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Pinned {
     pub pin: Digest,
-    pub knock: Option<Knock>,
+    pub bridge_secret: Option<BridgeSecret>,
 }
 
 impl Pinned {
     pub fn accepts(&self, certificate: &CertificateDer<'_>) -> bool {
         let has = |serial: [u8; 20]| certificate.windows(serial.len()).any(|bytes| bytes == serial);
         pin_of(certificate).is_ok_and(|pin| pin == self.pin)
-            && self.knock.map(serial_number).is_none_or(has)
+            && self.bridge_secret.map(serial_number).is_none_or(has)
     }
 
     pub fn client_config(self) -> ClientConfig {
@@ -273,6 +273,6 @@ mod tests {
         let key = SecretKey::generate();
         let before = Identity::of(&key);
         let after = Identity::of(&key);
-        assert_eq!((before.pin, before.knock), (after.pin, after.knock));
+        assert_eq!((before.pin, before.bridge_secret), (after.pin, after.bridge_secret));
     }
 }

@@ -16,8 +16,8 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::{
-    ByteCount, ChannelId, Contact, Delivery, Network, Proof, Receipt, RelayId, SecretKey, Signed,
-    Terms,
+    ByteCount, ChannelId, ChannelTerms, Contact, Delivery, Network, Proof, Receipt, RelayId,
+    SecretKey, Signed,
 };
 use tollgate_session::{ClientSession, Offer, Output, Responsiveness};
 
@@ -25,7 +25,7 @@ use crate::wire::{self, Attach, Deframer};
 use crate::{ChannelUse, Leg, Link, Rejection, Stream, Target, Transport, TunnelError};
 
 /// Told of each total just before its receipt leaves. It must be quick, and not use the tunnel.
-pub type Observer = Arc<dyn Fn(&Terms, ByteCount) + Send + Sync>;
+pub type Observer = Arc<dyn Fn(&ChannelTerms, ByteCount) + Send + Sync>;
 
 /// How to connect.
 #[derive(Clone, Default)]
@@ -141,7 +141,7 @@ impl Tunnel {
         let Funding { key, proof, signed } = funding;
         let channel = key.id();
         let proved = proof.verify(network).ok();
-        let open = proved.and_then(|(outcome, _)| outcome.fact.channel(channel));
+        let open = proved.and_then(|(outcome, _)| outcome.result.channel(channel));
         let open =
             *open.filter(|open| open.terms.relay == self.relay()).ok_or(TunnelError::WrongProof)?;
         let signed = signed.max(open.saved);

@@ -130,11 +130,11 @@ impl Attacker {
         let relay = self.uplink.draw(self.epoch).await.expect("a draw").roster.relays[0].id;
         let key = SecretKey::generate();
         let generation = network.params().generation(self.epoch);
-        let blank = Blank::new(&key, generation);
+        let blinded_note = BlindedNote::new(&key, generation);
         let denomination = Denomination::all().nth(3).expect("there are seven");
-        let request = NoteRequest { denomination, blinded: blank.blind(network.id()) };
+        let request = NoteRequest { denomination, blinded: blinded_note.blind(network.id()) };
         self.order(Action::Withdraw(vec![request])).await;
-        let note = self.uplink.notes(&[blank]).await.expect("it was paid for")[0];
+        let note = self.uplink.notes(&[blinded_note]).await.expect("it was paid for")[0];
         let spend = Spend::new(network.id(), &[(note, key.clone())], Purpose::Channel(relay));
         self.uplink.submit(Transaction::Spend(spend)).await.expect("the note is new");
         key.bind(generation)
@@ -146,8 +146,9 @@ impl Attacker {
     }
 
     fn sign(&self, key: &SecretKey, nonce: u64, action: Action) -> Transaction {
-        let order = Order { nonce, valid_through: self.epoch.plus(Order::LIFE_EPOCHS), action };
-        Transaction::Order(Signed::new(self.uplink.network().id(), key, order))
+        let order =
+            AccountTx { nonce, valid_through: self.epoch.plus(AccountTx::LIFE_EPOCHS), action };
+        Transaction::Account(Signed::new(self.uplink.network().id(), key, order))
     }
 
     async fn order(&self, action: Action) {
@@ -169,7 +170,7 @@ impl Attacker {
         let reply = route.exchange(rpc::encode(&Request::Submit(transaction)).into()).await;
         let ran = match reply.map(|reply| rpc::decode_reply(&reply)) {
             Ok(Ok(Ok(Response::Proof(proof)))) => {
-                !matches!(proof.unverified().fact, Fact::Refused(_))
+                !matches!(proof.unverified().result, TxResult::Refused(_))
             }
             _ => false,
         };

@@ -3,10 +3,10 @@
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
-    AccountId, AccountState, Action, Blank, BlindSignature, Certified, ChannelId, ChannelState,
-    Checkpoint, Descriptor, DrawProof, Epoch, EpochSummary, Fact, Listing, Locate, Measurement,
-    Note, Order, Payout, Prefix, Proof, Query, Refusal, RelayId, Row, RowProof, SecretKey, Signed,
-    Transaction,
+    AccountId, AccountState, AccountTx, Action, BlindSignature, BlindedNote, Certified, ChannelId,
+    ChannelState, Checkpoint, Descriptor, DrawProof, Epoch, EpochSummary, Listing, Locate,
+    Measurement, Note, Payout, Proof, Query, Refusal, RelayId, RoutedPrefix, Row, RowProof,
+    SecretKey, Signed, Transaction, TxResult,
 };
 
 use crate::Uplink;
@@ -34,8 +34,8 @@ impl CallError {
 /// What the ledger made of a transaction.
 #[derive(Clone, Debug)]
 pub struct Answer {
-    /// Never [`Fact::Refused`], which is an error.
-    pub fact: Fact,
+    /// Never [`TxResult::Refused`], which is an error.
+    pub result: TxResult,
     /// The block that it happened in.
     pub checkpoint: Checkpoint,
     /// Convinces anyone else.
@@ -65,13 +65,13 @@ impl Uplink {
         let proven = |response| {
             let Response::Proof(proof) = response else { return None };
             let (outcome, &checkpoint) = proof.verify(self.network()).ok()?;
-            let fact = (outcome.transaction == digest).then(|| outcome.fact.clone())?;
-            Some(Answer { fact, checkpoint, proof })
+            let result = (outcome.transaction == digest).then(|| outcome.result.clone())?;
+            Some(Answer { result, checkpoint, proof })
         };
         let answer = self.ask(&request, proven).await?;
         self.observe(answer.checkpoint);
-        match answer.fact {
-            Fact::Refused(refusal) => Err(refusal.into()),
+        match answer.result {
+            TxResult::Refused(refusal) => Err(refusal.into()),
             _ => Ok(answer),
         }
     }
@@ -86,8 +86,8 @@ impl Uplink {
         &self,
         ids: Vec<ChannelId>,
     ) -> Result<Vec<Option<ChannelState>>, CallError> {
-        match self.submit(Transaction::query(Query::Channels(ids))).await?.fact {
-            Fact::Channels(channels) => Ok(channels),
+        match self.submit(Transaction::query(Query::Channels(ids))).await?.result {
+            TxResult::Channels(channels) => Ok(channels),
             _ => Err(CallError::Forged),
         }
     }
@@ -100,27 +100,30 @@ impl Uplink {
         action: Action,
     ) -> Result<Transaction, CallError> {
         let answer = self.submit(Transaction::query(Query::Accounts(vec![key.id()]))).await?;
-        let valid_through = answer.checkpoint.epoch.plus(Order::LIFE_EPOCHS);
-        let order = Order { nonce: only_account(answer)?.next_nonce, valid_through, action };
-        Ok(Transaction::Order(Signed::new(self.network().id(), key, order)))
+        let valid_through = answer.checkpoint.epoch.plus(AccountTx::LIFE_EPOCHS);
+        let order = AccountTx { nonce: only_account(answer)?.next_nonce, valid_through, action };
+        Ok(Transaction::Account(Signed::new(self.network().id(), key, order)))
     }
 
     /// The notes of a withdrawal that the ledger has accepted: all of them, checked.
-    pub async fn notes(&self, blanks: &[Blank]) -> Result<Vec<Note>, CallError> {
-        self.ask(&self.mint_request(blanks), |response| {
+    pub async fn notes(&self, blinded_notes: &[BlindedNote]) -> Result<Vec<Note>, CallError> {
+        self.ask(&self.mint_request(blinded_notes), |response| {
             let Response::Minted(signatures) = response else { return None };
-            self.unblind(blanks, &signatures).into_iter().collect()
+            self.unblind(blinded_notes, &signatures).into_iter().collect()
         })
         .await
     }
 
     /// Whichever of these notes were ever paid for, checked. For restoring a wallet: a missing note
     /// cannot be proved, so every route is asked.
-    pub async fn find_notes(&self, blanks: &[Blank]) -> Result<Vec<Option<Note>>, CallError> {
-        let mut found = vec![None; blanks.len()];
-        for response in self.ask_all(&self.mint_request(blanks)).await? {
+    pub async fn find_notes(
+        &self,
+        blinded_notes: &[BlindedNote],
+    ) -> Result<Vec<Option<Note>>, CallError> {
+        let mut found = vec![None; blinded_notes.len()];
+        for response in self.ask_all(&self.mint_request(blinded_notes)).await? {
             let Response::Minted(signatures) = response else { continue };
-            for (slot, note) in found.iter_mut().zip(self.unblind(blanks, &signatures)) {
+            for (slot, note) in found.iter_mut().zip(self.unblind(blinded_notes, &signatures)) {
                 *slot = slot.or(note);
             }
         }
@@ -195,11 +198,14 @@ impl Uplink {
 
     /// The certificate for the IP prefix that validators see this node in. A liar can name another;
     /// pass the one expected, if it is known.
-    pub async fn prefix(&self, expected: Option<Prefix>) -> Result<Certified<Prefix>, CallError> {
+    pub async fn prefix(
+        &self,
+        expected: Option<RoutedPrefix>,
+    ) -> Result<Certified<RoutedPrefix>, CallError> {
         // Each validator signs only what it sees for itself, so they are all asked at once.
         self.with_patience(std::time::Duration::ZERO)
-            .ask(&Request::Line, |response| {
-                let Response::Line(_, prefix) = response else { return None };
+            .ask(&Request::IpPrefix, |response| {
+                let Response::IpPrefix(_, prefix) = response else { return None };
                 let named = *prefix.verify(self.network()).ok()?;
                 expected.is_none_or(|expected| expected == named).then_some(prefix)
             })
@@ -256,16 +262,23 @@ impl Uplink {
             .then_some((rows, summary))
     }
 
-    fn mint_request(&self, blanks: &[Blank]) -> Request {
-        let ask = |blank: &Blank| (blank.generation(), blank.blind(self.network().id()));
-        Request::Mint(blanks.iter().map(ask).collect())
+    fn mint_request(&self, blinded_notes: &[BlindedNote]) -> Request {
+        let ask = |blinded_note: &BlindedNote| {
+            (blinded_note.generation(), blinded_note.blind(self.network().id()))
+        };
+        Request::Mint(blinded_notes.iter().map(ask).collect())
     }
 
-    /// One entry for each blank: its note, if a genuine one came.
-    fn unblind(&self, blanks: &[Blank], signed: &[Option<BlindSignature>]) -> Vec<Option<Note>> {
-        let unblind =
-            |(place, blank): (usize, &Blank)| blank.unblind(signed.get(place)?.as_ref()?).ok();
-        let notes: Vec<_> = blanks.iter().enumerate().map(unblind).collect();
+    /// One entry for each blinded note: its note, if a genuine one came.
+    fn unblind(
+        &self,
+        blinded_notes: &[BlindedNote],
+        signed: &[Option<BlindSignature>],
+    ) -> Vec<Option<Note>> {
+        let unblind = |(place, blinded_note): (usize, &BlindedNote)| {
+            blinded_note.unblind(signed.get(place)?.as_ref()?).ok()
+        };
+        let notes: Vec<_> = blinded_notes.iter().enumerate().map(unblind).collect();
         let present: Vec<_> = notes.iter().flatten().copied().collect();
         let mut genuine = Note::verify_all(self.network(), &present).into_iter();
         notes.into_iter().map(|note| note.filter(|_| genuine.next() == Some(true))).collect()
@@ -273,8 +286,8 @@ impl Uplink {
 }
 
 fn only_account(answer: Answer) -> Result<AccountState, CallError> {
-    match answer.fact {
-        Fact::Accounts(mut accounts) => accounts.pop().ok_or(CallError::Forged),
+    match answer.result {
+        TxResult::Accounts(mut accounts) => accounts.pop().ok_or(CallError::Forged),
         _ => Err(CallError::Forged),
     }
 }

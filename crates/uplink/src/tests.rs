@@ -9,9 +9,9 @@ use tokio::time::Instant;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    Allocation, Blank, BlindSignature, Certified, Challenge, Checkpoint, Denomination, Digest,
-    Epoch, Fact, Gateway, GatewayKey, GatewaySecret, Generation, NoteRequest, Outcome, Params,
-    Query, Refusal, SecretKey, Timestamp, Transaction,
+    Allocation, BlindSignature, BlindedNote, Certified, Challenge, Checkpoint, Denomination,
+    Digest, Epoch, Gateway, GatewayKey, GatewaySecret, Generation, NoteRequest, Outcome, Params,
+    Query, Refusal, SecretKey, Timestamp, Transaction, TxResult,
 };
 
 use crate::{CallError, GatewayKeys, Route, Uplink};
@@ -61,13 +61,13 @@ impl Validator {
     fn answer(&self, authority: &Authority, request: Request) -> Response {
         match request {
             Request::Submit(transaction) => {
-                let (transaction, fact) = match self {
-                    Self::Evasive => (Digest::ZERO, Fact::Refused(Refusal::Malformed)),
-                    Self::Refusing => (transaction.digest(), Fact::Refused(Refusal::Oversized)),
-                    _ => (transaction.digest(), Fact::Notes(Vec::new())),
+                let (transaction, result) = match self {
+                    Self::Evasive => (Digest::ZERO, TxResult::Refused(Refusal::Malformed)),
+                    Self::Refusing => (transaction.digest(), TxResult::Refused(Refusal::Oversized)),
+                    _ => (transaction.digest(), TxResult::Notes(Vec::new())),
                 };
                 Response::Proof(
-                    authority.prove(Outcome { transaction, fact }, checkpoint(1, 5_000)),
+                    authority.prove(Outcome { transaction, result }, checkpoint(1, 5_000)),
                 )
             }
             Request::Mint(notes) => {
@@ -116,7 +116,7 @@ async fn liars_behind_a_relay_that_cannot_see_their_lies_do_not_block_a_user() {
     for _ in 0..20 {
         let relay = Relay(uplink(&[Evasive, Evasive, Down, Honest]), gateway_key(0));
         let keys = GatewayKeys::new(relay.0.network().clone());
-        assert_eq!(read(&behind(relay, &keys)).await, Ok(Fact::Notes(Vec::new())));
+        assert_eq!(read(&behind(relay, &keys)).await, Ok(TxResult::Notes(Vec::new())));
     }
 }
 
@@ -179,8 +179,8 @@ fn uplink(validators: &[Validator]) -> Uplink {
     Uplink::new(Authority::default().network().clone(), routes)
 }
 
-async fn read(uplink: &Uplink) -> Result<Fact, CallError> {
-    Ok(uplink.submit(Transaction::query(Query::Notes(Vec::new()))).await?.fact)
+async fn read(uplink: &Uplink) -> Result<TxResult, CallError> {
+    Ok(uplink.submit(Transaction::query(Query::Notes(Vec::new()))).await?.result)
 }
 
 #[tokio::test(start_paused = true)]
@@ -189,7 +189,7 @@ async fn one_honest_route_is_enough_and_is_asked_first_next_time() {
     for _ in 0..20 {
         let uplink = uplink(&[Silent, Foreign, Down, Evasive, Honest]);
         let start = Instant::now();
-        assert_eq!(read(&uplink).await, Ok(Fact::Notes(Vec::new())));
+        assert_eq!(read(&uplink).await, Ok(TxResult::Notes(Vec::new())));
         let first = start.elapsed();
         assert!(first < Duration::from_secs(2));
         read(&uplink).await.unwrap();
@@ -201,7 +201,7 @@ async fn one_honest_route_is_enough_and_is_asked_first_next_time() {
 async fn a_silent_route_does_not_hide_that_another_has_come_back() {
     use Validator::*;
     let back = Instant::now() + Duration::from_secs(7);
-    assert_eq!(read(&uplink(&[Silent, Down, Back(back)])).await, Ok(Fact::Notes(Vec::new())));
+    assert_eq!(read(&uplink(&[Silent, Down, Back(back)])).await, Ok(TxResult::Notes(Vec::new())));
     assert!(back.elapsed() <= Duration::from_secs(1));
 }
 
@@ -229,13 +229,13 @@ async fn only_a_certified_refusal_counts_as_one() {
 #[tokio::test(start_paused = true)]
 async fn a_liar_can_neither_hide_notes_nor_misprice_them() {
     use Validator::*;
-    let blanks = [(); 3].map(|()| Blank::new(&SecretKey::generate(), Generation(0)));
-    assert_eq!(uplink(&[Evasive]).notes(&blanks).await, Err(CallError::Forged));
-    let partial = uplink(&[Evasive]).find_notes(&blanks).await.unwrap();
+    let blinded_notes = [(); 3].map(|()| BlindedNote::new(&SecretKey::generate(), Generation(0)));
+    assert_eq!(uplink(&[Evasive]).notes(&blinded_notes).await, Err(CallError::Forged));
+    let partial = uplink(&[Evasive]).find_notes(&blinded_notes).await.unwrap();
     assert_eq!(partial.iter().map(Option::is_some).collect::<Vec<_>>(), [false, true, false]);
 
-    let notes = uplink(&[Evasive, Honest]).notes(&blanks).await.unwrap();
-    let found = uplink(&[Evasive, Silent, Honest]).find_notes(&blanks).await.unwrap();
+    let notes = uplink(&[Evasive, Honest]).notes(&blinded_notes).await.unwrap();
+    let found = uplink(&[Evasive, Silent, Honest]).find_notes(&blinded_notes).await.unwrap();
     assert_eq!(found, notes.into_iter().map(Some).collect::<Vec<_>>());
 }
 

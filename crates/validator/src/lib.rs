@@ -8,7 +8,7 @@
 //!    │                              ├─▶ certifier ─┐   proofs of outcomes
 //!    │                              ├─▶ archive  ──┤   settled epochs, for ever
 //!    │                              ├─▶ draws      │
-//!    │                              ├─◀ register   │   old notes' marks, on disk
+//!    │                              ├─◀ register   │   old notes' nullifiers, on disk
 //!    │                              └─▶ snapshots  │   and pruning behind them
 //!    └─────────────────────────────────────────────┘
 //! ```

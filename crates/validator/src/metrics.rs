@@ -41,8 +41,8 @@ metrics! {
     settled_epochs: Gauge = "How many epochs have settled",
     channels: Gauge = "Channels in the ledger",
     accounts: Gauge = "Accounts in the ledger",
-    marks: Gauge = "Marks of notes issued and spent that are in memory",
-    filed_marks: Gauge = "Those that are on disk",
+    nullifiers: Gauge = "Marks of notes issued and spent that are in memory",
+    flushed_nullifiers: Gauge = "Those that are on disk",
     transactions: Counter = "Transactions executed",
     queued: Gauge = "Transactions that wait to be checked",
     pooled_bytes: Gauge = "Batches that wait to be ordered",
@@ -60,12 +60,12 @@ metrics! {
 
 impl Metrics {
     pub fn executed(&self, ledger: &Ledger, tip: &Checkpoint, transactions: usize, took: Duration) {
-        let census = ledger.census();
+        let census = ledger.record_counts();
         self.height.set(tip.height as i64);
         self.settled_epochs.set(tip.settled.map_or(0, |epoch| epoch.next().0 as i64));
         self.channels.set(census.channels as i64);
         self.accounts.set(census.accounts as i64);
-        self.marks.set(census.marks as i64);
+        self.nullifiers.set(census.nullifiers as i64);
         self.transactions.inc_by(transactions as u64);
         self.block_seconds.observe(took.as_secs_f64());
     }

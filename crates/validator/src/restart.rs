@@ -173,9 +173,9 @@ pub(crate) fn export(
             break;
         };
         let transactions = batches.iter().flat_map(|batch| batch.transactions()).collect();
-        let transactions = Transaction::check_vouched(network, transactions);
+        let transactions = Transaction::check_prevalidated(network, transactions);
         let lookups = Lookup::all(params, executor::tip_of(&ledger).epoch, &transactions);
-        let mut recalled = tollgate_ledger::Recalled::new();
+        let mut recalled = tollgate_ledger::LookupResults::new();
         for lookup in lookups {
             let found = carried.catalogue.find(params, &**disk, &lookup)?;
             recalled.insert(lookup.fingerprint, found);
@@ -199,7 +199,7 @@ pub(crate) fn export(
 
     // Filing makes the result the same whichever snapshot the replay began from.
     let mut snapshot = ledger.snapshot();
-    carried.catalogue = carried.catalogue.extend(params, &**disk, snapshot.file_marks())?;
+    carried.catalogue = carried.catalogue.extend(params, &**disk, snapshot.flush_nullifiers())?;
     let handover = Handover {
         genesis: network.genesis().clone(),
         checkpoint: ledger.checkpoint().ok_or(ExportError::Empty)?,

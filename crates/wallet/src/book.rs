@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use tollgate_protocol::{
-    AccountId, Amount, ByteCount, ChannelId, ChannelState, Denomination, Epoch, Generation,
-    NetworkId, Note, Params, Proof, Purpose, Terms,
+    AccountId, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Denomination, Epoch,
+    Generation, NetworkId, Note, Params, Proof, Purpose,
 };
 
 use super::stock;
@@ -126,7 +126,7 @@ pub(super) struct Book {
     pub cursors: BTreeMap<(Generation, Series), u32>,
     /// Those that are not known to be paid for may have been, so they are used again: the ledger
     /// refuses to sell a note twice, and that refusal is the proof that it is there to collect.
-    pub blanks: BTreeMap<Slot, Pending>,
+    pub blinded_notes: BTreeMap<Slot, Pending>,
     pub notes: BTreeMap<Slot, Note>,
     /// Notes that another copy of the wallet may have spent. They are neither counted nor used until
     /// the ledger has said that they are unspent.
@@ -168,7 +168,7 @@ impl Intent {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Channel {
     pub slot: Slot,
-    pub terms: Terms,
+    pub terms: ChannelTerms,
     pub signed: ByteCount,
     pub stage: Stage,
 }
@@ -197,7 +197,7 @@ impl Book {
             owner: (network, account),
             account: Amount::ZERO,
             cursors: BTreeMap::new(),
-            blanks: BTreeMap::new(),
+            blinded_notes: BTreeMap::new(),
             notes: BTreeMap::new(),
             unchecked: BTreeMap::new(),
             shown: BTreeSet::new(),
@@ -214,7 +214,7 @@ impl Book {
 
     pub fn balance(&self) -> Balance {
         let in_hand = self.notes.values().map(|note| note.denomination);
-        let paid_for = self.blanks.values().filter_map(|blank| blank.paid);
+        let paid_for = self.blinded_notes.values().filter_map(|blinded_note| blinded_note.paid);
         let gifts = self.gifts.iter().map(|taken| taken.left);
         let mut balance = Balance {
             account: gifts.fold(self.account, Amount::saturating_add),
@@ -257,7 +257,12 @@ impl Book {
         let smallest = Denomination::SMALLEST.value();
         let emptied = *amount >= smallest && balance < smallest;
         *amount = balance;
-        if emptied && self.blanks.values().all(|blank| blank.payer != Some(Payer::Purse(slot))) {
+        if emptied
+            && self
+                .blinded_notes
+                .values()
+                .all(|blinded_note| blinded_note.payer != Some(Payer::Purse(slot)))
+        {
             self.behind = true;
         }
     }
@@ -286,18 +291,18 @@ impl Book {
         busy: &BTreeSet<Slot>,
     ) -> Vec<Slot> {
         let cursor = self.cursor(generation, payer.series());
-        let behind_cursor = self.blanks.range(Slot { index: 0, ..cursor }..cursor);
+        let behind_cursor = self.blinded_notes.range(Slot { index: 0, ..cursor }..cursor);
         let mut unpaid: Vec<_> = behind_cursor
-            .filter(|(slot, blank)| blank.paid.is_none() && !busy.contains(slot))
+            .filter(|(slot, blinded_note)| blinded_note.paid.is_none() && !busy.contains(slot))
             .collect();
         if cursor.series == Series::Change && unpaid.len() < stock::MAX_NOTES {
-            unpaid.retain(|(_, blank)| blank.payer == Some(payer));
+            unpaid.retain(|(_, blinded_note)| blinded_note.payer == Some(payer));
         }
         let reused = unpaid.into_iter().map(|(slot, _)| *slot);
         let slots: Vec<_> = reused.chain(cursor.onwards()).take(count).collect();
         for slot in &slots {
             self.reach(*slot);
-            self.blanks.entry(*slot).or_default().payer = Some(payer);
+            self.blinded_notes.entry(*slot).or_default().payer = Some(payer);
         }
         slots
     }
@@ -305,10 +310,10 @@ impl Book {
     /// Takes in a note whose signature has been checked, unless it has been here before.
     pub fn receive(&mut self, slot: Slot, note: Note) {
         self.reach(slot);
-        let Some(blank) = self.blanks.remove(&slot) else { return };
-        if blank.paid.is_none() {
+        let Some(blinded_note) = self.blinded_notes.remove(&slot) else { return };
+        if blinded_note.paid.is_none() {
             // The order's answer never came, so its payer's balance may still include this note.
-            let balance = match blank.payer {
+            let balance = match blinded_note.payer {
                 Some(Payer::Account) => Some(&mut self.account),
                 Some(Payer::Purse(purse)) => self.purses.get_mut(&purse).map(|(amount, _)| amount),
                 Some(Payer::Gift(_)) | None => None,
@@ -317,7 +322,7 @@ impl Book {
                 *balance = balance.saturating_sub(note.denomination.value());
             }
         }
-        if blank.paid.is_some() || (blank.payer.is_some() && !blank.refused) {
+        if blinded_note.paid.is_some() || (blinded_note.payer.is_some() && !blinded_note.refused) {
             self.notes.insert(slot, note);
         } else {
             self.unchecked.insert(slot, note);
@@ -384,7 +389,7 @@ impl Book {
         let current = params.generation(epoch);
         let alive = |it: Generation| it >= current || it.is_redeemable_in(current, params);
         self.cursors.retain(|(generation, _), _| alive(*generation));
-        self.blanks.retain(|slot, _| alive(slot.generation));
+        self.blinded_notes.retain(|slot, _| alive(slot.generation));
         self.notes.retain(|slot, _| alive(slot.generation));
         self.shown.retain(|slot| self.notes.contains_key(slot));
         for channel in self.channels.values_mut() {
@@ -410,7 +415,7 @@ impl Book {
     fn reach(&mut self, slot: Slot) {
         let cursor = self.cursor(slot.generation, slot.series);
         for passed in cursor.onwards().take_while(|passed| *passed <= slot) {
-            self.blanks.insert(passed, Pending::default());
+            self.blinded_notes.insert(passed, Pending::default());
             self.cursors.insert((slot.generation, slot.series), passed.index + 1);
         }
     }

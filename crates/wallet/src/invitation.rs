@@ -66,7 +66,7 @@ impl<'de> Deserialize<'de> for Invitation {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{Amount, Digest, Knock, RelayId};
+    use tollgate_protocol::{Amount, BridgeSecret, Digest, RelayId};
 
     use super::*;
 
@@ -75,7 +75,7 @@ mod tests {
             relay: RelayId([number; 32]),
             address: ([192, 0, 2, number], 443).into(),
             pin: Digest([number; 32]),
-            knock: Knock([number; 16]),
+            bridge_secret: BridgeSecret([number; 16]),
             via: None,
         };
         Introduction { contact, exit }

@@ -461,7 +461,10 @@ impl Drop for Claim<'_> {
             state.busy.remove(slot);
         }
         let State { book, .. } = &*state;
-        if self.slots.iter().any(|it| book.intents.contains_key(it) || book.blanks.contains_key(it))
+        if self
+            .slots
+            .iter()
+            .any(|it| book.intents.contains_key(it) || book.blinded_notes.contains_key(it))
         {
             self.core.chores.notify_one();
         }

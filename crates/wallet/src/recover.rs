@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tollgate_protocol::{AccountState, Amount, Fact, Generation, Query, Transaction};
+use tollgate_protocol::{AccountState, Amount, Generation, Query, Transaction, TxResult};
 use tollgate_uplink::{Answer, CallError};
 
 use super::book::{Series, Slot, Stage};
@@ -162,7 +162,7 @@ impl Core {
 
     async fn spent_among(&self, slots: &[Slot]) -> Result<BTreeSet<Slot>, CallError> {
         let serials = slots.iter().map(|slot| (slot.generation, self.note_key(*slot).public()));
-        let Fact::Notes(spent) = self.ask(Query::Notes(serials.collect())).await?.fact else {
+        let TxResult::Notes(spent) = self.ask(Query::Notes(serials.collect())).await?.result else {
             return Err(CallError::Forged);
         };
         Ok(slots.iter().zip(spent).filter(|(_, spent)| *spent).map(|(slot, _)| *slot).collect())
@@ -197,7 +197,7 @@ impl Core {
         }
         // Accounts are read last, so that they hold the change of every channel that was seen closed.
         let accounts = Query::Accounts(slots.iter().map(|slot| self.key_of(*slot).id()).collect());
-        let Fact::Accounts(accounts) = self.ask(accounts).await?.fact else {
+        let TxResult::Accounts(accounts) = self.ask(accounts).await?.result else {
             return Err(CallError::Forged.into());
         };
 
@@ -209,7 +209,7 @@ impl Core {
                 continue;
             }
             let channel =
-                answers.iter().find_map(|answer| Some((answer.fact.channel(id)?, answer)));
+                answers.iter().find_map(|answer| Some((answer.result.channel(id)?, answer)));
             match channel {
                 Some((channel, answer)) => book.update(*slot, channel, &answer.proof),
                 None => book.close(id),
@@ -229,7 +229,7 @@ impl Core {
         let id = self.channel_id(slot);
         let answer = self.ask(Query::Channels(vec![id])).await?;
         let book = &mut self.state.lock().book;
-        match answer.fact.channel(id) {
+        match answer.result.channel(id) {
             Some(channel) => book.update(slot, channel, &answer.proof),
             None => book.close(id),
         }

@@ -1,6 +1,6 @@
 //! Spending notes: set them aside, write that down, and repeat the spend until the ledger answers.
 
-use tollgate_protocol::{Amount, Denomination, Fact, Purpose, Refusal, Spend, Transaction};
+use tollgate_protocol::{Amount, Denomination, Purpose, Refusal, Spend, Transaction, TxResult};
 use tollgate_uplink::{Answer, CallError};
 
 use super::book::{Intent, Payer, Slot};
@@ -160,10 +160,12 @@ impl Core {
             Err(_) => return,
         };
         book.intents.remove(&first);
-        match (&answer.fact, answer.fact.channel(intent.notes[0].1.purchase_key().into())) {
+        match (&answer.result, answer.result.channel(intent.notes[0].1.purchase_key().into())) {
             (_, Some(channel)) => book.update(first, channel, &answer.proof),
-            (Fact::Pass { .. }, _) => drop(book.passes.insert(first, answer.proof.clone())),
-            (Fact::Accounts(accounts), _) if intent.purpose != Purpose::Deposit(self.key.id()) => {
+            (TxResult::Pass { .. }, _) => drop(book.passes.insert(first, answer.proof.clone())),
+            (TxResult::Accounts(accounts), _)
+                if intent.purpose != Purpose::Deposit(self.key.id()) =>
+            {
                 book.purses.insert(first, (intent.value(), Change::Notes));
                 book.set_purse(first, accounts.iter().map(|account| account.balance).sum());
             }

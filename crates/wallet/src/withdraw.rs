@@ -6,8 +6,8 @@ use futures::{StreamExt, stream};
 use tokio::time::Instant;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    AccountId, AccountState, Action, Amount, Blank, Denomination, Epoch, Fact, NoteRequest, Order,
-    Query, Refusal, SecretKey, Signed, Transaction,
+    AccountId, AccountState, AccountTx, Action, Amount, BlindedNote, Denomination, Epoch,
+    NoteRequest, Query, Refusal, SecretKey, Signed, Transaction, TxResult,
 };
 use tollgate_uplink::{Answer, CallError};
 
@@ -83,7 +83,7 @@ impl Core {
     pub(super) async fn collect_blanks(&self) -> Result<(), WalletError> {
         // An old one that was probably never paid for is not worth a question every round.
         self.collect(|state, slot| {
-            !state.has_lapsed(slot) || state.book.blanks[slot].paid.is_some()
+            !state.has_lapsed(slot) || state.book.blinded_notes[slot].paid.is_some()
         })
         .await
     }
@@ -95,7 +95,7 @@ impl Core {
     ) -> Result<(), WalletError> {
         let slots: Vec<_> = {
             let state = self.state.lock();
-            let idle = state.book.blanks.keys().filter(|slot| !state.busy.contains(slot));
+            let idle = state.book.blinded_notes.keys().filter(|slot| !state.busy.contains(slot));
             idle.filter(|slot| is_wanted(&state, slot)).copied().collect()
         };
         self.find_notes(&slots).await.map(drop)
@@ -108,7 +108,7 @@ impl Core {
             let slots: Vec<_> =
                 slots.iter().filter(|slot| slot.series == series).copied().collect();
             for slots in slots.chunks(GAP) {
-                let notes = uplink.find_notes(&self.blanks(slots)).await?;
+                let notes = uplink.find_notes(&self.blinded_notes(slots)).await?;
                 let book = &mut self.state.lock().book;
                 for (slot, note) in slots.iter().zip(notes) {
                     let Some(note) = note else { continue };
@@ -212,7 +212,7 @@ impl Core {
         let (AccountState { balance, next_nonce, .. }, epoch) = self.read_account(key.id()).await?;
         if balance > Amount::ZERO {
             let action = Action::Transfer { to: self.key.id(), amount: balance };
-            self.order(key, next_nonce, epoch.plus(Order::LIFE_EPOCHS), action).await?;
+            self.order(key, next_nonce, epoch.plus(AccountTx::LIFE_EPOCHS), action).await?;
         }
         Ok(())
     }
@@ -234,31 +234,31 @@ impl Core {
             let slots = state.book.allot(generation, payer, sizes.len(), &state.busy);
             self.claim(state, slots)
         };
-        let (saved, (blanks, requests)) = tokio::join!(self.save(), async {
-            let blanks = self.blanks(&claim.slots);
-            let request = |(blank, size): (&Blank, &Denomination)| NoteRequest {
+        let (saved, (blinded_notes, requests)) = tokio::join!(self.save(), async {
+            let blinded_notes = self.blinded_notes(&claim.slots);
+            let request = |(blinded_note, size): (&BlindedNote, &Denomination)| NoteRequest {
                 denomination: *size,
-                blinded: blank.blind(network),
+                blinded: blinded_note.blind(network),
             };
-            let requests = blanks.iter().zip(sizes).map(request).collect();
-            (blanks, requests)
+            let requests = blinded_notes.iter().zip(sizes).map(request).collect();
+            (blinded_notes, requests)
         });
         saved?;
         // A relay can pass off an old epoch as the present. The order then expires, where it would
         // otherwise have bought notes that had.
         let next_generation = Epoch((generation.0 + 1).saturating_mul(params.generation_epochs));
-        let valid_through = epoch.plus(Order::LIFE_EPOCHS).min(next_generation);
+        let valid_through = epoch.plus(AccountTx::LIFE_EPOCHS).min(next_generation);
         let outcome = self.order(key, nonce, valid_through, Action::Withdraw(requests)).await;
         let account = {
             let book = &mut self.state.lock().book;
             for (slot, size) in claim.slots.iter().zip(sizes) {
-                let Some(blank) = book.blanks.get_mut(slot) else { continue };
+                let Some(blinded_note) = book.blinded_notes.get_mut(slot) else { continue };
                 match &outcome {
-                    Ok(_) => blank.paid = Some(*size),
+                    Ok(_) => blinded_note.paid = Some(*size),
                     Err(
                         CallError::Refused(_) | CallError::Unanswered(RpcError::NotAdmitted(_)),
                     ) => {
-                        blank.refused = true;
+                        blinded_note.refused = true;
                     }
                     Err(_) => {}
                 }
@@ -269,7 +269,7 @@ impl Core {
             }
             account
         };
-        let notes = self.uplink_of(key.id()).notes(&blanks).await?;
+        let notes = self.uplink_of(key.id()).notes(&blinded_notes).await?;
         let book = &mut self.state.lock().book;
         claim.slots.iter().zip(notes).for_each(|(slot, note)| book.receive(*slot, note));
         self.save_later();
@@ -284,8 +284,8 @@ impl Core {
         action: Action,
     ) -> Result<AccountState, CallError> {
         let payee = if let Action::Transfer { to, .. } = action { to } else { key.id() };
-        let order = Order { nonce, valid_through, action };
-        let order = Transaction::Order(Signed::new(self.uplink.network().id(), key, order));
+        let order = AccountTx { nonce, valid_through, action };
+        let order = Transaction::Account(Signed::new(self.uplink.network().id(), key, order));
         Ok(self.note_account(key.id(), &self.uplink_of(payee).submit(order).await?)?.0)
     }
 
@@ -296,7 +296,7 @@ impl Core {
         id: AccountId,
         answer: &Answer,
     ) -> Result<Reading, CallError> {
-        let Fact::Accounts(accounts) = &answer.fact else { return Err(CallError::Forged) };
+        let TxResult::Accounts(accounts) = &answer.result else { return Err(CallError::Forged) };
         let account = accounts.first().ok_or(CallError::Forged)?;
         self.uplink.observe(answer.checkpoint);
         let reading = (account.clone(), answer.checkpoint.epoch);
@@ -320,7 +320,7 @@ impl Core {
         recent.map(|last| last.reading.clone())
     }
 
-    pub(super) fn blanks(&self, slots: &[Slot]) -> Vec<Blank> {
-        slots.iter().map(|slot| Blank::new(&self.note_key(*slot), slot.generation)).collect()
+    pub(super) fn blinded_notes(&self, slots: &[Slot]) -> Vec<BlindedNote> {
+        slots.iter().map(|slot| BlindedNote::new(&self.note_key(*slot), slot.generation)).collect()
     }
 }

@@ -51,7 +51,7 @@ fn check_majority(
         .map(|vote| vote.seat)
         .collect();
     // A small network has small committees, but never one that is a minority of a whole one.
-    let is_whole = 2 * committee.len() > params.committee_seats as usize;
+    let is_whole = 2 * committee.len() > params.committee_size as usize;
     if 2 * agree.len() <= row.committee.len() || !is_whole {
         let relay = row.relay;
         let agree = agree.len();

@@ -124,12 +124,12 @@ mod tests {
     use super::*;
 
     fn introduction(number: u8, exit: bool) -> Introduction {
-        use tollgate_protocol::{Contact, Digest, Knock, RelayId};
+        use tollgate_protocol::{BridgeSecret, Contact, Digest, RelayId};
         let contact = Contact {
             relay: RelayId([number; 32]),
             address: ([192, 0, 2, number], 443).into(),
             pin: Digest([number; 32]),
-            knock: Knock([number; 16]),
+            bridge_secret: BridgeSecret([number; 16]),
             via: None,
         };
         Introduction { contact, exit }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_client::{Client, Config, Departure, Hooks, Hops};
-use tollgate_protocol::{ByteCount, Params, Purpose, Spend, Terms, Transaction};
+use tollgate_protocol::{ByteCount, ChannelTerms, Params, Purpose, Spend, Transaction};
 use tollgate_transport::{Denial, Target, TunnelError};
 use tollgate_wallet::ChannelSize;
 
@@ -397,7 +397,7 @@ async fn a_run_of_small_requests_stays_within_the_receipts_that_a_relay_will_che
     let world = World::new(&[true]).await;
     let receipts = Arc::new(AtomicU64::new(0));
     let count = receipts.clone();
-    let observer = move |_: &Terms, _| _ = count.fetch_add(1, Relaxed);
+    let observer = move |_: &ChannelTerms, _| _ = count.fetch_add(1, Relaxed);
     let hooks = Hooks { signed: Some(Arc::new(observer)), ..Hooks::default() };
     let client = Client::start_with(world.config(), world.key.clone(), None, hooks).await.unwrap();
     client.ready().await.unwrap();

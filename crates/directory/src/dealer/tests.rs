@@ -24,8 +24,8 @@ fn id(number: u32) -> RelayId {
     RelayId(id)
 }
 
-fn own_prefix(number: u32) -> Prefix {
-    Prefix::of(Ipv4Addr::from_bits(number << 8).into())
+fn own_prefix(number: u32) -> RoutedPrefix {
+    RoutedPrefix::of(Ipv4Addr::from_bits(number << 8).into())
 }
 
 impl Network {
@@ -39,7 +39,7 @@ impl Network {
     fn add(
         &mut self,
         numbers: Range<u32>,
-        prefix: fn(u32) -> Prefix,
+        prefix: fn(u32) -> RoutedPrefix,
         score: Option<u64>,
         mbps: u64,
     ) {
@@ -144,7 +144,9 @@ fn the_first_relay_to_be_scored_is_not_given_every_user() {
 fn each_ipv6_block_gets_a_sixteenth_however_many_prefixes_it_uses() {
     let mut network = Network::carrying(5, 5);
     let in_two_blocks = |number: u32| {
-        Prefix::of(Ipv6Addr::new(0x2001, number as u16 % 2, number as u16, 0, 0, 0, 0, 1).into())
+        RoutedPrefix::of(
+            Ipv6Addr::new(0x2001, number as u16 % 2, number as u16, 0, 0, 0, 0, 1).into(),
+        )
     };
     network.add(1_000..5_000, in_two_blocks, Some(1_000), 5);
     assert!((11..=14).contains(&network.share(1_000..5_000)));

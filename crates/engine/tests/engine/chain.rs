@@ -13,7 +13,7 @@ use tollgate_engine::{
     Application, Block, Bookmark, Engine, Founding, Host, Log, Stop, Subject, Watch,
 };
 use tollgate_protocol::{
-    Certified, Digest, Genesis, Network, Params, Prefix, SecretKey, Statement, Timestamp,
+    Certified, Digest, Genesis, Network, Params, RoutedPrefix, SecretKey, Statement, Timestamp,
     ValidatorId, codec,
 };
 
@@ -238,7 +238,7 @@ impl Application for Chain {
     }
 
     fn is_confidential(&self, subject: &Subject) -> bool {
-        subject.statement::<Prefix>(self.world.network.id()).is_some()
+        subject.statement::<RoutedPrefix>(self.world.network.id()).is_some()
     }
 
     fn is_ready_to_sit(&self) -> bool {

@@ -10,7 +10,8 @@ use tollgate_engine::Subject;
 use tollgate_engine::simulation::{Image, Liar, Machine, Simulation, Weather};
 use tollgate_engine::wire::{self, Courier, Lane, Transport};
 use tollgate_protocol::{
-    Blank, Denomination, Digest, Generation, Note, NoteRequest, Prefix, SecretKey, ValidatorId,
+    BlindedNote, Denomination, Digest, Generation, Note, NoteRequest, RoutedPrefix, SecretKey,
+    ValidatorId,
 };
 
 use crate::chain::{Order, PAID};
@@ -30,15 +31,16 @@ fn far_apart(round_trip_ms: u64) -> Weather {
 
 async fn mints(stage: &Stage, asker: usize) {
     let network = &stage.world.network;
-    let blank = |size: Denomination| {
-        Blank::new(&SecretKey::from_seed([size.index() as u8; 32]), Generation(0))
+    let blinded_note = |size: Denomination| {
+        BlindedNote::new(&SecretKey::from_seed([size.index() as u8; 32]), Generation(0))
     };
     let request =
-        |size| NoteRequest { denomination: size, blinded: blank(size).blind(network.id()) };
+        |size| NoteRequest { denomination: size, blinded: blinded_note(size).blind(network.id()) };
     let engine = stage.actors[asker].engine();
     let minted = engine.mint(Denomination::all().map(request).collect(), PAID.into());
     let signed = stage.simulation.host().within(seconds(10), minted).await.expect("notes in time");
-    let notes = signed.expect("points").into_iter().map(|it| blank(it.denomination).unblind(&it));
+    let notes =
+        signed.expect("points").into_iter().map(|it| blinded_note(it.denomination).unblind(&it));
     let notes: Vec<_> = notes.collect::<Result<_, _>>().expect("points");
     assert_eq!(Note::verify_all(network, &notes), [true; Denomination::COUNT]);
 }
@@ -279,7 +281,7 @@ fn a_nominee_is_given_no_confidential_signature_and_not_even_its_parts() {
         }
     }
     with_founders(4, async |simulation, mut stage| {
-        let prefix = Prefix::of([192, 0, 2, 1].into());
+        let prefix = RoutedPrefix::of([192, 0, 2, 1].into());
         let id = Digest::of("tollgate/subject/1", &Subject::of(stage.world.network.id(), &prefix));
         let eavesdropper = Arc::new(Eavesdropper(id, AtomicUsize::new(0)));
         stage.enter(4, Some(eavesdropper.clone()));

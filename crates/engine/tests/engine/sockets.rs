@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tollgate_engine::{BadNotes, Config, Engine, Founding, Inbox, StartError, Stop, TokioHost};
 use tollgate_protocol::{
-    Blank, Blinded, Denomination, Endpoint, Generation, Note, NoteRequest, SecretKey,
+    BlindedMessage, BlindedNote, Denomination, Endpoint, Generation, Note, NoteRequest, SecretKey,
 };
 
 /// Only a bound on a hang: a loaded machine may be very slow.
@@ -178,20 +178,24 @@ async fn four_validators_order_certify_mint_and_write_to_each_other() {
     let network = cluster.world.network.clone();
 
     let sizes: Vec<_> = Denomination::all().cycle().take(10).collect();
-    let blanks = sizes.iter().map(|_| Blank::new(&SecretKey::generate(), Generation(0)));
-    let blanks: Vec<_> = blanks.collect();
-    let mut requests: Vec<_> = (sizes.into_iter().zip(&blanks))
-        .map(|(denomination, blank)| NoteRequest {
+    let blinded_notes =
+        sizes.iter().map(|_| BlindedNote::new(&SecretKey::generate(), Generation(0)));
+    let blinded_notes: Vec<_> = blinded_notes.collect();
+    let mut requests: Vec<_> = (sizes.into_iter().zip(&blinded_notes))
+        .map(|(denomination, blinded_note)| NoteRequest {
             denomination,
-            blinded: blank.blind(network.id()),
+            blinded: blinded_note.blind(network.id()),
         })
         .collect();
     let unpaid = engine.mint(requests.clone(), b"unpaid".into());
     assert!(tokio::time::timeout(Duration::from_secs(1), unpaid).await.is_err());
     let signed = engine.mint(requests.clone(), PAID.into()).await.unwrap();
-    let notes = blanks.iter().zip(&signed).map(|(blank, signed)| blank.unblind(signed).unwrap());
+    let notes = blinded_notes
+        .iter()
+        .zip(&signed)
+        .map(|(blinded_note, signed)| blinded_note.unblind(signed).unwrap());
     assert_eq!(Note::verify_all(&network, &notes.collect::<Vec<_>>()), [true; 10]);
-    requests[3].blinded = Blinded([7; 48]);
+    requests[3].blinded = BlindedMessage([7; 48]);
     assert_eq!(engine.mint(requests, PAID.into()).await, Err(BadNotes));
 
     let link = cluster.world.record.lock().links[&5];

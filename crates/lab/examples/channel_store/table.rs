@@ -9,8 +9,8 @@ use rayon::prelude::*;
 use tollgate_ledger::{Block, Ledger, Preload, Snapshot};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    ByteCount, Checked, Claims, Digest, Epoch, Network, Receipt, RelayId, Signed, Terms, Timestamp,
-    Transaction, Verified,
+    ByteCount, ChannelTerms, Checked, Claims, Digest, Epoch, Network, Receipt, RelayId, Signed,
+    Timestamp, Transaction, Verified,
 };
 
 use crate::Figures;
@@ -64,7 +64,7 @@ pub fn run(traffic: &Traffic, dir: &Path) -> anyhow::Result<Figures> {
 fn preload(network: &Network, traffic: &Traffic) -> Snapshot {
     let mut preload = Preload::new(network);
     for chunk in (0..traffic.totals.len()).collect::<Vec<_>>().chunks(BLOCK) {
-        let terms = chunk.par_iter().map(|&channel| Terms {
+        let terms = chunk.par_iter().map(|&channel| ChannelTerms {
             id: traffic.id(channel),
             relay: RelayId(Digest::of("relay", &(channel % RELAYS)).0),
             deposit: ByteCount(DEPOSIT),

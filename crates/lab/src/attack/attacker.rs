@@ -9,9 +9,9 @@ use futures::future::join_all;
 use rand::seq::IndexedRandom;
 use tollgate_checker::Recorder;
 use tollgate_protocol::{
-    Action, Amount, Blank, ByteCount, ChannelId, ChannelState, Claims, Contact, Denomination, Fact,
-    Network, Note, NoteRequest, Proof, Purpose, Receipt, Refusal, RelayId, SeatId, SecretKey,
-    Signed, Spend, Terms, Transaction,
+    Action, Amount, BlindedNote, ByteCount, ChannelId, ChannelState, ChannelTerms, Claims, Contact,
+    Denomination, Network, Note, NoteRequest, ProberId, Proof, Purpose, Receipt, Refusal, RelayId,
+    SecretKey, Signed, Spend, Transaction, TxResult,
 };
 use tollgate_uplink::{Backoff, CallError, Route, Uplink};
 
@@ -33,7 +33,7 @@ pub struct Attacker {
     /// The last moment of the scenario, after which it leaves everyone in peace.
     pub until: f64,
     /// The ring's seats.
-    pub ring_seats: BTreeSet<SeatId>,
+    pub ring_seats: BTreeSet<ProberId>,
     /// The address that it connects from.
     pub source: Option<std::net::IpAddr>,
     /// The network.
@@ -69,7 +69,7 @@ pub struct Victim {
 #[derive(Clone)]
 pub(super) struct Channel {
     pub key: SecretKey,
-    pub terms: Terms,
+    pub terms: ChannelTerms,
     pub proof: Proof,
 }
 
@@ -106,15 +106,16 @@ impl Attacker {
     ) -> anyhow::Result<Vec<(Note, SecretKey)>> {
         let uplink = self.uplink();
         let generation = self.network.params().generation(uplink.tip().await?.epoch);
-        let blanks: Vec<_> = wanted.iter().map(|(key, _)| Blank::new(key, generation)).collect();
-        let request = |(blank, (_, denomination)): (&Blank, &(_, _))| NoteRequest {
+        let blinded_notes: Vec<_> =
+            wanted.iter().map(|(key, _)| BlindedNote::new(key, generation)).collect();
+        let request = |(blinded_note, (_, denomination)): (&BlindedNote, &(_, _))| NoteRequest {
             denomination: *denomination,
-            blinded: blank.blind(self.network.id()),
+            blinded: blinded_note.blind(self.network.id()),
         };
-        let withdraw = Action::Withdraw(blanks.iter().zip(&wanted).map(request).collect());
+        let withdraw = Action::Withdraw(blinded_notes.iter().zip(&wanted).map(request).collect());
         let order = uplink.sign_order(&self.key, withdraw).await?;
         submit_retrying(|| uplink.submit(order.clone())).await?;
-        let notes = submit_retrying(|| uplink.notes(&blanks)).await?;
+        let notes = submit_retrying(|| uplink.notes(&blinded_notes)).await?;
         Ok(notes.into_iter().zip(wanted.into_iter().map(|(key, _)| key)).collect())
     }
 
@@ -137,7 +138,7 @@ impl Attacker {
         let spend = Spend::new(self.network.id(), notes, Purpose::Channel(relay));
         let answer = submit_retrying(|| uplink.submit(Transaction::Spend(spend.clone()))).await?;
         let key = notes[0].1.bind(notes[0].0.generation);
-        let terms = answer.fact.channel(key.id()).ok_or(CallError::Forged)?.terms;
+        let terms = answer.result.channel(key.id()).ok_or(CallError::Forged)?.terms;
         Ok(Channel { key, terms, proof: answer.proof })
     }
 
@@ -159,8 +160,8 @@ impl Attacker {
         let uplink = self.uplink();
         let mut verdicts = vec![None; receipts.len()];
         let claims = self.claims(receipts);
-        let Fact::Saved { refused, .. } =
-            submit_retrying(|| uplink.submit(claims.clone())).await?.fact
+        let TxResult::Saved { refused, .. } =
+            submit_retrying(|| uplink.submit(claims.clone())).await?.result
         else {
             return Err(CallError::Forged);
         };

@@ -79,7 +79,11 @@ impl Censor {
         let mut rows = Vec::new();
         for (place, score) in (0u32..).zip(scores) {
             let relay = RelayId(rand::random());
-            dealer.insert(relay, Prefix::of(Ipv4Addr::from_bits(place << 8).into()), place % 5 < 2);
+            dealer.insert(
+                relay,
+                RoutedPrefix::of(Ipv4Addr::from_bits(place << 8).into()),
+                place % 5 < 2,
+            );
             let traffic = Rate((score.0 as f64 * self.load) as u64);
             rows.push(payout(relay, Some(*score), traffic.over_ms(params.epoch_ms)));
         }
@@ -89,7 +93,7 @@ impl Censor {
 
     fn sit(&self, params: &Params, scores: &[Rate]) {
         let seat =
-            |_| RosterSeat::new(SeatId(rand::random()), params.seat_stake, Rate::mbps(1_000));
+            |_| RosterSeat::new(ProberId(rand::random()), params.prober_stake, Rate::mbps(1_000));
         let mut seats: Vec<_> = (0..self.seats).map(seat).collect();
         seats.sort_by_key(|seat| seat.id);
         let newcomer =

@@ -6,7 +6,7 @@
 
 use futures::future::join_all;
 use rand::seq::IndexedRandom;
-use tollgate_protocol::{Action, Amount, Denomination, Order, SecretKey, Signed, Transaction};
+use tollgate_protocol::{AccountTx, Action, Amount, Denomination, SecretKey, Signed, Transaction};
 use tollgate_uplink::Uplink;
 
 use super::Attacker;
@@ -48,8 +48,12 @@ pub(super) async fn round(
     let nonce = uplink.account(attacker.key.id()).await?.next_nonce;
     let rivals = uplinks.iter().map(|uplink| {
         let action = Action::Transfer { to: SecretKey::generate().id(), amount: Amount(1) };
-        let order = Order { nonce, valid_through, action };
-        uplink.submit(Transaction::Order(Signed::new(attacker.network.id(), &attacker.key, order)))
+        let order = AccountTx { nonce, valid_through, action };
+        uplink.submit(Transaction::Account(Signed::new(
+            attacker.network.id(),
+            &attacker.key,
+            order,
+        )))
     });
     attacker
         .tried("one nonce for many orders", join_all(rivals).await.iter().flatten().count() > 1);

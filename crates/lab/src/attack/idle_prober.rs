@@ -23,14 +23,14 @@ pub(super) async fn round(attacker: &Attacker) -> anyhow::Result<()> {
     let uplink = attacker.uplink();
     let bond = async || {
         let account = uplink.account(attacker.key.id()).await?;
-        anyhow::Ok(account.bonds.into_iter().find(|bond| bond.role == Role::Seat))
+        anyhow::Ok(account.bonds.into_iter().find(|bond| bond.role == Role::Prober))
     };
     let least = Amount(
-        (attacker.network.params().seat_stake.0 as f64 * attacker.attack_target.stakes) as u64,
+        (attacker.network.params().prober_stake.0 as f64 * attacker.attack_target.stakes) as u64,
     );
     let stake = bond().await?.map_or(least, |bond| bond.stake);
     let order =
-        uplink.sign_order(&attacker.key, Action::Seat { stake, link: DECLARED_LINK }).await?;
+        uplink.sign_order(&attacker.key, Action::Prober { stake, link: DECLARED_LINK }).await?;
     uplink.submit(order).await?;
 
     // Its first epoch is not counted, since it may be paid there for real work.

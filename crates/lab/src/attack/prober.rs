@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tollgate_prober::{Conduct, Notice};
-use tollgate_protocol::{Draw, Epoch, Finding, Rate, RelayId, Report, SeatId};
+use tollgate_protocol::{Draw, Epoch, Finding, ProberId, Rate, RelayId, Report};
 
 use super::{Bias, Ring};
 use crate::live::member::MemberContext;
@@ -32,7 +32,7 @@ struct CheatingProber {
     cheats: bool,
     bias: Bias,
     relays: HashMap<RelayId, usize>,
-    friends: BTreeSet<SeatId>,
+    friends: BTreeSet<ProberId>,
     draw: Mutex<Option<Draw>>,
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tollgate_checker::Recorder;
-use tollgate_protocol::{Contact, SeatId};
+use tollgate_protocol::{Contact, ProberId};
 use tollgate_uplink::Route;
 
 use super::{AttackEvent, AttackTarget, Attacker, Victim, WithheldReceipts};
@@ -123,7 +123,7 @@ fn ring_task(setup: &Setup, member: Member) -> Option<usize> {
         .nth(turn)
 }
 
-pub(super) fn ring_seats(setup: &Setup) -> BTreeSet<SeatId> {
+pub(super) fn ring_seats(setup: &Setup) -> BTreeSet<ProberId> {
     let seats = setup.all.pool(Target::RingProbers).into_iter();
     seats.map(|seat| setup.key(seat).id()).collect()
 }

@@ -121,7 +121,7 @@ pub(super) struct FalseTag {
 impl Route for FalseTag {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         let reply = self.route.exchange(request.clone()).await?;
-        if let Ok(Request::Submit(Transaction::Order(signed))) = rpc::decode_request(&request)
+        if let Ok(Request::Submit(Transaction::Account(signed))) = rpc::decode_request(&request)
             && let Ok(Ok(Response::Proof(_))) = rpc::decode_reply(&reply)
             && signed.signer::<tollgate_protocol::PublicKey>() == self.key.public()
             && let mut order = signed.unverified().clone()
@@ -130,7 +130,7 @@ impl Route for FalseTag {
             // The relay's own code is content with the answer, and this order overwrites its work.
             *tag = AddressTag(std::array::from_fn(|place| self.key.public().0[place]));
             order.nonce += 1;
-            let lie = Transaction::Order(Signed::new(self.network, &self.key, order));
+            let lie = Transaction::Account(Signed::new(self.network, &self.key, order));
             self.route.exchange(rpc::encode(&Request::Submit(lie)).into()).await?;
         }
         Ok(reply)

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tollgate_protocol::{
-    Action, AddressTag, Draw, Epoch, Params, Rate, Role, Roster, RosterRelay, SeatId, SecretKey,
+    Action, AddressTag, Draw, Epoch, Params, ProberId, Rate, Role, Roster, RosterRelay, SecretKey,
 };
 
 use super::{AttackEvent, Attacker};
@@ -30,7 +30,7 @@ fn grind(
     params: &Params,
     known: &Draw,
     relay: RosterRelay,
-    ring: &BTreeSet<SeatId>,
+    ring: &BTreeSet<ProberId>,
     tries: u64,
 ) -> Option<(AddressTag, usize)> {
     let relays = (0..tries).map(|_| RosterRelay { tag: AddressTag(rand::random()), ..relay });
@@ -77,7 +77,7 @@ mod tests {
     #[test]
     fn grinding_captures_a_draw_known_in_advance_and_gains_nothing_on_a_fresh_beacon() {
         let params = Params::for_epoch_ms(60_000);
-        let seat = |byte| RosterSeat::new(SeatId([byte; 32]), Amount(1), Rate::mbps(100));
+        let seat = |byte| RosterSeat::new(ProberId([byte; 32]), Amount(1), Rate::mbps(100));
         let seats: Vec<_> = (0..200).map(seat).collect();
         let ring: BTreeSet<_> = seats.iter().step_by(10).map(|seat| seat.id).collect();
         let relay = RosterRelay::new(RelayId([0; 32]), Rate::mbps(50), AddressTag([0; 16]));

@@ -15,7 +15,7 @@ use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use tokio::time::Instant;
 use tollgate_checker::{Reader, Recorder};
-use tollgate_protocol::{ByteCount, Epoch, Fact, Params, Timestamp, Transaction};
+use tollgate_protocol::{ByteCount, Epoch, Params, Timestamp, Transaction, TxResult};
 use tollgate_uplink::Uplink;
 
 use self::workload::{Workload, verify_us};
@@ -171,8 +171,9 @@ async fn relay(
     let mut last = Epoch(0);
     let mut refusals = 0;
     for transaction in claims {
-        let fact = retry(|| impatient.submit(transaction.clone())).await?.fact;
-        if let (Fact::Saved { epoch, refused, .. }, Transaction::Claims(sent)) = (fact, transaction)
+        let result = retry(|| impatient.submit(transaction.clone())).await?.result;
+        if let (TxResult::Saved { epoch, refused, .. }, Transaction::Claims(sent)) =
+            (result, transaction)
         {
             (id, last, refusals) = (Some(sent.signer()), epoch, refusals + refused.len());
             progress.inc(sent.unverified().receipts.len() as u64);

@@ -11,8 +11,8 @@ use rayon::prelude::*;
 use tollgate_checker::{Entry, Recorder};
 use tollgate_ledger::Preload;
 use tollgate_protocol::{
-    AddressTag, ByteCount, ChannelId, ChannelState, Claims, Digest, Epoch, NetworkId, Rate,
-    Receipt, RelayId, SecretKey, SignatureBatch, Signed, Terms, Transaction,
+    AddressTag, ByteCount, ChannelId, ChannelState, ChannelTerms, Claims, Digest, Epoch, NetworkId,
+    Rate, Receipt, RelayId, SecretKey, SignatureBatch, Signed, Transaction,
 };
 
 use crate::rig::Keys;
@@ -134,10 +134,10 @@ impl Channel {
         ByteCount(self.receipts * self.step)
     }
 
-    fn terms(&self, relay: RelayId) -> Terms {
+    fn terms(&self, relay: RelayId) -> ChannelTerms {
         // As in a network that has run for a day, there are channels of every age.
         let expires = Epoch(20 + self.index as u64 % 144);
-        Terms { id: self.id, relay, deposit: Workload::DEPOSIT, expires }
+        ChannelTerms { id: self.id, relay, deposit: Workload::DEPOSIT, expires }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tollgate_protocol::SeatId;
+use tollgate_protocol::ProberId;
 
 use super::setup::Setup;
 use super::world::World;
@@ -12,7 +12,7 @@ use crate::population::Member;
 use crate::scenario::Target;
 
 /// Starts them all, once the founding relays have their keys.
-pub fn start(world: &Arc<World>, ring_seats: &BTreeSet<SeatId>) {
+pub fn start(world: &Arc<World>, ring_seats: &BTreeSet<ProberId>) {
     let Setup { scenario, all, .. } = &world.setup;
     for (member, place) in world.setup.schemers() {
         let guide = world.clone();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tollgate_protocol::{
-    AccountId, Action, Allocation, Amount, Blank, Denomination, Note, NoteRequest, Order,
+    AccountId, AccountTx, Action, Allocation, Amount, BlindedNote, Denomination, Note, NoteRequest,
     SecretKey, Signed, Transaction,
 };
 use tollgate_wallet::ChannelSize;
@@ -115,17 +115,22 @@ async fn restock(world: Arc<World>, denomination: Denomination, buyer: usize) {
         let epoch = world.ledger_time().epoch;
         let generation = world.setup.params.generation(epoch);
         let keys: Vec<_> = (0..Bank::NOTES_AT_ONCE).map(|_| SecretKey::generate()).collect();
-        let blanks: Vec<_> = keys.iter().map(|key| Blank::new(key, generation)).collect();
-        let request = |blank: &Blank| NoteRequest { denomination, blinded: blank.blind(network) };
-        let action =
-            tokio::task::block_in_place(|| Action::Withdraw(blanks.iter().map(request).collect()));
-        let order = Order { nonce, valid_through: epoch.plus(Order::LIFE_EPOCHS), action };
-        let order = Transaction::Order(Signed::new(network, &key, order));
+        let blinded_notes: Vec<_> =
+            keys.iter().map(|key| BlindedNote::new(key, generation)).collect();
+        let request = |blinded_note: &BlindedNote| NoteRequest {
+            denomination,
+            blinded: blinded_note.blind(network),
+        };
+        let action = tokio::task::block_in_place(|| {
+            Action::Withdraw(blinded_notes.iter().map(request).collect())
+        });
+        let order = AccountTx { nonce, valid_through: epoch.plus(AccountTx::LIFE_EPOCHS), action };
+        let order = Transaction::Account(Signed::new(network, &key, order));
         if let Err(refusal) = retry(|| uplink.submit(order.clone())).await {
             return tracing::error!(%refusal, "a withdrawal was refused");
         }
         nonce += 1;
-        if let Ok(notes) = retry(|| uplink.notes(&blanks)).await {
+        if let Ok(notes) = retry(|| uplink.notes(&blinded_notes)).await {
             room.forget();
             queue.notes.lock().extend(notes.into_iter().zip(keys));
             queue.stock.add_permits(Bank::NOTES_AT_ONCE);

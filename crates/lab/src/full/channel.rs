@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use tollgate_protocol::{ByteCount, Purpose, Receipt, SecretKey, Spend, Terms, Transaction};
+use tollgate_protocol::{ByteCount, ChannelTerms, Purpose, Receipt, SecretKey, Spend, Transaction};
 use tollgate_session::relay::Account;
 use tollgate_transport::Payer;
 use tollgate_uplink::Uplink;
@@ -37,12 +37,12 @@ impl Channel {
         let spend = Spend::new(world.network.id(), &notes, Purpose::Channel(relay.id));
         let answer = retry(|| uplink.submit(Transaction::Spend(spend.clone()))).await.ok()?;
         let key = notes[0].1.bind(notes[0].0.generation);
-        let terms = answer.fact.channel(key.id())?.terms;
+        let terms = answer.result.channel(key.id())?.terms;
         world.counters.opened.add(1);
         Some(Self { opened: world.now() as f32, ..Self::new(key, relay, terms, honest) })
     }
 
-    pub fn new(key: SecretKey, relay: Arc<Identity>, terms: Terms, honest: bool) -> Self {
+    pub fn new(key: SecretKey, relay: Arc<Identity>, terms: ChannelTerms, honest: bool) -> Self {
         Self { key, relay, account: Account::new(terms, ByteCount::ZERO), honest, opened: 0.0 }
     }
 

@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Action, Amount, ByteCount, ChannelId, Claims, Denomination, Epoch, Fact, Order, Receipt,
-    RelayId, SecretKey, Signed, Timestamp, Transaction,
+    AccountTx, Action, Amount, ByteCount, ChannelId, Claims, Denomination, Epoch, Receipt, RelayId,
+    SecretKey, Signed, Timestamp, Transaction, TxResult,
 };
 use tollgate_relay::{CLAIM_HEDGE_DELAY, CLAIM_TIMEOUT, ClaimBook, PayoutPolling};
 use tollgate_session::relay::{Account, CreditRule};
@@ -178,7 +178,7 @@ impl Identity {
             Transaction::Claims(Signed::new(world.network.id(), &self.key, claims.clone()));
         let uplink = self.uplink.with_patience(CLAIM_HEDGE_DELAY);
         let answer = timeout(CLAIM_TIMEOUT, uplink.submit(signed)).await;
-        let Ok(Ok(Answer { fact: Fact::Saved { epoch, refused, .. }, .. })) = answer else {
+        let Ok(Ok(Answer { result: TxResult::Saved { epoch, refused, .. }, .. })) = answer else {
             sleep(Duration::from_millis(rand::random_range(200..600))).await;
             return self.receipt_state.lock().book.handle_failure(claims);
         };
@@ -246,12 +246,12 @@ impl Identity {
 async fn collect_change(world: Arc<World>, key: SecretKey, amount: Amount) {
     sleep(world.epochs(rand::random_range(0.0..0.5))).await;
     let action = Action::Transfer { to: world.bank.account, amount };
-    let order = Order {
+    let order = AccountTx {
         nonce: 0,
-        valid_through: world.ledger_time().epoch.plus(Order::LIFE_EPOCHS),
+        valid_through: world.ledger_time().epoch.plus(AccountTx::LIFE_EPOCHS),
         action,
     };
-    let order = Transaction::Order(Signed::new(world.network.id(), &key, order));
+    let order = Transaction::Account(Signed::new(world.network.id(), &key, order));
     let uplink = world.connections.uplink(rand::random::<u16>().into());
     timeout(world.epochs(1.0), Box::pin(uplink.submit(order))).await.ok();
 }

@@ -9,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep};
 use tollgate_checker::{Entry, Reader, Recorder, Span};
-use tollgate_protocol::{Draw, Endpoint, Epoch, SeatId, Timestamp};
+use tollgate_protocol::{Draw, Endpoint, Epoch, ProberId, Timestamp};
 
 use super::attackers;
 use super::bank::Bank;
@@ -202,7 +202,7 @@ async fn keep_time(world: Arc<World>) {
 async fn follow_draws(
     world: Arc<World>,
     seats: Vec<Arc<ModelProber>>,
-    ring: Arc<BTreeSet<SeatId>>,
+    ring: Arc<BTreeSet<ProberId>>,
 ) {
     let mut ended = world.ended.subscribe();
     let params = &world.setup.params;

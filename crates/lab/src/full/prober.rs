@@ -10,8 +10,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 use tollgate_prober::{Names, Plan, Unnamed, Visit};
 use tollgate_protocol::{
-    Action, ByteCount, Delivery, Draw, Epoch, Finding, Lottery, Rate, RelayId, Report, Reports,
-    RosterRelay, SeatId, SecretKey, Signed, Ticket, Transaction,
+    Action, ByteCount, Delivery, Draw, Epoch, Finding, Lottery, ProberId, Rate, RelayId, Report,
+    Reports, RosterRelay, SecretKey, Signed, Ticket, Transaction,
 };
 use tollgate_uplink::Uplink;
 use tollgate_wallet::ChannelSize;
@@ -26,7 +26,7 @@ use crate::scenario::Attack;
 
 pub struct ModelProber {
     index: usize,
-    pub id: SeatId,
+    pub id: ProberId,
     key: SecretKey,
     uplink: Uplink,
     bias: Bias,
@@ -39,7 +39,7 @@ pub struct EpochDraw {
     pub draw: Arc<Draw>,
     /// When it began, or would have if it had not been stretched.
     pub start: Instant,
-    pub ring: Arc<BTreeSet<SeatId>>,
+    pub ring: Arc<BTreeSet<ProberId>>,
     /// Real seats plan on machines of their own. Hundreds at once here would hold up everyone else.
     pub planners: Arc<Semaphore>,
 }
@@ -57,7 +57,7 @@ impl ModelProber {
     pub async fn join(self: Arc<Self>, world: Arc<World>) {
         world.until(world.setup.all.probers[self.index].traits.arrives).await;
         let (stake, link) = world.setup.seat_entry(self.index);
-        let sign = || self.uplink.sign_order(&self.key, Action::Seat { stake, link });
+        let sign = || self.uplink.sign_order(&self.key, Action::Prober { stake, link });
         if let Ok(order) = retry(sign).await {
             retry(|| self.uplink.submit(order.clone())).await.ok();
         }

@@ -3,8 +3,8 @@
 use rand::distr::weighted::WeightedIndex;
 use tollgate_ledger::Preload;
 use tollgate_protocol::{
-    AddressTag, Allocation, Amount, ByteCount, ChannelId, Digest, Epoch, Params, Rate, RelayId,
-    SecretKey, Terms,
+    AddressTag, Allocation, Amount, ByteCount, ChannelId, ChannelTerms, Digest, Epoch, Params,
+    Rate, RelayId, SecretKey,
 };
 
 use crate::attack::{self, RelayView, Strategy};
@@ -115,14 +115,14 @@ impl Setup {
         }
         for index in 0..self.scenario.size.probers {
             let (stake, link) = self.seat_entry(index);
-            preload.seat(self.key(Member::Prober(index)).id(), stake, link);
+            preload.prober(self.key(Member::Prober(index)).id(), stake, link);
         }
         for (index, &relay) in (0..self.scenario.size.idle_channels as u64).zip(ids.iter().cycle())
         {
             let id = ChannelId(Digest::of("idle", &index).0);
             let deposit = ByteCount(63 << 20);
             let expires = Epoch(1 + index % self.params.channel_epochs);
-            preload.channel(Terms { id, relay, deposit, expires });
+            preload.channel(ChannelTerms { id, relay, deposit, expires });
         }
     }
 
@@ -132,7 +132,7 @@ impl Setup {
         let link = rate(seat.mbps * 1e6);
         let declared =
             if seat.traits.ring { attack::declared_link(&self.scenario, link) } else { link };
-        (Amount((self.params.seat_stake.0 as f64 * seat.stake) as u64), declared)
+        (Amount((self.params.prober_stake.0 as f64 * seat.stake) as u64), declared)
     }
 
     /// Everyone who schemes, each with its adversary's place in the scenario. What the ring as a whole

@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand::distr::Distribution;
 use rayon::prelude::*;
 use tollgate_checker::Entry;
-use tollgate_protocol::{ByteCount, ChannelState, Epoch, RelayId, SecretKey, Terms};
+use tollgate_protocol::{ByteCount, ChannelState, ChannelTerms, Epoch, RelayId, SecretKey};
 use tollgate_wallet::ChannelSize;
 
 use super::channel::Channel;
@@ -29,7 +29,7 @@ pub struct GenesisChannel {
     /// Which of its user's places it is in.
     place: usize,
     relay: usize,
-    terms: Terms,
+    terms: ChannelTerms,
 }
 
 const RECEIPT_BYTES: f64 = 1e6;
@@ -81,7 +81,7 @@ pub fn founders(setup: &Setup) -> Vec<Vec<GenesisChannel>> {
             let deposit = (value - setup.params.open_fee).buys();
             let expires = Epoch(setup.params.channel_epochs);
             GenesisChannel {
-                terms: Terms { id: key.id(), relay: ids[relay], deposit, expires },
+                terms: ChannelTerms { id: key.id(), relay: ids[relay], deposit, expires },
                 key,
                 place,
                 relay,
@@ -93,7 +93,7 @@ pub fn founders(setup: &Setup) -> Vec<Vec<GenesisChannel>> {
 }
 
 impl GenesisChannel {
-    pub fn terms(&self) -> Terms {
+    pub fn terms(&self) -> ChannelTerms {
         self.terms
     }
 

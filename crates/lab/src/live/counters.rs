@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tollgate_protocol::{ByteCount, ChannelId, ChannelState, Terms, Timestamp};
+use tollgate_protocol::{ByteCount, ChannelId, ChannelState, ChannelTerms, Timestamp};
 
 use super::origin::Route;
 use super::workload::Session;
@@ -242,7 +242,7 @@ impl TrafficCounters {
     }
 
     /// An honest user is signing a receipt.
-    pub fn signed(&self, user: usize, relay: usize, terms: &Terms, total: ByteCount) {
+    pub fn signed(&self, user: usize, relay: usize, terms: &ChannelTerms, total: ByteCount) {
         if self.partitioned() {
             self.users[user].ran_dry.store(total >= terms.deposit, Relaxed);
         }

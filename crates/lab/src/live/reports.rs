@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fmt::Write;
 
-use tollgate_protocol::{Rate, SeatId};
+use tollgate_protocol::{ProberId, Rate};
 
 use super::Setup;
 use super::observation::Observations;
@@ -15,7 +15,7 @@ const HEADINGS: &str = "epoch,relay,cheat,link_mbps,queue_ms,claim_mbps,paid_byt
 /// The content of `reports.csv`.
 pub fn table(setup: &Setup, seen: &Observations) -> anyhow::Result<String> {
     let seat = |(index, seat)| (setup.key(Member::Prober(index)).id(), seat);
-    let seats: HashMap<SeatId, _> = setup.all.probers.iter().enumerate().map(seat).collect();
+    let seats: HashMap<ProberId, _> = setup.all.probers.iter().enumerate().map(seat).collect();
     let mbps = |rate: Option<Rate>| {
         rate.map(|rate| format!("{:.2}", rate.0 as f64 / 1e6)).unwrap_or_default()
     };

@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_checker::Entry;
 use tollgate_client::{Client, Config, Departure, Hooks};
-use tollgate_protocol::{ByteCount, ChannelId, RelayId, Terms};
+use tollgate_protocol::{ByteCount, ChannelId, ChannelTerms, RelayId};
 use tollgate_transport::TunnelError;
 use tollgate_wallet::{Introduction, Invitation, Wallet};
 
@@ -92,7 +92,7 @@ impl<'a> UserSession<'a> {
             () = timetable.reach(session.ends) => {}
             () = self.spent.notified(), if !session.tops_up => {}
             () = self.active_transfers.take_pulse() => {}
-            _ = futures::future::join(self.browse(&client, since), self.knock(&client)) => {}
+            _ = futures::future::join(self.browse(&client, since), self.bridge_secret(&client)) => {}
         }
         if session.silent {
             vanish();
@@ -151,7 +151,7 @@ impl<'a> UserSession<'a> {
         let latest = Arc::new(Mutex::new(HashMap::<RelayId, (ChannelId, f64)>::new()));
         let testbed = self.testbed.clone();
         let channels = latest.clone();
-        let signed = move |terms: &Terms, total| {
+        let signed = move |terms: &ChannelTerms, total| {
             testbed.recorder.signed(terms.id, total);
             testbed
                 .relays
@@ -250,7 +250,7 @@ impl<'a> UserSession<'a> {
     }
 
     /// A user whose relay is blocked wants something at once, so that its wait counts from the block.
-    async fn knock(&self, client: &Client) {
+    async fn bridge_secret(&self, client: &Client) {
         loop {
             self.testbed.counters.stranded(self.user).await;
             self.perform_request(client, TransferRequest::hello(0.0)).await;

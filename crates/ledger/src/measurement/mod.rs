@@ -14,7 +14,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Finding, Lottery, Measurement, Params,
-    Rate, Reason, Refusal, RelayId, Report, Roster, SeatId, Ticket, Vote,
+    ProberId, Rate, Reason, Refusal, RelayId, Report, Roster, Ticket, Vote,
 };
 
 use self::pulls::Budgets;
@@ -30,7 +30,7 @@ pub struct Scorer {
     standings: Arc<BTreeMap<RelayId, Standing>>,
     budgets: Arc<Budgets>,
     /// Of the probers that have shown their tickets in this round.
-    lotteries: BTreeMap<SeatId, Lottery>,
+    lotteries: BTreeMap<ProberId, Lottery>,
 }
 
 /// What an epoch's measuring came to.
@@ -92,7 +92,7 @@ impl Scorer {
         match &self.round {
             Round::Frozen(roster, awaited) if awaited == beacon.unverified() => {
                 let roster = Roster::clone(roster);
-                let ballots = vec![None; roster.relays.len() * params.committee_seats as usize];
+                let ballots = vec![None; roster.relays.len() * params.committee_size as usize];
                 let draw = Draw::new(params, roster.clone(), beacon.signature().randomness());
                 self.round = Round::Drawn(Arc::new(draw), ballots);
                 Ok(Some(DrawProof { roster, beacon: beacon.clone() }))
@@ -112,7 +112,7 @@ impl Scorer {
     /// false, or if the prober has no part in this epoch.
     pub fn admit(
         &mut self,
-        seat: SeatId,
+        seat: ProberId,
         epoch: Epoch,
         ticket: Option<Ticket>,
     ) -> Result<(), Refusal> {
@@ -127,7 +127,7 @@ impl Scorer {
     }
 
     /// Whether the draw, or a ticket that it has shown, sends a prober on a long pull of this relay.
-    pub fn is_puller(&self, params: &Params, seat: SeatId, relay: RelayId) -> bool {
+    pub fn is_puller(&self, params: &Params, seat: ProberId, relay: RelayId) -> bool {
         let Some(draw) = self.committees() else { return false };
         let Some((group, place)) = draw.group_of(relay).zip(draw.place(seat, relay)) else {
             return false;
@@ -140,7 +140,7 @@ impl Scorer {
     pub fn report(
         &mut self,
         params: &Params,
-        seat: SeatId,
+        seat: ProberId,
         epoch: Epoch,
         report: &Report,
     ) -> Result<(), Refusal> {
@@ -151,7 +151,7 @@ impl Scorer {
         }
         let relay = draw.roster().relay_place(report.relay).ok_or(Refusal::NotDrawn)?;
         let place = draw.place(seat, report.relay).ok_or(Refusal::NotDrawn)?;
-        let ballot = &mut ballots[relay * params.committee_seats as usize + place];
+        let ballot = &mut ballots[relay * params.committee_size as usize + place];
         if ballot.is_some() {
             return Ok(());
         }
@@ -172,7 +172,7 @@ impl Scorer {
             Round::Frozen(roster, _) => (&**roster, score::undrawn(roster, track)),
             Round::Drawn(draw, ballots) => {
                 let verdicts = score::epoch(draw, |relay, group| {
-                    let ballots = &ballots[relay * params.committee_seats as usize..];
+                    let ballots = &ballots[relay * params.committee_size as usize..];
                     let before = track(draw.roster().relays[relay].id);
                     let mut evidence = Evidence { before, ..Evidence::default() };
                     for (place, seat) in draw.committee(group).enumerate() {
@@ -226,7 +226,7 @@ impl Scorer {
 }
 
 impl Ballot {
-    fn by(self, seat: SeatId) -> Vote {
+    fn by(self, seat: ProberId) -> Vote {
         let Self { bps, finding, pull_bps } = self;
         Vote { seat, bps, finding, pull_bps }
     }

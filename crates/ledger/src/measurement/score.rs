@@ -10,8 +10,8 @@
 //! `journal/sustained-scores.md` has the reasons.
 
 use tollgate_protocol::{
-    Draw, Finding, Group, Lottery, Measurement, Params, Pull, Rate, Reason, RelayId, Roster,
-    RosterRelay, SeatId, Ticket, Track, Vote,
+    Draw, Finding, Group, Lottery, Measurement, Params, ProberId, Pull, Rate, Reason, RelayId,
+    Roster, RosterRelay, Ticket, Track, Vote,
 };
 
 use super::pulls;
@@ -24,7 +24,7 @@ const FORGIVEN_FAILURES: u64 = 2;
 pub(super) struct Evidence {
     /// In the committee's order, with no pulls but those that the draw or the lottery chose.
     pub votes: Vec<Vote>,
-    pub tickets: Vec<(SeatId, Ticket)>,
+    pub tickets: Vec<(ProberId, Ticket)>,
     pub before: Track,
 }
 
@@ -54,7 +54,7 @@ pub fn replay_scores(
     }
     let verdicts = epoch(draw, |place, group| {
         let Measurement { reports, tickets, before, .. } = &rows[place];
-        let vote = |seat: SeatId| reports.iter().find(|vote| vote.seat == seat).copied();
+        let vote = |seat: ProberId| reports.iter().find(|vote| vote.seat == seat).copied();
         let votes = draw.committee(group).filter_map(vote).collect();
         Evidence { votes, tickets: tickets.clone(), before: before.clone() }
     });
@@ -76,7 +76,7 @@ pub fn replay_scores(
     Ok(tracks)
 }
 
-fn was_chosen(params: &Params, draw: &Draw, row: &Measurement, seat: SeatId) -> bool {
+fn was_chosen(params: &Params, draw: &Draw, row: &Measurement, seat: ProberId) -> bool {
     let Some((group, place)) = draw.group_of(row.relay).zip(draw.place(seat, row.relay)) else {
         return false;
     };
@@ -121,7 +121,7 @@ pub(super) fn undrawn(
     roster.relays.iter().map(verdict).collect()
 }
 
-fn unscored(relay: &RosterRelay, committee: Vec<SeatId>, evidence: Evidence) -> Measurement {
+fn unscored(relay: &RosterRelay, committee: Vec<ProberId>, evidence: Evidence) -> Measurement {
     Measurement {
         relay: relay.id,
         committee,
@@ -137,8 +137,8 @@ fn unscored(relay: &RosterRelay, committee: Vec<SeatId>, evidence: Evidence) -> 
 }
 
 /// What each prober pulled from all the relays of a group together.
-fn prefix_pulls(committee: &[SeatId], rows: &[Measurement]) -> Vec<(SeatId, Rate)> {
-    let total = |seat: SeatId| {
+fn prefix_pulls(committee: &[ProberId], rows: &[Measurement]) -> Vec<(ProberId, Rate)> {
+    let total = |seat: ProberId| {
         let votes = rows.iter().flat_map(|row| &row.reports).filter(|vote| vote.seat == seat);
         votes.filter_map(|vote| vote.pull_bps).reduce(Rate::saturating_add)
     };
@@ -149,7 +149,7 @@ fn prefix_pulls(committee: &[SeatId], rows: &[Measurement]) -> Vec<(SeatId, Rate
 fn score(
     mut row: Measurement,
     ceiling: Rate,
-    prefix_pulls: &[(SeatId, Rate)],
+    prefix_pulls: &[(ProberId, Rate)],
 ) -> (Measurement, Track) {
     let mut track = row.before.clone();
     let probers = row.committee.len();

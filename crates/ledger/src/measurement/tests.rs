@@ -11,7 +11,7 @@ struct World {
     authority: Authority,
     scorer: Scorer,
     roster: Roster,
-    keys: BTreeMap<SeatId, SecretKey>,
+    keys: BTreeMap<ProberId, SecretKey>,
     /// Whether probers show their lottery tickets, and so make routine pulls.
     has_lottery: bool,
 }
@@ -23,7 +23,7 @@ impl World {
             RosterRelay::new(RelayId([id; 32]), Rate::mbps(1000), AddressTag([tag; 16]))
         };
         let keys = (0..12).map(|seed| SecretKey::from_seed([seed; 32]));
-        let keys: BTreeMap<SeatId, _> = keys.map(|key| (key.id(), key)).collect();
+        let keys: BTreeMap<ProberId, _> = keys.map(|key| (key.id(), key)).collect();
         let seat = |&id| RosterSeat::new(id, Amount(1), Rate::mbps(10_000));
         let relays = (0..).zip(tags).map(relay).collect();
         let roster = Roster { epoch: Epoch(0), relays, seats: keys.keys().map(seat).collect() };
@@ -382,7 +382,7 @@ fn a_replay_catches_a_raised_score_and_a_swapped_seat() {
     let mut swapped = rows.clone();
     let relay = rows[0].relay;
     raised[0].capacity_bps = Some(Rate(1));
-    swapped[0].committee[0] = SeatId([99; 32]);
+    swapped[0].committee[0] = ProberId([99; 32]);
     assert_eq!(replay_scores(&params, &draw, &raised), Err(Discrepancy::Score(relay)));
     assert_eq!(replay_scores(&params, &draw, &swapped), Err(Discrepancy::Committee(relay)));
     assert_eq!(replay_scores(&params, &draw, &[]), Err(Discrepancy::Roster));

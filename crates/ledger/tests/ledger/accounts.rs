@@ -14,10 +14,10 @@ fn a_repeated_order_is_answered_again_and_a_rival_for_its_nonce_is_refused() {
     let mut world = World::new();
     let friend = user(9);
     let [first, rival] = [5, 6].map(|amount| world.order(&user(0), pay(&friend, amount)));
-    let fact = world.submit(first.clone());
-    assert!(matches!(fact, Fact::Accounts(_)));
-    assert_eq!(world.submit(first), fact);
-    assert_eq!(world.submit(rival), Fact::Refused(Refusal::WrongNonce { expected: 1 }));
+    let result = world.submit(first.clone());
+    assert!(matches!(result, TxResult::Accounts(_)));
+    assert_eq!(world.submit(first), result);
+    assert_eq!(world.submit(rival), TxResult::Refused(Refusal::WrongNonce { expected: 1 }));
     assert_eq!(world.balance(&friend), Amount(5));
 }
 
@@ -25,7 +25,7 @@ fn a_repeated_order_is_answered_again_and_a_rival_for_its_nonce_is_refused() {
 fn an_overdraft_is_refused_and_uses_no_nonce() {
     let mut world = World::new();
     let refusal = Refusal::InsufficientFunds { needed: Amount(u64::MAX), available: RICH };
-    assert_eq!(world.act(&user(0), pay(&user(1), u64::MAX)), Fact::Refused(refusal));
+    assert_eq!(world.act(&user(0), pay(&user(1), u64::MAX)), TxResult::Refused(refusal));
     assert_eq!(world.ledger.account(user(0).id()).next_nonce, 0);
 }
 
@@ -40,11 +40,11 @@ fn a_transfer_costs_its_sender_a_fee_which_also_pays_for_emptying_the_account_on
         needed: Amount(amount) + fee,
         available: Amount(100),
     };
-    assert_eq!(world.act(&gift, pay(&friend, 99)), Fact::Refused(refusal(99)));
+    assert_eq!(world.act(&gift, pay(&friend, 99)), TxResult::Refused(refusal(99)));
     world.act(&gift, pay(&friend, 100));
     assert_eq!(world.balance(&friend), Amount(100));
     // Otherwise one unit could open accounts for ever.
-    assert_eq!(world.act(&friend, pay(&next, 100)), Fact::Refused(refusal(100)));
+    assert_eq!(world.act(&friend, pay(&next, 100)), TxResult::Refused(refusal(100)));
     assert_eq!(world.ledger.supply().fees, fee);
 }
 
@@ -59,7 +59,7 @@ fn an_empty_account_is_forgotten_and_its_old_order_never_runs_again() {
         world.skip(1);
     }
     world.act(&user(0), pay(&friend, 100));
-    assert_eq!(world.submit(order), Fact::Refused(Refusal::OrderExpired));
+    assert_eq!(world.submit(order), TxResult::Refused(Refusal::TxExpired));
     assert_eq!(world.balance(&friend), Amount(100));
 }
 
@@ -70,7 +70,7 @@ fn dust_lasts_in_proportion_to_its_size_and_a_notes_worth_is_kept() {
         world.act(&user(0), pay(&user(owner), amount));
     }
     let balances = |world: &World| [7, 8, 9].map(|owner| world.balance(&user(owner)).0);
-    world.skip(Order::LIFE_EPOCHS + params().generation_epochs);
+    world.skip(AccountTx::LIFE_EPOCHS + params().generation_epochs);
     assert_eq!(balances(&world), [0, 32_768, 65_536]);
     world.skip(1);
     assert_eq!(balances(&world), [0, 0, 65_536]);
@@ -82,7 +82,7 @@ fn dust_lasts_in_proportion_to_its_size_and_a_notes_worth_is_kept() {
 fn stake_comes_back_whole_and_only_after_the_delay() {
     let mut world = World::new();
     let stake = params().relay_stake;
-    let refusal = Fact::Refused(Refusal::TooLittleStake { least: stake });
+    let refusal = TxResult::Refused(Refusal::TooLittleStake { least: stake });
     let tag = AddressTag([0; 16]);
     assert_eq!(
         world.act(&relay(0), Action::Relay { stake: Amount(1), claim: SPEED, tag }),

@@ -7,7 +7,7 @@ use crate::world::*;
 #[test]
 fn only_the_highest_receipt_counts_and_each_bad_one_is_named_without_sinking_the_rest() {
     let mut world = World::new();
-    let (key, Terms { id, deposit, .. }) = world.open();
+    let (key, ChannelTerms { id, deposit, .. }) = world.open();
     let receipts = vec![
         world.receipt(&key, 700),
         Receipt { total: ByteCount(9_000), ..world.receipt(&key, 1) },
@@ -19,11 +19,14 @@ fn only_the_highest_receipt_counts_and_each_bad_one_is_named_without_sinking_the
     ];
     use Refusal::*;
     let refused = vec![(1, BadSignature), (2, OverDeposit { deposit }), (3, UnknownChannel)];
-    let fact = world.submit(world.claims(&user(9), receipts, &[]));
-    assert_eq!(fact, Fact::Saved { epoch: Epoch(0), refused, total: ByteCount::ZERO });
+    let result = world.submit(world.claims(&user(9), receipts, &[]));
+    assert_eq!(result, TxResult::Saved { epoch: Epoch(0), refused, total: ByteCount::ZERO });
     // The relay's own claim of the same receipt adds nothing, and is told its total so far.
     let again = world.submit(world.claims(&relay(0), vec![world.receipt(&key, 900)], &[]));
-    assert_eq!(again, Fact::Saved { epoch: Epoch(0), refused: Vec::new(), total: ByteCount(900) });
+    assert_eq!(
+        again,
+        TxResult::Saved { epoch: Epoch(0), refused: Vec::new(), total: ByteCount(900) }
+    );
     assert_eq!(world.ledger.channel(id).unwrap().saved, ByteCount(900));
     assert_eq!(world.row(false).unwrap().signed_bytes, ByteCount(900));
 }
@@ -31,14 +34,14 @@ fn only_the_highest_receipt_counts_and_each_bad_one_is_named_without_sinking_the
 #[test]
 fn only_its_relay_closes_a_channel_and_the_change_goes_to_its_key_once() {
     let mut world = World::new();
-    let (key, Terms { id, deposit, .. }) = world.open();
+    let (key, ChannelTerms { id, deposit, .. }) = world.open();
     for stranger in [key.clone(), relay(1)] {
         world.submit(world.claims(&stranger, Vec::new(), &[id]));
     }
     assert!(!world.ledger.channel(id).unwrap().closed);
     let closing = world.claims(&relay(0), vec![world.receipt(&key, 1)], &[id, id]);
-    let fact = world.submit(closing.clone());
-    assert_eq!(world.submit(closing), fact);
+    let result = world.submit(closing.clone());
+    assert_eq!(world.submit(closing), result);
     assert_eq!(world.claim(&key, 2), Err(Refusal::ClosedChannel));
     world.skip(params().closed_epochs);
     assert_eq!(world.ledger.channel(id).unwrap().saved, ByteCount(1));
@@ -50,7 +53,7 @@ fn only_its_relay_closes_a_channel_and_the_change_goes_to_its_key_once() {
 #[test]
 fn a_spent_channel_closes_itself() {
     let mut world = World::new();
-    let (key, Terms { id, deposit, .. }) = world.open();
+    let (key, ChannelTerms { id, deposit, .. }) = world.open();
     assert_eq!(world.claim(&key, deposit.0), Ok(Epoch(0)));
     assert!(world.ledger.channel(id).unwrap().closed);
     assert_eq!(world.ledger.supply().escrow, Amount::ZERO);
@@ -59,7 +62,7 @@ fn a_spent_channel_closes_itself() {
 #[test]
 fn a_channel_takes_claims_to_the_end_of_its_windows_last_grace_and_is_refunded_after() {
     let mut world = World::new();
-    let (key, Terms { deposit, expires, .. }) = world.open();
+    let (key, ChannelTerms { deposit, expires, .. }) = world.open();
     let last = expires.plus(params().claim_epochs - 1);
     world.skip(last.0);
     while !world.ledger.in_grace() {

@@ -10,7 +10,7 @@ pub struct Model {
     pub channels: BTreeMap<ChannelId, Channel>,
     relays: BTreeMap<RelayId, Relay>,
     /// The highest figure that each seat has sent in the epoch that is not settled.
-    votes: BTreeMap<(RelayId, SeatId), Rate>,
+    votes: BTreeMap<(RelayId, ProberId), Rate>,
     last: Option<EpochSummary>,
 }
 
@@ -35,7 +35,7 @@ impl Model {
         self.last.as_ref().map_or(Epoch(0), |summary| summary.epoch.next())
     }
 
-    pub fn open(&mut self, params: &Params, terms: Terms) {
+    pub fn open(&mut self, params: &Params, terms: ChannelTerms) {
         let state = ChannelState { terms, saved: ByteCount::ZERO, closed: false };
         let last_epoch = terms.expires.plus(params.claim_epochs - 1);
         assert!(self.channels.insert(terms.id, Channel { state, last_epoch }).is_none());
@@ -43,7 +43,8 @@ impl Model {
 
     pub fn claim(&mut self, params: &Params, receipt: &Receipt) -> Result<(), Refusal> {
         let channel = self.channels.get_mut(&receipt.channel).ok_or(Refusal::UnknownChannel)?;
-        let ChannelState { terms: Terms { id, relay, deposit, .. }, saved, closed } = channel.state;
+        let ChannelState { terms: ChannelTerms { id, relay, deposit, .. }, saved, closed } =
+            channel.state;
         match receipt.total {
             total if total > deposit => return Err(Refusal::OverDeposit { deposit }),
             total if total > saved && closed => return Err(Refusal::ClosedChannel),
@@ -64,7 +65,7 @@ impl Model {
         }
     }
 
-    pub fn vote(&mut self, relay: RelayId, seat: SeatId, bps: Rate) {
+    pub fn vote(&mut self, relay: RelayId, seat: ProberId, bps: Rate) {
         let vote = self.votes.entry((relay, seat)).or_default();
         *vote = bps.max(*vote);
     }
@@ -97,7 +98,7 @@ impl Model {
             if let Some(score) = row.capacity_bps {
                 let backs = |(&(relay, _), &bps): (&(_, _), _)| relay == row.relay && bps >= score;
                 let backers = self.votes.iter().filter(|&vote| backs(vote)).count();
-                assert!(2 * backers > params.committee_seats as usize, "no majority for {row:?}");
+                assert!(2 * backers > params.committee_size as usize, "no majority for {row:?}");
             }
         }
         for (id, relay) in &self.relays {
@@ -111,7 +112,7 @@ impl Model {
 
     /// Every channel is as the model has it, and the money adds up.
     pub fn check(&self, ledger: &Ledger) {
-        assert_eq!(ledger.census().channels, self.channels.len());
+        assert_eq!(ledger.record_counts().channels, self.channels.len());
         let mut escrow = Amount::ZERO;
         for (&id, Channel { state, .. }) in &self.channels {
             assert_eq!(ledger.channel(id), Some(*state));

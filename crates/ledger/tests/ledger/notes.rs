@@ -11,12 +11,15 @@ fn each_kind_of_spend_can_be_repeated_and_its_note_buys_nothing_else() {
     let rivals = [Purpose::Channel(relay(1).id()), Purpose::Deposit(user(8).id())];
     for purpose in uses {
         let note = [world.note(size(3))];
-        let fact = world.submit(world.spend(&note, purpose));
-        assert!(!matches!(fact, Fact::Refused(_)), "{fact:?}");
+        let result = world.submit(world.spend(&note, purpose));
+        assert!(!matches!(result, TxResult::Refused(_)), "{result:?}");
         let supply = world.ledger.supply();
-        assert_eq!(world.submit(world.spend(&note, purpose)), fact);
+        assert_eq!(world.submit(world.spend(&note, purpose)), result);
         for other in uses.into_iter().chain(rivals).filter(|&other| other != purpose) {
-            assert_eq!(world.submit(world.spend(&note, other)), Fact::Refused(Refusal::SpentNote));
+            assert_eq!(
+                world.submit(world.spend(&note, other)),
+                TxResult::Refused(Refusal::SpentNote)
+            );
         }
         assert_eq!(world.ledger.supply(), supply);
     }
@@ -28,7 +31,7 @@ fn a_note_listed_twice_counts_for_nothing_and_is_still_good() {
     let note = world.note(size(2));
     let deposit = Purpose::Deposit(user(9).id());
     let twice = world.spend(&[note.clone(), note.clone()], deposit);
-    assert_eq!(world.submit(twice), Fact::Refused(Refusal::SpentNote));
+    assert_eq!(world.submit(twice), TxResult::Refused(Refusal::SpentNote));
     world.submit(world.spend(&[note], deposit));
     assert_eq!(world.balance(&user(9)), size(2).value());
 }
@@ -43,9 +46,9 @@ fn an_opening_with_other_notes_behind_the_first_is_not_taken_for_a_repeat() {
     assert!(opened.channel(first.0.purchase_key().into()).is_some());
     assert_eq!(world.submit(opening), opened);
     let rival = world.spend(&[first, third.clone()], channel);
-    assert_eq!(world.submit(rival.clone()), Fact::Refused(Refusal::SpentNote));
+    assert_eq!(world.submit(rival.clone()), TxResult::Refused(Refusal::SpentNote));
     world.submit(world.spend(&[third], Purpose::Deposit(user(9).id())));
-    assert_eq!(world.submit(rival), Fact::Refused(Refusal::SpentNote));
+    assert_eq!(world.submit(rival), TxResult::Refused(Refusal::SpentNote));
 }
 
 #[test]
@@ -53,32 +56,34 @@ fn a_refused_opening_spends_nothing() {
     let mut world = World::new();
     let note = [world.note(size(1))];
     let unknown = world.submit(world.spend(&note, Purpose::Channel(user(9).id())));
-    assert_eq!(unknown, Fact::Refused(Refusal::UnknownRelay));
+    assert_eq!(unknown, TxResult::Refused(Refusal::UnknownRelay));
     let all_fee = world.submit(world.spend(&note, Purpose::Channel(relay(0).id())));
-    assert!(matches!(all_fee, Fact::Refused(Refusal::InsufficientFunds { .. })));
+    assert!(matches!(all_fee, TxResult::Refused(Refusal::InsufficientFunds { .. })));
     let asked = Transaction::query(Query::Notes(vec![(Generation(0), note[0].0.key)]));
-    assert_eq!(world.submit(asked), Fact::Notes(vec![false]));
+    assert_eq!(world.submit(asked), TxResult::Notes(vec![false]));
 }
 
 #[test]
 fn a_blinded_note_is_issued_in_one_size_only() {
     let mut world = World::new();
-    let request = |power| NoteRequest { denomination: size(power), blinded: Blinded([1; 48]) };
-    let refused = Fact::Refused(Refusal::IssuedNote);
+    let request =
+        |power| NoteRequest { denomination: size(power), blinded: BlindedMessage([1; 48]) };
+    let refused = TxResult::Refused(Refusal::IssuedNote);
     assert_eq!(world.act(&user(0), Action::Withdraw(vec![request(0), request(6)])), refused);
     world.act(&user(0), Action::Withdraw(vec![request(0)]));
     assert_eq!(world.act(&user(1), Action::Withdraw(vec![request(6)])), refused);
-    assert_eq!(world.ledger.issued_note(Generation(0), &Blinded([1; 48])), Some(size(0)));
+    assert_eq!(world.ledger.issued_note(Generation(0), &BlindedMessage([1; 48])), Some(size(0)));
 }
 
 #[test]
 fn paying_for_an_old_blinded_note_again_does_not_shrink_it() {
     let mut world = World::new();
-    let request = |power| NoteRequest { denomination: size(power), blinded: Blinded([1; 48]) };
+    let request =
+        |power| NoteRequest { denomination: size(power), blinded: BlindedMessage([1; 48]) };
     world.act(&user(0), Action::Withdraw(vec![request(6)]));
     world.skip(2 * params().generation_epochs);
     world.act(&user(1), Action::Withdraw(vec![request(0)]));
-    assert_eq!(world.ledger.issued_note(Generation(0), &Blinded([1; 48])), Some(size(6)));
+    assert_eq!(world.ledger.issued_note(Generation(0), &BlindedMessage([1; 48])), Some(size(6)));
 }
 
 #[test]
@@ -88,14 +93,17 @@ fn a_note_that_has_expired_buys_nothing_and_can_be_paid_into_an_account_once() {
     world.submit(world.spend(&spent, Purpose::Pass));
     world.skip(2 * params().generation_epochs);
     for purpose in [Purpose::Pass, Purpose::Channel(relay(0).id())] {
-        assert_eq!(world.submit(world.spend(&kept, purpose)), Fact::Refused(Refusal::ExpiredNote));
+        assert_eq!(
+            world.submit(world.spend(&kept, purpose)),
+            TxResult::Refused(Refusal::ExpiredNote)
+        );
     }
     let [mine, rival] = [9, 8].map(|owner| Purpose::Deposit(user(owner).id()));
-    assert_eq!(world.submit(world.spend(&spent, mine)), Fact::Refused(Refusal::SpentNote));
-    let fact = world.submit(world.spend(&kept, mine));
+    assert_eq!(world.submit(world.spend(&spent, mine)), TxResult::Refused(Refusal::SpentNote));
+    let result = world.submit(world.spend(&kept, mine));
     world.skip(params().generation_epochs);
-    assert_eq!(world.submit(world.spend(&kept, mine)), fact);
-    assert_eq!(world.submit(world.spend(&kept, rival)), Fact::Refused(Refusal::SpentNote));
+    assert_eq!(world.submit(world.spend(&kept, mine)), result);
+    assert_eq!(world.submit(world.spend(&kept, rival)), TxResult::Refused(Refusal::SpentNote));
     assert_eq!(world.balance(&user(9)), size(3).value());
 }
 
@@ -108,12 +116,12 @@ fn a_generation_is_dropped_whole_and_its_spent_notes_do_not_come_back_to_life() 
     let life_epochs = (params().redeem_generations + 1) * params().generation_epochs;
     world.skip(life_epochs - 1);
     world.submit(world.spend(&late, deposit));
-    for (epochs, marks) in [(1, 2), (life_epochs, 0)] {
+    for (epochs, nullifiers) in [(1, 2), (life_epochs, 0)] {
         world.skip(epochs);
-        assert_eq!(world.ledger.census().marks, marks);
+        assert_eq!(world.ledger.record_counts().nullifiers, nullifiers);
         for note in [&early, &late] {
             let again = world.submit(world.spend(note, deposit));
-            assert_eq!(again, Fact::Refused(Refusal::ExpiredNote));
+            assert_eq!(again, TxResult::Refused(Refusal::ExpiredNote));
         }
     }
     assert_eq!(world.balance(&user(9)), size(2).value() + size(2).value());
@@ -125,7 +133,7 @@ fn a_mint_that_signs_unpaid_notes_cannot_add_to_the_supply() {
     let key = user(9);
     let note = world.authority.note(&key, Generation(0), size(6));
     let spend = world.spend(&[(note, key.clone())], Purpose::Deposit(key.id()));
-    assert_eq!(world.submit(spend), Fact::Refused(Refusal::ForgedNote));
+    assert_eq!(world.submit(spend), TxResult::Refused(Refusal::ForgedNote));
 }
 
 #[test]

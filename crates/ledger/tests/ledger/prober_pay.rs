@@ -51,7 +51,7 @@ fn only_the_relay_s_own_statement_of_a_real_download_earns_pay() {
     assert_eq!(earned(&world, 1), earned(&world, 0));
     for idle in 2..SEATS {
         assert_eq!(earned(&world, idle), Amount::ZERO, "prober {idle}");
-        assert_eq!(world.ledger.account(seat(idle).id()).bonds[0].stake, params().seat_stake);
+        assert_eq!(world.ledger.account(seat(idle).id()).bonds[0].stake, params().prober_stake);
     }
 }
 
@@ -82,12 +82,12 @@ fn a_prober_that_restakes_its_pay_gains_no_weight_on_those_that_do_nothing_with_
         world.row(true);
         let Bond { stake, earned, .. } = world.ledger.account(seat(0).id()).bonds[0];
         world.act(&seat(0), Action::Collect);
-        world.act(&seat(0), Action::Seat { stake: stake + earned, link: Rate::mbps(1000) });
+        world.act(&seat(0), Action::Prober { stake: stake + earned, link: Rate::mbps(1000) });
     }
     world.skip(1);
     world.draw();
     let roster = world.ledger.draw().unwrap().roster();
-    assert!(roster.seats[0].stake > params().seat_stake);
+    assert!(roster.seats[0].stake > params().prober_stake);
     assert!(roster.seats.iter().all(|prober| prober.stake == roster.seats[0].stake));
 }
 
@@ -100,8 +100,8 @@ fn pay_that_was_never_collected_comes_back_with_the_stake() {
     world.row(true);
     let pay = earned(&world, 0);
     assert!(pay > Amount::ZERO);
-    let due = world.balance(&seat(0)) + params().seat_stake + pay;
-    world.act(&seat(0), Action::Unbond(Role::Seat));
+    let due = world.balance(&seat(0)) + params().prober_stake + pay;
+    world.act(&seat(0), Action::Unbond(Role::Prober));
     world.skip(params().unbond_epochs + 2);
     assert_eq!(world.balance(&seat(0)), due);
 }

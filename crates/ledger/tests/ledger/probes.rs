@@ -35,7 +35,7 @@ fn a_probe_that_is_named_twice_and_by_two_seats_goes_back_once() {
 #[test]
 fn a_seat_gets_back_no_more_than_its_allowance() {
     let mut world = World::new();
-    let (key, Terms { deposit, .. }) = world.open();
+    let (key, ChannelTerms { deposit, .. }) = world.open();
     world.draw();
     world.submit(world.report(0, 0, SPEED, &[(&key, deposit.0)]));
     let row = world.row(false).unwrap();

@@ -181,21 +181,21 @@ impl Trial {
     fn send(&mut self, transaction: Transaction) {
         let supply = self.world.ledger.supply();
         let settled = self.world.settled.len();
-        let fact = self.world.submit(transaction.clone());
-        let refused = matches!(fact, Fact::Refused(_));
-        let batch = matches!(fact, Fact::Saved { .. });
+        let result = self.world.submit(transaction.clone());
+        let refused = matches!(result, TxResult::Refused(_));
+        let batch = matches!(result, TxResult::Saved { .. });
         let repeat = !refused && !batch && !self.done.insert(transaction.digest());
         if (refused || repeat) && self.world.settled.len() == settled {
-            assert_eq!(self.world.ledger.supply(), supply, "money moved for {fact:?}");
+            assert_eq!(self.world.ledger.supply(), supply, "money moved for {result:?}");
         }
         if !refused && !repeat {
-            self.follow(&transaction, &fact);
+            self.follow(&transaction, &result);
         }
         self.sent.push(transaction);
     }
 
     /// Does in the model what the transaction should have done.
-    fn follow(&mut self, transaction: &Transaction, fact: &Fact) {
+    fn follow(&mut self, transaction: &Transaction, result: &TxResult) {
         let params = self.world.params();
         let model = &mut self.model;
         match transaction {
@@ -203,7 +203,8 @@ impl Trial {
                 let first = spend.notes[0];
                 let key = first.key;
                 assert!(self.spent.insert(key), "a note was spent twice");
-                if let Some(&ChannelState { terms, .. }) = fact.channel(first.purchase_key().into())
+                if let Some(&ChannelState { terms, .. }) =
+                    result.channel(first.purchase_key().into())
                 {
                     assert_eq!(terms.deposit.price() + params.open_fee, spend.value());
                     model.open(params, terms);
@@ -218,13 +219,13 @@ impl Trial {
                     Some((place, genuine.and_then(|it| model.claim(params, &it)).err()?))
                 };
                 let expected: Vec<_> = (0..).zip(receipts).filter_map(refusal).collect();
-                let Fact::Saved { epoch, refused, .. } = fact else { panic!("{fact:?}") };
+                let TxResult::Saved { epoch, refused, .. } = result else { panic!("{result:?}") };
                 assert_eq!((*epoch, refused), (model.epoch(), &expected));
                 close.iter().for_each(|&id| model.close(params, claims.signer(), id));
             }
             Transaction::Reports(reports) => {
                 let Report { relay, bps, .. } = reports.unverified().reports[0];
-                let Fact::Saved { refused, .. } = fact else { return };
+                let TxResult::Saved { refused, .. } = result else { return };
                 if refused.is_empty() {
                     model.vote(relay, reports.signer(), bps);
                 }

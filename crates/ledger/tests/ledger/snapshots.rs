@@ -44,7 +44,7 @@ fn a_network_starts_from_the_snapshot_that_its_genesis_names_and_no_other() {
     let draft = World::new().authority.network().clone();
     let id = user(9).id();
     let deposit = ByteCount(5);
-    let terms = Terms { id, relay: relay(0).id(), deposit, expires: Epoch(9) };
+    let terms = ChannelTerms { id, relay: relay(0).id(), deposit, expires: Epoch(9) };
     let mut preload = Preload::new(&draft);
     preload.channel(terms);
     let mut bytes = Vec::new();

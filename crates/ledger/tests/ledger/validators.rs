@@ -70,10 +70,10 @@ impl Chamber {
     fn act(&mut self, by: u32, action: Action) -> Result<(), Refusal> {
         let nonce = self.ledger.account(id(by).account()).next_nonce;
         let valid_through = self.ledger.checkpoint().map_or(Epoch(0), |tip| tip.epoch);
-        let order = Order { nonce, valid_through, action };
+        let order = AccountTx { nonce, valid_through, action };
         let order = Signed::new(self.network.id(), &key("validator", by), order);
-        match self.block(vec![Transaction::Order(order)]).remove(0).fact {
-            Fact::Refused(refusal) => Err(refusal),
+        match self.block(vec![Transaction::Account(order)]).remove(0).result {
+            TxResult::Refused(refusal) => Err(refusal),
             _ => Ok(()),
         }
     }
@@ -108,13 +108,13 @@ impl Chamber {
 fn no_amount_of_stake_is_nominated_without_a_quorums_approval() {
     let mut chamber = Chamber::new(4);
     (4..13).for_each(|number| chamber.stake(number));
-    assert_eq!(chamber.act(5, Action::Approve(id(4))), Err(Refusal::NotSitting));
+    assert_eq!(chamber.act(5, Action::Approve(id(4))), Err(Refusal::NotInCommittee));
     assert_eq!(chamber.act(0, Action::Approve(id(13))), Err(Refusal::NotBonded));
     chamber.vote([0, 1, 1, 1], Action::Approve(id(4)));
     assert_eq!(chamber.idle(12 * EPOCH_MS), [ids(0..4)]);
     chamber.vote([2], Action::Approve(id(4)));
     assert_eq!(chamber.ledger.nominees(), ids(0..5));
-    assert_eq!(chamber.act(4, Action::Approve(id(5))), Err(Refusal::NotSitting));
+    assert_eq!(chamber.act(4, Action::Approve(id(5))), Err(Refusal::NotInCommittee));
 }
 
 #[test]

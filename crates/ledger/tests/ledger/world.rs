@@ -59,7 +59,7 @@ pub struct World {
     pub events: Vec<Event>,
     /// Runs every block too, once a test has set it, and must agree on each.
     pub twin: Option<Ledger>,
-    /// Runs every block with no marks in memory but those of the present epoch, and must agree too.
+    /// Runs every block with no nullifiers in memory but those of the present epoch, and must agree too.
     filer: Ledger,
     filed: BTreeMap<(Fingerprint, Generation), Denomination>,
     height: u64,
@@ -89,7 +89,7 @@ impl World {
             keys_made: 0,
         };
         let relays = (0..RELAYS).map(|index| world.order(&relay(index), world.relay_entry(index)));
-        let entry = Action::Seat { stake: params.seat_stake, link: Rate::mbps(1000) };
+        let entry = Action::Prober { stake: params.prober_stake, link: Rate::mbps(1000) };
         let seats = (0..SEATS).map(|index| world.order(&seat(index), entry.clone()));
         let bonds = relays.chain(seats).collect();
         world.block(bonds);
@@ -155,12 +155,13 @@ impl World {
         let recalled = Lookup::all(params, epoch, block.transactions).into_iter().map(recall);
         let checkpoint = self.filer.execute_with(block, recalled.collect()).checkpoint;
         if checkpoint.epoch != epoch {
-            let filing = self.filer.snapshot().file_marks();
-            for (epoch, marks) in filing.marks {
+            let filing = self.filer.snapshot().flush_nullifiers();
+            for (epoch, nullifiers) in filing.nullifiers {
                 let made = params.generation(epoch);
-                self.filed.extend(marks.iter().map(|it| ((it.fingerprint, made), it.denomination)));
+                self.filed
+                    .extend(nullifiers.iter().map(|it| ((it.fingerprint, made), it.denomination)));
             }
-            self.filer.forget_marks(filing.before);
+            self.filer.drop_nullifiers(filing.before);
         }
         checkpoint
     }
@@ -169,8 +170,8 @@ impl World {
         self.block_by((self.height % 4) as u8, false, transactions)
     }
 
-    pub fn submit(&mut self, transaction: Transaction) -> Fact {
-        self.block(vec![transaction]).outcomes.remove(0).fact
+    pub fn submit(&mut self, transaction: Transaction) -> TxResult {
+        self.block(vec![transaction]).outcomes.remove(0).result
     }
 
     /// An empty block every half second, for so long.
@@ -205,7 +206,7 @@ impl World {
     pub fn draw(&mut self) {
         if let Some(beacon) = self.ledger.awaited_beacon() {
             let drawn = self.submit(Transaction::Beacon(self.authority.certify(beacon)));
-            assert_eq!(drawn, Fact::Drawn(beacon.epoch));
+            assert_eq!(drawn, TxResult::Drawn(beacon.epoch));
         }
     }
 
@@ -256,11 +257,12 @@ impl World {
 
     pub fn order(&self, by: &SecretKey, action: Action) -> Transaction {
         let nonce = self.ledger.account(by.id()).next_nonce;
-        let order = Order { nonce, valid_through: self.epoch().plus(Order::LIFE_EPOCHS), action };
-        Transaction::Order(Signed::new(self.id(), by, order))
+        let order =
+            AccountTx { nonce, valid_through: self.epoch().plus(AccountTx::LIFE_EPOCHS), action };
+        Transaction::Account(Signed::new(self.id(), by, order))
     }
 
-    pub fn act(&mut self, by: &SecretKey, action: Action) -> Fact {
+    pub fn act(&mut self, by: &SecretKey, action: Action) -> TxResult {
         self.submit(self.order(by, action))
     }
 
@@ -278,14 +280,14 @@ impl World {
         generation: Generation,
         denomination: Denomination,
     ) -> (Note, SecretKey) {
-        let blank = Blank::new(&key, generation);
-        let request = NoteRequest { denomination, blinded: blank.blind(self.id()) };
+        let blinded_note = BlindedNote::new(&key, generation);
+        let request = NoteRequest { denomination, blinded: blinded_note.blind(self.id()) };
         self.act(&user(0), Action::Withdraw(vec![request]));
         assert_eq!(
-            self.ledger.issued_note(blank.generation(), &request.blinded),
+            self.ledger.issued_note(blinded_note.generation(), &request.blinded),
             Some(denomination)
         );
-        (blank.unblind(&self.authority.mint(request)).unwrap(), key)
+        (blinded_note.unblind(&self.authority.mint(request)).unwrap(), key)
     }
 
     pub fn spend(&self, notes: &[(Note, SecretKey)], purpose: Purpose) -> Transaction {
@@ -293,12 +295,12 @@ impl World {
     }
 
     /// A channel of 256 MiB, less the fee, to the first relay.
-    pub fn open(&mut self) -> (SecretKey, Terms) {
+    pub fn open(&mut self) -> (SecretKey, ChannelTerms) {
         let note = [self.note(size(6))];
-        let fact = self.submit(self.spend(&note, Purpose::Channel(relay(0).id())));
+        let result = self.submit(self.spend(&note, Purpose::Channel(relay(0).id())));
         let [(note, key)] = note;
         let key = key.bind(note.generation);
-        let terms = fact.channel(key.id()).unwrap().terms;
+        let terms = result.channel(key.id()).unwrap().terms;
         (key, terms)
     }
 
@@ -318,7 +320,9 @@ impl World {
     /// The first relay submits one receipt, and learns the epoch in which it counts.
     pub fn claim(&mut self, channel: &SecretKey, total: u64) -> Result<Epoch, Refusal> {
         match self.submit(self.claims(&relay(0), vec![self.receipt(channel, total)], &[])) {
-            Fact::Saved { epoch, refused, .. } => refused.first().map_or(Ok(epoch), |it| Err(it.1)),
+            TxResult::Saved { epoch, refused, .. } => {
+                refused.first().map_or(Ok(epoch), |it| Err(it.1))
+            }
             other => panic!("{other:?}"),
         }
     }

@@ -65,8 +65,8 @@ impl OwnHosts {
 
     fn target(&self) -> Option<Target> {
         let &address = self.addresses.choose(&mut tollgate_runtime::rng())?;
-        let Identity { pin, knock, .. } = self.badge.identity;
-        let contact = Contact { relay: self.key.id(), address, pin, knock, via: None };
+        let Identity { pin, bridge_secret, .. } = self.badge.identity;
+        let contact = Contact { relay: self.key.id(), address, pin, bridge_secret, via: None };
         Some(if self.as_relay { Target::Relay(contact) } else { address.into() })
     }
 }

@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_limit::rate::Bucket;
 use tollgate_protocol::codec::DecodeError;
-use tollgate_protocol::{ChannelId, Query, SecretKey, Signed, Terms, Transaction};
+use tollgate_protocol::{ChannelId, ChannelTerms, Query, SecretKey, Signed, Transaction};
 use tollgate_session::relay::{Conditions, Credentials, IDLE_TIMEOUT, Output};
 use tollgate_transport::wire::{self, Attach, Deframer, FromClient, FromRelay, Payment};
 use tollgate_transport::{Ending, Rejection, poll_drained};
@@ -263,7 +263,7 @@ pub(crate) struct Lookups {
 
 impl Lookups {
     /// Asks for as long as it takes.
-    async fn look_up(self: Arc<Self>, terms: Terms) {
+    async fn look_up(self: Arc<Self>, terms: ChannelTerms) {
         if !self.running.lock().insert(terms.id) {
             return;
         }

@@ -115,8 +115,12 @@ impl Internet {
         let known = self.relays.lock().get(&(first_stop, next.pin)).copied();
         if known.is_none_or(|seen| seen.elapsed() > Self::RELAY_TRUSTED_FOR) {
             let greeting = async {
-                tls::connect_to_relay(Link::dial(next, self.source).await?, next.pin, next.knock)
-                    .await
+                tls::connect_to_relay(
+                    Link::dial(next, self.source).await?,
+                    next.pin,
+                    next.bridge_secret,
+                )
+                .await
             };
             let (stream, _) = tokio::try_join!(Link::dial(next, self.source), greeting)
                 .map_err(|_| Denial::Refused)?;

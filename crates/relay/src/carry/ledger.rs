@@ -9,7 +9,7 @@ use h2::RecvStream;
 use tokio::time::Instant;
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
-use tollgate_protocol::{Line, NetworkFile};
+use tollgate_protocol::{IpPrefix, NetworkFile};
 use tollgate_transport::Denial;
 use tollgate_transport::wire::{MAX_LEDGER_REPLY_BYTES, MAX_LEDGER_REQUEST_BYTES};
 use tollgate_uplink::{CallError, Uplink};
@@ -26,8 +26,8 @@ const WHOLE_RATION: f64 = 400.0;
 /// clients from topping up.
 pub(crate) struct LedgerProxy {
     uplink: Uplink,
-    guests: Limit<Line>,
-    clients: Limit<Line>,
+    guests: Limit<IpPrefix>,
+    clients: Limit<IpPrefix>,
     opened: Instant,
 }
 
@@ -52,7 +52,7 @@ impl LedgerProxy {
 
     /// Charges for one request, if the connection's rate limit and its IP prefix's allow it.
     pub(super) fn admit(&self, peer: &Peer) -> bool {
-        let is_open = self.limit(peer).is_open(Line::of(peer.address), self.opened.elapsed())
+        let is_open = self.limit(peer).is_open(IpPrefix::of(peer.address), self.opened.elapsed())
             && peer.requests.lock().is_open(peer.age());
         if is_open {
             self.charge(peer, 1.0);
@@ -63,10 +63,10 @@ impl LedgerProxy {
     fn charge(&self, peer: &Peer, requests: f64) {
         peer.requests.lock().charge(requests);
         let bytes = (requests * BYTES_A_REQUEST) as usize;
-        self.limit(peer).charge(Line::of(peer.address), bytes, self.opened.elapsed());
+        self.limit(peer).charge(IpPrefix::of(peer.address), bytes, self.opened.elapsed());
     }
 
-    fn limit(&self, peer: &Peer) -> &Limit<Line> {
+    fn limit(&self, peer: &Peer) -> &Limit<IpPrefix> {
         let is_client = peer.meter.with(|sessions, id| sessions.is_funded(id));
         if is_client { &self.clients } else { &self.guests }
     }

@@ -12,14 +12,14 @@ use ipnet::IpNet;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 use tollgate_platform::files::{self, FileError};
-use tollgate_protocol::{Line, embedded_ipv4_or_same};
+use tollgate_protocol::{IpPrefix, embedded_ipv4_or_same};
 
 const FILE: &str = "public-address";
 const FORMAT: u32 = 1;
 
 /// Records where validators see this relay: behind NAT, that is the router's public address. It is
 /// kept on disk because a relay that restarts serves users before any validator has answered.
-pub(crate) fn record_public_address(data: &Path, line: Line) -> Result<(), FileError> {
+pub(crate) fn record_public_address(data: &Path, line: IpPrefix) -> Result<(), FileError> {
     files::save(&data.join(FILE), FORMAT, &line)
 }
 
@@ -39,7 +39,7 @@ impl OwnNetwork {
                 prefixes.extend(gateway.ipv6.into_iter().map(|ip| IpNet::from(IpAddr::from(ip))));
             }
         }
-        if let Ok(Some(line)) = files::load::<Line>(&data.join(FILE), FORMAT) {
+        if let Ok(Some(line)) = files::load::<IpPrefix>(&data.join(FILE), FORMAT) {
             prefixes.push(line.first_address().into());
         }
         Self { prefixes }
@@ -49,8 +49,8 @@ impl OwnNetwork {
     /// from DHCPv6 comes as a /128 whatever the LAN's prefix is.
     pub fn contains(&self, address: IpAddr) -> bool {
         let address = embedded_ipv4_or_same(address);
-        let line = Line::of(address);
-        self.prefixes.iter().any(|own| own.contains(&address) || Line::of(own.addr()) == line)
+        let line = IpPrefix::of(address);
+        self.prefixes.iter().any(|own| own.contains(&address) || IpPrefix::of(own.addr()) == line)
     }
 }
 
@@ -106,7 +106,7 @@ mod tests {
     #[tokio::test]
     async fn the_routers_public_address_is_known_after_a_restart() {
         let data = tempfile::tempdir().unwrap();
-        record_public_address(data.path(), Line::of([81, 2, 3, 4].into())).unwrap();
+        record_public_address(data.path(), IpPrefix::of([81, 2, 3, 4].into())).unwrap();
         let own = OwnNetworkCache::new(data.path()).get().await.unwrap();
         assert!(contains(&own, "81.2.3.4") && !contains(&own, "81.2.3.5"));
     }

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tollgate_limit::connections::ConnectionCap;
-use tollgate_protocol::{Knock, RelayId, Role, codec};
+use tollgate_protocol::{BridgeSecret, RelayId, Role, codec};
 use tollgate_runtime::net::{self, TcpStream};
 use tollgate_transport::punch::{Call, Callback, FromMeeting, OnCall, ToMeeting, stun};
 use tollgate_transport::wire::{self, Deframer};
@@ -47,7 +47,7 @@ type Ringing = (Call, IpAddr, oneshot::Sender<u16>);
 struct Switchboard(Mutex<HashMap<RelayId, (mpsc::Sender<Ringing>, ConnectionCap)>>);
 
 /// Tells callers how their UDP ports look, on the same port number as the relay's TCP.
-pub(crate) async fn reflect(knock: Knock, address: SocketAddr) {
+pub(crate) async fn reflect(bridge_secret: BridgeSecret, address: SocketAddr) {
     let Ok(socket) = net::bind_udp(address).await else {
         return tracing::warn!(
             "UDP port {} is taken, so this relay is a poor meeting point",
@@ -57,7 +57,7 @@ pub(crate) async fn reflect(knock: Knock, address: SocketAddr) {
     let mut datagram = [0; stun::LONGEST_MESSAGE];
     loop {
         if let Ok((size, from)) = socket.recv_from(&mut datagram).await
-            && let Some(answer) = stun::answer(&datagram[..size], from, knock)
+            && let Some(answer) = stun::answer(&datagram[..size], from, bridge_secret)
         {
             let _ = socket.send_to(&answer, from).await;
         }
@@ -99,7 +99,7 @@ impl Rendezvous {
 
     /// Tries the asker's own door, and no other.
     pub(super) async fn call_back(&self, peer: &Peer, body: RecvStream) -> Result<Vec<u8>, Denial> {
-        let (port, pin, knock): Callback = admit(peer, body).await?;
+        let (port, pin, bridge_secret): Callback = admit(peer, body).await?;
         let door = SocketAddr::new(peer.address.to_canonical(), port);
         let config = &self.config;
         if !config.exit.may_contact(door.ip()) {
@@ -107,7 +107,7 @@ impl Rendezvous {
         }
         let greeting = async {
             let stream = TcpStream::connect(door, config.source).await.ok()?;
-            tls::connect_to_relay(stream, pin, knock).await.ok()
+            tls::connect_to_relay(stream, pin, bridge_secret).await.ok()
         };
         let greeted = timeout(PATIENCE / 2, greeting).await.ok().flatten();
         greeted.map(|_| Vec::new()).ok_or(Denial::Refused)

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWriteExt};
 use tokio_util::either::Either;
-use tollgate_protocol::{ByteCount, Digest, Knock};
+use tollgate_protocol::{BridgeSecret, ByteCount, Digest};
 use tollgate_session::{Resume, Sequence};
 use tollgate_transport::Transport;
 use tollgate_transport::resume::{Legs, REFUSED, Resumable};
@@ -36,9 +36,10 @@ impl Tickets {
         &self,
         mut stream: T,
         binding: Binding,
-        knock: Knock,
+        bridge_secret: BridgeSecret,
     ) -> Option<(impl Transport + use<T>, Option<Ticket>)> {
-        let Some((resume, length)) = Resumable::greeting(stream.fill_buf().await.ok()?, knock)
+        let Some((resume, length)) =
+            Resumable::greeting(stream.fill_buf().await.ok()?, bridge_secret)
         else {
             return Some((Either::Left(WriteThrough(stream)), None));
         };

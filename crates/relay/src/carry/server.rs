@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_limit::cpu::{CpuAccount, CpuLimit};
 use tollgate_limit::rate::Bucket;
-use tollgate_protocol::{Digest, Line};
+use tollgate_protocol::{Digest, IpPrefix};
 use tollgate_runtime::net::TcpListener;
 use tollgate_transport::monitor::Socket;
 use tollgate_transport::wire::{self, Binding};
@@ -112,7 +112,7 @@ impl Peer {
 impl Server {
     /// The [`Self::token`] of a relay with this identity.
     pub fn token_of(identity: &tls::Identity) -> Digest {
-        token_digest(format!("Bearer {}", identity.knock).as_bytes())
+        token_digest(format!("Bearer {}", identity.bridge_secret).as_bytes())
     }
 
     /// Accepts connections for ever.
@@ -133,7 +133,7 @@ impl Server {
 
     /// Serves a connection in a task of its own.
     pub fn admit(self: &Arc<Self>, socket: impl Socket, address: IpAddr) {
-        let Some(visit) = self.cpu_limit.enter(Line::of(address)) else { return };
+        let Some(visit) = self.cpu_limit.enter(IpPrefix::of(address)) else { return };
         let place = Arc::new(self.admission.enter(address));
         let transport = self.scheduler.monitor(socket);
         let server = self.clone();
@@ -161,7 +161,7 @@ impl Server {
         }
         tls.set_buffer_limit(Some(queue_bytes));
         let binding = tls::binding(tls).ok()?;
-        let greeting = self.tickets.receive(stream, binding, self.identity.knock);
+        let greeting = self.tickets.receive(stream, binding, self.identity.bridge_secret);
         let (stream, ticket) = timeout(HANDSHAKE_PATIENCE, greeting).await.ok()??;
         let handshake = h2::server::Builder::new()
             .max_concurrent_streams(wire::MAX_STREAMS)

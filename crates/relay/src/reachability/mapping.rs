@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use portmapper::{Client, Protocol};
 use tokio::time::timeout;
-use tollgate_protocol::Line;
+use tollgate_protocol::IpPrefix;
 
 use crate::Config;
 
@@ -20,7 +20,7 @@ impl Mapping {
     const PATIENCE: Duration = Duration::from_secs(4);
 
     /// A mapping whose outside is on `line`. Behind a second NAT, such as a carrier's, it is not.
-    pub async fn request(config: &Config, port: u16, line: Line) -> Option<Self> {
+    pub async fn request(config: &Config, port: u16, line: IpPrefix) -> Option<Self> {
         let port = NonZeroU16::new(port).filter(|_| config.map_port)?;
         let client =
             Client::new(portmapper::Config { protocol: Protocol::Tcp, ..Default::default() });
@@ -32,7 +32,7 @@ impl Mapping {
             *outside.wait_for(Option::is_some).await.ok()?
         };
         let address = SocketAddr::from(timeout(Self::PATIENCE, mapped).await.ok()??);
-        (Line::of(address.ip()) == line).then_some(Self { address, client })
+        (IpPrefix::of(address.ip()) == line).then_some(Self { address, client })
     }
 
     /// Resolves when the router withdraws or moves the mapping.

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::rpc::Request;
-use tollgate_protocol::{Contact, Line, Meet, Meeting, SecretKey, Signed, codec};
+use tollgate_protocol::{Contact, FindRendezvous, IpPrefix, Rendezvous, SecretKey, Signed, codec};
 use tollgate_transport::punch::{self, Callback, stun};
 use tollgate_transport::{Denial, Link, TunnelError, wire};
 use tollgate_uplink::{CallError, Uplink};
@@ -99,20 +99,24 @@ pub(crate) struct Host {
 pub(crate) struct Ingress {
     pub contact: Contact,
     pub reach: Reachability,
-    line: Line,
+    line: IpPrefix,
     opened: Instant,
     closed: CancellationToken,
     _open: DropGuard,
 }
 
 impl Ingress {
-    pub async fn open(relay: &Host, listening: SocketAddr, line: Line) -> Result<Self, Obstacle> {
+    pub async fn open(
+        relay: &Host,
+        listening: SocketAddr,
+        line: IpPrefix,
+    ) -> Result<Self, Obstacle> {
         let config = &relay.config;
         let closed = CancellationToken::new();
         let door = |address, via, reach| {
             let pin = relay.server.identity.pin;
-            let knock = relay.server.identity.knock;
-            let contact = Contact { relay: relay.key.id(), address, pin, knock, via };
+            let bridge_secret = relay.server.identity.bridge_secret;
+            let contact = Contact { relay: relay.key.id(), address, pin, bridge_secret, via };
             Self {
                 contact,
                 reach,
@@ -122,7 +126,7 @@ impl Ingress {
                 _open: closed.clone().drop_guard(),
             }
         };
-        if config.public_address.is_some_and(|stated| Line::of(stated.ip()) != line) {
+        if config.public_address.is_some_and(|stated| IpPrefix::of(stated.ip()) != line) {
             return Err(Obstacle::WrongAddress(line.first_address()));
         }
         let known = config.public_address.or(own_address(config, listening, line));
@@ -159,7 +163,7 @@ impl Ingress {
     }
 
     /// Whether to keep it. Punching is a last resort, so the other ways are tried again every hour.
-    pub fn still_serves(&self, line: Line) -> bool {
+    pub fn still_serves(&self, line: IpPrefix) -> bool {
         let is_stale =
             self.contact.via.is_some() && self.opened.elapsed() > Duration::from_secs(3600);
         self.line == line && !self.closed.is_cancelled() && !is_stale
@@ -184,32 +188,36 @@ fn keep(
 }
 
 /// Where the relay listens, if that is on the line where validators see it.
-fn own_address(config: &Config, listening: SocketAddr, line: Line) -> Option<SocketAddr> {
+fn own_address(config: &Config, listening: SocketAddr, line: IpPrefix) -> Option<SocketAddr> {
     let mut own = listening;
     if own.ip().is_unspecified() {
         let toward = SocketAddr::new(line.first_address(), listening.port());
         let source = config.source.filter(|source| source.is_ipv4() == toward.is_ipv4());
         own.set_ip(source.or_else(|| tollgate_runtime::net::local_ip_towards(toward).ok())?);
     }
-    (Line::of(own.ip()) == line).then_some(own)
+    (IpPrefix::of(own.ip()) == line).then_some(own)
 }
 
-async fn helpers(relay: &Host) -> Vec<Meeting> {
-    let request = Request::Meet(Signed::new(relay.uplink.network().id(), &relay.key, Meet));
+async fn helpers(relay: &Host) -> Vec<Rendezvous> {
+    let request = Request::FindRendezvous(Signed::new(
+        relay.uplink.network().id(),
+        &relay.key,
+        FindRendezvous,
+    ));
     let listings = relay.uplink.listings(&request).await.unwrap_or_default();
     let contacts = listings.iter().map(|listing| &listing.descriptor.unverified().contact);
     let contacts =
         contacts.filter(|it| it.via.is_none() && relay.config.exit.may_contact(it.address.ip()));
     contacts
         .take(8)
-        .map(|it| Meeting { address: it.address, pin: it.pin, knock: it.knock })
+        .map(|it| Rendezvous { address: it.address, pin: it.pin, bridge_secret: it.bridge_secret })
         .collect()
 }
 
 /// Whether anyone can connect to this port from outside, if any helper tried.
-async fn is_open(relay: &Host, helpers: &[Meeting], port: u16) -> Option<bool> {
+async fn is_open(relay: &Host, helpers: &[Rendezvous], port: u16) -> Option<bool> {
     const PATIENCE: Duration = Duration::from_secs(4);
-    let callback: Callback = (port, relay.server.identity.pin, relay.server.identity.knock);
+    let callback: Callback = (port, relay.server.identity.pin, relay.server.identity.bridge_secret);
     let ask = async |helper| {
         let link = Link::meet(helper, relay.config.source).await?;
         link.exchange(wire::CALLBACK_PATH, codec::encode(&callback).into()).await
@@ -233,7 +241,10 @@ async fn is_open(relay: &Host, helpers: &[Meeting], port: u16) -> Option<bool> {
 }
 
 /// Sorts meeting points so that those that answer STUN come first, and tells what kind the NAT is.
-async fn survey(config: &Config, helpers: Vec<Meeting>) -> Option<(Vec<Meeting>, Reachability)> {
+async fn survey(
+    config: &Config,
+    helpers: Vec<Rendezvous>,
+) -> Option<(Vec<Rendezvous>, Reachability)> {
     let socket = punch::bind_toward(helpers.first()?.address, config.source).await.ok()?;
     let mut seen = Vec::new();
     for helper in helpers {

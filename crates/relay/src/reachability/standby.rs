@@ -8,7 +8,7 @@ use h2::{RecvStream, SendStream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 use tollgate_limit::connections::ConnectionCap;
-use tollgate_protocol::Meeting;
+use tollgate_protocol::Rendezvous;
 use tollgate_transport::punch::{Call, FromMeeting, Hole, OnCall, ToMeeting};
 use tollgate_transport::wire::{self, Deframer};
 use tollgate_transport::{Link, TunnelError};
@@ -23,7 +23,7 @@ const MAX_CALLS: usize = 128;
 /// Stands by. The future that it returns answers calls until the meeting point is lost.
 pub(super) async fn start(
     relay: Host,
-    meeting: Meeting,
+    meeting: Rendezvous,
 ) -> Result<impl Future<Output = ()>, TunnelError> {
     let link = Link::meet(meeting, relay.config.source).await?;
     let (answer, send) = link.post(wire::STANDBY_PATH).await?;
@@ -52,7 +52,7 @@ impl Standby {
     async fn run(
         mut self,
         relay: &Host,
-        meeting: Meeting,
+        meeting: Rendezvous,
     ) -> Result<std::convert::Infallible, TunnelError> {
         let calls = ConnectionCap::new(MAX_CALLS);
         let (picked_up, mut pick_ups) = mpsc::channel(MAX_CALLS);
@@ -63,7 +63,7 @@ impl Standby {
                             message = self.hear() => {
                                 heard = Instant::now();
                                 if let FromMeeting::Ring(number, call, caller) = message?
-                                    && call.knows(relay.server.identity.knock)
+                                    && call.knows(relay.server.identity.bridge_secret)
                                     && relay.config.exit.may_contact(caller)
                                 {
             let picked_up = picked_up.clone();
@@ -96,7 +96,7 @@ impl Standby {
 
 async fn answer(
     relay: &Host,
-    meeting: Meeting,
+    meeting: Rendezvous,
     call: Call,
     caller: IpAddr,
     pick_up: impl FnOnce(u16) -> Option<()>,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
-use tollgate_protocol::{Claims, Fact, SecretKey, Signed, Transaction};
+use tollgate_protocol::{Claims, SecretKey, Signed, Transaction, TxResult};
 use tollgate_uplink::{Answer, Uplink};
 
 use super::{Earnings, ledger_time};
@@ -55,7 +55,8 @@ impl Claimer {
         let signed = Signed::new(self.uplink.network().id(), &self.key, claims.clone());
         let uplink = self.uplink.with_patience(CLAIM_HEDGE_DELAY);
         let answer = timeout(CLAIM_TIMEOUT, uplink.submit(Transaction::Claims(signed))).await;
-        let Ok(Ok(Answer { fact: Fact::Saved { epoch, refused, total }, .. })) = answer else {
+        let Ok(Ok(Answer { result: TxResult::Saved { epoch, refused, total }, .. })) = answer
+        else {
             let error = answer.ok().and_then(Result::err).map(tracing::field::display);
             tracing::debug!(
                 receipts = claims.receipts.len(),

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
-use tollgate_protocol::{Contact, Knock, Query, Transaction};
+use tollgate_protocol::{BridgeSecret, Contact, Query, Transaction};
 use tollgate_transport::{Denial, Ending, Options, Rejection, Target, Tunnel, TunnelError};
 
 use crate::world::*;
@@ -170,7 +170,8 @@ async fn a_relay_that_is_no_exit_forwards_to_a_relay_and_to_nothing_else() {
     let (outer, _) = world.user(&first, 15 * MB).await;
     assert_eq!(outer.open(&world.target()).await.unwrap_err(), Denial::NotAnExit.into());
     // Without its knock, a relay is just a web site whose key the client knows.
-    let web_site = Target::Relay(Contact { knock: Knock([0; 16]), ..exit.contact() });
+    let web_site =
+        Target::Relay(Contact { bridge_secret: BridgeSecret([0; 16]), ..exit.contact() });
     assert_eq!(outer.open(&web_site).await.unwrap_err(), Denial::Refused.into());
 
     let stream = outer.open(&Target::Relay(exit.contact())).await.unwrap();
@@ -194,7 +195,7 @@ async fn a_user_with_no_channel_reaches_the_ledger_within_a_ration_and_nothing_e
     assert!(matches!(ask(Request::Tip).await, Ok(Ok(Response::Tip(_)))));
     let Ok(Ok(Response::Network(file))) = ask(Request::Network).await else { panic!("no genesis") };
     assert_eq!(&file.genesis, world.network().genesis());
-    assert_eq!(ask(Request::Line).await, Ok(Err(RpcError::Forbidden)));
+    assert_eq!(ask(Request::IpPrefix).await, Ok(Err(RpcError::Forbidden)));
     let read = Request::Submit(Transaction::query(Query::Accounts(Vec::new())));
     let Ok(Ok(Response::GatewayKey(key))) = ask(Request::GatewayKey).await else {
         panic!("no key")

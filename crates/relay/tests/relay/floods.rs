@@ -62,7 +62,7 @@ async fn calls_that_lead_nowhere_do_not_keep_a_user_from_a_hidden_relay() {
         let flooder = links(&meeting.contact(), 40).await;
         let call = async |link: &Link| {
             let nonce: u128 = rand::random();
-            let ticket = Digest::of("tollgate/ticket/1", &(relay.contact().knock, nonce));
+            let ticket = Digest::of("tollgate/ticket/1", &(relay.contact().bridge_secret, nonce));
             let ticket = if knows_the_knock { ticket } else { Digest::ZERO };
             let call = Call { relay: relay.id(), port: 9, nonce, ticket };
             link.exchange(wire::CALL_PATH, codec::encode(&call).into()).await

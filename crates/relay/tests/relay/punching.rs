@@ -1,7 +1,7 @@
 //! Relays that take no connections. One that listens on 127.0.0.2 is seen at 127.0.0.1, where nothing
 //! answers, just as if it were behind NAT. The lab has the tests with real routers.
 
-use tollgate_protocol::{Contact, Knock};
+use tollgate_protocol::{BridgeSecret, Contact};
 use tollgate_relay::{Config, Reachability, Relay, RelayHooks};
 use tollgate_transport::{Options, Target, Tunnel, TunnelError};
 
@@ -32,7 +32,7 @@ async fn a_hidden_relay_is_reached_and_paid_through_a_hole_and_its_meeting_point
     tunnel.close().await;
     assert_eq!(meeting.overview().statement.carried_bytes.0, 0);
 
-    let guess = Contact { knock: Knock([0; 16]), ..relay.contact() };
+    let guess = Contact { bridge_secret: BridgeSecret([0; 16]), ..relay.contact() };
     let refused = Tunnel::connect(&guess, &Options::default()).await;
     assert!(matches!(refused, Err(TunnelError::Unreachable(_))));
     relay.stop().await.unwrap();

@@ -2,7 +2,7 @@
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tollgate_protocol::{Contact, Knock};
+use tollgate_protocol::{BridgeSecret, Contact};
 use tollgate_transport::{Options, Tunnel, TunnelError, tls};
 
 use crate::world::*;
@@ -28,7 +28,7 @@ async fn without_the_knock_there_is_only_a_web_site() {
         assert_eq!(response.headers()["content-type"], "text/html");
     }
 
-    let guess = Contact { knock: Knock([1; 16]), ..relay.contact() };
+    let guess = Contact { bridge_secret: BridgeSecret([1; 16]), ..relay.contact() };
     let refused = Tunnel::connect(&guess, &Options::default()).await;
     assert!(matches!(refused, Err(TunnelError::Handshake(_))));
 }

@@ -93,7 +93,11 @@ impl World {
         self.pay_for(&notes);
         let spend = Spend::new(self.network().id(), &notes, Purpose::Channel(relay));
         let proof = self.chain.submit(Transaction::Spend(spend));
-        assert!(matches!(proof.unverified().fact, Fact::Channels(_)), "{:?}", proof.unverified());
+        assert!(
+            matches!(proof.unverified().result, TxResult::Channels(_)),
+            "{:?}",
+            proof.unverified()
+        );
         Funding { key: notes[0].1.bind(Generation(0)), proof, signed: ByteCount::ZERO }
     }
 
@@ -102,12 +106,12 @@ impl World {
         let payer = key(3);
         let request = |(note, key): &(Note, SecretKey)| NoteRequest {
             denomination: note.denomination,
-            blinded: Blank::new(key, note.generation).blind(network),
+            blinded: BlindedNote::new(key, note.generation).blind(network),
         };
         let nonce = self.chain.state.lock().ledger.account(payer.id()).next_nonce;
         let action = Action::Withdraw(notes.iter().map(request).collect());
-        let order = Order { nonce, valid_through: Epoch(2), action };
-        self.chain.submit(Transaction::Order(Signed::new(network, &payer, order)));
+        let order = AccountTx { nonce, valid_through: Epoch(2), action };
+        self.chain.submit(Transaction::Account(Signed::new(network, &payer, order)));
     }
 
     pub async fn attach(
@@ -257,18 +261,18 @@ impl Chain {
                 let idle = Transaction::query(Query::Accounts(Vec::new()));
                 Response::Tip(self.submit(idle).checkpoint().clone())
             }
-            Request::Line => {
-                let line = Line::of([127, 0, 0, 1].into());
-                Response::Line(line, self.authority.certify(line.prefix()))
+            Request::IpPrefix => {
+                let line = IpPrefix::of([127, 0, 0, 1].into());
+                Response::IpPrefix(line, self.authority.certify(line.routed()))
             }
             Request::Announce(descriptor) => {
                 self.state.lock().descriptors.insert(descriptor.signer(), descriptor);
                 Response::Announced
             }
-            Request::Meet(_) => {
+            Request::FindRendezvous(_) => {
                 let descriptors = self.state.lock().descriptors.clone().into_values();
                 Response::Listings(
-                    descriptors.map(|descriptor| Listing { descriptor, standing: None }).collect(),
+                    descriptors.map(|descriptor| Listing { descriptor, payout: None }).collect(),
                 )
             }
             Request::Epoch(epoch) => {

@@ -8,8 +8,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    ByteCount, ChannelId, ChannelState, Checkpoint, Epoch, Network, Proof, Receipt, RelayId, Terms,
-    Verified,
+    ByteCount, ChannelId, ChannelState, ChannelTerms, Checkpoint, Epoch, Network, Proof, Receipt,
+    RelayId, Verified,
 };
 use tollgate_runtime::Instant;
 
@@ -37,7 +37,7 @@ impl Credentials {
         binding: Binding,
     ) -> Result<Self, Rejection> {
         let Attach { channel, proof, signature, receipt } = offer;
-        let state = *proof.unverified().fact.channel(*channel).ok_or(Rejection::BadProof)?;
+        let state = *proof.unverified().result.channel(*channel).ok_or(Rejection::BadProof)?;
         if state.terms.relay != relay {
             return Err(Rejection::OtherRelay);
         }
@@ -52,7 +52,7 @@ impl Credentials {
     }
 
     /// What the ledger certified.
-    pub fn terms(&self) -> Terms {
+    pub fn terms(&self) -> ChannelTerms {
         self.state.terms
     }
 
@@ -65,7 +65,7 @@ impl Credentials {
 /// What is kept on disk of a channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StoredChannel {
-    pub(super) terms: Terms,
+    pub(super) terms: ChannelTerms,
     pub(super) paid: ByteCount,
     /// Its newest receipt, unless that is of no more use.
     pub receipt: Option<Receipt>,
@@ -159,9 +159,9 @@ impl Sessions {
 
     /// Takes the ledger's fresh answer about a channel. A session that has been signing below the
     /// saved total loses the channel, and gets it back with the proof.
-    pub fn handle_lookup(&mut self, terms: Terms, proof: Proof) {
+    pub fn handle_lookup(&mut self, terms: ChannelTerms, proof: Proof) {
         // Once the ledger has forgotten a channel, its key can open another, to any relay.
-        let state = proof.unverified().fact.channel(terms.id).filter(|it| it.terms == terms);
+        let state = proof.unverified().result.channel(terms.id).filter(|it| it.terms == terms);
         let is_over = state.is_none_or(|state| state.closed);
         let saved = state.map_or(ByteCount::ZERO, |state| state.saved);
         let is_behind = saved > self.channel(terms).account.paid;
@@ -189,7 +189,7 @@ impl Sessions {
 
     /// A prober has disclosed this channel as its own, and wants its change. It may never have been
     /// shown here, and its record makes sure that it cannot be afterwards.
-    pub fn handle_disclosed(&mut self, terms: Terms, time: LedgerTime) {
+    pub fn handle_disclosed(&mut self, terms: ChannelTerms, time: LedgerTime) {
         self.channel(terms);
         self.handle_dead(terms.id);
         self.book.handle_close(terms.id, time);
@@ -308,7 +308,7 @@ impl Sessions {
     }
 
     /// A channel's record, which is made if there is none.
-    fn channel(&mut self, terms: Terms) -> &mut Channel {
+    fn channel(&mut self, terms: ChannelTerms) -> &mut Channel {
         self.channels.entry(terms.id).or_insert_with(|| {
             let unused =
                 StoredChannel { terms, paid: ByteCount::ZERO, receipt: None, is_closed: false };

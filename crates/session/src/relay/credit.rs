@@ -17,7 +17,7 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_protocol::{ByteCount, Params, Rate, Terms};
+use tollgate_protocol::{ByteCount, ChannelTerms, Params, Rate};
 
 use crate::Ending;
 
@@ -72,7 +72,7 @@ impl CreditRule {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Account {
     /// The channel.
-    pub terms: Terms,
+    pub terms: ChannelTerms,
     /// Its highest total.
     pub paid: ByteCount,
     /// What its window has grown by: its own payments, and those of the channels it succeeded.
@@ -83,7 +83,7 @@ pub struct Account {
 
 impl Account {
     /// A channel with no history beyond this total.
-    pub fn new(terms: Terms, paid: ByteCount) -> Self {
+    pub fn new(terms: ChannelTerms, paid: ByteCount) -> Self {
         Self { terms, paid, standing: paid, debt: ByteCount::ZERO }
     }
 

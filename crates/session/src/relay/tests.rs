@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use proptest::prelude::*;
 use tollgate_protocol::{
-    ChannelState, Checkpoint, Digest, Epoch, NetworkId, Params, Rate, Receipt, RelayId, SecretKey,
-    Terms, Timestamp,
+    ChannelState, ChannelTerms, Checkpoint, Digest, Epoch, NetworkId, Params, Rate, Receipt,
+    RelayId, SecretKey, Timestamp,
 };
 
 use super::*;
@@ -33,11 +33,11 @@ fn relay(stored: Vec<StoredChannel>) -> Sessions {
     Sessions::new(book, CreditRule::new(&params, Rate::mbps(50)), stored)
 }
 
-fn terms(id: ChannelId, deposit: u64) -> Terms {
-    Terms { id, relay: RELAY, deposit: ByteCount(deposit), expires: Epoch(9) }
+fn terms(id: ChannelId, deposit: u64) -> ChannelTerms {
+    ChannelTerms { id, relay: RELAY, deposit: ByteCount(deposit), expires: Epoch(9) }
 }
 
-fn as_opened(terms: Terms) -> Credentials {
+fn as_opened(terms: ChannelTerms) -> Credentials {
     let state = ChannelState { terms, saved: ByteCount::ZERO, closed: false };
     Credentials { state, checkpoint: CHECKPOINT, receipt: None }
 }
@@ -79,7 +79,7 @@ impl Pair {
         }
     }
 
-    fn reconnect(&mut self, terms: Terms) {
+    fn reconnect(&mut self, terms: ChannelTerms) {
         self.relay.close(self.id);
         self.id = self.relay.open(self.now);
         self.relay.handle_attach(self.id, Ok(&as_opened(terms)), TIME, self.now).unwrap();
@@ -293,8 +293,12 @@ fn a_client_that_does_not_yield_an_expired_channel_has_no_credit_and_is_ended_in
 #[test]
 fn a_spent_channel_stays_spent_when_its_own_return_makes_a_full_table_forget() {
     let numbered = |number: usize| terms(ChannelId(Digest::of("test", &number).0), 1 << 20);
-    let spent =
-        |terms: Terms| StoredChannel { terms, paid: terms.deposit, receipt: None, is_closed: true };
+    let spent = |terms: ChannelTerms| StoredChannel {
+        terms,
+        paid: terms.deposit,
+        receipt: None,
+        is_closed: true,
+    };
     let mut relay = relay((0..channels::MAX_KNOWN_CHANNELS).map(numbered).map(spent).collect());
     relay.handle_height(1);
     let id = relay.open(Instant::now());

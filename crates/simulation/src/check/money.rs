@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tollgate_client::Hops;
 use tollgate_ledger::{Executed, Ledger, Settlement};
-use tollgate_protocol::{ByteCount, Epoch, Fact, Receipt, Terms, Transaction};
+use tollgate_protocol::{ByteCount, ChannelTerms, Epoch, Receipt, Transaction, TxResult};
 use tollgate_wallet::ChannelRecord;
 
 use super::{Property, Record};
@@ -18,7 +18,7 @@ pub struct Channel {
     pub relay: usize,
     /// `None` for a prober's, and until its owner has been seen with it.
     pub user: Option<usize>,
-    terms: Terms,
+    terms: ChannelTerms,
     pub signed: u64,
     pub signed_at: Option<Duration>,
     /// Its wallet has it open. A wallet that merely forgets it does not clear this.
@@ -59,7 +59,7 @@ impl Channel {
 }
 
 impl Record {
-    pub fn handle_signed(&mut self, user: Option<usize>, terms: &Terms, total: ByteCount) {
+    pub fn handle_signed(&mut self, user: Option<usize>, terms: &ChannelTerms, total: ByteCount) {
         let Some(channel) = self.channels.get_mut(&terms.id) else {
             return self
                 .violate(Property::Overpayment, format!("{:.8} was never opened", terms.id));
@@ -107,11 +107,11 @@ impl Record {
     pub fn handle_block(&mut self, ledger: &Ledger, sent: &[Transaction], executed: &Executed) {
         self.epoch = executed.checkpoint.epoch;
         for (transaction, outcome) in sent.iter().zip(&executed.outcomes) {
-            match (transaction, &outcome.fact) {
-                (Transaction::Spend(_), Fact::Channels(opened)) => {
+            match (transaction, &outcome.result) {
+                (Transaction::Spend(_), TxResult::Channels(opened)) => {
                     opened.iter().flatten().for_each(|state| self.handle_opened(state.terms));
                 }
-                (Transaction::Claims(claims), Fact::Saved { refused, .. }) => {
+                (Transaction::Claims(claims), TxResult::Saved { refused, .. }) => {
                     for (place, receipt) in (0..).zip(&claims.unverified().receipts) {
                         if refused.iter().all(|(at, _)| *at != place)
                             && let Some(channel) = self.channels.get_mut(&receipt.channel)
@@ -153,7 +153,7 @@ impl Record {
         }
     }
 
-    fn handle_opened(&mut self, terms: Terms) {
+    fn handle_opened(&mut self, terms: ChannelTerms) {
         let relay = self.place_of(terms.relay);
         self.channels.entry(terms.id).or_insert(Channel {
             relay,

@@ -139,7 +139,7 @@ impl Layout {
             measurer: MeasurerConfig { link_mbps, ..Default::default() },
             ..Default::default()
         };
-        self.add("prober", &config, &config.key, api, rules.seat_stake + SEAT_FLOAT).map(drop)
+        self.add("prober", &config, &config.key, api, rules.prober_stake + SEAT_FLOAT).map(drop)
     }
 
     fn client(&mut self, ports: &mut Ports) -> anyhow::Result<()> {

@@ -1,7 +1,7 @@
 //! Putting an order through the log exactly once, beside a client that uses the same account.
 
 use anyhow::bail;
-use tollgate_protocol::{AccountState, Action, Fact, Refusal, SecretKey};
+use tollgate_protocol::{AccountState, Action, Refusal, SecretKey, TxResult};
 use tollgate_uplink::{CallError, Uplink};
 
 use super::persist;
@@ -21,8 +21,8 @@ pub(super) async fn place(
         }
     };
     match answer {
-        Ok(answer) => match answer.fact {
-            Fact::Accounts(mut accounts) => accounts.pop().ok_or(CallError::Forged.into()),
+        Ok(answer) => match answer.result {
+            TxResult::Accounts(mut accounts) => accounts.pop().ok_or(CallError::Forged.into()),
             _ => bail!(CallError::Forged),
         },
         Err(error @ CallError::Refused(_)) => bail!("{error}; nothing was changed"),
@@ -42,7 +42,7 @@ mod tests {
     use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
     use tollgate_protocol::testing::Authority;
     use tollgate_protocol::{
-        AccountId, Allocation, Amount, Order, Params, Signed, Timestamp, Transaction,
+        AccountId, AccountTx, Allocation, Amount, Params, Signed, Timestamp, Transaction,
     };
     use tollgate_uplink::Route;
 
@@ -66,13 +66,13 @@ mod tests {
             let Ok(Request::Submit(own)) = rpc::decode_request(&request) else { panic!() };
             let network = self.authority.network();
             let (ledger, height, orders) = &mut *self.ledger.lock().unwrap();
-            let is_order = matches!(own, Transaction::Order(_));
+            let is_order = matches!(own, Transaction::Account(_));
             (*height, *orders) = (*height + 1, *orders + u64::from(is_order));
             let rival = (is_order && *orders != 2).then(|| {
                 let action = Action::Transfer { to: ELSEWHERE, amount: Amount(1 << 20) };
                 let nonce = ledger.account(self.key.id()).next_nonce;
-                let order = Order { nonce, valid_through: Default::default(), action };
-                Transaction::Order(Signed::new(network.id(), &self.key, order))
+                let order = AccountTx { nonce, valid_through: Default::default(), action };
+                Transaction::Account(Signed::new(network.id(), &self.key, order))
             });
             let checked = Transaction::check_all(network, rival.into_iter().chain([own]).collect());
             let mut executed = ledger.execute(&Block {

@@ -102,5 +102,8 @@ fn every_page_agrees_with_the_ledger() {
     assert_eq!(page.one("spent"), total(&rows, "paid_bytes"));
 
     let (network, _) = tollgate_config::load_network(&net.path("network.toml")).unwrap();
-    assert_eq!(Figures::of(&net.all("prober")[0], "/").one("stake"), network.params().seat_stake.0);
+    assert_eq!(
+        Figures::of(&net.all("prober")[0], "/").one("stake"),
+        network.params().prober_stake.0
+    );
 }

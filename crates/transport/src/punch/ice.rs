@@ -8,7 +8,7 @@ use is::stun::{StunMessage, StunPacket};
 use is::{Candidate, IceAgent, IceAgentEvent, IceCreds, Protocol};
 use tokio::net::UdpSocket;
 use tokio::time::{Instant, timeout_at};
-use tollgate_protocol::{Digest, Knock, Line};
+use tollgate_protocol::{BridgeSecret, Digest, IpPrefix};
 
 use super::stun::LONGEST_MESSAGE;
 
@@ -28,13 +28,13 @@ pub(super) async fn punch(
     socket: &UdpSocket,
     side: Side,
     peer: SocketAddr,
-    knock: Knock,
+    bridge_secret: BridgeSecret,
     nonce: u128,
 ) -> io::Result<SocketAddr> {
     let local = socket.local_addr()?;
     let is_caller = side == Side::Caller;
-    let mut agent = IceAgent::new(credentials(knock, nonce, is_caller));
-    agent.set_remote_credentials(credentials(knock, nonce, !is_caller));
+    let mut agent = IceAgent::new(credentials(bridge_secret, nonce, is_caller));
+    agent.set_remote_credentials(credentials(bridge_secret, nonce, !is_caller));
     agent.set_controlling(is_caller);
     agent.set_timing_advance(Duration::from_millis(5));
     agent.set_initial_stun_rto(Duration::from_millis(100));
@@ -66,7 +66,7 @@ pub(super) async fn punch(
         };
         let (size, source) = peeked?;
         // A relay is scored for its line, so it may not answer from another.
-        let is_peer = !is_caller || Line::of(source.ip()) == Line::of(peer.ip());
+        let is_peer = !is_caller || IpPrefix::of(source.ip()) == IpPrefix::of(peer.ip());
         match StunMessage::parse(&datagram[..size]) {
             Ok(message) if is_peer => {
                 let packet =
@@ -83,8 +83,8 @@ pub(super) async fn punch(
     Err(io::Error::new(io::ErrorKind::TimedOut, "the two NATs let nothing through"))
 }
 
-fn credentials(knock: Knock, nonce: u128, is_caller: bool) -> IceCreds {
-    let secret = Digest::of("tollgate/ice/1", &(knock, nonce, is_caller)).to_string();
+fn credentials(bridge_secret: BridgeSecret, nonce: u128, is_caller: bool) -> IceCreds {
+    let secret = Digest::of("tollgate/ice/1", &(bridge_secret, nonce, is_caller)).to_string();
     // The lengths that browsers use.
     IceCreds { ufrag: secret[..4].into(), pass: secret[4..28].into() }
 }
@@ -98,15 +98,15 @@ mod tests {
         let bind = || UdpSocket::bind("127.0.0.1:0");
         let caller = bind().await.unwrap();
         let relay = bind().await.unwrap();
-        let knock = Knock([1; 16]);
+        let bridge_secret = BridgeSecret([1; 16]);
         let near = caller.local_addr().unwrap();
         let far = relay.local_addr().unwrap();
         let call = async {
             caller.recv(&mut [0; LONGEST_MESSAGE]).await.unwrap();
-            assert_eq!(punch(&caller, Side::Caller, far, knock, 7).await.unwrap(), far);
+            assert_eq!(punch(&caller, Side::Caller, far, bridge_secret, 7).await.unwrap(), far);
             caller.send_to(b"the first QUIC packet", far).await.unwrap();
         };
-        let (answered, ()) = tokio::join!(punch(&relay, Side::Relay, near, knock, 7), call);
+        let (answered, ()) = tokio::join!(punch(&relay, Side::Relay, near, bridge_secret, 7), call);
         assert_eq!(answered.unwrap(), near);
     }
 }

@@ -27,7 +27,9 @@ use std::net::{IpAddr, SocketAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::net::UdpSocket;
-use tollgate_protocol::{Contact, Digest, Knock, Meeting, RelayId, Signature, Statement, codec};
+use tollgate_protocol::{
+    BridgeSecret, Contact, Digest, RelayId, Rendezvous, Signature, Statement, codec,
+};
 use tollgate_runtime::net;
 
 use crate::monitor::Socket;
@@ -50,8 +52,8 @@ pub struct Call {
 
 impl Call {
     /// Whether the caller knew this knock.
-    pub fn knows(&self, knock: Knock) -> bool {
-        self.ticket == ticket(knock, self.nonce)
+    pub fn knows(&self, bridge_secret: BridgeSecret) -> bool {
+        self.ticket == ticket(bridge_secret, self.nonce)
     }
 }
 
@@ -84,7 +86,7 @@ impl Statement for OnCall {
 }
 
 /// The body of a `POST` to [`wire::CALLBACK_PATH`]: connect to this port of mine, and find this relay.
-pub type Callback = (u16, Digest, Knock);
+pub type Callback = (u16, Digest, BridgeSecret);
 
 /// A UDP socket that is ready for one call.
 #[derive(Debug)]
@@ -97,7 +99,7 @@ pub struct Hole {
 impl Hole {
     /// Opens a socket, and asks the meeting point what its port looks like. With no answer it guesses
     /// that the port is unchanged, as most routers leave it.
-    pub async fn open(meeting: Meeting, source: Option<IpAddr>) -> io::Result<Self> {
+    pub async fn open(meeting: Rendezvous, source: Option<IpAddr>) -> io::Result<Self> {
         let socket = bind_toward(meeting.address, source).await?;
         let seen = stun::ask(&socket, meeting).await;
         Ok(Self { port: seen.unwrap_or(socket.local_addr()?).port(), socket })
@@ -111,7 +113,8 @@ impl Hole {
         identity: &Identity,
     ) -> io::Result<impl Socket + use<>> {
         let caller = SocketAddr::new(caller, call.port);
-        ice::punch(&self.socket, ice::Side::Relay, caller, identity.knock, call.nonce).await?;
+        ice::punch(&self.socket, ice::Side::Relay, caller, identity.bridge_secret, call.nonce)
+            .await?;
         quic::accept(self.socket, identity).await
     }
 }
@@ -127,24 +130,31 @@ pub async fn bind_toward(peer: SocketAddr, source: Option<IpAddr>) -> io::Result
 
 pub(crate) async fn call(
     contact: &Contact,
-    meeting: Meeting,
+    meeting: Rendezvous,
     source: Option<IpAddr>,
 ) -> Result<Box<dyn Transport>, TunnelError> {
     let unreachable = |error: &dyn std::error::Error| TunnelError::Unreachable(error.to_string());
     let (link, hole) = tokio::join!(Link::meet(meeting, source), Hole::open(meeting, source));
     let Hole { socket, port } = hole.map_err(|it| unreachable(&it))?;
     let nonce = tollgate_runtime::random();
-    let call = Call { relay: contact.relay, port, nonce, ticket: ticket(contact.knock, nonce) };
+    let call =
+        Call { relay: contact.relay, port, nonce, ticket: ticket(contact.bridge_secret, nonce) };
     let answer = link?.exchange(wire::CALL_PATH, codec::encode(&call).into()).await;
     let port = codec::decode(&answer.map_err(|it| unreachable(&it))?, size_of::<u16>())?;
     let connect = async {
         let relay = SocketAddr::new(contact.address.ip(), port);
-        let relay = ice::punch(&socket, ice::Side::Caller, relay, contact.knock, nonce).await?;
-        quic::connect(socket, relay, Pinned { pin: contact.pin, knock: Some(contact.knock) }).await
+        let relay =
+            ice::punch(&socket, ice::Side::Caller, relay, contact.bridge_secret, nonce).await?;
+        quic::connect(
+            socket,
+            relay,
+            Pinned { pin: contact.pin, bridge_secret: Some(contact.bridge_secret) },
+        )
+        .await
     };
     Ok(Box::new(connect.await.map_err(|it| unreachable(&it))?))
 }
 
-fn ticket(knock: Knock, nonce: u128) -> Digest {
-    Digest::of("tollgate/ticket/1", &(knock, nonce))
+fn ticket(bridge_secret: BridgeSecret, nonce: u128) -> Digest {
+    Digest::of("tollgate/ticket/1", &(bridge_secret, nonce))
 }

@@ -131,7 +131,7 @@ mod tests {
         let far = bind().await;
         let identity = Identity::of(&SecretKey::generate());
         let relay = far.local_addr().unwrap();
-        let pinned = Pinned { pin: identity.pin, knock: None };
+        let pinned = Pinned { pin: identity.pin, bridge_secret: None };
         let call = async {
             let mut caller = connect(near, relay, pinned).await.unwrap();
             caller.write_u8(0).await.unwrap();

@@ -8,33 +8,33 @@ use is::stun::{StunMessage, TransId};
 use is::{DefaultSha1HmacProvider, Sha1HmacProvider};
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
-use tollgate_protocol::{Knock, Meeting};
+use tollgate_protocol::{BridgeSecret, Rendezvous};
 
 /// Longer than any message that is used here.
 pub const LONGEST_MESSAGE: usize = 512;
 
 /// The answer to a datagram, if it deserves one. It is shorter than the request.
-pub fn answer(datagram: &[u8], from: SocketAddr, knock: Knock) -> Option<Vec<u8>> {
+pub fn answer(datagram: &[u8], from: SocketAddr, bridge_secret: BridgeSecret) -> Option<Vec<u8>> {
     let request = StunMessage::parse(datagram).ok().filter(StunMessage::is_binding_request)?;
     let reply = StunMessage::binding_reply(request.trans_id(), from);
-    request.verify(&knock.0, hmac).then(|| encode(reply, knock))?
+    request.verify(&bridge_secret.0, hmac).then(|| encode(reply, bridge_secret))?
 }
 
 /// The address at which a meeting point sees this socket, if it answers within a second.
-pub async fn ask(socket: &UdpSocket, meeting: Meeting) -> Option<SocketAddr> {
+pub async fn ask(socket: &UdpSocket, meeting: Rendezvous) -> Option<SocketAddr> {
     let id = TransId::new();
     let [ours, theirs] = tollgate_runtime::random::<[u16; 2]>();
     let username = format!("{theirs:04x}:{ours:04x}");
     let request =
         StunMessage::binding_request(&username, id, true, tollgate_runtime::random(), 1, false);
-    let request = encode(request, meeting.knock)?;
+    let request = encode(request, meeting.bridge_secret)?;
     let reply = async || {
         let mut datagram = [0; LONGEST_MESSAGE];
         loop {
             let size = socket.recv(&mut datagram).await.ok()?;
             if let Ok(reply) = StunMessage::parse(&datagram[..size])
                 && reply.trans_id() == id
-                && reply.verify(&meeting.knock.0, hmac)
+                && reply.verify(&meeting.bridge_secret.0, hmac)
             {
                 return reply.mapped_address();
             }
@@ -49,9 +49,9 @@ pub async fn ask(socket: &UdpSocket, meeting: Meeting) -> Option<SocketAddr> {
     None
 }
 
-fn encode(message: StunMessage<'_>, knock: Knock) -> Option<Vec<u8>> {
+fn encode(message: StunMessage<'_>, bridge_secret: BridgeSecret) -> Option<Vec<u8>> {
     let mut bytes = vec![0; LONGEST_MESSAGE];
-    let size = message.to_bytes(Some(&knock.0), &mut bytes, hmac).ok()?;
+    let size = message.to_bytes(Some(&bridge_secret.0), &mut bytes, hmac).ok()?;
     bytes.truncate(size);
     Some(bytes)
 }
@@ -66,14 +66,14 @@ mod tests {
 
     #[test]
     fn only_a_request_with_the_knock_is_answered_and_never_at_greater_length() {
-        let knock = Knock([1; 16]);
+        let bridge_secret = BridgeSecret([1; 16]);
         let from = ([192, 0, 2, 1], 9).into();
         let request = StunMessage::binding_request("a:b", TransId::new(), true, 1, 1, false);
-        let request = encode(request, knock).unwrap();
-        let reply = answer(&request, from, knock).unwrap();
+        let request = encode(request, bridge_secret).unwrap();
+        let reply = answer(&request, from, bridge_secret).unwrap();
         assert_eq!(StunMessage::parse(&reply).unwrap().mapped_address(), Some(from));
         assert!(reply.len() <= request.len());
-        assert_eq!(answer(&request, from, Knock([2; 16])), None);
-        assert_eq!(answer(&reply, from, knock), None);
+        assert_eq!(answer(&request, from, BridgeSecret([2; 16])), None);
+        assert_eq!(answer(&reply, from, bridge_secret), None);
     }
 }

@@ -18,8 +18,8 @@ use tollgate_ledger::{Executed, Ledger};
 use tollgate_limit::rate::{Bucket, Limit};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Action, Amount, Body, Challenge, Checked, Line, Params, Prefix, ProofOfWork, PublicKey,
-    Purpose, Role, Timestamp, Transaction, Verified,
+    Action, Amount, Body, Challenge, Checked, IpPrefix, Params, ProofOfWork, PublicKey, Purpose,
+    Role, RoutedPrefix, Timestamp, Transaction, Verified,
 };
 
 use crate::Allowance;
@@ -58,7 +58,7 @@ pub enum Pool {
 /// Where a request came from, and the work that came with it.
 #[derive(Clone, Copy, Debug)]
 pub struct Origin {
-    pub address: Line,
+    pub address: IpPrefix,
     pub proof: Option<ProofOfWork>,
 }
 
@@ -68,7 +68,7 @@ pub enum Payment {
     /// From this address's allowance in this pool.
     Allowance {
         pool: Pool,
-        address: Line,
+        address: IpPrefix,
         cost_us: u64,
     },
     Reserve,
@@ -88,8 +88,8 @@ pub struct Charges {
 
 /// One pool's limits. An IPv6 /48 is free to have and holds 256 addresses, so it has a limit too.
 struct Allowances {
-    addresses: Limit<Line>,
-    prefixes: Limit<Prefix>,
+    addresses: Limit<IpPrefix>,
+    prefixes: Limit<RoutedPrefix>,
 }
 
 impl Allowances {
@@ -101,20 +101,20 @@ impl Allowances {
         }
     }
 
-    fn is_open(&self, address: Line, now: Duration) -> bool {
+    fn is_open(&self, address: IpPrefix, now: Duration) -> bool {
         self.addresses.is_open(address, now)
-            && self.prefixes.is_open(address.prefix(), now)
+            && self.prefixes.is_open(address.routed(), now)
             && !self.prefixes.is_saturated(now)
     }
 
-    fn charge(&self, address: Line, cost_us: u64, now: Duration) {
+    fn charge(&self, address: IpPrefix, cost_us: u64, now: Duration) {
         self.addresses.charge(address, cost_us as usize, now);
-        self.prefixes.charge(address.prefix(), cost_us as usize, now);
+        self.prefixes.charge(address.routed(), cost_us as usize, now);
     }
 
-    fn refund(&self, address: Line, paid_us: u64) {
+    fn refund(&self, address: IpPrefix, paid_us: u64) {
         self.addresses.refund(address, paid_us as usize);
-        self.prefixes.refund(address.prefix(), paid_us as usize);
+        self.prefixes.refund(address.routed(), paid_us as usize);
     }
 }
 
@@ -122,7 +122,9 @@ impl Pool {
     pub fn of(transaction: &Transaction) -> Self {
         let pays = match transaction {
             Transaction::Spend(spend) => !matches!(spend.purpose, Purpose::Deposit(_)),
-            Transaction::Order(order) => !matches!(order.unverified().action, Action::Withdraw(_)),
+            Transaction::Account(order) => {
+                !matches!(order.unverified().action, Action::Withdraw(_))
+            }
             _ => false,
         };
         if pays { Self::Payments } else { Self::Feeless }
@@ -170,7 +172,7 @@ impl Charges {
     }
 
     /// Charges an allowance, for a cost that may have become known only later.
-    pub fn charge(&self, pool: Pool, address: Line, cost_us: u64, now: Duration) {
+    pub fn charge(&self, pool: Pool, address: IpPrefix, cost_us: u64, now: Duration) {
         self.pools[pool as usize].charge(address, cost_us, now);
     }
 
@@ -200,7 +202,7 @@ impl Charges {
             let Ok(body) = &checked.body else { continue };
             let (sender, role) = match body {
                 Body::Claims { sender, .. } => (sender.key(), Role::Relay),
-                Body::Reports { seat, .. } => (seat.key(), Role::Seat),
+                Body::Reports { prober: seat, .. } => (seat.key(), Role::Prober),
                 _ => continue,
             };
             let (Some(stake), Some(cost_us)) = (ledger.stake(sender, role), body.bonded_cost_us())
@@ -230,7 +232,10 @@ mod tests {
     }
 
     fn origin(number: u32) -> Origin {
-        Origin { address: Line::of(std::net::Ipv4Addr::from_bits(number << 8).into()), proof: None }
+        Origin {
+            address: IpPrefix::of(std::net::Ipv4Addr::from_bits(number << 8).into()),
+            proof: None,
+        }
     }
 
     /// The microseconds that so many addresses get for nothing in each second of a minute's flood.
@@ -260,7 +265,7 @@ mod tests {
     fn a_whole_ipv6_prefix_gets_a_tenth_of_the_total() {
         let charges = charges();
         let is_free = |request: &u16| {
-            let address = Line::of([0x2001, 0xdb8, 1, request << 8, 0, 0, 0, 1].into());
+            let address = IpPrefix::of([0x2001, 0xdb8, 1, request << 8, 0, 0, 0, 1].into());
             let now = MINUTE * u32::from(*request) / 60_000;
             charges.collect(Pool::Feeless, Origin { address, proof: None }, 1_000, now).is_ok()
         };

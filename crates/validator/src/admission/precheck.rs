@@ -22,18 +22,18 @@ pub fn screen(ledger: &Ledger, transaction: &Transaction) -> Result<(), Refusal>
             let seated = roster.and_then(|roster| roster.seat_place(reports.signer()));
             seated.map(drop).ok_or(Refusal::NotDrawn)
         }
-        Transaction::Order(order) => {
+        Transaction::Account(order) => {
             let unused = ledger.account(order.signer::<AccountId>()) == AccountState::default();
             if !unused || ledger.has_executed(transaction.digest()) {
                 return Ok(());
             }
             let needed = match &order.unverified().action {
                 Action::Unbond(_) | Action::Collect => return Err(Refusal::NotBonded),
-                Action::Approve(_) | Action::Evict(_) => return Err(Refusal::NotSitting),
+                Action::Approve(_) | Action::Evict(_) => return Err(Refusal::NotInCommittee),
                 Action::Withdraw(notes) => notes.iter().map(|it| it.denomination.value()).sum(),
                 Action::Transfer { amount: needed, .. }
                 | Action::Relay { stake: needed, .. }
-                | Action::Seat { stake: needed, .. }
+                | Action::Prober { stake: needed, .. }
                 | Action::Validator { stake: needed, .. } => *needed,
             };
             Err(Refusal::InsufficientFunds { needed, available: Amount::ZERO })

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tollgate_protocol::{Action, Digest, Line, PublicKey, Query, Transaction};
+use tollgate_protocol::{Action, Digest, IpPrefix, PublicKey, Query, Transaction};
 
 use crate::admission::backlog::Ticket;
 use crate::admission::fair_queue::FairQueue;
@@ -38,7 +38,7 @@ pub enum Sender {
     Staked(PublicKey),
     /// Many people share a line, or a relay that forwards for them. Counting each kind of
     /// transaction apart keeps one's flood of claims from holding up another's new channel.
-    Stranger(Line, Kind),
+    Stranger(IpPrefix, Kind),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -104,7 +104,7 @@ impl Kind {
     pub fn of(transaction: &Transaction) -> Self {
         match transaction {
             Transaction::Spend(_) => Self::Spend,
-            Transaction::Order(_) => Self::Order,
+            Transaction::Account(_) => Self::Order,
             Transaction::Query { .. } => Self::Query,
             _ => Self::Other,
         }
@@ -193,7 +193,7 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
             SIGNATURE * claims.unverified().receipts.len() + claims.unverified().close.len()
         }
         Transaction::Spend(spend) => NOTE * spend.notes.len(),
-        Transaction::Order(order) => match &order.unverified().action {
+        Transaction::Account(order) => match &order.unverified().action {
             Action::Withdraw(notes) => MARK * notes.len(),
             _ => 0,
         },

@@ -105,7 +105,7 @@ impl Intake {
         }
         let signer: Option<(PublicKey, Role)> = match &transaction {
             Transaction::Claims(claims) => Some((claims.signer(), Role::Relay)),
-            Transaction::Reports(reports) => Some((reports.signer(), Role::Seat)),
+            Transaction::Reports(reports) => Some((reports.signer(), Role::Prober)),
             _ => None,
         };
         let staked = {

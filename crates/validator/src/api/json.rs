@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tollgate_ledger::Candidate;
 use tollgate_protocol::rpc::{self, RpcError};
-use tollgate_protocol::{ChannelId, Epoch, Line, Measurement, Payout};
+use tollgate_protocol::{ChannelId, Epoch, IpPrefix, Measurement, Payout};
 
 use crate::Settled;
 use crate::api::state::Desk;
@@ -46,7 +46,7 @@ pub fn routes() -> Router<Desk> {
 /// Makes any validator a seed, from which a node with an old network file learns of the others.
 async fn endpoints(
     desk: State<Desk>,
-    Extension(from): Extension<Line>,
+    Extension(from): Extension<IpPrefix>,
 ) -> Result<Json<Value>, Failure> {
     match desk.validator.answer(rpc::Request::Network, from).await? {
         rpc::Response::Network(file) => Ok(Json(json!(file.endpoints))),
@@ -91,7 +91,7 @@ async fn validators(desk: State<Desk>) -> Result<Json<Value>, Failure> {
 
 async fn table<R: Listed>(
     desk: State<Desk>,
-    Extension(from): Extension<Line>,
+    Extension(from): Extension<IpPrefix>,
     Path(epoch): Path<Epoch>,
     Query(selection): Query<Selection>,
 ) -> Result<Response, Failure> {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tollgate_protocol::Line;
+use tollgate_protocol::IpPrefix;
 
 #[derive(Clone)]
 pub struct Budget(Arc<Mutex<Accounts>>);
@@ -15,13 +15,13 @@ pub struct Budget(Arc<Mutex<Accounts>>);
 struct Accounts {
     capacity: usize,
     free: usize,
-    held: BTreeMap<Line, usize>,
+    held: BTreeMap<IpPrefix, usize>,
 }
 
 /// Given back when it is dropped.
 pub struct Grant {
     budget: Budget,
-    line: Line,
+    line: IpPrefix,
     amount: usize,
 }
 
@@ -31,11 +31,11 @@ impl Budget {
     }
 
     /// A grant of nothing yet.
-    pub fn open(&self, line: Line) -> Grant {
+    pub fn open(&self, line: IpPrefix) -> Grant {
         Grant { budget: self.clone(), line, amount: 0 }
     }
 
-    pub fn take(&self, line: Line, amount: usize) -> Option<Grant> {
+    pub fn take(&self, line: IpPrefix, amount: usize) -> Option<Grant> {
         let mut grant = self.open(line);
         grant.grow(amount).then_some(grant)
     }
@@ -80,7 +80,7 @@ mod tests {
     #[test]
     fn greedy_lines_leave_room_for_a_newcomer_and_give_all_back() {
         let budget = Budget::new(1000);
-        let line = |last: u8| Line::of([10, 0, 0, last].into());
+        let line = |last: u8| IpPrefix::of([10, 0, 0, last].into());
         let grants: Vec<_> =
             (0..9000).filter_map(|it| budget.take(line((it % 9) as u8), 1)).collect();
         assert!(budget.is_tight() && budget.take(line(0), 1).is_none());

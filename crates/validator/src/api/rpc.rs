@@ -8,8 +8,8 @@ use std::time::Duration;
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
-    Blinded, DrawProof, Endpoint, Epoch, Generation, Line, Measurement, NetworkFile, Note, Sealed,
-    Transaction,
+    BlindedMessage, DrawProof, Endpoint, Epoch, Generation, IpPrefix, Measurement, NetworkFile,
+    Note, Sealed, Transaction,
 };
 
 use crate::admission::charges::{Origin, Pool};
@@ -21,8 +21,8 @@ use crate::{Allowance, Settled, Validator};
 const WAITING_NOTES: usize = 16 * Transaction::MAX_ITEMS;
 
 pub struct Limits {
-    rows: Limit<Line>,
-    lookups: Limit<Line>,
+    rows: Limit<IpPrefix>,
+    lookups: Limit<IpPrefix>,
     /// Notes that wait for the mint, which will sign a paid one as often as it is asked.
     notes: Budget,
 }
@@ -40,7 +40,7 @@ impl Limits {
 
 impl Validator {
     /// Answers a request that came from this line, within [`rpc::WAIT_MS`].
-    pub async fn answer(&self, request: Request, from: Line) -> Reply {
+    pub async fn answer(&self, request: Request, from: IpPrefix) -> Reply {
         self.answer_from(request, Origin { address: from, proof: None }).await
     }
 
@@ -65,11 +65,11 @@ impl Validator {
     }
 
     /// Charges a line for so many rows of a table.
-    pub(crate) fn charge_rows(&self, from: Line, rows: usize) -> Result<(), RpcError> {
+    pub(crate) fn charge_rows(&self, from: IpPrefix, rows: usize) -> Result<(), RpcError> {
         self.limits.rows.allows(from, rows, self.context.now()).then_some(()).ok_or(RpcError::Busy)
     }
 
-    fn charge_lookup(&self, from: Line) -> Result<(), RpcError> {
+    fn charge_lookup(&self, from: IpPrefix) -> Result<(), RpcError> {
         self.limits.lookups.allows(from, 1, self.context.now()).then_some(()).ok_or(RpcError::Busy)
     }
 
@@ -122,7 +122,9 @@ impl Validator {
                 self.charge_rows(from, draw.roster.relays.len() + draw.roster.seats.len())?;
                 Response::Draw(DrawProof::clone(&draw))
             }
-            Request::Line => Response::Line(from, self.addresses.certify_prefix(from).await?),
+            Request::IpPrefix => {
+                Response::IpPrefix(from, self.addresses.certify_prefix(from).await?)
+            }
             Request::Announce(descriptor) => {
                 self.charge_lookup(from)?;
                 // A relay announces itself the moment that some validator has shown it its bond.
@@ -136,7 +138,7 @@ impl Validator {
                 self.charge_lookup(from)?;
                 Response::Listings(Box::pin(self.addresses.discover(request)).await?)
             }
-            Request::Meet(request) => {
+            Request::FindRendezvous(request) => {
                 self.charge_lookup(from)?;
                 Response::Listings(Box::pin(self.addresses.meet(request)).await?)
             }
@@ -148,7 +150,7 @@ impl Validator {
         })
     }
 
-    fn network_file(&self, from: Line) -> Result<NetworkFile, RpcError> {
+    fn network_file(&self, from: IpPrefix) -> Result<NetworkFile, RpcError> {
         let genesis = self.context.network.genesis();
         self.charge_rows(from, genesis.accounts.len())?;
         Ok(NetworkFile { genesis: genesis.clone(), endpoints: self.endpoints() })
@@ -162,7 +164,7 @@ impl Validator {
         list.members.iter().filter_map(locate).collect()
     }
 
-    async fn mint(&self, notes: &[(Generation, Blinded)], origin: Origin) -> Reply {
+    async fn mint(&self, notes: &[(Generation, BlindedMessage)], origin: Origin) -> Reply {
         let from = origin.address;
         if notes.len() > Transaction::MAX_ITEMS {
             return Err(RpcError::Malformed("too many notes at once".into()));

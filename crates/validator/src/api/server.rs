@@ -35,7 +35,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tollgate_limit::cpu::{ChargedReader, CpuAccount, CpuLimit};
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
-use tollgate_protocol::{Challenge, Line, ProofOfWork, codec};
+use tollgate_protocol::{Challenge, IpPrefix, ProofOfWork, codec};
 use tollgate_uplink::tls;
 use tollgate_web::Audience;
 
@@ -99,7 +99,7 @@ pub async fn serve(
     loop {
         match listener.accept().await {
             Ok((mut stream, peer)) => {
-                let line = Line::of(peer.ip());
+                let line = IpPrefix::of(peer.ip());
                 let Some(grant) = connections.take(line, 1) else { continue };
                 let slate = slates.open(line);
                 let routes = routes.clone();
@@ -146,7 +146,7 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
 /// Lets a caller in on its address's allowance, or for a proof of work. [`Challenge`] has the protocol.
 async fn admit(
     stream: &mut TcpStream,
-    line: Line,
+    line: IpPrefix,
     cpu_limit: &Arc<CpuLimit>,
     context: &Context,
 ) -> Option<CpuAccount> {
@@ -174,7 +174,7 @@ async fn admit(
 async fn secure(
     stream: TcpStream,
     acceptor: TlsAcceptor,
-    (line, visit, slate): (Line, &CpuAccount, Grant),
+    (line, visit, slate): (IpPrefix, &CpuAccount, Grant),
     routes: Router,
     connections: &Budget,
 ) {
@@ -193,7 +193,7 @@ async fn secure(
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     encrypted: Option<Encrypted>,
-    (line, visit, slate): (Line, &CpuAccount, Grant),
+    (line, visit, slate): (IpPrefix, &CpuAccount, Grant),
     routes: Router,
     connections: &Budget,
 ) {
@@ -240,7 +240,7 @@ async fn converse(
 /// Charges a page, or some JSON, to its asker for as long as it is unread.
 async fn show(
     State(desk): State<Desk>,
-    Extension(to): Extension<Line>,
+    Extension(to): Extension<IpPrefix>,
     request: hyper::Request<Body>,
     next: Next,
 ) -> Result<Response, StatusCode> {
@@ -254,7 +254,7 @@ async fn show(
 
 async fn exchange(
     State(desk): State<Desk>,
-    Extension(from): Extension<Line>,
+    Extension(from): Extension<IpPrefix>,
     Extension(visit): Extension<CpuAccount>,
     Extension(encrypted): Extension<Option<Encrypted>>,
     body: Body,
@@ -282,7 +282,7 @@ async fn exchange(
 fn work_elsewhere(request: &Request) -> Duration {
     match request {
         Request::Discover(_) => Duration::from_micros(request.cost_us()),
-        Request::Announce(_) | Request::Locate(_) | Request::Meet(_) => SIGNATURE,
+        Request::Announce(_) | Request::Locate(_) | Request::FindRendezvous(_) => SIGNATURE,
         _ => Duration::ZERO,
     }
 }
@@ -290,7 +290,7 @@ fn work_elsewhere(request: &Request) -> Duration {
 /// Memory is charged as bytes arrive, so that merely announcing a large body costs nothing.
 async fn read(
     desk: &Desk,
-    from: Line,
+    from: IpPrefix,
     mut body: Body,
 ) -> Result<(Request, Option<ProofOfWork>), RpcError> {
     let malformed = |error: &dyn std::error::Error| RpcError::Malformed(error.to_string());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tollgate_protocol::Line;
+use tollgate_protocol::IpPrefix;
 use tollgate_protocol::rpc::RpcError;
 
 use crate::Validator;
@@ -27,7 +27,7 @@ struct Charged(Vec<u8>, #[expect(dead_code, reason = "it is only held")] Grant);
 
 impl Desk {
     /// An answer's bytes, unless the asker already has too many that it is not reading.
-    pub fn charge(&self, to: Line, bytes: Vec<u8>) -> Result<Bytes, RpcError> {
+    pub fn charge(&self, to: IpPrefix, bytes: Vec<u8>) -> Result<Bytes, RpcError> {
         let grant = self.memory.take(to, REQUEST_BYTES + bytes.len()).ok_or(RpcError::Busy)?;
         Ok(Bytes::from_owner(Charged(bytes, grant)))
     }

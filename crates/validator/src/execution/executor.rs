@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tollgate_engine::{Block, Bookmark, Committee, Log, Stop};
-use tollgate_ledger::{Event, Executed, Ledger, Lookup, Membership, Recalled};
+use tollgate_ledger::{Event, Executed, Ledger, Lookup, LookupResults, Membership};
 use tollgate_protocol::{
     Body, Checked, Checkpoint, Digest, Epoch, RelayId, Role, Timestamp, Transaction, ValidatorId,
     ValidatorList, Verified,
@@ -66,7 +66,7 @@ pub fn apply(
     block: &Block,
     payload: &Payload,
     transactions: &[Verified<Checked>],
-    recalled: Recalled,
+    recalled: LookupResults,
 ) -> Executed {
     let members = before.committee().members();
     ledger.follow_committee(members, before.incoming());
@@ -136,7 +136,7 @@ impl Executor {
         block: Block,
         payload: Payload,
         batches: Vec<Transactions>,
-        recalled: Recalled,
+        recalled: LookupResults,
     ) {
         let Validator { context, spread, intake, certifier, snapshots, .. } = &*self.validator;
         let before = context.tip();
@@ -152,7 +152,7 @@ impl Executor {
             let transactions: Vec<_> = batches.iter().flat_map(|it| it.iter()).cloned().collect();
             let executed = apply(&mut ledger, &bookmark, &block, &payload, &transactions, recalled);
             shared.charges.settle(shared.network.params(), &ledger, &transactions, &executed);
-            ledger.forget_marks(filed);
+            ledger.drop_nullifiers(filed);
             (executed, ledger.downgrade(), payload)
         };
         let (executed, ledger, payload) = context.host.compute(execute).await;
@@ -247,8 +247,8 @@ impl Executor {
     }
 }
 
-/// The filed marks that the next block may need.
-async fn recall(validator: &Validator, batches: &[Transactions]) -> Recalled {
+/// The filed nullifiers that the next block may need.
+async fn recall(validator: &Validator, batches: &[Transactions]) -> LookupResults {
     let params = validator.context.network.params();
     let epoch = validator.context.tip().epoch;
     let lookups: Vec<_> = batches.iter().flat_map(|it| Lookup::all(params, epoch, it)).collect();

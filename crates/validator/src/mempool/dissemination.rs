@@ -373,7 +373,9 @@ impl Spread {
         let network = self.context.network.clone();
         let check = move || match standing {
             Standing::Unproven => batcher::open(&network, &batch),
-            Standing::Final => Some(Transaction::check_vouched(&network, batch.transactions())),
+            Standing::Final => {
+                Some(Transaction::check_prevalidated(&network, batch.transactions()))
+            }
         };
         let checked = self.context.host.compute(check).await?;
         self.register.read_ahead(&checked).await;

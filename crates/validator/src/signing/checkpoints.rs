@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tollgate_engine::Watch;
 use tollgate_protocol::merkle::Tree;
-use tollgate_protocol::{Certified, Checkpoint, Digest, Fact, Outcome, Proof, rpc};
+use tollgate_protocol::{Certified, Checkpoint, Digest, Outcome, Proof, TxResult, rpc};
 
 use crate::admission::service::Reply;
 use crate::context::Context;
@@ -150,7 +150,7 @@ impl Certifier {
             *saved = Acknowledgements { older, newer: BTreeMap::new(), since: now };
         }
         for (place, outcome) in outcomes.iter().enumerate() {
-            if matches!(&outcome.fact, Fact::Saved { refused, .. } if refused.is_empty()) {
+            if matches!(&outcome.result, TxResult::Saved { refused, .. } if refused.is_empty()) {
                 let block = Arc::clone(&block);
                 let outcome = outcome.clone();
                 saved.newer.insert(outcome.transaction, Acknowledgement { block, place, outcome });

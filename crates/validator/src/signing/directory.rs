@@ -14,8 +14,8 @@ use tollgate_directory::{Directory, DirectorySecret};
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Certified, Descriptor, Discover, Epoch, Line, Listing, Locate, Meet, Prefix, RelayId, Role,
-    Signed, codec,
+    Certified, Descriptor, Discover, Epoch, FindRendezvous, IpPrefix, Listing, Locate, RelayId,
+    Role, RoutedPrefix, Signed, codec,
 };
 
 use crate::context::Context;
@@ -33,8 +33,8 @@ pub struct Addresses {
     unsaved: Notify,
     /// The newest settled epoch, from which listings take their scores.
     standings: Mutex<Option<Arc<Settled>>>,
-    prefixes: Mutex<BTreeMap<Prefix, Certified<Prefix>>>,
-    signings: Limit<Line>,
+    prefixes: Mutex<BTreeMap<RoutedPrefix, Certified<RoutedPrefix>>>,
+    signings: Limit<IpPrefix>,
     /// Claims wait for the same workers, and must not do so behind a crowd of pairings.
     listers: Semaphore,
 }
@@ -61,8 +61,11 @@ impl Addresses {
     }
 
     /// The certificate for the IP prefix that a request came from.
-    pub async fn certify_prefix(&self, line: Line) -> Result<Certified<Prefix>, RpcError> {
-        let prefix = line.prefix();
+    pub async fn certify_prefix(
+        &self,
+        line: IpPrefix,
+    ) -> Result<Certified<RoutedPrefix>, RpcError> {
+        let prefix = line.routed();
         if let Some(known) = self.prefixes.lock().get(&prefix) {
             return Ok(known.clone());
         }
@@ -105,7 +108,7 @@ impl Addresses {
         self.list(move |directory| directory.locate(&request, is_drawn)).await
     }
 
-    pub async fn meet(&self, request: Signed<Meet>) -> Result<Vec<Listing>, RpcError> {
+    pub async fn meet(&self, request: Signed<FindRendezvous>) -> Result<Vec<Listing>, RpcError> {
         let bonded = self.is_bonded(request.signer()).await;
         let now = self.context.tip().time;
         self.list(move |directory| directory.meet(&request, |_| bonded, now)).await
@@ -123,7 +126,7 @@ impl Addresses {
         let listing = |descriptor: Signed<Descriptor>| {
             let relay = descriptor.signer();
             let standing = settled.as_ref().and_then(|it| it.payouts.prove(relay, &it.summary));
-            Listing { descriptor, standing }
+            Listing { descriptor, payout: standing }
         };
         Ok(picked.into_iter().map(listing).collect())
     }

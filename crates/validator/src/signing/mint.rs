@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tollgate_ledger::Lookup;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{BlindSignature, Blinded, Generation, NoteRequest, Transaction, codec};
+use tollgate_protocol::{
+    BlindSignature, BlindedMessage, Generation, NoteRequest, Transaction, codec,
+};
 
 use crate::context::Context;
 use crate::sync::nullifiers::Register;
@@ -26,7 +28,7 @@ pub struct Mint {
     register: Arc<Register>,
     signings: Semaphore,
     /// What was signed lately: the newer signatures, and the older.
-    signed: Mutex<[BTreeMap<Blinded, BlindSignature>; 2]>,
+    signed: Mutex<[BTreeMap<BlindedMessage, BlindSignature>; 2]>,
 }
 
 impl Mint {
@@ -37,12 +39,12 @@ impl Mint {
     }
 
     /// What was paid for each of these notes, as far as the ledger here knows.
-    pub async fn paid(&self, notes: &[(Generation, Blinded)]) -> Vec<Option<NoteRequest>> {
+    pub async fn paid(&self, notes: &[(Generation, BlindedMessage)]) -> Vec<Option<NoteRequest>> {
         let ledger = self.context.ledger.read().await;
         let recent: Vec<_> =
             notes.iter().map(|(generation, it)| ledger.issued_note(*generation, it)).collect();
         drop(ledger);
-        // In this order, a mark that is being filed is in one place or the other.
+        // In this order, a nullifier that is being filed is in one place or the other.
         let others = notes.iter().zip(&recent).filter(|(_, size)| size.is_none());
         let lookups: Vec<_> =
             others.map(|((generation, it), _)| Lookup::issued(*generation, it)).collect();
@@ -55,7 +57,7 @@ impl Mint {
     }
 
     /// How many of these notes [`Self::paid`] would look for on disk.
-    pub async fn not_in_memory(&self, notes: &[(Generation, Blinded)]) -> usize {
+    pub async fn not_in_memory(&self, notes: &[(Generation, BlindedMessage)]) -> usize {
         let ledger = self.context.ledger.read().await;
         notes
             .iter()
@@ -67,7 +69,7 @@ impl Mint {
     /// have to be signed afresh.
     pub async fn old_and_uncached(
         &self,
-        asked: &[(Generation, Blinded)],
+        asked: &[(Generation, BlindedMessage)],
         notes: &[Option<NoteRequest>],
     ) -> usize {
         let ledger = self.context.ledger.read().await;
@@ -83,7 +85,7 @@ impl Mint {
     /// Signs those of the notes asked for that [`Self::paid`] found.
     pub async fn sign(
         &self,
-        asked: &[(Generation, Blinded)],
+        asked: &[(Generation, BlindedMessage)],
         notes: &[Option<NoteRequest>],
     ) -> Result<Vec<Option<BlindSignature>>, RpcError> {
         let _turn = self.signings.acquire().await;

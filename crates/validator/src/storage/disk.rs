@@ -41,7 +41,7 @@ pub trait Disk: Send + Sync + 'static {
 /// A real folder.
 #[derive(Debug)]
 pub struct Folder {
-    /// For settled epochs and notes' marks, which a restarted network takes over.
+    /// For settled epochs and notes' nullifiers, which a restarted network takes over.
     history: PathBuf,
     /// For all that belongs to one log.
     log: PathBuf,

@@ -1,8 +1,8 @@
-//! One file of the [register](crate::sync::nullifiers): the marks of a span of epochs, in order.
+//! One file of the [register](crate::sync::nullifiers): the nullifiers of a span of epochs, in order.
 //!
-//! Fingerprints are spread evenly, so a mark's own value says which page it is on, and finding it takes
+//! Fingerprints are spread evenly, so a nullifier's own value says which page it is on, and finding it takes
 //! one read and no index in memory. Pages are planned seven eighths full. What does not fit moves on to
-//! the next, and marks that were ground to pile up are found by bisection.
+//! the next, and nullifiers that were ground to pile up are found by bisection.
 //!
 //! Every page has a checksum that covers its place. A wrong "not there" would let a note be spent
 //! twice, so whatever is missing or garbled is an error, never an answer.
@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_ledger::{Fingerprint, Mark};
+use tollgate_ledger::{Fingerprint, Nullifier};
 use tollgate_protocol::{Digest, Epoch, Generation, Params, codec};
 
 use crate::Disk;
@@ -21,7 +21,7 @@ pub const SHELF: &str = "notes";
 /// A peer's file while it is being fetched.
 pub const INCOMING: &str = "notes/incoming";
 const PAGE_BYTES: usize = 4096;
-const MARK_BYTES: usize = 16;
+const NULLIFIER_BYTES: usize = 16;
 /// What is left of a page after its checksum and its count.
 const MARKS_AT_MOST: usize = 253;
 const MARKS_PLANNED: u64 = 220;
@@ -39,7 +39,7 @@ pub struct Span {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Volume {
     pub span: Span,
-    pub marks: u64,
+    pub nullifiers: u64,
     pub pages: u64,
     /// Of the whole file.
     pub digest: Digest,
@@ -49,14 +49,14 @@ pub struct Volume {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Damaged(pub Volume);
 
-/// Marks in order.
-pub type Source<'a> = Box<dyn Iterator<Item = Result<Mark, Damaged>> + 'a>;
+/// Nullifiers in order.
+pub type Source<'a> = Box<dyn Iterator<Item = Result<Nullifier, Damaged>> + 'a>;
 
 impl Span {
     /// The span that holds an epoch once all before `filed` are filed.
     ///
     /// A generation that is over is one span, and the last is divided as the bits of its length are.
-    /// So spans only ever merge, a mark is rewritten ten times in all, and there are ten at most.
+    /// So spans only ever merge, a nullifier is rewritten ten times in all, and there are ten at most.
     pub(crate) fn of(params: &Params, epoch: Epoch, filed: Epoch) -> Self {
         let first = epoch.0 - epoch.0 % params.generation_epochs;
         let place = epoch.0 - first;
@@ -94,20 +94,20 @@ impl Span {
 }
 
 impl Volume {
-    /// Merges sources that have so many `marks` in all into a new file. It blocks.
+    /// Merges sources that have so many `nullifiers` in all into a new file. It blocks.
     pub fn write(
         disk: &dyn Disk,
         span: Span,
-        marks: u64,
+        nullifiers: u64,
         sources: Vec<Source>,
     ) -> Result<Self, Damaged> {
-        let volume = Self { span, marks, pages: 0, digest: Digest::ZERO };
+        let volume = Self { span, nullifiers, pages: 0, digest: Digest::ZERO };
         let (page, unsynced, hasher) = Default::default();
         let mut writer = Writer { disk, volume, page, unsynced, hasher };
         disk.remove(&span.file());
         let mut heads = Vec::new();
         for mut source in sources {
-            heads.extend(source.next().transpose()?.map(|mark| (mark, source)));
+            heads.extend(source.next().transpose()?.map(|nullifier| (nullifier, source)));
         }
         while let Some(least) = (0..heads.len()).min_by_key(|&place| heads[place].0) {
             writer.push(heads[least].0);
@@ -119,17 +119,17 @@ impl Volume {
         Ok(writer.finish())
     }
 
-    /// The mark with this fingerprint, if it has one. It blocks.
-    pub fn find(&self, disk: &dyn Disk, wanted: Fingerprint) -> Result<Option<Mark>, Damaged> {
+    /// The nullifier with this fingerprint, if it has one. It blocks.
+    pub fn find(&self, disk: &dyn Disk, wanted: Fingerprint) -> Result<Option<Nullifier>, Damaged> {
         // No page before `low` can have it, and none from `high` on.
         let mut low = self.home(wanted);
         let mut high = self.pages;
         let mut stride = 0;
         while low < high {
             let page = low + stride.min((high - low) / 2);
-            let marks = self.read(disk, page..page + 1)?;
-            match marks.binary_search_by_key(&wanted, |mark| mark.fingerprint) {
-                Ok(place) => return Ok(Some(marks[place])),
+            let nullifiers = self.read(disk, page..page + 1)?;
+            match nullifiers.binary_search_by_key(&wanted, |nullifier| nullifier.fingerprint) {
+                Ok(place) => return Ok(Some(nullifiers[place])),
                 Err(MARKS_AT_MOST) => low = page + 1,
                 Err(0) => high = page,
                 Err(_) => break,
@@ -139,16 +139,16 @@ impl Volume {
         Ok(None)
     }
 
-    /// All its marks. They are read as they are asked for, which blocks.
+    /// All its nullifiers. They are read as they are asked for, which blocks.
     pub fn source(self, disk: &dyn Disk) -> Source<'_> {
         let at_once = CHUNK_BYTES / PAGE_BYTES;
         Box::new((0..self.pages).step_by(at_once).flat_map(move |first| {
-            let (marks, damage) =
+            let (nullifiers, damage) =
                 match self.read(disk, first..self.pages.min(first + at_once as u64)) {
-                    Ok(marks) => (marks, None),
+                    Ok(nullifiers) => (nullifiers, None),
                     Err(damage) => (Vec::new(), Some(Err(damage))),
                 };
-            marks.into_iter().map(Ok).chain(damage)
+            nullifiers.into_iter().map(Ok).chain(damage)
         }))
     }
 
@@ -169,26 +169,26 @@ impl Volume {
     /// The first page on which this fingerprint could be.
     fn home(&self, fingerprint: Fingerprint) -> u64 {
         let share = u64::from_be_bytes(std::array::from_fn(|place| fingerprint.0[place]));
-        ((u128::from(share) * u128::from(self.marks.div_ceil(MARKS_PLANNED))) >> 64) as u64
+        ((u128::from(share) * u128::from(self.nullifiers.div_ceil(MARKS_PLANNED))) >> 64) as u64
     }
 
-    fn read(&self, disk: &dyn Disk, pages: Range<u64>) -> Result<Vec<Mark>, Damaged> {
+    fn read(&self, disk: &dyn Disk, pages: Range<u64>) -> Result<Vec<Nullifier>, Damaged> {
         let length = (pages.end - pages.start) as usize * PAGE_BYTES;
         let bytes = disk.read(&self.span.file(), pages.start * PAGE_BYTES as u64, length);
         let bytes = bytes.filter(|bytes| bytes.len() == length).ok_or(Damaged(*self))?;
-        let mut marks = Vec::with_capacity(length / MARK_BYTES);
+        let mut nullifiers = Vec::with_capacity(length / NULLIFIER_BYTES);
         for (number, page) in pages.zip(bytes.chunks(PAGE_BYTES)) {
             let (checksum, mut content) = page.split_at(blake3::OUT_LEN);
             let sound = checksum == self.checksum(number, content).as_bytes();
-            let read = sound.then(|| Vec::<Mark>::deserialize(&mut content).ok()).flatten();
-            marks.extend(read.ok_or(Damaged(*self))?);
+            let read = sound.then(|| Vec::<Nullifier>::deserialize(&mut content).ok()).flatten();
+            nullifiers.extend(read.ok_or(Damaged(*self))?);
         }
-        Ok(marks)
+        Ok(nullifiers)
     }
 
     fn checksum(&self, page: u64, content: &[u8]) -> blake3::Hash {
         blake3::keyed_hash(
-            &Digest::of("tollgate/notes/1", &(self.span, self.marks, page)).0,
+            &Digest::of("tollgate/notes/1", &(self.span, self.nullifiers, page)).0,
             content,
         )
     }
@@ -204,18 +204,18 @@ struct Writer<'a> {
     disk: &'a dyn Disk,
     /// With the pages that are finished.
     volume: Volume,
-    page: Vec<Mark>,
+    page: Vec<Nullifier>,
     unsynced: Vec<u8>,
     hasher: blake3::Hasher,
 }
 
 impl Writer<'_> {
-    fn push(&mut self, mark: Mark) {
-        let home = self.volume.home(mark.fingerprint);
+    fn push(&mut self, nullifier: Nullifier) {
+        let home = self.volume.home(nullifier.fingerprint);
         while self.volume.pages < home || self.page.len() == MARKS_AT_MOST {
             self.turn_page();
         }
-        self.page.push(mark);
+        self.page.push(nullifier);
     }
 
     fn finish(mut self) -> Volume {
@@ -253,20 +253,20 @@ mod tests {
 
     const SPAN: Span = Span { start: Epoch(0), end: Epoch(1) };
 
-    /// An even spread, or else one in which every other mark was ground to start alike.
-    fn mark(number: u32, ground: bool) -> Mark {
+    /// An even spread, or else one in which every other nullifier was ground to start alike.
+    fn nullifier(number: u32, ground: bool) -> Nullifier {
         let mut bytes = Digest::of("mark", &number).0;
         if ground && number % 4 < 2 {
             bytes[..8].fill(0x40);
         }
         let denomination = Denomination::all().nth(number as usize % 7).unwrap();
-        Mark { fingerprint: Fingerprint(std::array::from_fn(|it| bytes[it])), denomination }
+        Nullifier { fingerprint: Fingerprint(std::array::from_fn(|it| bytes[it])), denomination }
     }
 
-    fn write(disk: &MemoryDisk, span: Span, mut marks: Vec<Mark>) -> Volume {
-        marks.sort();
-        let count = marks.len() as u64;
-        Volume::write(disk, span, count, vec![Box::new(marks.into_iter().map(Ok))]).unwrap()
+    fn write(disk: &MemoryDisk, span: Span, mut nullifiers: Vec<Nullifier>) -> Volume {
+        nullifiers.sort();
+        let count = nullifiers.len() as u64;
+        Volume::write(disk, span, count, vec![Box::new(nullifiers.into_iter().map(Ok))]).unwrap()
     }
 
     #[test]
@@ -274,11 +274,11 @@ mod tests {
         for (count, ground) in [(1, false), (253, false), (254, true), (9000, false), (9000, true)]
         {
             let disk = MemoryDisk::default();
-            let marks = (0..2 * count).map(|it| mark(it, ground));
-            let volume = write(&disk, SPAN, marks.clone().step_by(2).collect());
-            for (number, mark) in marks.enumerate() {
-                let expected = (number % 2 == 0).then_some(mark);
-                assert_eq!(volume.find(&disk, mark.fingerprint), Ok(expected));
+            let nullifiers = (0..2 * count).map(|it| nullifier(it, ground));
+            let volume = write(&disk, SPAN, nullifiers.clone().step_by(2).collect());
+            for (number, nullifier) in nullifiers.enumerate() {
+                let expected = (number % 2 == 0).then_some(nullifier);
+                assert_eq!(volume.find(&disk, nullifier.fingerprint), Ok(expected));
             }
         }
     }
@@ -286,11 +286,12 @@ mod tests {
     #[test]
     fn a_merge_gives_the_same_file_as_writing_everything_at_once() {
         let disk = MemoryDisk::default();
-        let marks = |range: Range<u32>| range.map(|it| mark(it, false)).collect::<Vec<_>>();
+        let nullifiers =
+            |range: Range<u32>| range.map(|it| nullifier(it, false)).collect::<Vec<_>>();
         let both = Span { start: Epoch(0), end: Epoch(2) };
-        let at_once = write(&disk, both, marks(0..20_000));
-        let first = write(&disk, SPAN, marks(0..19_000));
-        let second = write(&disk, Span { start: Epoch(1), ..both }, marks(19_000..20_000));
+        let at_once = write(&disk, both, nullifiers(0..20_000));
+        let first = write(&disk, SPAN, nullifiers(0..19_000));
+        let second = write(&disk, Span { start: Epoch(1), ..both }, nullifiers(19_000..20_000));
         let sources = vec![first.source(&disk), second.source(&disk)];
         assert_eq!(Volume::write(&disk, both, 20_000, sources), Ok(at_once));
         assert!(at_once.is_whole(&disk));
@@ -299,8 +300,8 @@ mod tests {
     #[test]
     fn a_page_that_is_garbled_misplaced_or_gone_is_never_taken_for_an_answer() {
         let disk = MemoryDisk::default();
-        let marks = Vec::from_iter((0..900).map(|it| mark(it, false)));
-        let volume = write(&disk, SPAN, marks.clone());
+        let nullifiers = Vec::from_iter((0..900).map(|it| nullifier(it, false)));
+        let volume = write(&disk, SPAN, nullifiers.clone());
         let sound = disk.read(&SPAN.file(), 0, usize::MAX).unwrap();
         let harms: [fn(&mut Vec<u8>); 4] = [
             |file| file[PAGE_BYTES + 100] ^= 1,
@@ -312,9 +313,12 @@ mod tests {
             let mut file = sound.clone();
             harm(&mut file);
             disk.write(&SPAN.file(), &file);
-            let found: Vec<_> = marks.iter().map(|it| volume.find(&disk, it.fingerprint)).collect();
+            let found: Vec<_> =
+                nullifiers.iter().map(|it| volume.find(&disk, it.fingerprint)).collect();
             assert!(found.contains(&Err(Damaged(volume))) && !found.contains(&Ok(None)));
-            assert!(!volume.is_whole(&disk) && volume.source(&disk).any(|mark| mark.is_err()));
+            assert!(
+                !volume.is_whole(&disk) && volume.source(&disk).any(|nullifier| nullifier.is_err())
+            );
         }
     }
 

@@ -1,5 +1,5 @@
 //! A snapshot on disk: the ledger, the engine's bookmark and the current draw, after one block,
-//! and the catalogue of the marks that the ledger has filed.
+//! and the catalogue of the nullifiers that the ledger has filed.
 //!
 //! `HEIGHT.state` holds the same bytes on every validator. `HEIGHT.manifest` lists the hash of each
 //! chunk under the validators' certificate, and is written last. So a chunk is checked before it is

@@ -1,8 +1,8 @@
-//! The marks of notes that the ledger has filed: on disk, in a few sorted [volumes](crate::storage::segment).
+//! The nullifiers of notes that the ledger has filed: on disk, in a few sorted [volumes](crate::storage::segment).
 //!
 //! Each snapshot files the epochs before its own, and lists the volumes that then hold everything. Which
 //! those are follows from the epoch alone, so the list is certified with the snapshot, and a volume
-//! from a peer is checked against it. The ledger forgets marks only once their volume is durable here,
+//! from a peer is checked against it. The ledger forgets nullifiers only once their volume is durable here,
 //! whenever that is, so no block ever waits for one to be written.
 //!
 //! A damaged volume is fetched again, and until then whatever needs it waits. If peers have merged it
@@ -17,7 +17,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
-use tollgate_ledger::{Filing, Lookup};
+use tollgate_ledger::{FlushedNullifiers, Lookup};
 use tollgate_protocol::{Checked, Denomination, Epoch, Generation, Params, Verified};
 
 use crate::Disk;
@@ -55,17 +55,17 @@ struct Current {
     answers: [HashMap<Lookup, Found>; 2],
 }
 
-/// The volumes that hold every mark from before an epoch.
+/// The volumes that hold every nullifier from before an epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Catalogue {
     pub filed: Epoch,
-    /// Oldest first. A span with no marks has none.
+    /// Oldest first. A span with no nullifiers has none.
     volumes: Vec<Volume>,
 }
 
 type Pen = Arc<OwnedMutexGuard<()>>;
 
-/// The newest mark that a lookup found, and when it was made.
+/// The newest nullifier that a lookup found, and when it was made.
 pub type Found = Option<(Generation, Denomination)>;
 
 impl Register {
@@ -78,7 +78,7 @@ impl Register {
         register
     }
 
-    /// The marks of all epochs before this are here.
+    /// The nullifiers of all epochs before this are here.
     pub fn filed(&self) -> Epoch {
         self.current().filed
     }
@@ -104,7 +104,7 @@ impl Register {
 
     /// Writes what a snapshot has given up, and returns the catalogue for it. There is none if that
     /// takes a damaged volume, or a peer's snapshot has overtaken it.
-    pub async fn file(&self, filing: Filing) -> Option<Catalogue> {
+    pub async fn file(&self, filing: FlushedNullifiers) -> Option<Catalogue> {
         let pen = self.pen.clone().lock_owned().await;
         let context = self.context.clone();
         let before = self.current();
@@ -140,7 +140,7 @@ impl Register {
     pub fn adopt(&self, catalogue: Catalogue) {
         let mut current = self.current.lock();
         if catalogue.filed >= current.catalogue.filed {
-            self.context.metrics.filed_marks.set(catalogue.marks() as i64);
+            self.context.metrics.flushed_nullifiers.set(catalogue.nullifiers() as i64);
             *current = Current { catalogue: Arc::new(catalogue), ..Current::default() };
         }
     }
@@ -282,8 +282,8 @@ impl Register {
 }
 
 impl Catalogue {
-    fn marks(&self) -> u64 {
-        self.volumes.iter().map(|volume| volume.marks).sum()
+    fn nullifiers(&self) -> u64 {
+        self.volumes.iter().map(|volume| volume.nullifiers).sum()
     }
 
     pub fn find(
@@ -295,9 +295,9 @@ impl Catalogue {
         for volume in self.volumes.iter().rev() {
             let made = volume.span.generation(params);
             if lookup.made_in.contains(&made)
-                && let Some(mark) = volume.find(disk, lookup.fingerprint)?
+                && let Some(nullifier) = volume.find(disk, lookup.fingerprint)?
             {
-                return Ok(Some((made, mark.denomination)));
+                return Ok(Some((made, nullifier.denomination)));
             }
         }
         Ok(None)
@@ -308,24 +308,24 @@ impl Catalogue {
         &self,
         params: &Params,
         disk: &dyn Disk,
-        filing: Filing,
+        filing: FlushedNullifiers,
     ) -> Result<Self, Damaged> {
-        let Filing { before: filed, mut marks } = filing;
+        let FlushedNullifiers { before: filed, mut nullifiers } = filing;
         let mut spans = BTreeMap::<Span, (u64, Vec<Source>)>::new();
         let mut add = |first: Epoch, count, source| {
-            let (marks, sources) = spans.entry(Span::of(params, first, filed)).or_default();
-            *marks += count;
+            let (nullifiers, sources) = spans.entry(Span::of(params, first, filed)).or_default();
+            *nullifiers += count;
             sources.push(source);
         };
-        self.volumes.iter().for_each(|it| add(it.span.start, it.marks, it.source(disk)));
-        for (epoch, mut marks) in marks.split_off(&self.filed) {
-            marks.sort_unstable();
-            add(epoch, marks.len() as u64, Box::new(marks.into_iter().map(Ok)));
+        self.volumes.iter().for_each(|it| add(it.span.start, it.nullifiers, it.source(disk)));
+        for (epoch, mut nullifiers) in nullifiers.split_off(&self.filed) {
+            nullifiers.sort_unstable();
+            add(epoch, nullifiers.len() as u64, Box::new(nullifiers.into_iter().map(Ok)));
         }
         let wanted = spans.into_iter().filter(|(span, _)| span.is_wanted(params, filed));
-        let volumes = wanted.map(|(span, (marks, sources))| {
+        let volumes = wanted.map(|(span, (nullifiers, sources))| {
             let kept = self.volumes.iter().find(|volume| volume.span == span);
-            kept.map_or_else(|| Volume::write(disk, span, marks, sources), |it| Ok(*it))
+            kept.map_or_else(|| Volume::write(disk, span, nullifiers, sources), |it| Ok(*it))
         });
         Ok(Self { filed, volumes: volumes.collect::<Result<_, _>>()? })
     }
@@ -333,15 +333,16 @@ impl Catalogue {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_ledger::{Fingerprint, Mark};
+    use tollgate_ledger::{Fingerprint, Nullifier};
 
     use super::*;
     use crate::MemoryDisk;
 
-    fn marks(epoch: u64) -> Vec<Mark> {
+    fn nullifiers(epoch: u64) -> Vec<Nullifier> {
         let denomination = Denomination::all().nth(epoch as usize % 7).unwrap();
-        let mark = |it| Mark { fingerprint: Fingerprint([3 * epoch as u8 + it; 15]), denomination };
-        (0..epoch as u8 % 3).map(mark).collect()
+        let nullifier =
+            |it| Nullifier { fingerprint: Fingerprint([3 * epoch as u8 + it; 15]), denomination };
+        (0..epoch as u8 % 3).map(nullifier).collect()
     }
 
     #[test]
@@ -354,8 +355,9 @@ mod tests {
             for before in (0..last).step_by(step).chain([last]).map(Epoch) {
                 // A ledger that is slow to forget hands some over again.
                 let epochs = (before.0.saturating_sub(step as u64 + 1)..before.0).map(Epoch);
-                let marks = epochs.map(|it| (it, marks(it.0))).filter(|it| !it.1.is_empty());
-                let filing = Filing { before, marks: marks.collect() };
+                let nullifiers =
+                    epochs.map(|it| (it, nullifiers(it.0))).filter(|it| !it.1.is_empty());
+                let filing = FlushedNullifiers { before, nullifiers: nullifiers.collect() };
                 catalogue = catalogue.extend(&params, &disk, filing).unwrap();
             }
             (disk, catalogue)
@@ -363,7 +365,8 @@ mod tests {
         for last in 0..40 {
             let (disk, catalogue) = file_every(1, last);
             assert!([2, 5, 40].into_iter().all(|step| file_every(step, last).1 == catalogue));
-            for (epoch, mark) in (0..40).flat_map(|it| marks(it).into_iter().map(move |m| (it, m)))
+            for (epoch, nullifier) in
+                (0..40).flat_map(|it| nullifiers(it).into_iter().map(move |m| (it, m)))
             {
                 let [made, now] = [epoch, last].map(|it| params.generation(Epoch(it)));
                 let kept = epoch < last && made.is_redeemable_in(now, &params);
@@ -372,10 +375,10 @@ mod tests {
                     catalogue.find(
                         &params,
                         &disk,
-                        &Lookup { fingerprint: mark.fingerprint, made_in },
+                        &Lookup { fingerprint: nullifier.fingerprint, made_in },
                     )
                 };
-                assert_eq!(find(made), Ok(kept.then_some((made, mark.denomination))));
+                assert_eq!(find(made), Ok(kept.then_some((made, nullifier.denomination))));
                 assert_eq!(find(Generation(made.0 + 1)), Ok(None));
             }
         }

@@ -201,7 +201,7 @@ impl Snapshots {
             let height = position.bookmark.height();
             let disk = context.disk.clone();
             let began = context.now();
-            let file = move || (position.ledger.file_marks(), position);
+            let file = move || (position.ledger.flush_nullifiers(), position);
             let (filing, position) = host.compute(file).await;
             let Some(catalogue) = self.register.file(filing).await else { continue };
             let filed = catalogue.filed;

@@ -47,7 +47,7 @@ pub enum Want {
     Snapshot { height: u64, chunk: u32 },
     /// A piece of a settled epoch's file. The last is short.
     Epoch { epoch: Epoch, chunk: u32 },
-    /// A piece of the file of the notes' marks that were made in a span of epochs.
+    /// A piece of the file of the notes' nullifiers that were made in a span of epochs.
     Notes { span: Span, chunk: u64 },
 }
 

@@ -5,8 +5,8 @@ use std::num::NonZeroU32;
 use futures::future::join_all;
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 use tollgate_protocol::{
-    Action, Amount, Blinded, Generation, Order, ProofOfWork, Query, Receipt, SecretKey, Signed,
-    Transaction,
+    AccountTx, Action, Amount, BlindedMessage, Generation, ProofOfWork, Query, Receipt, SecretKey,
+    Signed, Transaction,
 };
 use tollgate_uplink::{Direct, Route};
 use tollgate_validator::Allowance;
@@ -49,8 +49,8 @@ fn needs_work(reply: &Reply) -> bool {
 
 fn transfer(rig: &Rig, nonce: u64) -> Transaction {
     let action = Action::Transfer { to: rig.relay.id(), amount: Amount(1) };
-    let order = Order { nonce, valid_through: Default::default(), action };
-    Transaction::Order(Signed::new(rig.network.id(), &rig.user, order))
+    let order = AccountTx { nonce, valid_through: Default::default(), action };
+    Transaction::Account(Signed::new(rig.network.id(), &rig.user, order))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -120,7 +120,7 @@ async fn a_bond_buys_only_so_many_receipts_that_pay_nothing_and_its_relay_is_nev
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn looking_for_notes_on_disk_is_paid_for() {
     let (rig, _) = exhausted().await;
-    let search = Request::Mint(vec![(Generation(0), Blinded([1; 48])); 100]);
+    let search = Request::Mint(vec![(Generation(0), BlindedMessage([1; 48])); 100]);
     let route = route(&rig, 0);
     let ask = async || {
         rpc::decode_reply(&route.exchange(rpc::encode(&search).into()).await.unwrap()).unwrap()

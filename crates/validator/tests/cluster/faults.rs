@@ -13,8 +13,8 @@ use tollgate_engine::wire::{Courier, Lane, Transport};
 use tollgate_engine::{Application, Block, Subject};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Action, Blank, Claims, Contact, Descriptor, Digest, Discover, Epoch, Generation, Knock,
-    NetworkId, Purpose, Refusal, Role, Signed, Spend, Transaction, ValidatorId, codec,
+    Action, BlindedNote, BridgeSecret, Claims, Contact, Descriptor, Digest, Discover, Epoch,
+    Generation, NetworkId, Purpose, Refusal, Role, Signed, Spend, Transaction, ValidatorId, codec,
 };
 use tollgate_uplink::{CallError, Uplink};
 use tollgate_validator::Hooks;
@@ -115,7 +115,7 @@ async fn a_spent_note_stays_spent_on_validators_that_lost_or_garbled_its_filed_m
     let mut rig = Rig::started(2_000).await;
     let (key, _) = rig.buy(Purpose::Pass).await;
     let filed = async |rig: &Rig, validator| {
-        let forgotten = rig.metric(validator, "marks").await == 0;
+        let forgotten = rig.metric(validator, "nullifiers").await == 0;
         (forgotten && rig.metric(validator, "filed_marks").await == 3).then_some(())
     };
     for validator in 0..4 {
@@ -135,8 +135,8 @@ async fn a_spent_note_stays_spent_on_validators_that_lost_or_garbled_its_filed_m
     rig.start(3);
     for validator in [2, 3] {
         let uplink = rig.through(validator);
-        let blank = [Blank::new(&key, Generation(0))];
-        let note = eventually("the note", async || uplink.notes(&blank).await.ok()).await[0];
+        let blinded_note = [BlindedNote::new(&key, Generation(0))];
+        let note = eventually("the note", async || uplink.notes(&blinded_note).await.ok()).await[0];
         let purpose = Purpose::Deposit(rig.keys[validator].id());
         let again =
             Transaction::Spend(Spend::new(rig.network.id(), &[(note, key.clone())], purpose));
@@ -157,8 +157,8 @@ async fn users_still_find_a_relay_after_every_validator_restarts() {
     let prefix = eventually("a prefix", async || rig.uplink.prefix(None).await.ok()).await;
     let relay = rig.relay.id();
     let pin = Digest::ZERO;
-    let knock = Knock([0; 16]);
-    let contact = Contact { relay, address, pin, knock, via: None };
+    let bridge_secret = BridgeSecret([0; 16]);
+    let contact = Contact { relay, address, pin, bridge_secret, via: None };
     let descriptor = Signed::new(
         id,
         &rig.relay,

@@ -16,8 +16,8 @@ use tokio::time::timeout;
 use tollgate_protocol::rpc::{Request, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    Blinded, Challenge, Digest, Discover, Epoch, Fact, Generation, Line, Outcome, ProofOfWork,
-    Signed, Transaction,
+    BlindedMessage, Challenge, Digest, Discover, Epoch, Generation, IpPrefix, Outcome, ProofOfWork,
+    Signed, Transaction, TxResult,
 };
 use tollgate_validator::Allowance;
 
@@ -65,11 +65,11 @@ async fn pages(mut stream: TcpStream, at_most: usize) -> usize {
 
 /// A request that takes a pairing to refuse.
 async fn forged_pass(rig: &Rig) -> Request {
-    let outcome = Outcome { transaction: Digest::ZERO, fact: Fact::Pass(rig.user.public()) };
+    let outcome = Outcome { transaction: Digest::ZERO, result: TxResult::Pass(rig.user.public()) };
     let tip = eventually("a checkpoint", async || rig.uplink.tip().await.ok()).await;
     let pass = Authority::default().prove(outcome, tip);
     let request = Request::Discover(Signed::new(rig.network.id(), &rig.user, Discover { pass }));
-    let answer = async || rig.validator(0).answer(request.clone(), Line::of(NEIGHBOUR)).await;
+    let answer = async || rig.validator(0).answer(request.clone(), IpPrefix::of(NEIGHBOUR)).await;
     let refused = async || (answer().await == Err(RpcError::Forbidden)).then_some(());
     eventually("the directory", refused).await;
     request
@@ -133,7 +133,7 @@ async fn claims_overtake_a_crowd_of_forged_passes() {
     let channel = rig.open_channel().await;
     let request = forged_pass(&rig).await;
     let claims = Request::Submit(rig.claims(&rig.relay, vec![rig.receipt(&channel, 1)]));
-    let ask = |request| rig.validator(0).answer(request, Line::of(FLOODER));
+    let ask = |request| rig.validator(0).answer(request, IpPrefix::of(FLOODER));
     let mut flood: FuturesUnordered<_> = (0..8_000).map(|_| ask(request.clone())).collect();
     for _ in 0..100 {
         assert_eq!(flood.next().await, Some(Err(RpcError::Forbidden)));
@@ -150,12 +150,13 @@ async fn claims_overtake_a_crowd_of_forged_passes() {
 async fn one_line_cannot_fill_the_queue_for_the_mint() {
     let rig = started(NonZeroU32::MAX).await;
     rig.get(0, "/v1/supply").await;
-    let notes = Request::Mint(vec![(Generation(0), Blinded([1; 48])); Transaction::MAX_ITEMS]);
+    let notes =
+        Request::Mint(vec![(Generation(0), BlindedMessage([1; 48])); Transaction::MAX_ITEMS]);
     let mut waiting = Vec::new();
     let mut refused = Vec::new();
     for from in [FLOODER; 20].into_iter().chain([NEIGHBOUR]) {
         // Nothing polls it again, so it keeps its place.
-        let mut answer = Box::pin(rig.validator(0).answer(notes.clone(), Line::of(from)));
+        let mut answer = Box::pin(rig.validator(0).answer(notes.clone(), IpPrefix::of(from)));
         match futures::poll!(&mut answer) {
             Poll::Pending => waiting.push(answer),
             Poll::Ready(reply) => refused.push((from, reply)),
@@ -233,7 +234,7 @@ async fn readers_of_history_get_one_thread_even_if_they_hang_up() {
     fs::remove_file(&first).unwrap();
     assert!(Command::new("mkfifo").arg(&first).status().unwrap().success());
     let is_answered = async |request| {
-        let answer = rig.validator(0).answer(request, Line::of(FLOODER));
+        let answer = rig.validator(0).answer(request, IpPrefix::of(FLOODER));
         timeout(Duration::from_millis(500), answer).await.is_ok()
     };
     let mut answered = Vec::new();

@@ -11,7 +11,7 @@ use tollgate_engine::Founding;
 use tollgate_platform::files;
 use tollgate_platform::testing::spare_address;
 use tollgate_protocol::{
-    Action, AddressTag, Allocation, Amount, Blank, ByteCount, Claims, Denomination, Endpoint,
+    Action, AddressTag, Allocation, Amount, BlindedNote, ByteCount, Claims, Denomination, Endpoint,
     Generation, Genesis, Network, NetworkFile, NoteRequest, Params, Purpose, Rate, Receipt,
     SecretKey, Signed, Spend, Transaction,
 };
@@ -169,12 +169,13 @@ impl Rig {
     pub async fn buy(&self, purpose: Purpose) -> (SecretKey, Answer) {
         let key = SecretKey::generate();
         let id = self.network.id();
-        let blank = [Blank::new(&key, Generation(0))];
+        let blinded_note = [BlindedNote::new(&key, Generation(0))];
         let denomination = Denomination::all().last();
         let request =
-            NoteRequest { denomination: denomination.unwrap(), blinded: blank[0].blind(id) };
+            NoteRequest { denomination: denomination.unwrap(), blinded: blinded_note[0].blind(id) };
         self.order(&self.user, Action::Withdraw(vec![request])).await;
-        let notes = eventually("a note", async || self.uplink.notes(&blank).await.ok()).await;
+        let notes =
+            eventually("a note", async || self.uplink.notes(&blinded_note).await.ok()).await;
         let spend = Spend::new(id, &[(notes[0], key.clone())], purpose);
         (key, self.submit(Transaction::Spend(spend)).await)
     }
@@ -191,8 +192,10 @@ impl Rig {
     /// Saves a total, and returns the epoch in which it counts.
     pub async fn save(&self, channel: &SecretKey, total: u64) -> u64 {
         let claims = self.claims(&self.relay, vec![self.receipt(channel, total)]);
-        match self.submit(claims).await.fact {
-            tollgate_protocol::Fact::Saved { epoch, refused, .. } if refused.is_empty() => epoch.0,
+        match self.submit(claims).await.result {
+            tollgate_protocol::TxResult::Saved { epoch, refused, .. } if refused.is_empty() => {
+                epoch.0
+            }
             other => panic!("{other:?}"),
         }
     }

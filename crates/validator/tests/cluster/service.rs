@@ -7,7 +7,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{
-    ByteCount, Epoch, Fact, Line, Query, Receipt, Refusal, SecretKey, Transaction,
+    ByteCount, Epoch, IpPrefix, Query, Receipt, Refusal, SecretKey, Transaction, TxResult,
 };
 use tollgate_uplink::{CallError, Direct, Route};
 
@@ -74,8 +74,8 @@ async fn bad_requests_are_refused_by_name_and_one_forgery_sinks_no_other_receipt
 
     let mixed = rig.submit(rig.claims(&rig.relay, vec![forged, good])).await;
     assert_eq!(
-        mixed.fact,
-        Fact::Saved {
+        mixed.result,
+        TxResult::Saved {
             epoch: Epoch(0),
             refused: vec![(0, Refusal::BadSignature)],
             total: ByteCount(7)
@@ -104,8 +104,8 @@ async fn a_line_is_certified_only_when_a_quorum_has_seen_it() {
     rig.get(0, "/v1/supply").await;
     let alone = rig.through(0).prefix(None).await;
     assert_eq!(alone, Err(CallError::Unanswered(RpcError::NotYet)));
-    let home = Line::of([127, 0, 0, 1].into());
-    eventually("a line", async || rig.uplink.prefix(Some(home.prefix())).await.ok()).await;
+    let home = IpPrefix::of([127, 0, 0, 1].into());
+    eventually("a line", async || rig.uplink.prefix(Some(home.routed())).await.ok()).await;
     rig.finish().await;
 }
 

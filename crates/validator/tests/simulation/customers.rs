@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Action, Blank, ByteCount, Checkpoint, Claims, Denomination, Epoch, EpochSummary, Fact,
-    Generation, Note, NoteRequest, Order, Payout, Purpose, Query, Receipt, SecretKey, Signed,
-    Spend, Transaction,
+    AccountTx, Action, BlindedNote, ByteCount, Checkpoint, Claims, Denomination, Epoch,
+    EpochSummary, Generation, Note, NoteRequest, Payout, Purpose, Query, Receipt, SecretKey,
+    Signed, Spend, Transaction, TxResult,
 };
 
 use crate::town::{RELAY, Site, Town, USER, key};
@@ -44,17 +44,20 @@ impl<'a> Customers<'a> {
     /// Has an order carried out once, signing it again if it expires on the way.
     pub async fn order(&self, signer: &SecretKey, action: Action) {
         let account = async || match self.query(Query::Accounts(vec![signer.id()])).await {
-            (Fact::Accounts(accounts), at) => (accounts[0].next_nonce, at.epoch),
+            (TxResult::Accounts(accounts), at) => (accounts[0].next_nonce, at.epoch),
             other => panic!("{other:?}"),
         };
         let (nonce, mut epoch) = account().await;
         loop {
-            let valid_through = epoch.plus(Order::LIFE_EPOCHS);
+            let valid_through = epoch.plus(AccountTx::LIFE_EPOCHS);
             let action = action.clone();
-            let order =
-                Signed::new(self.town.network.id(), signer, Order { nonce, valid_through, action });
+            let order = Signed::new(
+                self.town.network.id(),
+                signer,
+                AccountTx { nonce, valid_through, action },
+            );
             // A validator may refuse an order that has expired without logging it.
-            let sent = self.submit(Transaction::Order(order));
+            let sent = self.submit(Transaction::Account(order));
             self.town.simulation.host().within(Duration::from_secs(8), sent).await;
             match account().await {
                 (next, now) if next == nonce => epoch = now,
@@ -69,25 +72,23 @@ impl<'a> Customers<'a> {
         let number = self.channels.borrow().len();
         let channel = key(100 + number);
         let denomination = Denomination::LARGEST;
-        let blank = Blank::new(&channel, Generation(0));
-        let blinded = blank.blind(network.id());
+        let blinded_note = BlindedNote::new(&channel, Generation(0));
+        let blinded = blinded_note.blind(network.id());
         self.order(&key(USER), Action::Withdraw(vec![NoteRequest { denomination, blinded }])).await;
-        let minted =
-            self.town.insist(Request::Mint(vec![(blank.generation(), blinded)]), |response| {
-                match response {
-                    Response::Minted(signed) => {
-                        Some(signed[0].expect("a paid note was called unpaid"))
-                    }
-                    _ => None,
-                }
-            });
-        let note = blank.unblind(&minted.await).unwrap();
+        let minted = self.town.insist(
+            Request::Mint(vec![(blinded_note.generation(), blinded)]),
+            |response| match response {
+                Response::Minted(signed) => Some(signed[0].expect("a paid note was called unpaid")),
+                _ => None,
+            },
+        );
+        let note = blinded_note.unblind(&minted.await).unwrap();
         assert_eq!(Note::verify_all(network, &[note]), [true]);
         let spend =
             Spend::new(network.id(), &[(note, channel.clone())], Purpose::Channel(key(RELAY).id()));
-        let (fact, _) = self.submit(Transaction::Spend(spend)).await;
+        let (result, _) = self.submit(Transaction::Spend(spend)).await;
         let channel = channel.bind(note.generation);
-        assert!(fact.channel(channel.id()).is_some(), "{fact:?}");
+        assert!(result.channel(channel.id()).is_some(), "{result:?}");
         self.channels.borrow_mut().push(Channel { key: channel, signed: 0, acknowledged: 0 });
     }
 
@@ -102,7 +103,7 @@ impl<'a> Customers<'a> {
         let receipts: Vec<_> = self.channels.borrow_mut().iter_mut().map(receipt).collect();
         let sent = self.channels.borrow().clone();
         let claims = Signed::new(id, &key(RELAY), Claims { receipts, close: Vec::new() });
-        let (Fact::Saved { epoch, refused, .. }, _) =
+        let (TxResult::Saved { epoch, refused, .. }, _) =
             self.submit(Transaction::Claims(claims)).await
         else {
             panic!("claims were answered with something else");
@@ -118,10 +119,10 @@ impl<'a> Customers<'a> {
     /// Promises 1 and 2: what was acknowledged is still saved, and no more than was signed.
     pub async fn check_channels(&self) -> u64 {
         let before = self.channels.borrow().clone();
-        let (fact, _) =
+        let (result, _) =
             self.query(Query::Channels(before.iter().map(|it| it.key.id()).collect())).await;
         let saved = |(before, after): (&Channel, &Channel)| {
-            let saved = fact.channel(before.key.id()).expect("a channel was lost").saved.0;
+            let saved = result.channel(before.key.id()).expect("a channel was lost").saved.0;
             assert!(
                 (before.acknowledged..=after.signed).contains(&saved),
                 "a receipt was lost or made up"
@@ -155,18 +156,18 @@ impl<'a> Customers<'a> {
         Some(shown.1.iter().map(|row| row.signed_bytes.0).sum())
     }
 
-    async fn query(&self, query: Query) -> (Fact, Checkpoint) {
+    async fn query(&self, query: Query) -> (TxResult, Checkpoint) {
         self.submit(Transaction::Query { nonce: self.town.simulation.roll(..=u128::MAX), query })
             .await
     }
 
-    async fn submit(&self, transaction: Transaction) -> (Fact, Checkpoint) {
+    async fn submit(&self, transaction: Transaction) -> (TxResult, Checkpoint) {
         let digest = transaction.digest();
         let proven = |response| {
             let Response::Proof(proof) = response else { return None };
             let (outcome, checkpoint) = proof.verify(&self.town.network).unwrap();
             assert_eq!(outcome.transaction, digest);
-            Some((outcome.fact.clone(), *checkpoint))
+            Some((outcome.result.clone(), *checkpoint))
         };
         self.town.insist(Request::Submit(transaction), proven).await
     }

@@ -11,7 +11,7 @@ use tollgate_engine::{Config, Founding, Host, StartError};
 use tollgate_ledger::Ledger;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Allocation, Amount, Endpoint, Genesis, Line, Network, Params, SecretKey, ValidatorId,
+    Allocation, Amount, Endpoint, Genesis, IpPrefix, Network, Params, SecretKey, ValidatorId,
 };
 use tollgate_validator::{Disk, Setup, Status, Validator};
 
@@ -140,7 +140,8 @@ impl Site {
         let (host, validator) = self.running.lock().clone()?;
         let (reply, replied) = oneshot::channel();
         host.spawn(Box::pin(async move {
-            let _ = reply.send(validator.answer(request, Line::of([192, 0, 2, 1].into())).await);
+            let _ =
+                reply.send(validator.answer(request, IpPrefix::of([192, 0, 2, 1].into())).await);
         }));
         replied.await.ok()?.ok()
     }

@@ -20,7 +20,7 @@ struct Snoop {
     ledger: Uplink,
     /// The account that pays for the next point that it sees.
     funds: Mutex<Option<SecretKey>>,
-    asked: Mutex<BTreeSet<Blinded>>,
+    asked: Mutex<BTreeSet<BlindedMessage>>,
     serials: Mutex<BTreeSet<PublicKey>>,
 }
 
@@ -38,7 +38,7 @@ impl Snoop {
         Uplink::new(self.ledger.network().clone(), vec![self.clone()])
     }
 
-    async fn front_run(&self, blinded: Blinded) {
+    async fn front_run(&self, blinded: BlindedMessage) {
         let Some(key) = self.funds.lock().take() else { return };
         let note = NoteRequest { denomination: Denomination::SMALLEST, blinded };
         let order = self.ledger.sign_order(&key, Action::Withdraw(vec![note])).await.unwrap();
@@ -66,8 +66,8 @@ impl Route for Snoop {
     }
 }
 
-fn points_of(transaction: &Transaction) -> Vec<Blinded> {
-    let Transaction::Order(order) = transaction else { return Vec::new() };
+fn points_of(transaction: &Transaction) -> Vec<BlindedMessage> {
+    let Transaction::Account(order) = transaction else { return Vec::new() };
     let Action::Withdraw(notes) = &order.unverified().action else { return Vec::new() };
     notes.iter().map(|note| note.blinded).collect()
 }
@@ -96,7 +96,7 @@ async fn no_point_that_a_restart_asks_about_turns_up_in_a_channels_order() {
         world.audit(&wallet).await;
         let mut in_change = Vec::new();
         for transaction in world.chain.log() {
-            if matches!(&transaction, Transaction::Order(order) if order.signer::<AccountId>() != wallet.account())
+            if matches!(&transaction, Transaction::Account(order) if order.signer::<AccountId>() != wallet.account())
             {
                 in_change.extend(points_of(&transaction));
             }

@@ -156,15 +156,15 @@ impl Chain {
                 let summary = self.authority.certify(settled.summary);
                 Response::Payout(Box::new(RowProof::new(settled.payouts[place], path, summary)))
             }
-            Request::Line => {
-                let line = Line::of(Ipv4Addr::LOCALHOST.into());
-                Response::Line(line, self.authority.certify(line.prefix()))
+            Request::IpPrefix => {
+                let line = IpPrefix::of(Ipv4Addr::LOCALHOST.into());
+                Response::IpPrefix(line, self.authority.certify(line.routed()))
             }
             Request::Announce(descriptor) => {
                 self.state.lock().directory.announce(descriptor, |_| true, self.now())?;
                 Response::Announced
             }
-            Request::Meet(request) => {
+            Request::FindRendezvous(request) => {
                 listings(self.state.lock().directory.meet(&request, |_| true, self.now())?)
             }
             Request::Discover(pass) => {
@@ -185,7 +185,7 @@ impl Chain {
 
 fn listings(found: Vec<Signed<Descriptor>>) -> Response {
     Response::Listings(
-        found.into_iter().map(|descriptor| Listing { descriptor, standing: None }).collect(),
+        found.into_iter().map(|descriptor| Listing { descriptor, payout: None }).collect(),
     )
 }
 

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use tollgate_protocol::{
-    Blank, Denomination, Generation, Note, PublicKey, Purpose, Signature, Spend,
+    BlindedNote, Denomination, Generation, Note, PublicKey, Purpose, Signature, Spend,
     ThresholdSignature, Transaction, codec,
 };
 use tollgate_validator::wire::{Batch, Letter};
@@ -20,7 +20,7 @@ const SPENDS: usize = 48;
 pub(super) fn forge(liar: &Liar, height: u64) -> Vec<Bytes> {
     // A real point of the curve, so that it is not thrown out as soon as it is parsed.
     let signature =
-        ThresholdSignature(Blank::new(&liar.key, Generation(0)).blind(liar.network.id()).0);
+        ThresholdSignature(BlindedNote::new(&liar.key, Generation(0)).blind(liar.network.id()).0);
     let note = |denomination| Note {
         key: PublicKey(rand::random()),
         generation: Generation(0),

@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use tollgate_protocol::merkle::{Path, Tree};
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
-    Amount, Certified, Checkpoint, Digest, EpochSummary, Fact, Outcome, Payout, Proof, Refusal,
-    RelayId, RowProof, Transaction, codec,
+    Amount, Certified, Checkpoint, Digest, EpochSummary, Outcome, Payout, Proof, Refusal, RelayId,
+    RowProof, Transaction, TxResult, codec,
 };
 
 use super::Liar;
@@ -88,7 +88,7 @@ impl Front {
         let signature = genuine.checkpoint().signature();
         let outcome = Outcome {
             transaction,
-            fact: Fact::Saved {
+            result: TxResult::Saved {
                 epoch: block.epoch,
                 refused: Vec::new(),
                 total: Default::default(),
@@ -109,7 +109,9 @@ impl Front {
     fn falsify(&self, reply: Reply) -> Option<Reply> {
         let lies = self.liar.does(Lie::ServeFalsePayouts);
         let lie = match reply.ok()? {
-            Response::Proof(proof) if matches!(proof.unverified().fact, Fact::Saved { .. }) => {
+            Response::Proof(proof)
+                if matches!(proof.unverified().result, TxResult::Saved { .. }) =>
+            {
                 *self.acknowledgement.lock() = Some(proof);
                 return None;
             }

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
-use tollgate_protocol::{ByteCount, ChannelId, Epoch, Fact, Receipt, Timestamp, Transaction};
+use tollgate_protocol::{ByteCount, ChannelId, Epoch, Receipt, Timestamp, Transaction, TxResult};
 use tollgate_uplink::Route;
 
 use super::MemberContext;
@@ -78,8 +78,8 @@ impl Claims {
             }
             (Request::Submit(sent), Response::Proof(proof)) => {
                 let outcome = proof.verify(network).ok()?.0;
-                let (Fact::Saved { epoch, refused, .. }, Transaction::Claims(claims)) =
-                    (&outcome.fact, &sent)
+                let (TxResult::Saved { epoch, refused, .. }, Transaction::Claims(claims)) =
+                    (&outcome.result, &sent)
                 else {
                     return None;
                 };

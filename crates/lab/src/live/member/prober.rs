@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tollgate_prober::{Config, Download, Hooks, MeasurerConfig, Origin};
-use tollgate_protocol::{Amount, ByteCount, Finding, Rate, Terms};
+use tollgate_protocol::{Amount, ByteCount, ChannelTerms, Finding, Rate};
 use tollgate_transport::{Observer, Stream, Tunnel};
 
 use super::MemberContext;
@@ -97,7 +97,7 @@ fn config(context: &MemberContext, index: usize) -> anyhow::Result<Config> {
     let config = Config {
         data: context.data(),
         stake: Some(Amount(
-            (context.setup.network.params().seat_stake.0 as f64 * seat.stake) as u64,
+            (context.setup.network.params().prober_stake.0 as f64 * seat.stake) as u64,
         )),
         listen: Some(SocketAddr::new(context.address(1), context.port(443))),
         measurer: MeasurerConfig {
@@ -128,7 +128,7 @@ async fn count_probes(context: &MemberContext) -> Observer {
     });
     let recorder = context.recorder.clone();
     let totals = Mutex::new(HashMap::new());
-    Arc::new(move |terms: &Terms, total: ByteCount| {
+    Arc::new(move |terms: &ChannelTerms, total: ByteCount| {
         recorder.signed(terms.id, total);
         let before = totals.lock().insert(terms.id, total).unwrap_or(ByteCount::ZERO);
         if let Some(&relay) = relays.get(&terms.relay) {

@@ -2,7 +2,7 @@
 //! wake-up or timer shows as a stall.
 
 use tollgate_protocol::testing::Authority;
-use tollgate_protocol::{Fact, Outcome};
+use tollgate_protocol::{Outcome, TxResult};
 
 use super::*;
 use crate::wire::Highest;
@@ -13,7 +13,7 @@ const BYTES_A_TICK: ByteCount = ByteCount(10_000);
 struct World {
     relay: Sessions,
     key: SecretKey,
-    terms: Terms,
+    terms: ChannelTerms,
     devices: Vec<Device>,
     now: Instant,
 }
@@ -119,8 +119,8 @@ fn total(highest: &Highest) -> ByteCount {
     match highest {
         Highest::AsOffered => ByteCount::ZERO,
         Highest::Signed(receipt) => receipt.total,
-        Highest::Saved(proof) => match &proof.unverified().fact {
-            Fact::Channels(states) => states[0].unwrap().saved,
+        Highest::Saved(proof) => match &proof.unverified().result {
+            TxResult::Channels(states) => states[0].unwrap().saved,
             other => panic!("{other:?}"),
         },
     }
@@ -133,7 +133,8 @@ fn a_session_that_is_behind_the_ledger_goes_on_from_its_total_and_survives_expir
     world.run(1);
     let saved = ByteCount(5_000_000);
     let state = ChannelState { terms: world.terms, saved, closed: false };
-    let outcome = Outcome { transaction: Digest::ZERO, fact: Fact::Channels(vec![Some(state)]) };
+    let outcome =
+        Outcome { transaction: Digest::ZERO, result: TxResult::Channels(vec![Some(state)]) };
     let proof = Authority::new(Params::for_epoch_ms(60_000), Vec::new()).prove(outcome, CHECKPOINT);
     world.relay.handle_lookup(world.terms, proof);
     let taken = world.run(1)[0];

@@ -3,7 +3,7 @@
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Epoch, Finding, Measurement, Payout, Rate, RelayId, SeatId};
+use tollgate_protocol::{Epoch, Finding, Measurement, Payout, ProberId, Rate, RelayId};
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, exact, html, section, table, text, tiles};
 
@@ -142,13 +142,13 @@ fn statement(it: &Payout) -> Markup {
 }
 
 fn committee(it: &Measurement) -> Markup {
-    let vote = |seat: &SeatId| it.reports.iter().find(|vote| vote.seat == *seat);
+    let vote = |seat: &ProberId| it.reports.iter().find(|vote| vote.seat == *seat);
     let labels: Vec<_> = it.committee.iter().map(|seat| format!("seat {seat:.8}")).collect();
     let series = [
         Series::bars("vote", it.committee.iter().map(|seat| vote(seat).map_or(0, |it| it.bps.0))),
         Series::line("score", it.committee.iter().map(|_| it.capacity_bps.map(|it| it.0))),
     ];
-    let row = |seat: &SeatId| match vote(seat) {
+    let row = |seat: &ProberId| match vote(seat) {
         None => [page::id(seat), text(""), text(""), text("no report")],
         Some(vote) => [
             page::id(seat),

@@ -30,7 +30,7 @@ pub async fn show(desk: State<Desk>) -> Html<String> {
                 "Relays go on carrying traffic, and are paid for it once a quorum is back.",
             ))
         }
-        (summary(&status, ledger.census().channels, epochs.last()))
+        (summary(&status, ledger.record_counts().channels, epochs.last()))
         (charts(&epochs))
         (recent(&epochs))
         (supply(ledger.issued(), ledger.supply()))

@@ -1,8 +1,8 @@
 //! The record of every note issued and spent, of which only the newest part is in memory.
 //!
-//! Each is a 16-byte [`Mark`], written once and read about once. A busy network writes billions in a
+//! Each is a 16-byte [`Nullifier`], written once and read about once. A busy network writes billions in a
 //! note's life, so a snapshot can *file* those of past epochs: hand them to whoever runs the ledger,
-//! to keep on disk. Which marks a block may need follows from its transactions, and the ledger is given
+//! to keep on disk. Which nullifiers a block may need follows from its transactions, and the ledger is given
 //! the answers along with it. So it still does no I/O, and what it decides does not depend on how
 //! much was filed. A ledger that nobody files keeps them all.
 
@@ -21,7 +21,7 @@ state! {
 
     /// That a note was issued or spent, or that some notes bought something together.
     #[derive(Copy, PartialEq, Eq, PartialOrd, Ord)]
-    pub struct Mark {
+    pub struct Nullifier {
         /// What it is found by.
         pub fingerprint: Fingerprint,
         /// The size of the note, or of the first.
@@ -29,36 +29,36 @@ state! {
     }
 
     #[derive(Default)]
-    pub(crate) struct Marks {
-        /// The marks of earlier epochs are filed.
+    pub(crate) struct Nullifiers {
+        /// The nullifiers of earlier epochs are filed.
         filed_before: Epoch,
         /// By the epoch in which they were made.
-        recent: BTreeMap<Epoch, Table<Mark>>,
+        recent: BTreeMap<Epoch, Table<Nullifier>>,
         /// For the block that is running.
         #[borsh(skip)]
-        recalled: Recalled,
+        recalled: LookupResults,
     }
 }
 
-/// A question about the filed marks.
+/// A question about the filed nullifiers.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Lookup {
-    /// Which mark.
+    /// Which nullifier.
     pub fingerprint: Fingerprint,
     /// The generations in which it could have been made.
     pub made_in: RangeInclusive<Generation>,
 }
 
-/// The answer to each of a block's [`Lookup`]s: the newest such mark, and when it was made.
-pub type Recalled = BTreeMap<Fingerprint, Option<(Generation, Denomination)>>;
+/// The answer to each of a block's [`Lookup`]s: the newest such nullifier, and when it was made.
+pub type LookupResults = BTreeMap<Fingerprint, Option<(Generation, Denomination)>>;
 
-/// Marks that a snapshot has given up.
+/// Nullifiers that a snapshot has given up.
 #[derive(Debug)]
-pub struct Filing {
+pub struct FlushedNullifiers {
     /// It has none from before this epoch any more.
     pub before: Epoch,
     /// Those that were not filed already, by the epoch in which they were made.
-    pub marks: BTreeMap<Epoch, Vec<Mark>>,
+    pub nullifiers: BTreeMap<Epoch, Vec<Nullifier>>,
 }
 
 impl Fingerprint {
@@ -74,17 +74,17 @@ impl Lookup {
     }
 }
 
-impl Marks {
+impl Nullifiers {
     /// How many are in memory.
     pub fn len(&self) -> usize {
         self.recent.values().map(Table::len).sum()
     }
 
-    pub fn add(&mut self, now: Epoch, mark: Mark) {
-        self.recent.entry(now).or_default().insert(Deadline::NEVER, mark);
+    pub fn add(&mut self, now: Epoch, nullifier: Nullifier) {
+        self.recent.entry(now).or_default().insert(Deadline::NEVER, nullifier);
     }
 
-    /// Whether there is such a mark, in memory or among those recalled.
+    /// Whether there is such a nullifier, in memory or among those recalled.
     ///
     /// # Panics
     ///
@@ -108,19 +108,20 @@ impl Marks {
         last.is_some_and(|last| params.generation(last) >= *lookup.made_in.start())
     }
 
-    pub fn recall(&mut self, recalled: Recalled) {
+    pub fn recall(&mut self, recalled: LookupResults) {
         self.recalled = recalled;
     }
 
-    /// Gives up the marks from before this epoch.
-    pub fn file(&mut self, before: Epoch) -> Filing {
+    /// Gives up the nullifiers from before this epoch.
+    pub fn file(&mut self, before: Epoch) -> FlushedNullifiers {
         let filed = self.recent.range(..before);
-        let marks = filed.map(|(epoch, table)| (*epoch, table.iter().copied().collect())).collect();
+        let nullifiers =
+            filed.map(|(epoch, table)| (*epoch, table.iter().copied().collect())).collect();
         self.forget(before);
-        Filing { before, marks }
+        FlushedNullifiers { before, nullifiers }
     }
 
-    /// The same, for marks that somebody has already.
+    /// The same, for nullifiers that somebody has already.
     pub fn forget(&mut self, before: Epoch) {
         self.filed_before = self.filed_before.max(before);
         self.recent.retain(|epoch, _| *epoch >= before);
@@ -137,7 +138,7 @@ impl Marks {
     }
 }
 
-impl Record for Mark {
+impl Record for Nullifier {
     type Key = Fingerprint;
 
     fn key(&self) -> &Fingerprint {

@@ -3,19 +3,26 @@
 //! Only an order that succeeds uses up its nonce. One that was refused could still run later, if
 //! someone sent it again, until it expires or another order takes that nonce.
 
-use tollgate_protocol::{AccountId, Action, Amount, Digest, Epoch, Fact, Order, Refusal, Role};
+use tollgate_protocol::{
+    AccountId, AccountTx, Action, Amount, Digest, Epoch, Refusal, Role, TxResult,
+};
 
 use crate::execute::Run;
 use crate::stakes::Entry;
 
 impl Run<'_> {
-    pub fn order(&mut self, name: Digest, id: AccountId, order: &Order) -> Result<Fact, Refusal> {
+    pub fn order(
+        &mut self,
+        name: Digest,
+        id: AccountId,
+        order: &AccountTx,
+    ) -> Result<TxResult, Refusal> {
         if !self.state.accounts.has_executed(name) {
             self.state.accounts.check_turn(self.now, id, order)?;
             self.act(id, &order.action)?;
             self.state.accounts.end_turn(self.now, id, name);
         }
-        Ok(Fact::Accounts(vec![self.state.account(id)]))
+        Ok(TxResult::Accounts(vec![self.state.account(id)]))
     }
 
     fn act(&mut self, id: AccountId, action: &Action) -> Result<(), Refusal> {
@@ -40,7 +47,7 @@ impl Run<'_> {
             Action::Relay { stake, claim, tag } => {
                 self.bond(id, Entry::Relay { claim, tag }, stake)
             }
-            Action::Seat { stake, link } => self.bond(id, Entry::Seat { link }, stake),
+            Action::Prober { stake, link } => self.bond(id, Entry::Prober { link }, stake),
             Action::Validator { ref endpoint, .. } if endpoint.id.account() != id => {
                 Err(Refusal::Malformed)
             }
