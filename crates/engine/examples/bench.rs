@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use tollgate_engine::wire::{Courier, Lane, Transport};
+use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_engine::{
     Application, Block, Config, Engine, Founding, Host, Log, Subject, TokioHost,
 };
@@ -60,14 +60,14 @@ impl Application for Load {
     }
 }
 
-impl Courier for Delay {
-    fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+impl Interceptor for Delay {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
         let delay = Duration::from_millis(self.0);
         let to = to.to_vec();
         let wire = wire.clone();
         tokio::spawn(async move {
             tokio::time::sleep(delay).await;
-            wire.send(lane, &to, body);
+            wire.send(topic, &to, body);
         });
     }
 }
@@ -105,7 +105,7 @@ async fn main() -> anyhow::Result<()> {
             resume: None,
             timing: Default::default(),
             host: TokioHost::current(),
-            courier: (round_trip_ms > 0).then(|| Arc::new(Delay(round_trip_ms / 2)) as _),
+            interceptor: (round_trip_ms > 0).then(|| Arc::new(Delay(round_trip_ms / 2)) as _),
         };
         let disk = folder.path().join(index.to_string());
         let (engine, log, _) =

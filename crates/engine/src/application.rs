@@ -43,8 +43,8 @@ pub trait Application: Send + Sync + 'static {
     }
 
     /// Whether this validator, once it has executed the log, has all else that a member needs. A
-    /// nominee accepts no key shares until then, and so is not seated.
-    fn is_ready_to_sit(&self) -> bool {
+    /// nominee accepts no key shares until then, and so is not admitted.
+    fn is_ready_to_join(&self) -> bool {
         true
     }
 }
@@ -81,7 +81,7 @@ impl Subject {
 ///
 /// [`Engine::send`]: crate::Engine::send
 #[derive(Clone, Debug)]
-pub struct Letter {
+pub struct PeerMessage {
     /// Who sent it. That is authenticated, but it may be a mere candidate, or a liar.
     pub from: ValidatorId,
     /// What it says.

@@ -33,7 +33,7 @@ pub struct Block {
 }
 
 /// A number that a validator draws when it starts, and waits to see in a final block.
-pub type Greeting = [u8; 16];
+pub type RecoveryNonce = [u8; 16];
 
 /// A block with what the engine adds to it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,7 +43,7 @@ pub struct Framed {
     /// The digest of the block before.
     pub parent: blake3::Digest,
     /// Those that the proposer had lately heard.
-    pub greetings: Vec<Greeting>,
+    pub nonces: Vec<RecoveryNonce>,
     /// The proposer's part in handing the keys to a new committee, or nothing.
     pub dealing: Bytes,
 }
@@ -55,7 +55,7 @@ impl Framed {
         Self {
             block: Block { height: 0, time: Timestamp(0), proposer, payload: Bytes::new() },
             parent: origin.into(),
-            greetings: Vec::new(),
+            nonces: Vec::new(),
             dealing: Bytes::new(),
         }
     }
@@ -66,7 +66,7 @@ impl Framed {
         self.block.time.0.write(buf);
         self.block.proposer.0.write(buf);
         self.parent.write(buf);
-        self.greetings.write(buf);
+        self.nonces.write(buf);
         self.dealing.write(buf);
     }
 }
@@ -82,7 +82,7 @@ impl EncodeSize for Framed {
     fn encode_size(&self) -> usize {
         let fixed = 1 + 8 + 8 + 32 + 32;
         fixed
-            + self.greetings.encode_size()
+            + self.nonces.encode_size()
             + self.dealing.encode_size()
             + self.block.payload.encode_size()
     }
@@ -99,10 +99,10 @@ impl Read for Framed {
         let time = Timestamp(u64::read(buf)?);
         let proposer = ValidatorId(ReadExt::read(buf)?);
         let parent = ReadExt::read(buf)?;
-        let greetings = Vec::read_cfg(buf, &(RangeCfg::new(..=MAX_PEERS), ()))?;
+        let nonces = Vec::read_cfg(buf, &(RangeCfg::new(..=MAX_PEERS), ()))?;
         let dealing = Bytes::read_cfg(buf, &RangeCfg::new(..=MAX_DEALING_BYTES))?;
         let payload = Bytes::read_cfg(buf, &RangeCfg::new(..=MAX_PAYLOAD_BYTES))?;
-        Ok(Self { block: Block { height, time, proposer, payload }, parent, greetings, dealing })
+        Ok(Self { block: Block { height, time, proposer, payload }, parent, nonces, dealing })
     }
 }
 

@@ -22,9 +22,9 @@ impl Clock {
     /// Takes note of a block that has just become final.
     pub fn observe(&mut self, host: &dyn Host, block_time: Timestamp) {
         // Some honest clock has reached this much. Going by more would let a liar wind them all on.
-        let vouched = Timestamp(block_time.0.saturating_sub(TOLERANCE_MS));
-        if self.counted(host) < Some(vouched) {
-            self.0 = Some((vouched, host.uptime()));
+        let confirmed = Timestamp(block_time.0.saturating_sub(TOLERANCE_MS));
+        if self.counted(host) < Some(confirmed) {
+            self.0 = Some((confirmed, host.uptime()));
         }
     }
 

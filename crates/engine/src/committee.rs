@@ -1,4 +1,4 @@
-//! The validators who vote in an era and hold the keys. Each has one vote, whatever its stake.
+//! The validators who vote in a term and hold the keys. Each has one vote, whatever its stake.
 
 use std::io;
 use std::sync::Arc;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{Endpoint, Network, SecretKey};
 
-use crate::net::Courier;
-use crate::{Bookmark, Founding, Host};
+use crate::net::Interceptor;
+use crate::{EngineState, Founding, Host};
 
 /// All that an engine needs, wherever it runs.
 #[derive(Clone)]
@@ -20,14 +20,14 @@ pub struct Config {
     pub identity: SecretKey,
     /// Where other validators were last known to be. [`Engine::locate`](crate::Engine::locate) adds more.
     pub endpoints: Vec<Endpoint>,
-    /// The bookmark in the application's snapshot, or `None` to deliver from the first block.
-    pub resume: Option<Bookmark>,
+    /// The engine state in the application's snapshot, or `None` to deliver from the first block.
+    pub resume: Option<EngineState>,
     /// Its pace.
     pub timing: Timing,
     /// Its clock and threads.
     pub host: Arc<dyn Host>,
     /// Stands between the engine and its connections, to shape or record traffic.
-    pub courier: Option<Arc<dyn Courier>>,
+    pub interceptor: Option<Arc<dyn Interceptor>>,
 }
 
 /// The pace of the log. Validators need not agree on it.
@@ -63,7 +63,7 @@ pub enum StartError {
     #[error("the founding file belongs to another network")]
     WrongFounding,
     #[error("the snapshot belongs to another network")]
-    WrongBookmark,
+    WrongEngineState,
     #[error("busy_block must not exceed idle_block, which must be less than leader_timeout")]
     BadTiming,
     #[error("cannot listen for validators on {address}: {cause}")]

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tollgate_protocol::{BlindSignature, Certified, Endpoint, NoteRequest, Statement, ValidatorId};
 
-use crate::net::Lane;
+use crate::net::Topic;
 use crate::shared::Shared;
 use crate::signing::{BadNotes, Demand};
-use crate::{Block, Bookmark, Letter, Stop, Subject};
+use crate::{Block, EngineState, PeerMessage, Stop, Subject};
 
 /// Signs, sends and reports. Clones are cheap.
 #[derive(Clone)]
@@ -18,7 +18,7 @@ pub struct Engine(Arc<Shared>);
 pub struct Log {
     shared: Arc<Shared>,
     /// Where the block in the application's hands leads.
-    taken: Option<Bookmark>,
+    taken: Option<EngineState>,
 }
 
 /// What other validators' applications have sent. A sender with too much waiting loses the rest.
@@ -88,17 +88,17 @@ impl Engine {
             .collect())
     }
 
-    /// Sends at most [`MAX_LETTER_BYTES`](crate::MAX_LETTER_BYTES) to other validators' inboxes.
-    /// It never waits, and the letter may be lost. Votes overtake letters, but only between them,
-    /// so on slow links keep letters to a few hundred kilobytes.
+    /// Sends at most [`MAX_MESSAGE_BYTES`](crate::MAX_MESSAGE_BYTES) to other validators' inboxes.
+    /// It never waits, and the message may be lost. Votes overtake messages, but only between them,
+    /// so on slow links keep messages to a few hundred kilobytes.
     pub fn send(&self, to: &[ValidatorId], body: Bytes) {
-        self.0.switchboard.send(Lane::Letters, to, body);
+        self.0.mux.send(Topic::Application, to, body);
     }
 
     /// Says where validators and candidates are, over what was configured. They may all connect,
-    /// follow the log and send letters. Only so many are admitted, the committee first.
+    /// follow the log and send messages. Only so many are admitted, the committee first.
     pub fn locate(&self, endpoints: Vec<Endpoint>) {
-        self.0.switchboard.locate(endpoints);
+        self.0.mux.locate(endpoints);
     }
 
     /// Says that the application will never resume from below this height, so that older blocks
@@ -123,7 +123,7 @@ impl Log {
     /// The block after the last acknowledged one: the same again until it is acknowledged, so this
     /// is safe to cancel. Heights count from 1.
     pub async fn next(&mut self) -> Result<Block, Stop> {
-        let height = self.bookmark().height() + 1;
+        let height = self.engine_state().height() + 1;
         let offered =
             self.shared.offer.find(|offer| offer.clone().filter(|(next, _)| next.height == height));
         let (block, after) = tokio::select! {
@@ -147,26 +147,26 @@ impl Log {
     }
 
     /// The engine's state after the last acknowledged block, to be kept in a snapshot of the same.
-    pub fn bookmark(&self) -> Bookmark {
+    pub fn engine_state(&self) -> EngineState {
         self.shared.position.get()
     }
 
-    /// Goes on from the bookmark of a snapshot, which must be certified, and durable here. Returns
+    /// Goes on from the engine state of a snapshot, which must be certified, and durable here. Returns
     /// false, and does nothing, unless it is a later one of this network.
-    pub fn jump(&mut self, bookmark: Bookmark) -> bool {
-        let forward = bookmark.follows(&self.bookmark());
+    pub fn jump(&mut self, engine_state: EngineState) -> bool {
+        let forward = engine_state.follows(&self.engine_state());
         if forward {
             self.taken = None;
-            self.shared.move_to(bookmark);
+            self.shared.move_to(engine_state);
         }
         forward
     }
 }
 
 impl Inbox {
-    /// The next letter. It is safe to cancel.
-    pub async fn next(&mut self) -> Letter {
-        let parcel = self.0.switchboard.queue(Lane::Letters).pop().await;
-        Letter { from: parcel.peer, body: parcel.body.clone() }
+    /// The next message. It is safe to cancel.
+    pub async fn next(&mut self) -> PeerMessage {
+        let inbound = self.0.mux.queue(Topic::Application).pop().await;
+        PeerMessage { from: inbound.peer, body: inbound.body.clone() }
     }
 }

@@ -5,8 +5,8 @@
 //!
 //! - a [`Log`] of final [`Block`]s of opaque bytes, each durable before it is handed over;
 //! - an [`Engine`], which makes threshold signatures over statements and blind notes, and sends
-//!   letters to other validators;
-//! - an [`Inbox`] of their letters.
+//!   messages to other validators;
+//! - an [`Inbox`] of their messages.
 //!
 //! It is safe while fewer than a third of the committee lie, and goes on while more than two thirds
 //! can reach each other. Any validator's folder may be lost, garbled or rolled back: it holds no
@@ -16,7 +16,6 @@
 
 mod application;
 mod block;
-mod bookmark;
 mod clock;
 mod committee;
 mod config;
@@ -25,6 +24,7 @@ mod failure;
 mod handle;
 mod host;
 mod keys;
+mod monotonic;
 mod net;
 mod overlay;
 mod replay;
@@ -33,20 +33,20 @@ mod shared;
 mod signing;
 #[cfg(feature = "simulation")]
 pub mod simulation;
-mod steady;
+mod state;
 mod watch;
 pub mod wire;
 
-pub use application::{Application, Letter, Subject};
+pub use application::{Application, PeerMessage, Subject};
 pub use block::{Block, MAX_PAYLOAD_BYTES};
-pub use bookmark::Bookmark;
 pub use committee::{Committee, MAX_VALIDATORS};
 pub use config::{Config, StartError, Stop, Timing};
 pub use handle::{Engine, Inbox, Log, Status};
 pub use host::{Host, TokioHost};
 pub use keys::{BadFounding, Ceremony, CeremonyError, Founding};
-pub use net::{MAX_LETTER_BYTES, MAX_SOCKETS};
+pub use net::{MAX_MESSAGE_BYTES, MAX_SOCKETS};
 pub use replay::Replay;
 pub use runner::start;
 pub use signing::BadNotes;
+pub use state::EngineState;
 pub use watch::Watch;

@@ -11,11 +11,11 @@ use tollgate_protocol::{Network, ValidatorId};
 use crate::block::Framed;
 use crate::failure::panic_text;
 use crate::net::tcp;
-use crate::{Block, Bookmark, Founding, StartError, consensus};
+use crate::{Block, EngineState, Founding, StartError, consensus};
 
 /// A [`Log`](crate::Log) that ends with the last final block on this disk.
 pub struct Replay {
-    position: Bookmark,
+    position: EngineState,
     blocks: VecDeque<Framed>,
 }
 
@@ -24,10 +24,10 @@ impl Replay {
     pub fn open(
         network: &Network,
         founding: &Founding,
-        resume: Option<Bookmark>,
+        resume: Option<EngineState>,
         folder: &Path,
     ) -> Result<Self, StartError> {
-        let position = Bookmark::resume(network, founding, resume)?;
+        let position = EngineState::resume(network, founding, resume)?;
         let config = tcp::runtime_config().with_storage_directory(folder.join("log"));
         let read = || {
             runtime::Runner::new(config).start(|context| consensus::read_blocks(context, &position))
@@ -39,7 +39,7 @@ impl Replay {
     }
 
     /// The engine's state after the last acknowledged block.
-    pub fn bookmark(&self) -> &Bookmark {
+    pub fn engine_state(&self) -> &EngineState {
         &self.position
     }
 

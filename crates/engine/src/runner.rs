@@ -13,9 +13,9 @@ use parking_lot::Mutex;
 use tokio::runtime::{Handle, Id};
 
 use crate::failure::{Failure, panic_text};
-use crate::net::{Door, tcp};
+use crate::monotonic::Monotonic;
+use crate::net::{PreAuth, tcp};
 use crate::shared::{Progress, Shared};
-use crate::steady::Steady;
 use crate::{
     Application, Config, Engine, Inbox, Log, MAX_PAYLOAD_BYTES, StartError, Stop, consensus, handle,
 };
@@ -66,7 +66,7 @@ fn supervise(shared: &Arc<Shared>, listen: SocketAddr, folder: &Path) -> Stop {
         // Old damage is better found now than in the middle of a vote.
         let outcome = scrub(shared, &log).and_then(|()| {
             let outcome = catch_unwind(AssertUnwindSafe(|| run(shared, listen, log.clone())));
-            shared.switchboard.attach(None);
+            shared.mux.attach(None);
             shared.progress.set(Progress::default());
             outcome.unwrap_or_else(|panic| Err(diagnose(shared, folder, &log, &*panic)))
         });
@@ -121,22 +121,22 @@ fn run(shared: &Arc<Shared>, listen: SocketAddr, log: PathBuf) -> Result<(), Fai
     let config = tcp::runtime_config().with_worker_threads(THREADS).with_storage_directory(log);
     runtime::Runner::new(config).start(|context| async move {
         RUNTIMES.lock().push(Handle::current().id());
-        let door = Door::new(
+        let preauth = PreAuth::new(
             shared.identity.clone(),
             shared.network.genesis_hash().0,
             shared.host.clone(),
         );
-        let context = Steady::new(context, door);
-        let switchboard = shared.switchboard.clone();
+        let context = Monotonic::new(context, preauth);
+        let mux = shared.mux.clone();
         let (transport, connections) = tcp::start(
             &context,
             &shared.identity,
             &shared.network.genesis_hash().0,
             listen,
-            &shared.switchboard.addresses,
-            move |lane, from, body| switchboard.receive(lane, from, body),
+            &shared.mux.addresses,
+            move |topic, from, body| mux.receive(topic, from, body),
         );
-        shared.switchboard.attach(Some(transport));
+        shared.mux.attach(Some(transport));
         tokio::select! {
             biased;
             () = shared.stopping.until(|stopping| *stopping) => Ok(()),
@@ -154,7 +154,8 @@ fn claim_panics() {
         let others = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
             let in_engine = std::thread::current().name() == Some(THREAD_NAME)
-                || Handle::try_current().is_ok_and(|it| RUNTIMES.lock().contains(&it.id()));
+                || Handle::try_current()
+                    .is_ok_and(|runtime| RUNTIMES.lock().contains(&runtime.id()));
             if in_engine && panic.location().is_some_and(|at| at.file().contains("commonware-")) {
                 tracing::warn!("{panic}");
             } else {

@@ -9,9 +9,11 @@ use tokio::sync::Notify;
 use tollgate_protocol::{Network, SecretKey, Timestamp, ValidatorId};
 
 use crate::clock::Clock;
-use crate::net::Switchboard;
+use crate::net::Mux;
 use crate::signing::Signer;
-use crate::{Application, Block, Bookmark, Config, Host, StartError, Status, Stop, Timing, Watch};
+use crate::{
+    Application, Block, Config, EngineState, Host, StartError, Status, Stop, Timing, Watch,
+};
 
 /// With more final blocks than this still to execute, a validator is catching up.
 const CAUGHT_UP_WITHIN: u64 = 128;
@@ -23,12 +25,12 @@ pub(crate) struct Shared {
     pub timing: Timing,
     pub host: Arc<dyn Host>,
     pub application: Arc<dyn Application>,
-    pub switchboard: Arc<Switchboard>,
+    pub mux: Arc<Mux>,
     pub signer: Arc<Signer>,
     /// After the last block that the application acknowledged. Everything else follows it.
-    pub position: Watch<Bookmark>,
+    pub position: Watch<EngineState>,
     /// The next block for the application, and the position after it.
-    pub offer: Watch<Option<(Block, Bookmark)>>,
+    pub offer: Watch<Option<(Block, EngineState)>>,
     pub progress: Watch<Progress>,
     /// This validator's finished dealing and its round, to go in its next block.
     pub dealing: Mutex<Option<(u64, Bytes)>>,
@@ -50,10 +52,10 @@ pub(crate) struct Progress {
     pub finalized: u64,
     /// The highest block that at least one honest member says is final.
     pub heard: u64,
-    /// The first block seen with this run's greeting in it.
-    pub greeted: Option<u64>,
+    /// The first block seen with this run's recovery nonce in it.
+    pub recovered: Option<u64>,
     pub voting: bool,
-    /// The furthest era and view that this validator has been in.
+    /// The furthest term and view that this validator has been in.
     pub round: (u64, u64),
     pub leader: Option<ValidatorId>,
     pub needs_snapshot: bool,
@@ -69,12 +71,13 @@ impl Shared {
         if busy_block > idle_block || idle_block >= leader_timeout {
             return Err(StartError::BadTiming);
         }
-        let position = Bookmark::resume(&config.network, &config.founding, config.resume.clone())?;
-        let switchboard = Arc::new(Switchboard::new(&config));
-        switchboard.follow(position.era(), position.involved());
+        let position =
+            EngineState::resume(&config.network, &config.founding, config.resume.clone())?;
+        let mux = Arc::new(Mux::new(&config));
+        mux.follow(position.term(), position.involved());
         let Config { network, identity, timing, host, .. } = config;
         let me = identity.id();
-        let signer = Signer::new(me, host.clone(), switchboard.clone(), application.clone());
+        let signer = Signer::new(me, host.clone(), mux.clone(), application.clone());
         let shared = Arc::new(Self {
             me,
             identity,
@@ -82,7 +85,7 @@ impl Shared {
             timing,
             host,
             application,
-            switchboard,
+            mux,
             signer: Arc::new(signer),
             position: Watch::new(position),
             offer: Watch::default(),
@@ -105,8 +108,8 @@ impl Shared {
         self.clock.lock().now(&*self.host)
     }
 
-    pub fn move_to(&self, position: Bookmark) {
-        self.switchboard.follow(position.era(), position.involved());
+    pub fn move_to(&self, position: EngineState) {
+        self.mux.follow(position.term(), position.involved());
         self.position.set(position);
     }
 
@@ -117,7 +120,7 @@ impl Shared {
         // One liar can have a snapshot looked for, but must not take this validator out of service.
         let stranded = progress.needs_snapshot && finalized > at.height();
         Status {
-            caught_up: progress.greeted.is_some_and(|height| height <= at.height())
+            caught_up: progress.recovered.is_some_and(|height| height <= at.height())
                 && finalized - at.height() <= CAUGHT_UP_WITHIN
                 && !stranded,
             voting: progress.voting,
@@ -126,7 +129,7 @@ impl Shared {
             finalized,
             committee: at.committee().members().to_vec(),
             leader: progress.leader,
-            reachable: self.switchboard.reachable(),
+            reachable: self.mux.reachable(),
         }
     }
 
@@ -155,8 +158,9 @@ impl Shared {
     async fn keep_shares_open(self: Arc<Self>) {
         let mut open = None;
         loop {
-            let newer =
-                |at: &Bookmark| (Some(at.keys().round_number()) != open).then(|| at.keys().clone());
+            let newer = |at: &EngineState| {
+                (Some(at.keys().round_number()) != open).then(|| at.keys().clone())
+            };
             let keys = self.position.find(newer).await;
             let identity = self.identity.clone();
             let ring = self.host.compute(move || keys.open(&identity)).await;

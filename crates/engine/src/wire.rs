@@ -5,11 +5,11 @@ use commonware_consensus::simplex::types::Certificate;
 use commonware_cryptography::blake3::Digest;
 use tollgate_protocol::codec;
 
-pub use crate::block::{Framed, Greeting};
+pub use crate::block::{Framed, RecoveryNonce};
 pub use crate::committee::{peer_key, signing_key, validator_id};
 pub use crate::consensus::{Scheme, Vote, vote_namespace};
 use crate::net::Password;
-pub use crate::net::{Courier, Lane, Transport};
+pub use crate::net::{Interceptor, Topic, Transport};
 use crate::{MAX_VALIDATORS, consensus, keys, signing};
 
 /// Whether a caller's first bytes on the validators' port have the form of a password.
@@ -17,25 +17,25 @@ pub fn is_password(bytes: &[u8]) -> bool {
     Password::decode(bytes).is_some()
 }
 
-/// Whether a message is well formed for its lane, by the decoders that an engine uses. Letters are
+/// Whether a message is well formed for its topic, by the decoders that an engine uses. Messages are
 /// the application's affair, and requests for repair or backfill are Commonware's: any will do.
-pub fn is_well_formed(lane: Lane, body: &[u8]) -> bool {
-    let limit = lane.max_bytes();
-    let after_era = Copying(body.get(8..).unwrap_or_default());
+pub fn is_well_formed(topic: Topic, body: &[u8]) -> bool {
+    let limit = topic.max_bytes();
+    let after_term = Copying(body.get(8..).unwrap_or_default());
     body.len() <= limit
-        && match lane {
-            Lane::Votes => Vote::decode(after_era).is_ok(),
-            Lane::Certificates => {
-                Certificate::<Scheme, Digest>::decode_cfg(after_era, &MAX_VALIDATORS).is_ok()
+        && match topic {
+            Topic::Votes => Vote::decode(after_term).is_ok(),
+            Topic::Certificates => {
+                Certificate::<Scheme, Digest>::decode_cfg(after_term, &MAX_VALIDATORS).is_ok()
             }
-            Lane::Blocks => Framed::decode(Copying(body)).is_ok(),
-            Lane::Reports => codec::decode::<consensus::Gossip>(body, limit).is_ok(),
-            Lane::Pledges => codec::decode::<consensus::Place>(body, limit).is_ok(),
-            Lane::Signing => codec::decode::<signing::Message>(body, limit).is_ok(),
-            Lane::Dealing => {
+            Topic::Blocks => Framed::decode(Copying(body)).is_ok(),
+            Topic::Gossip => codec::decode::<consensus::Gossip>(body, limit).is_ok(),
+            Topic::Pledges => codec::decode::<consensus::ViewId>(body, limit).is_ok(),
+            Topic::Signing => codec::decode::<signing::Message>(body, limit).is_ok(),
+            Topic::Dealing => {
                 codec::decode::<(u64, keys::Message)>(body, limit).is_ok()
-                    || codec::decode::<keys::Turn>(body, limit).is_ok()
+                    || codec::decode::<keys::CeremonyMessage>(body, limit).is_ok()
             }
-            Lane::Repair | Lane::Backfill | Lane::Letters => true,
+            Topic::Repair | Topic::Backfill | Topic::Application => true,
         }
 }

@@ -27,7 +27,7 @@ state! {
     pub struct Validators {
         /// Who votes on the next block.
         sitting: BTreeSet<ValidatorId>,
-        /// Who has been dealt shares, and takes over when the era ends. Usually empty.
+        /// Who has been dealt shares, and takes over when the term ends. Usually empty.
         incoming: BTreeSet<ValidatorId>,
         /// Founders, and those whom a quorum has approved, until they unbond or are evicted.
         approved: BTreeSet<ValidatorId>,
@@ -95,7 +95,7 @@ impl Validators {
         self.sitting.contains(&id)
     }
 
-    /// Those whose votes are needed now or from the next era, and whose stake must stay bonded.
+    /// Those whose votes are needed now or from the next term, and whose stake must stay bonded.
     pub fn needed(&self) -> impl Iterator<Item = ValidatorId> {
         self.sitting.union(&self.incoming).copied()
     }

@@ -83,7 +83,7 @@ impl Application for Deputy {
         .contains(&domain.as_str())
     }
 
-    fn is_ready_to_sit(&self) -> bool {
+    fn is_ready_to_join(&self) -> bool {
         self.0.read(Weak::upgrade).is_some_and(|validator| validator.archive.is_whole())
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use axum::Router;
 use serde::{Deserialize, Serialize};
 use tollgate_config::anchor;
-use tollgate_engine::wire::Courier;
+use tollgate_engine::wire::Interceptor;
 use tollgate_engine::{Application, BadFounding, Founding, Replay, Stop, Timing, TokioHost};
 use tollgate_ledger::{BadSnapshot, Ledger};
 use tollgate_platform::files::{self, FileError, FolderLock};
@@ -55,7 +55,7 @@ pub struct Config {
 #[derive(Default)]
 pub struct Hooks {
     /// Stands between the engine and its connections.
-    pub courier: Option<Arc<dyn Courier>>,
+    pub interceptor: Option<Arc<dyn Interceptor>>,
     /// Stands between the engine and the validator.
     pub application: Option<Wrapper<Arc<dyn Application>>>,
     /// Stands between the public port and its routes.
@@ -183,7 +183,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     let launch = |application, resume| {
         let network = network.clone();
         let timing = config.timing;
-        let courier = hooks.courier;
+        let interceptor = hooks.interceptor;
         let engine = tollgate_engine::Config {
             network,
             founding,
@@ -192,7 +192,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
             resume,
             timing,
             host: host.clone(),
-            courier,
+            interceptor,
         };
         let application = hooks.application.into_iter().fold(application, |it, wrap| wrap(it));
         Ok(tollgate_engine::start(engine, config.peers, &engine_folder, application)?)

@@ -20,7 +20,7 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
     // The engine admits only so many peers, so this is bounded.
     let mut errands = BTreeMap::<ValidatorId, Arc<Semaphore>>::new();
     loop {
-        let tollgate_engine::Letter { from, body } = inbox.next().await;
+        let tollgate_engine::PeerMessage { from, body } = inbox.next().await;
         let mut errand = || {
             let slots =
                 errands.entry(from).or_insert_with(|| Semaphore::new(ERRANDS_PER_PEER).into());

@@ -180,8 +180,14 @@ pub(crate) fn export(
             let found = carried.catalogue.find(params, &**disk, &lookup)?;
             recalled.insert(lookup.fingerprint, found);
         }
-        let executed =
-            executor::apply(&mut ledger, log.bookmark(), block, &payload, &transactions, recalled);
+        let executed = executor::apply(
+            &mut ledger,
+            log.engine_state(),
+            block,
+            &payload,
+            &transactions,
+            recalled,
+        );
         for event in executed.events {
             match event {
                 Event::Frozen(_) => carried.draw = None,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tokio::sync::{RwLock, Semaphore};
 use tokio_util::sync::CancellationToken;
-use tollgate_engine::{Application, Bookmark, Engine, Host, Inbox, Log, Watch};
+use tollgate_engine::{Application, Engine, EngineState, Host, Inbox, Log, Watch};
 use tollgate_protocol::{Endpoint, Epoch, Network, Timestamp, ValidatorId};
 
 use crate::admission::charges::Charges;
@@ -106,11 +106,14 @@ pub struct Status {
 
 impl Validator {
     /// Reads the disk, which blocks, and goes on from the newest sound snapshot there or else from
-    /// `genesis`. `launch` starts the engine, for this application and from that bookmark.
+    /// `genesis`. `launch` starts the engine, for this application and from that engine state.
     pub fn start<O: Into<Origin>, E>(
         setup: Setup,
         genesis: impl FnOnce() -> Result<O, E>,
-        launch: impl FnOnce(Arc<dyn Application>, Option<Bookmark>) -> Result<(Engine, Log, Inbox), E>,
+        launch: impl FnOnce(
+            Arc<dyn Application>,
+            Option<EngineState>,
+        ) -> Result<(Engine, Log, Inbox), E>,
     ) -> Result<Arc<Self>, E> {
         let Setup { network, id, endpoints, host, disk, workers, allowance } = setup;
         let (kept, loaded) = newest_sound(&network, &*disk);
@@ -122,7 +125,7 @@ impl Validator {
 
         let tip = executor::tip_of(&ledger);
         let awaited = ledger.awaited_beacon();
-        let committee = log.bookmark().committee().clone();
+        let committee = log.engine_state().committee().clone();
         let admitted = committee.members().into();
         let list = Arc::new(executor::list_of(&ledger, &committee));
         let progress = Progress { tip, committee, admitted, list, executed_at: host.uptime() };
@@ -220,12 +223,12 @@ impl Validator {
 pub(crate) fn resume_from<O: Into<Origin>, E>(
     loaded: Option<Loaded>,
     genesis: impl FnOnce() -> Result<O, E>,
-) -> Result<(Option<Bookmark>, Origin), E> {
-    let Some((Position { bookmark, draw, ledger }, catalogue)) = loaded else {
+) -> Result<(Option<EngineState>, Origin), E> {
+    let Some((Position { engine_state, draw, ledger }, catalogue)) = loaded else {
         return Ok((None, genesis()?.into()));
     };
     let carried = Carried { draw, catalogue, uncertified: Vec::new() };
-    Ok((Some(bookmark), Origin { ledger, carried }))
+    Ok((Some(engine_state), Origin { ledger, carried }))
 }
 
 /// The snapshots worth keeping, and the last one's state.

@@ -30,9 +30,9 @@ use super::{BUFFER_BYTES, FORMAT, MAILBOX, Marshal, Run, Runtime, Scheme, page_c
 use crate::block::Framed;
 use crate::committee::signing_key;
 use crate::failure::Failure;
-use crate::net::{Lane, Link};
+use crate::net::{Link, Topic};
 use crate::shared::Shared;
-use crate::{Bookmark, MAX_VALIDATORS};
+use crate::{EngineState, MAX_VALIDATORS};
 
 /// The marshal syncs after each batch of acknowledgements, and loses nothing if they come late.
 const ACKNOWLEDGE_EVERY: usize = 8;
@@ -44,7 +44,7 @@ pub(super) struct Committees(pub Arc<Shared>);
 
 /// Notes what the marshal has reached.
 #[derive(Clone)]
-struct Tally {
+struct MarshalReporter {
     shared: Arc<Shared>,
     owed: Arc<Mutex<Vec<Exact>>>,
 }
@@ -69,7 +69,7 @@ pub(super) async fn open<E: Runtime>(
     let genesis = at.genesis_block();
     let config = marshal::Config {
         provider: Committees(shared.clone()),
-        epocher: FixedEpocher::new(at.era_blocks()),
+        epocher: FixedEpocher::new(at.term_blocks()),
         start: Start::Genesis(Digested::precomputed(genesis.clone(), genesis.digest())),
         partition_prefix: format!("{FORMAT}-marshal"),
         mailbox_size: MAILBOX,
@@ -88,8 +88,8 @@ pub(super) async fn open<E: Runtime>(
         marshal::core::Actor::init(context.child("marshal"), finalizations, blocks, config).await;
 
     let public_key = signing_key(&shared.identity).public_key();
-    let proposals = Link::new(&shared.switchboard, Lane::Blocks);
-    let backfill = Link::new(&shared.switchboard, Lane::Backfill);
+    let proposals = Link::new(&shared.mux, Topic::Blocks);
+    let backfill = Link::new(&shared.mux, Topic::Backfill);
     let config = buffered::Config {
         public_key: public_key.clone(),
         mailbox_size: MAILBOX,
@@ -111,7 +111,7 @@ pub(super) async fn open<E: Runtime>(
         priority_responses: false,
     };
     let resolver = resolver::init(context.child("backfill"), config, backfill.split());
-    let tally = Tally { shared: shared.clone(), owed: Arc::default() };
+    let tally = MarshalReporter { shared: shared.clone(), owed: Arc::default() };
     let actors = [broadcast.start(proposals.split()), actor.start(tally, buffer, resolver)];
 
     let processed = marshal.get_processed().await.map_or(0, |processed| processed.height().get());
@@ -141,11 +141,11 @@ pub(super) async fn deliver(run: &Run, marshal: &Marshal) -> Failure {
                 return Failure::Other(format!("block {height} does not follow the snapshot"));
             }
             let block = next.inner().block.clone();
-            if next.inner().greetings.contains(&run.greeting) {
-                shared.progress.update(|progress| *progress.greeted.get_or_insert(height));
+            if next.inner().nonces.contains(&run.nonce) {
+                shared.progress.update(|progress| *progress.recovered.get_or_insert(height));
             }
             // Replayed blocks are no news, and would put whoever booted first ahead of the rest.
-            if shared.progress.read(|progress| progress.greeted.is_some()) {
+            if shared.progress.read(|progress| progress.recovered.is_some()) {
                 shared.clock.lock().observe(&*shared.host, block.time);
             }
             let after = if next.inner().dealing.is_empty() {
@@ -171,8 +171,8 @@ pub(super) async fn prune(run: &Run, marshal: &Marshal) -> Infallible {
     loop {
         done = shared.prunable.find(|&height| (height > done).then_some(height)).await;
         // A peer that jumps to that snapshot needs a finalization at or before it, and only the
-        // last block of an era is sure to have one.
-        let keep = done.saturating_sub(shared.position.read(|at| at.era_blocks().get()));
+        // last block of a term is sure to have one.
+        let keep = done.saturating_sub(shared.position.read(|at| at.term_blocks().get()));
         let keep = shared.progress.update(|progress| {
             let keep = keep.min(progress.stored.saturating_sub(2 * ACKNOWLEDGE_EVERY as u64));
             progress.oldest = progress.oldest.max(keep);
@@ -182,10 +182,10 @@ pub(super) async fn prune(run: &Run, marshal: &Marshal) -> Infallible {
     }
 }
 
-/// The unbroken run of final blocks after a bookmark, from the disk of an engine that is not running.
+/// The unbroken run of final blocks after an engine state, from the disk of an engine that is not running.
 pub(crate) async fn read_blocks<E: Runtime>(
     context: E,
-    at: &Bookmark,
+    at: &EngineState,
 ) -> Result<Vec<Framed>, String> {
     let config = archive_config(&page_cache(), at, "blocks", ());
     let archive: prunable::Archive<_, _, blake3::Digest, Framed> =
@@ -206,7 +206,7 @@ pub(crate) async fn read_blocks<E: Runtime>(
 
 pub(super) fn archive_config<C>(
     pages: &CacheRef,
-    at: &Bookmark,
+    at: &EngineState,
     name: &str,
     codec_config: C,
 ) -> prunable::Config<EightCap, C> {
@@ -220,7 +220,7 @@ pub(super) fn archive_config<C>(
         compression: None,
         codec_config,
         // Each section keeps two files open, and a ten-minute epoch may have 24,000 blocks.
-        items_per_section: NZU64!(4 * at.era_blocks().get()),
+        items_per_section: NZU64!(4 * at.term_blocks().get()),
         key_write_buffer: BUFFER_BYTES,
         value_write_buffer: BUFFER_BYTES,
         replay_buffer: BUFFER_BYTES,
@@ -231,14 +231,14 @@ impl Provider for Committees {
     type Scope = Epoch;
     type Scheme = Scheme;
 
-    fn scoped(&self, era: Epoch) -> Option<Scoped<Scheme>> {
-        let committee = self.0.position.read(|at| at.committee_of(era.get()).cloned())?;
+    fn scoped(&self, term: Epoch) -> Option<Scoped<Scheme>> {
+        let committee = self.0.position.read(|at| at.committee_of(term.get()).cloned())?;
         let scheme = Scheme::verifier(self.0.network.genesis_hash(), &committee);
         Some(Scoped::scheme(Arc::new(scheme)))
     }
 }
 
-impl Reporter for Tally {
+impl Reporter for MarshalReporter {
     type Activity = Update<Framed>;
 
     fn report(&mut self, update: Update<Framed>) -> Feedback {

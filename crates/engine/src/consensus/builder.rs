@@ -19,7 +19,7 @@ use commonware_cryptography::{Digested, Digestible};
 use futures::StreamExt;
 use tollgate_protocol::Timestamp;
 
-use super::leash::Leash;
+use super::limits::VotingLimits;
 use super::{Run, Runtime, Scheme};
 use crate::block::Framed;
 use crate::clock::TOLERANCE_MS;
@@ -33,7 +33,7 @@ const MAX_BACKLOG: u64 = 32;
 pub(super) struct Builder {
     pub run: Arc<Run>,
     /// Where this validator may vote for no block, it makes none.
-    pub leash: Option<Leash>,
+    pub limits: Option<VotingLimits>,
 }
 
 impl<E: Runtime> commonware_consensus::Application<E> for Builder {
@@ -49,7 +49,7 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
         (): (),
     ) -> Option<Digested<Framed>> {
         let shared = &self.run.shared;
-        if self.leash.as_ref().is_some_and(|it| !it.may_back(context.round.view().get())) {
+        if self.limits.as_ref().is_some_and(|limits| !limits.may_back(context.round.view().get())) {
             return None;
         }
         let parent = ancestry.next().await?;
@@ -71,7 +71,7 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
         let framed = Framed {
             block: Block { height: parent_height + 1, time, proposer: shared.me, payload },
             parent: parent.digest(),
-            greetings: self.run.greetings().into_iter().take(MAX_PEERS).collect(),
+            nonces: self.run.nonces().into_iter().take(MAX_PEERS).collect(),
             dealing: self.dealing().unwrap_or_default(),
         };
         let digest = framed.digest();

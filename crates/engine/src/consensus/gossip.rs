@@ -2,7 +2,7 @@
 //!
 //! A report proves nothing, and is only a reason to ask: every block and finalization that comes of
 //! it is checked. This is how a validator that is not voting follows the log, and how one that is
-//! an era behind learns of it. After a jump to a snapshot it also finds the marshal a *floor*, a
+//! a term behind learns of it. After a jump to a snapshot it also finds the marshal a *floor*, a
 //! finalized block from which to go on.
 
 use std::convert::Infallible;
@@ -19,15 +19,15 @@ use commonware_utils::vec::NonEmptyVec;
 use tollgate_protocol::{ValidatorId, codec};
 
 use super::archive::Committees;
-use super::leash::Standing;
-use super::witness::KEPT_VOTES;
+use super::limits::LastVotes;
+use super::vote_cache::KEPT_VOTES;
 use super::{Finalization, Marshal, Run};
-use crate::block::{Framed, Greeting};
-use crate::net::Lane;
+use crate::block::{Framed, RecoveryNonce};
+use crate::net::Topic;
 use crate::shared::Progress;
-use crate::{Bookmark, MAX_VALIDATORS};
+use crate::{EngineState, MAX_VALIDATORS};
 
-const MAX_REPORT_BYTES: usize = 2 * KEPT_VOTES * Lane::Votes.max_bytes();
+const MAX_REPORT_BYTES: usize = 2 * KEPT_VOTES * Topic::Votes.max_bytes();
 const TICK: Duration = Duration::from_millis(250);
 const FRESH_FOR: Duration = Duration::from_secs(2);
 /// A voter leaves fetching to simplex until the log has stood still for this long.
@@ -36,34 +36,34 @@ const STALLED: Duration = Duration::from_millis(500);
 const STRANDED: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Report {
+pub(crate) struct PeerStatus {
     pub finalized: u64,
     pub oldest: u64,
     pub voting: bool,
-    pub standing: Standing,
-    pub greeting: Greeting,
-    /// The sender has seen its greeting in a final block.
-    pub greeted: bool,
-    /// The recipient's greeting, and until it is greeted, its own last votes.
-    pub echo: Option<(Greeting, Vec<Vec<u8>>)>,
+    pub last_votes: LastVotes,
+    pub nonce: RecoveryNonce,
+    /// The sender has seen its recovery nonce in a final block.
+    pub recovered: bool,
+    /// The recipient's recovery nonce, and until it is recovered, its own last votes.
+    pub echo: Option<(RecoveryNonce, Vec<Vec<u8>>)>,
     /// Asks for a floor at or just below this height.
     pub wants_floor: Option<u64>,
 }
 
 pub(super) struct Heard {
-    pub report: Report,
+    pub report: PeerStatus,
     at: Duration,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Gossip {
-    Report(Report),
+    PeerStatus(PeerStatus),
     Floor { finalization: Vec<u8>, block: Vec<u8> },
 }
 
 impl Run {
     /// The reports of the last two seconds.
-    pub(super) fn reports(&self) -> Vec<(ValidatorId, Report)> {
+    pub(super) fn reports(&self) -> Vec<(ValidatorId, PeerStatus)> {
         let now = self.shared.host.uptime();
         self.heard.read(|heard| {
             let fresh = heard.iter().filter(|(_, heard)| now < heard.at + FRESH_FOR);
@@ -71,11 +71,11 @@ impl Run {
         })
     }
 
-    /// The greetings that should go in a block.
-    pub(super) fn greetings(&self) -> Vec<Greeting> {
-        let own = self.shared.progress.read(|now| now.greeted.is_none()).then_some(self.greeting);
-        let waiting = self.reports().into_iter().filter(|(_, report)| !report.greeted);
-        own.into_iter().chain(waiting.map(|(_, report)| report.greeting)).collect()
+    /// The recovery nonces that should go in a block.
+    pub(super) fn nonces(&self) -> Vec<RecoveryNonce> {
+        let own = self.shared.progress.read(|now| now.recovered.is_none()).then_some(self.nonce);
+        let waiting = self.reports().into_iter().filter(|(_, report)| !report.recovered);
+        own.into_iter().chain(waiting.map(|(_, report)| report.nonce)).collect()
     }
 }
 
@@ -83,23 +83,23 @@ pub(super) async fn gossip(run: &Run, marshal: &Marshal) -> Infallible {
     let shared = &run.shared;
     let listen = async {
         loop {
-            let parcel = shared.switchboard.queue(Lane::Reports).pop().await;
+            let inbound = shared.mux.queue(Topic::Gossip).pop().await;
             // Only a floor is larger. Decoding megabytes unasked would hold up the final blocks.
-            if parcel.body.len() > MAX_REPORT_BYTES && !lacks_floor(run) {
+            if inbound.body.len() > MAX_REPORT_BYTES && !lacks_floor(run) {
                 continue;
             }
-            match parcel.decode() {
-                Some(Gossip::Report(mut report)) => {
+            match inbound.decode() {
+                Some(Gossip::PeerStatus(mut report)) => {
                     if let Some((echoed, votes)) = &mut report.echo {
-                        if *echoed == run.greeting {
-                            run.standings.hear(parcel.peer, report.standing);
+                        if *echoed == run.nonce {
+                            run.peer_votes.hear(inbound.peer, report.last_votes);
                         }
-                        votes.retain(|vote| vote.len() <= Lane::Votes.max_bytes());
+                        votes.retain(|vote| vote.len() <= Topic::Votes.max_bytes());
                         votes.truncate(KEPT_VOTES);
                         votes.shrink_to_fit();
                     }
                     let heard = Heard { report, at: shared.host.uptime() };
-                    run.heard.update(|all| all.insert(parcel.peer, heard));
+                    run.heard.update(|all| all.insert(inbound.peer, heard));
                 }
                 Some(Gossip::Floor { finalization, block }) => {
                     take_floor(run, marshal, finalization, block);
@@ -132,9 +132,9 @@ pub(super) async fn gossip(run: &Run, marshal: &Marshal) -> Infallible {
                     give_floor(run, marshal, *peer, height).await;
                 }
             }
-            let era = at.era();
-            // A validator that is catching up can ask for an era only once it knows its committee.
-            shared.host.within(TICK, shared.position.until(|now| now.era() != era)).await;
+            let term = at.term();
+            // A validator that is catching up can ask for a term only once it knows its committee.
+            shared.host.within(TICK, shared.position.until(|now| now.term() != term)).await;
         }
     };
     tokio::select! {
@@ -147,30 +147,30 @@ pub(super) async fn gossip(run: &Run, marshal: &Marshal) -> Infallible {
 fn report(
     run: &Run,
     progress: &Progress,
-    reports: &[(ValidatorId, Report)],
+    reports: &[(ValidatorId, PeerStatus)],
     floor: Option<(ValidatorId, u64)>,
 ) {
-    let switchboard = &run.shared.switchboard;
-    let peers = switchboard.peers();
+    let mux = &run.shared.mux;
+    let peers = mux.peers();
     run.heard.update(|heard| heard.retain(|peer, _| peers.contains(peer)));
-    run.standings.retain(&peers);
+    run.peer_votes.retain(&peers);
     for peer in peers {
         let theirs = reports.iter().find(|(from, _)| *from == peer);
-        let echo = theirs.map(|(_, theirs)| match theirs.greeted {
-            true => (theirs.greeting, Vec::new()),
-            false => (theirs.greeting, switchboard.witness.lock().votes_of(peer)),
+        let echo = theirs.map(|(_, theirs)| match theirs.recovered {
+            true => (theirs.nonce, Vec::new()),
+            false => (theirs.nonce, mux.vote_cache.lock().votes_of(peer)),
         });
-        let report = Report {
+        let report = PeerStatus {
             finalized: progress.finalized,
             oldest: progress.oldest,
             voting: progress.voting,
-            standing: run.outbox.standing(),
-            greeting: run.greeting,
-            greeted: progress.greeted.is_some(),
+            last_votes: run.outbox.last_votes(),
+            nonce: run.nonce,
+            recovered: progress.recovered.is_some(),
             echo,
             wants_floor: floor.filter(|(asked, _)| *asked == peer).map(|(_, height)| height),
         };
-        send(run, peer, &Gossip::Report(report));
+        send(run, peer, &Gossip::PeerStatus(report));
     }
 }
 
@@ -178,15 +178,15 @@ fn report(
 fn fetch(
     run: &Run,
     marshal: &Marshal,
-    at: &Bookmark,
+    at: &EngineState,
     progress: &Progress,
-    reports: &[(ValidatorId, Report)],
+    reports: &[(ValidatorId, PeerStatus)],
 ) {
     for (peer, report) in reports {
-        let height = report.finalized.min(at.era_end());
+        let height = report.finalized.min(at.term_end());
         if height > progress.finalized.max(at.height())
             && height >= report.oldest
-            && let Some(key) = run.shared.switchboard.key(*peer)
+            && let Some(key) = run.shared.mux.key(*peer)
         {
             marshal.hint_finalized(Height::new(height), NonEmptyVec::new(key));
         }
@@ -194,7 +194,7 @@ fn fetch(
 }
 
 /// Works out how far behind this validator is, and whether the log can still take it forward.
-fn assess(run: &Run, at: &Bookmark, reports: &[(ValidatorId, Report)], stalled: Duration) {
+fn assess(run: &Run, at: &EngineState, reports: &[(ValidatorId, PeerStatus)], stalled: Duration) {
     let members = reports.iter().filter(|(peer, _)| at.committee().contains(*peer));
     let mut heights: Vec<_> = members.map(|(_, report)| report.finalized).collect();
     heights.sort_unstable_by(|a, b| b.cmp(a));
@@ -212,8 +212,8 @@ fn assess(run: &Run, at: &Bookmark, reports: &[(ValidatorId, Report)], stalled: 
 async fn give_floor(run: &Run, marshal: &Marshal, to: ValidatorId, at_most: u64) {
     run.heard.update(|heard| heard.get_mut(&to).map(|heard| heard.report.wants_floor = None));
     let Progress { oldest, stored, .. } = run.shared.progress.get();
-    let era_blocks = run.shared.position.read(|at| at.era_blocks().get());
-    let lowest = at_most.saturating_sub(era_blocks).max(oldest);
+    let term_blocks = run.shared.position.read(|at| at.term_blocks().get());
+    let lowest = at_most.saturating_sub(term_blocks).max(oldest);
     for height in (lowest..=at_most.min(stored)).rev().map(Height::new) {
         if let Some(finalization) = marshal.get_finalization(height).await
             && let Some(block) = marshal.get_block(height).await
@@ -227,13 +227,13 @@ async fn give_floor(run: &Run, marshal: &Marshal, to: ValidatorId, at_most: u64)
 
 fn lacks_floor(run: &Run) -> bool {
     run.shared.progress.read(|progress| progress.stored)
-        < run.shared.position.read(Bookmark::height)
+        < run.shared.position.read(EngineState::height)
 }
 
 /// A floor must be checked here: the marshal panics at a bad one, and skips blocks for a high one.
 fn take_floor(run: &Run, marshal: &Marshal, finalization: Vec<u8>, block: Vec<u8>) -> Option<()> {
     let shared = &run.shared;
-    let position = shared.position.read(Bookmark::height);
+    let position = shared.position.read(EngineState::height);
     let progress = shared.progress.get();
     lacks_floor(run).then_some(())?;
     let finalization = Finalization::decode_cfg(finalization, &MAX_VALIDATORS).ok()?;
@@ -250,5 +250,5 @@ fn take_floor(run: &Run, marshal: &Marshal, finalization: Vec<u8>, block: Vec<u8
 }
 
 fn send(run: &Run, to: ValidatorId, message: &Gossip) {
-    run.shared.switchboard.send(Lane::Reports, &[to], codec::encode(message).into());
+    run.shared.mux.send(Topic::Gossip, &[to], codec::encode(message).into());
 }

@@ -1,21 +1,21 @@
 //! The amnesia guard: a validator never contradicts a vote that its disk has forgotten.
 //!
 //! No disk can tell that it is an old copy, so every start is suspect. A validator draws a fresh
-//! *greeting*, and stays silent while it follows the log. It may vote again in one of three ways.
+//! *recovery nonce*, and stays silent while it follows the log. It may vote again in one of three ways.
 //!
-//! 1. **Greeted.** Leaders copy greetings into their blocks. A block with this one was proposed
+//! 1. **Recovered.** Leaders copy recovery nonces into their blocks. A block with this one was proposed
 //!    after the start, so once it is final, every view that this validator can have voted in is over.
 //!    This trusts no disk, clock or peer, and takes about a second.
-//! 2. **Vouched for.** If the log stands still, this validator's vote may be what it lacks, as after
-//!    a power cut. Peers answer a greeting with the last votes that they had from its sender. If a
+//! 2. **Confirmed by peers.** If the log stands still, this validator's vote may be what it lacks, as after
+//!    a power cut. Peers answer a recovery nonce with the last votes that they had from its sender. If a
 //!    quorum has answered, and the journal has all of those votes, the disk is believed. The votes
 //!    are signed, so a liar cannot invent one to keep a validator silent.
-//! 3. **Reminded.** If votes are missing, the validator counts as faulty, and waits to be greeted.
+//! 3. **Restored from peers.** If votes are missing, the validator counts as faulty, and waits to recover.
 //!    But if the log stays still although *every* member answers, its vote is needed after all.
 //!    It then goes on from the peers' copies, and signs nothing against them.
 //!
 //! In the last two, a lost vote may have reached only validators who are away. The disk then looks
-//! exactly like a good one, so the validator votes on a [`Leash`].
+//! exactly like a good one, so the validator votes within [`VotingLimits`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,43 +26,43 @@ use commonware_cryptography::blake3::Digest;
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
 
-use super::gossip::Report;
-use super::leash::Leash;
+use super::gossip::PeerStatus;
+use super::limits::VotingLimits;
 use super::memory::{Memory, Past};
 use super::{Run, Runtime, Scheme, Vote};
 use crate::failure::Failure;
-use crate::{Bookmark, Committee};
+use crate::{Committee, EngineState};
 
 /// Long enough for the others to get past a dead leader, and for every live peer to reconnect.
-const VOUCH_AFTER: Duration = Duration::from_secs(3);
-const REMIND_AFTER: Duration = Duration::from_secs(10);
+const CONFIRM_AFTER: Duration = Duration::from_secs(3);
+const RESTORE_AFTER: Duration = Duration::from_secs(10);
 /// A liar could show every vote that a wiped validator ever cast. Only the last ones matter.
 const MAX_FORGOTTEN: usize = 256;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
-/// On what terms a validator may vote.
+/// Under what conditions a validator may vote.
 #[derive(Default)]
-pub(super) struct Clearance {
+pub(super) struct VotingPermit {
     forgotten: Arc<[Vote]>,
-    /// When it was let in without being greeted.
-    vouched: Option<Duration>,
+    /// When it was let in without having recovered.
+    confirmed: Option<Duration>,
 }
 
-/// Waits until it is safe to vote, in the era of the validator's position and above its last
+/// Waits until it is safe to vote, in the term of the validator's position and above its last
 /// finalization.
 pub(super) async fn clear<E: Runtime>(
     run: &Run,
     memory: &Memory<E>,
     past: Past,
-) -> Result<Clearance, Failure> {
+) -> Result<VotingPermit, Failure> {
     let shared = &run.shared;
     let mut forgotten = Vec::new();
     learn(run, &past, &mut forgotten, &memory.forgotten().await);
-    let mut still = Standstill { height: 0, since: shared.host.uptime() };
+    let mut still = Stall { height: 0, since: shared.host.uptime() };
     loop {
         let at = shared.position.get();
-        if shared.progress.read(|now| now.greeted.is_some_and(|height| height <= at.height())) {
-            return Ok(Clearance::default());
+        if shared.progress.read(|now| now.recovered.is_some_and(|height| height <= at.height())) {
+            return Ok(VotingPermit::default());
         }
         let answers = answers(run, at.committee());
         let known = forgotten.len();
@@ -75,63 +75,64 @@ pub(super) async fn clear<E: Runtime>(
             continue;
         }
         let voted = forgotten.iter().map(Roundable::round).chain([past.settled]);
-        let last_era = voted.map(|round| round.epoch().get()).max().unwrap_or_default();
+        let last_term = voted.map(|round| round.epoch().get()).max().unwrap_or_default();
         if at.committee().contains(shared.me)
-            && let Some(lasted) = still.lasted(run, &at, last_era, answers.len())
+            && let Some(lasted) = still.lasted(run, &at, last_term, answers.len())
         {
             let everyone = answers.len() + 1 == at.committee().members().len();
-            let needed = answers.iter().filter(|it| it.voting).count() < at.committee().quorum();
-            let vouched = Some(shared.host.uptime());
-            if forgotten.is_empty() && ((everyone && needed) || lasted >= VOUCH_AFTER) {
+            let needed =
+                answers.iter().filter(|answer| answer.voting).count() < at.committee().quorum();
+            let confirmed = Some(shared.host.uptime());
+            if forgotten.is_empty() && ((everyone && needed) || lasted >= CONFIRM_AFTER) {
                 tracing::info!("the log stands still, and the peers know of no vote not on disk");
-                return Ok(Clearance { forgotten: forgotten.into(), vouched });
+                return Ok(VotingPermit { forgotten: forgotten.into(), confirmed });
             }
-            if everyone && lasted >= REMIND_AFTER {
+            if everyone && lasted >= RESTORE_AFTER {
                 tracing::warn!("the log stands still, so the peers' copies replace the lost votes");
-                return Ok(Clearance { forgotten: forgotten.into(), vouched });
+                return Ok(VotingPermit { forgotten: forgotten.into(), confirmed });
             }
         }
         shared.host.sleep(LOOK_EVERY).await;
     }
 }
 
-impl Clearance {
-    /// The limits in the era of this position, unless every earlier life ended before it began.
-    pub fn leash(&self, run: &Run, at: &Bookmark) -> Option<Leash> {
-        let greeted = run.shared.progress.read(|now| now.greeted);
-        let outlived = greeted.is_some_and(|height| height / at.era_blocks() < at.era());
-        self.vouched.filter(|_| !outlived).map(|since| Leash {
-            standings: run.standings.clone(),
+impl VotingPermit {
+    /// The limits in the term of this position, unless every earlier life ended before it began.
+    pub fn limits(&self, run: &Run, at: &EngineState) -> Option<VotingLimits> {
+        let recovered = run.shared.progress.read(|now| now.recovered);
+        let outlived = recovered.is_some_and(|height| height / at.term_blocks() < at.term());
+        self.confirmed.filter(|_| !outlived).map(|since| VotingLimits {
+            peer_votes: run.peer_votes.clone(),
             host: run.shared.host.clone(),
             committee: at.committee().clone(),
-            era: at.era(),
+            term: at.term(),
             since,
         })
     }
 
-    /// A signer that keeps to these terms.
-    pub fn restrict(&self, run: &Run, at: &Bookmark, scheme: Scheme) -> Scheme {
-        scheme.guarded(self.forgotten.clone(), self.leash(run, at))
+    /// A signer that keeps to these conditions.
+    pub fn restrict(&self, run: &Run, at: &EngineState, scheme: Scheme) -> Scheme {
+        scheme.guarded(self.forgotten.clone(), self.limits(run, at))
     }
 }
 
-struct Standstill {
+struct Stall {
     height: u64,
     since: Duration,
 }
 
-impl Standstill {
+impl Stall {
     /// For how long this validator has been at the end of a still log, with a quorum answering.
     fn lasted(
         &mut self,
         run: &Run,
-        at: &Bookmark,
-        last_era: u64,
+        at: &EngineState,
+        last_term: u64,
         answers: usize,
     ) -> Option<Duration> {
         let progress = run.shared.progress.get();
         let now = run.shared.host.uptime();
-        let behind = at.height() < progress.finalized.max(progress.heard) || at.era() < last_era;
+        let behind = at.height() < progress.finalized.max(progress.heard) || at.term() < last_term;
         let heard = !behind && answers + 1 >= at.committee().quorum();
         if !heard || at.height() != self.height {
             *self = Self { height: at.height(), since: now };
@@ -161,9 +162,10 @@ fn learn(run: &Run, past: &Past, forgotten: &mut Vec<Vote>, shown: &[Vec<u8>]) {
     }
 }
 
-/// The members' reports that were written after they had heard this run's greeting.
-fn answers(run: &Run, committee: &Committee) -> Vec<Report> {
-    let answers = |report: &Report| report.echo.as_ref().is_some_and(|echo| echo.0 == run.greeting);
+/// The members' reports that were written after they had heard this run's recovery nonce.
+fn answers(run: &Run, committee: &Committee) -> Vec<PeerStatus> {
+    let answers =
+        |report: &PeerStatus| report.echo.as_ref().is_some_and(|echo| echo.0 == run.nonce);
     (run.reports().into_iter())
         .filter(|(peer, report)| committee.contains(*peer) && answers(report))
         .map(|(_, report)| report)
@@ -182,7 +184,7 @@ fn same(a: &Vote, b: &Vote) -> bool {
 
 fn is_mine(run: &Run, vote: &Vote) -> bool {
     let Some(alone) = Committee::new(&[run.shared.me]) else { return false };
-    // The vote may be from an era whose committee is not known here.
+    // The vote may be from a term whose committee is not known here.
     let scheme = Scheme::verifier(run.shared.network.genesis_hash(), &alone);
     let rng = &mut rand::rng();
     let first = Participant::new(0);

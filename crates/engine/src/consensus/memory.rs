@@ -1,6 +1,6 @@
 //! What a validator's disk remembers of voting: its own votes, and its peers'.
 //!
-//! Its own are in simplex's journal, one for each era, where each is synced before it is sent.
+//! Its own are in simplex's journal, one for each term, where each is synced before it is sent.
 
 use std::time::Duration;
 
@@ -17,26 +17,26 @@ use commonware_utils::sequence::U64;
 use tokio::sync::Mutex;
 use tollgate_protocol::codec;
 
-use super::leash::{Place, Standing};
+use super::limits::{LastVotes, ViewId};
 use super::{BUFFER_BYTES, FORMAT, Run, Runtime, Scheme, Vote};
 use crate::MAX_VALIDATORS;
 use crate::failure::Failure;
 use crate::shared::Shared;
 
-/// The last two eras in which simplex was started.
-const ERAS: U64 = U64::new(0);
-const WITNESS: U64 = U64::new(1);
+/// The last two terms in which simplex was started.
+const TERMS: U64 = U64::new(0);
+const VOTE_CACHE: U64 = U64::new(1);
 /// Votes of this validator's own that peers have shown it, and that its journal lacked.
 const FORGOTTEN: U64 = U64::new(2);
-const SAVE_WITNESS_EVERY: Duration = Duration::from_millis(250);
+const SAVE_VOTE_CACHE_EVERY: Duration = Duration::from_millis(250);
 
 type Entry = Artifact<Scheme, Digest>;
-type Notes<E> = Metadata<E, U64, Vec<u8>>;
+type MetadataStore<E> = Metadata<E, U64, Vec<u8>>;
 
 pub(super) struct Memory<E: Runtime> {
     context: E,
     /// Empty once a sync has failed.
-    notes: Mutex<Option<Notes<E>>>,
+    notes: Mutex<Option<MetadataStore<E>>>,
 }
 
 /// What the newest journal holds.
@@ -44,34 +44,36 @@ pub(super) struct Memory<E: Runtime> {
 pub(super) struct Past {
     /// The last round known to be final. Votes up to it no longer matter, and may have been pruned.
     pub settled: Round,
-    pub standing: Standing,
+    pub last_votes: LastVotes,
     pub votes: Vec<Vote>,
 }
 
-pub(super) fn journal_partition(era: u64) -> String {
-    format!("{FORMAT}-votes-{era}")
+pub(super) fn journal_partition(term: u64) -> String {
+    format!("{FORMAT}-votes-{term}")
 }
 
 impl<E: Runtime> Memory<E> {
     pub async fn open(context: E, shared: &Shared) -> Result<Self, Failure> {
         let partition = format!("{FORMAT}-notes");
         let config = metadata::Config { partition, codec_config: (RangeCfg::new(..=1 << 20), ()) };
-        let notes =
-            Notes::init(context.child("notes"), config).await.map_err(Failure::of_storage)?;
-        if let Some(Ok(saved)) = notes.get(&WITNESS).map(|saved| codec::decode(saved, saved.len()))
+        let notes = MetadataStore::init(context.child("notes"), config)
+            .await
+            .map_err(Failure::of_storage)?;
+        if let Some(Ok(saved)) =
+            notes.get(&VOTE_CACHE).map(|saved| codec::decode(saved, saved.len()))
         {
-            shared.switchboard.witness.lock().recall(saved);
+            shared.mux.vote_cache.lock().recall(saved);
         }
         Ok(Self { context, notes: Mutex::new(Some(notes)) })
     }
 
     /// Saves the peers' votes now and then, so that they outlast a power cut here too.
-    pub async fn keep_witness(&self, run: &Run) -> Failure {
+    pub async fn keep_vote_cache(&self, run: &Run) -> Failure {
         loop {
-            run.shared.host.sleep(SAVE_WITNESS_EVERY).await;
-            let changes = run.shared.switchboard.witness.lock().take_changes();
-            if let Some(witness) = changes
-                && let Err(failure) = self.note(WITNESS, witness).await
+            run.shared.host.sleep(SAVE_VOTE_CACHE_EVERY).await;
+            let changes = run.shared.mux.vote_cache.lock().take_changes();
+            if let Some(vote_cache) = changes
+                && let Err(failure) = self.note(VOTE_CACHE, vote_cache).await
             {
                 return failure;
             }
@@ -80,16 +82,16 @@ impl<E: Runtime> Memory<E> {
 
     /// Reads the newest journal. Simplex must not be running.
     pub async fn past(&self, run: &Run) -> Result<Past, Failure> {
-        let Some((era, _)) = self.eras().await else { return Ok(Past::default()) };
+        let Some((term, _)) = self.terms().await else { return Ok(Past::default()) };
         let mut past =
-            Past { settled: Round::new(Epoch::new(era), View::zero()), ..Past::default() };
-        replay(&self.context, &run.pages, journal_partition(era), |entry| {
+            Past { settled: Round::new(Epoch::new(term), View::zero()), ..Past::default() };
+        replay(&self.context, &run.pages, journal_partition(term), |entry| {
             let is_vote = matches!(
                 entry,
                 Artifact::Notarize(_) | Artifact::Nullify(_) | Artifact::Finalize(_)
             );
-            let entered = Place { era, view: entry.view().get() + u64::from(!is_vote) };
-            past.standing.voted = past.standing.voted.max(entered);
+            let entered = ViewId { term, view: entry.view().get() + u64::from(!is_vote) };
+            past.last_votes.voted = past.last_votes.voted.max(entered);
             match entry {
                 Artifact::Notarize(vote) => past.votes.push(Vote::Notarize(vote)),
                 Artifact::Nullify(vote) => past.votes.push(Vote::Nullify(vote)),
@@ -100,9 +102,9 @@ impl<E: Runtime> Memory<E> {
         })
         .await?;
         // What was pruned, or left in an older journal, lies at or below the last finalization.
-        past.standing.finalized = past.settled.into();
-        past.standing.voted = past.standing.voted.max(past.standing.finalized);
-        past.votes.iter().for_each(|vote| past.standing.note(vote));
+        past.last_votes.finalized = past.settled.into();
+        past.last_votes.voted = past.last_votes.voted.max(past.last_votes.finalized);
+        past.votes.iter().for_each(|vote| past.last_votes.note(vote));
         Ok(past)
     }
 
@@ -130,22 +132,22 @@ impl<E: Runtime> Memory<E> {
         }
     }
 
-    /// Notes that votes are about to be cast in an era, and drops an old journal: not the last,
+    /// Notes that votes are about to be cast in a term, and drops an old journal: not the last,
     /// whose simplex may still be stopping, but the one before.
-    pub async fn enter(&self, era: u64) -> Result<(), Failure> {
-        let (last, older) = self.eras().await.unzip();
-        if last < Some(era) {
+    pub async fn enter(&self, term: u64) -> Result<(), Failure> {
+        let (last, older) = self.terms().await.unzip();
+        if last < Some(term) {
             if let Some(older) = older.flatten() {
-                // There is none if the validator stopped right after it entered that era.
+                // There is none if the validator stopped right after it entered that term.
                 let _ = self.context.remove(&journal_partition(older), None).await;
             }
-            self.note(ERAS, codec::encode(&(era, last))).await?;
+            self.note(TERMS, codec::encode(&(term, last))).await?;
         }
         Ok(())
     }
 
-    async fn eras(&self) -> Option<(u64, Option<u64>)> {
-        codec::decode(self.notes.lock().await.as_ref()?.get(&ERAS)?, 17).ok()
+    async fn terms(&self) -> Option<(u64, Option<u64>)> {
+        codec::decode(self.notes.lock().await.as_ref()?.get(&TERMS)?, 17).ok()
     }
 
     async fn note(&self, key: U64, value: Vec<u8>) -> Result<(), Failure> {
@@ -156,7 +158,7 @@ impl<E: Runtime> Memory<E> {
     }
 }
 
-/// Reads one era's journal of votes.
+/// Reads one term's journal of votes.
 pub(super) async fn replay<E: Runtime>(
     context: &E,
     pages: &CacheRef,

@@ -6,22 +6,22 @@
 //! - [`archive`] opens the marshal, and hands its blocks to the application;
 //! - [`builder`] makes and judges blocks;
 //! - [`gossip`] learns how far the peers are, and fetches what is missing;
-//! - [`guard`] decides when a validator that has just started may vote, and [`leash`] for what;
-//! - [`voter`] then runs one simplex for each era, whose votes leave through the [`outbox`].
+//! - [`guard`] decides when a validator that has just started may vote, and [`limits`] for what;
+//! - [`voter`] then runs one simplex for each term, whose votes leave through the [`outbox`].
 
 mod archive;
 mod builder;
 mod gossip;
 mod guard;
-mod leash;
+mod limits;
 mod memory;
 #[cfg(test)]
 mod model;
 mod outbox;
 mod scheme;
 mod scrub;
+mod vote_cache;
 mod voter;
-mod witness;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -39,15 +39,15 @@ use tollgate_protocol::ValidatorId;
 pub(crate) use self::archive::read_blocks;
 pub(crate) use self::gossip::Gossip;
 use self::gossip::Heard;
-pub(crate) use self::leash::Place;
-use self::leash::Standings;
+use self::limits::PeerVotes;
+pub(crate) use self::limits::ViewId;
 use self::memory::Memory;
 use self::outbox::Outbox;
 pub use self::scheme::{Scheme, Vote, vote_namespace};
 pub(crate) use self::scrub::scrub;
-pub(crate) use self::witness::Witness;
+pub(crate) use self::vote_cache::VoteCache;
 use crate::Watch;
-use crate::block::{Framed, Greeting};
+use crate::block::{Framed, RecoveryNonce};
 use crate::failure::Failure;
 use crate::shared::Shared;
 
@@ -67,24 +67,24 @@ impl<E: Spawner + Metrics + CryptoRng + Clock + Storage> Runtime for E {}
 struct Run {
     shared: Arc<Shared>,
     pages: CacheRef,
-    greeting: Greeting,
+    nonce: RecoveryNonce,
     /// Each peer's latest report.
     heard: Watch<BTreeMap<ValidatorId, Heard>>,
-    standings: Standings,
+    peer_votes: PeerVotes,
     outbox: Outbox,
 }
 
 /// Orders blocks until something fails.
 pub(crate) async fn run<E: Runtime>(context: E, shared: Arc<Shared>) -> Failure {
-    let greeting = *shared.host.random().first_chunk().expect("32 bytes hold 16");
+    let nonce = *shared.host.random().first_chunk().expect("32 bytes hold 16");
     let pages = page_cache();
-    let (heard, standings, outbox) = Default::default();
-    let run = Arc::new(Run { shared, pages, greeting, heard, standings, outbox });
+    let (heard, peer_votes, outbox) = Default::default();
+    let run = Arc::new(Run { shared, pages, nonce, heard, peer_votes, outbox });
     let opened = async {
         let memory = Memory::open(context.child("memory"), &run.shared).await?;
         let past = memory.past(&run).await?;
         // Peers rely on this, so no report may leave before it is known.
-        run.outbox.resume(past.standing);
+        run.outbox.resume(past.last_votes);
         Ok((memory, past, archive::open(&context, &run).await?))
     };
     let (memory, past, (marshal, actors)) = match opened.await {
@@ -96,9 +96,9 @@ pub(crate) async fn run<E: Runtime>(context: E, shared: Arc<Shared>) -> Failure 
         biased;
         failure = archive::deliver(&run, &marshal) => failure,
         Err(failure) = vote => failure,
-        failure = memory.keep_witness(&run) => failure,
+        failure = memory.keep_vote_cache(&run) => failure,
         never = gossip::gossip(&run, &marshal) => match never {},
-        never = run.outbox.listen(&run.shared.switchboard) => match never {},
+        never = run.outbox.listen(&run.shared.mux) => match never {},
         never = archive::prune(&run, &marshal) => match never {},
         () = actors => Failure::Other("the marshal stopped".into()),
     }

@@ -9,7 +9,7 @@
 //! - **Progress.** Whichever `f` peers then die, the victim's limits let it vote to skip the furthest
 //!   view that the living have reached. So the limits alone never halt the log.
 //!
-//! The rules under test are the engine's own: [`Claims`] and [`may_release`]. The rest is generous to the
+//! The rules under test are the engine's own: [`ClaimedViews`] and [`may_release`]. The rest is generous to the
 //! adversary. Any sent vote may reach anyone at any later time. Liars cast every vote, pledge everything,
 //! and claim either nothing or everything. Peers' copies of the victim's votes are left out, since they
 //! only ever forbid more. Changes of committee are not modelled, nor is a second lost disk, which counts
@@ -17,7 +17,7 @@
 
 use stateright::{Checker, Model, Property};
 
-use super::leash::Claims;
+use super::limits::ClaimedViews;
 use super::outbox::may_release;
 
 /// What is checked, and which safeguards are on.
@@ -61,7 +61,7 @@ enum Life {
     /// Restarted, and silent until it sees its fresh nonce in a final block.
     Silent,
     /// It has seen that, in the block of this view.
-    Greeted(u8),
+    Recovered(u8),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -196,7 +196,7 @@ impl Protocol {
     fn limits_allow(&self, peers: &[Peer], lies: u64, vote: Vote) -> bool {
         let claims = |which: fn((u64, u64)) -> u64| {
             let honest = peers.iter().filter_map(|peer| peer.claim).map(which);
-            Claims::new(honest.chain(vec![lies; self.liars]), self.quorum())
+            ClaimedViews::new(honest.chain(vec![lies; self.liars]), self.quorum())
         };
         match vote {
             Vote::Notarize(view) | Vote::Finalize(view) => claims(|claim| claim.0)
@@ -213,7 +213,7 @@ impl Protocol {
             Life::First => true,
             Life::Limited => self.limits_allow(&state.peers, 0, vote),
             Life::Silent => false,
-            Life::Greeted(floor) => view > floor,
+            Life::Recovered(floor) => view > floor,
         }
     }
 
@@ -325,7 +325,7 @@ impl Model for Protocol {
             }
             Action::Hear(index) => next.peers[index].answer(),
             Action::Greet(view) => {
-                next.life = Life::Greeted(view);
+                next.life = Life::Recovered(view);
                 for peer in &mut next.peers {
                     peer.stale = Views::default();
                 }
@@ -344,8 +344,8 @@ impl Model for Protocol {
             Property::sometimes("votes within its limits", |_, state: &State| {
                 state.life == Life::Limited && state.has_voted_again
             }),
-            Property::sometimes("votes once greeted", |_, state: &State| {
-                matches!(state.life, Life::Greeted(_)) && state.has_voted_again
+            Property::sometimes("votes once recovered", |_, state: &State| {
+                matches!(state.life, Life::Recovered(_)) && state.has_voted_again
             }),
         ]
     }

@@ -4,7 +4,7 @@
 //! log may need it to skip that very view. So the vote is *pledged* first: the validator says that it
 //! is in its journal, and lets it out only when enough peers have said the same to make a quorum.
 //! Without those peers the vote could not have counted anyway. With them, every quorum that a later
-//! life can reach holds somebody who remembers, and the [leash](super::leash) does the rest.
+//! life can reach holds somebody who remembers, and the [voting limits](super::limits) do the rest.
 //!
 //! A pledge covers every view before its own too, so a lost one is made good by the next.
 
@@ -18,9 +18,9 @@ use parking_lot::Mutex;
 use tollgate_protocol::{ValidatorId, codec};
 
 use super::Vote;
-use super::leash::{Leash, Place, Standing};
+use super::limits::{LastVotes, ViewId, VotingLimits};
 use crate::Committee;
-use crate::net::{Lane, Switchboard};
+use crate::net::{Mux, Topic};
 
 /// A later vote finalizes the same blocks and more, so the oldest can go.
 const MAX_HELD: usize = 16;
@@ -30,13 +30,13 @@ pub(super) struct Outbox(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    standing: Standing,
-    pledges: BTreeMap<ValidatorId, Place>,
+    last_votes: LastVotes,
+    pledges: BTreeMap<ValidatorId, ViewId>,
     held: VecDeque<Held>,
 }
 
 struct Held {
-    place: Place,
+    place: ViewId,
     committee: Committee,
     to: Vec<ValidatorId>,
     body: Bytes,
@@ -44,27 +44,27 @@ struct Held {
 
 impl Outbox {
     /// How far this validator has voted, in this life or by its journal.
-    pub fn standing(&self) -> Standing {
-        self.0.lock().standing
+    pub fn last_votes(&self) -> LastVotes {
+        self.0.lock().last_votes
     }
 
     /// Goes on from what the journal holds.
-    pub fn resume(&self, standing: Standing) {
-        self.0.lock().standing = standing;
+    pub fn resume(&self, last_votes: LastVotes) {
+        self.0.lock().last_votes = last_votes;
     }
 
     /// Takes a vote that simplex has made durable, as it would travel.
     pub fn post(
         &self,
-        switchboard: &Switchboard,
-        (committee, leash): (&Committee, Option<&Leash>),
+        mux: &Mux,
+        (committee, limits): (&Committee, Option<&VotingLimits>),
         to: &[ValidatorId],
         body: Bytes,
     ) {
         let vote = Vote::decode(body.slice(size_of::<u64>()..)).expect("simplex encoded it");
-        let place = Place::from(vote.round());
+        let place = ViewId::from(vote.round());
         let mut state = self.0.lock();
-        state.standing.note(&vote);
+        state.last_votes.note(&vote);
         match vote {
             Vote::Finalize(_) => {
                 if state.held.len() == MAX_HELD {
@@ -76,40 +76,40 @@ impl Outbox {
                     to: to.into(),
                     body,
                 });
-                switchboard.send(Lane::Pledges, committee.members(), codec::encode(&place).into());
-                state.release(switchboard);
+                mux.send(Topic::Pledges, committee.members(), codec::encode(&place).into());
+                state.release(mux);
             }
             // Simplex repeats it for as long as the view lasts. Its signer cannot be the one to
             // refuse, because simplex journals only its first attempt.
-            Vote::Nullify(_) if leash.is_some_and(|leash| !leash.may_skip(place.view)) => {}
-            _ => switchboard.send(Lane::Votes, to, body),
+            Vote::Nullify(_) if limits.is_some_and(|limits| !limits.may_skip(place.view)) => {}
+            _ => mux.send(Topic::Votes, to, body),
         }
     }
 
     /// Hears the peers' pledges.
-    pub async fn listen(&self, switchboard: &Switchboard) -> Infallible {
+    pub async fn listen(&self, mux: &Mux) -> Infallible {
         loop {
-            let parcel = switchboard.queue(Lane::Pledges).pop().await;
-            let Some(place) = parcel.decode::<Place>() else { continue };
+            let inbound = mux.queue(Topic::Pledges).pop().await;
+            let Some(place) = inbound.decode::<ViewId>() else { continue };
             let mut state = self.0.lock();
-            if !state.pledges.contains_key(&parcel.peer) {
-                let peers = switchboard.peers();
+            if !state.pledges.contains_key(&inbound.peer) {
+                let peers = mux.peers();
                 state.pledges.retain(|peer, _| peers.contains(peer));
             }
-            let pledged = state.pledges.entry(parcel.peer).or_default();
+            let pledged = state.pledges.entry(inbound.peer).or_default();
             *pledged = place.max(*pledged);
-            state.release(switchboard);
+            state.release(mux);
         }
     }
 }
 
 impl State {
-    fn release(&mut self, switchboard: &Switchboard) {
+    fn release(&mut self, mux: &Mux) {
         self.held.retain(|Held { place, committee, to, body }| {
             let pledges = committee.members().iter().filter_map(|peer| self.pledges.get(peer));
             let backed = may_release(place, pledges, committee.quorum());
             if backed {
-                switchboard.send(Lane::Votes, to, body.clone());
+                mux.send(Topic::Votes, to, body.clone());
             }
             !backed
         });

@@ -18,13 +18,13 @@ use commonware_utils::ordered::Set;
 use rand::CryptoRng;
 use tollgate_protocol::{NetworkId, SecretKey};
 
-use super::leash::Leash;
+use super::limits::VotingLimits;
 use crate::Committee;
 use crate::committee::signing_key;
 
 type Plain = commonware_consensus::simplex::scheme::ed25519::Scheme;
 
-/// A vote as it travels, after its era.
+/// A vote as it travels, after its term.
 pub type Vote = types::Vote<Scheme, blake3::Digest>;
 
 /// Signs and checks one committee's votes.
@@ -32,14 +32,14 @@ pub type Vote = types::Vote<Scheme, blake3::Digest>;
 pub struct Scheme {
     inner: Generic<Namespace>,
     forgotten: Arc<[Vote]>,
-    leash: Option<Leash>,
+    limits: Option<VotingLimits>,
 }
 
 impl Scheme {
     /// Checks votes, and signs none.
     pub fn verifier(network: NetworkId, committee: &Committee) -> Self {
         let inner = Generic::verifier(&vote_namespace(network), committee.keys());
-        Self { inner, forgotten: Arc::default(), leash: None }
+        Self { inner, forgotten: Arc::default(), limits: None }
     }
 
     /// Signs votes too, if this identity is a member.
@@ -47,15 +47,15 @@ impl Scheme {
         let namespace = vote_namespace(network);
         let key = signing_key(identity);
         let inner = Generic::signer(&namespace, committee.keys(), key)?;
-        Some(Self { inner, forgotten: Arc::default(), leash: None })
+        Some(Self { inner, forgotten: Arc::default(), limits: None })
     }
 
-    pub(super) fn guarded(self, forgotten: Arc<[Vote]>, leash: Option<Leash>) -> Self {
-        Self { forgotten, leash, ..self }
+    pub(super) fn guarded(self, forgotten: Arc<[Vote]>, limits: Option<VotingLimits>) -> Self {
+        Self { forgotten, limits, ..self }
     }
 
-    pub(super) fn leash(&self) -> Option<Leash> {
-        self.leash.clone()
+    pub(super) fn limits(&self) -> Option<VotingLimits> {
+        self.limits.clone()
     }
 }
 
@@ -89,9 +89,10 @@ impl certificate::Scheme for Scheme {
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
         let fenced = match &subject {
-            Subject::Notarize { proposal } | Subject::Finalize { proposal } => {
-                self.leash.as_ref().is_some_and(|it| !it.may_back(proposal.round.view().get()))
-            }
+            Subject::Notarize { proposal } | Subject::Finalize { proposal } => self
+                .limits
+                .as_ref()
+                .is_some_and(|limits| !limits.may_back(proposal.round.view().get())),
             Subject::Nullify { .. } => false,
         };
         let refused = fenced || self.forgotten.iter().any(|cast| contradicts(&subject, cast));
@@ -197,7 +198,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_reminded_validator_repeats_its_lost_votes_but_casts_none_against_them() {
+    fn a_restored_validator_repeats_its_lost_votes_but_casts_none_against_them() {
         let identity = SecretKey::generate();
         let alone = Committee::new(&[identity.id()]).unwrap();
         let before = Scheme::signer(NetworkId([0; 32]), &alone, &identity).unwrap();

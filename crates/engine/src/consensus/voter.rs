@@ -1,8 +1,8 @@
-//! Runs simplex in each era whose committee this validator is in.
+//! Runs simplex in each term whose committee this validator is in.
 //!
 //! Simplex's timeouts are fixed, and ours are short so that a dead leader costs little. If slow
 //! links or disks make every view miss them, nothing would ever be final. So simplex is then
-//! restarted with its timeouts doubled, and each era that ends halves them again. They are doubled twice
+//! restarted with its timeouts doubled, and each term that ends halves them again. They are doubled twice
 //! if giving up on a view takes longer than waiting for it, since each try then costs half a minute.
 
 use std::convert::Infallible;
@@ -27,8 +27,8 @@ use super::builder::Builder;
 use super::memory::{Memory, Past, journal_partition};
 use super::{BUFFER_BYTES, MAILBOX, Marshal, Run, Runtime, Scheme, guard};
 use crate::failure::Failure;
-use crate::net::{Lane, Link};
-use crate::{Bookmark, Committee};
+use crate::net::{Link, Topic};
+use crate::{Committee, EngineState};
 
 const MAX_DOUBLINGS: u32 = 4;
 
@@ -50,26 +50,26 @@ pub(super) async fn vote<E: Runtime>(
     (memory, past): (&Memory<E>, Past),
 ) -> Result<Infallible, Failure> {
     let shared = &run.shared;
-    let clearance = guard::clear(run, memory, past).await?;
+    let permit = guard::clear(run, memory, past).await?;
     let mut doublings = 0;
     loop {
         let at = shared.position.get();
-        let era_over = shared.position.until(|now| now.era() != at.era());
+        let term_over = shared.position.until(|now| now.term() != at.term());
         let scheme =
             Scheme::signer(shared.network.genesis_hash(), at.committee(), &shared.identity);
-        let scheme = scheme.map(|scheme| clearance.restrict(run, &at, scheme));
+        let scheme = scheme.map(|scheme| permit.restrict(run, &at, scheme));
         let (Some(scheme), Some(floor)) = (scheme, floor(run, marshal, &at).await) else {
             shared.progress.update(|progress| (progress.voting, progress.leader) = (false, None));
-            era_over.await;
+            term_over.await;
             continue;
         };
-        memory.enter(at.era()).await?;
+        memory.enter(at.term()).await?;
         let timeout = shared.timing.leader_timeout * (1 << doublings);
-        let mut simplex = start(context.child("era"), run, marshal, &at, scheme, floor, timeout);
+        let mut simplex = start(context.child("term"), run, marshal, &at, scheme, floor, timeout);
         shared.progress.update(|progress| progress.voting = true);
         tokio::select! {
             biased;
-            () = era_over => {
+            () = term_over => {
                 simplex.abort();
                 doublings = u32::saturating_sub(doublings, 1);
             }
@@ -123,15 +123,15 @@ fn steps(timeout: Duration, lengths: &[Duration]) -> u32 {
     if dragged > 1 && 2 * dragged >= lengths.len() { 2 } else { 1 }
 }
 
-/// The last final block of this era, above which votes are cast; or nothing if the era is over.
-async fn floor(run: &Run, marshal: &Marshal, at: &Bookmark) -> Option<Floor<Scheme, Digest>> {
+/// The last final block of this term, above which votes are cast; or nothing if the term is over.
+async fn floor(run: &Run, marshal: &Marshal, at: &EngineState) -> Option<Floor<Scheme, Digest>> {
     let finalized = run.shared.progress.read(|progress| progress.finalized);
-    if finalized >= at.era_end() {
+    if finalized >= at.term_end() {
         return None;
     }
     Some(match marshal.get_finalization(Height::new(finalized)).await {
-        Some(last) if last.epoch().get() == at.era() => Floor::Finalized(last),
-        _ => Floor::Genesis(at.era_root()),
+        Some(last) if last.epoch().get() == at.term() => Floor::Finalized(last),
+        _ => Floor::Genesis(at.term_root()),
     })
 }
 
@@ -139,17 +139,17 @@ fn start<E: Runtime>(
     context: E,
     run: &Arc<Run>,
     marshal: &Marshal,
-    at: &Bookmark,
+    at: &EngineState,
     scheme: Scheme,
     floor: Floor<Scheme, Digest>,
     leader_timeout: Duration,
 ) -> Handle<()> {
     let shared = &run.shared;
-    let era = at.era();
-    let link = |lane| Link::in_era(&shared.switchboard, lane, era);
-    let builder = Builder { run: run.clone(), leash: scheme.leash() };
-    let eras = FixedEpocher::new(at.era_blocks());
-    let automaton = Inline::new(context.child("inline"), builder, marshal.clone(), eras);
+    let term = at.term();
+    let link = |topic| Link::in_term(&shared.mux, topic, term);
+    let builder = Builder { run: run.clone(), limits: scheme.limits() };
+    let terms = FixedEpocher::new(at.term_blocks());
+    let automaton = Inline::new(context.child("inline"), builder, marshal.clone(), terms);
     let rotation = RoundRobin::<Sha256>::default();
     let reporter = Follower {
         marshal: automaton.clone(),
@@ -160,23 +160,23 @@ fn start<E: Runtime>(
     };
     let sender = run.clone();
     let committee = at.committee().clone();
-    let leash = scheme.leash();
-    let votes = link(Lane::Votes).through(move |to, body| {
-        sender.outbox.post(&sender.shared.switchboard, (&committee, leash.as_ref()), to, body);
+    let limits = scheme.limits();
+    let votes = link(Topic::Votes).through(move |to, body| {
+        sender.outbox.post(&sender.shared.mux, (&committee, limits.as_ref()), to, body);
     });
     let certification_timeout = leader_timeout * 3 / 2;
     let config = simplex::Config {
         scheme,
         elector: rotation,
-        blocker: link(Lane::Votes),
+        blocker: link(Topic::Votes),
         automaton: automaton.clone(),
         relay: automaton,
         reporter,
         track_historical_votes: false,
         strategy: Sequential,
-        partition: journal_partition(era),
+        partition: journal_partition(term),
         mailbox_size: MAILBOX,
-        epoch: Epoch::new(era),
+        epoch: Epoch::new(term),
         floor,
         replay_buffer: BUFFER_BYTES,
         write_buffer: BUFFER_BYTES,
@@ -195,7 +195,7 @@ fn start<E: Runtime>(
         forward: ForwardPolicy::Disabled,
     };
     let [votes, certificates, repair] =
-        [votes, link(Lane::Certificates), link(Lane::Repair)].map(Link::split);
+        [votes, link(Topic::Certificates), link(Topic::Repair)].map(Link::split);
     simplex::Engine::new(context.child("simplex"), config).start(votes, certificates, repair)
 }
 

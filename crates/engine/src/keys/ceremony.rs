@@ -20,8 +20,8 @@ use tollgate_protocol::{Digest, Endpoint, SecretKey, ValidatorId, codec};
 use super::dealer::Dealer;
 use super::round::{Acceptance, Offer};
 use super::{BadFounding, Dealing, Dealings, Founding, Round};
-use crate::net::{Door, Lane, Queue, tcp};
-use crate::steady::Steady;
+use crate::monotonic::Monotonic;
+use crate::net::{PreAuth, Queue, Topic, tcp};
 use crate::{TokioHost, Watch};
 
 const SPEAK_EVERY: Duration = Duration::from_millis(250);
@@ -44,7 +44,7 @@ pub struct Ceremony {
 
 /// All that one founder has to say to another.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Turn {
+pub(crate) struct CeremonyMessage {
     offer: Option<Offer>,
     acceptance: Option<Acceptance>,
     dealing: Option<Arc<Dealing>>,
@@ -105,25 +105,26 @@ impl Ceremony {
         listen: SocketAddr,
         founders: &[Endpoint],
         scratch: &Path,
-        patience: Duration,
+        timeout: Duration,
         mut waiting: impl FnMut(&[ValidatorId]),
     ) -> Result<Founding, CeremonyError> {
         TcpListener::bind(listen)
             .map_err(|cause| CeremonyError::Listen { address: listen, cause })?;
         let me = self.identity.id();
         let others = founders.iter().filter(|founder| founder.id != me);
-        let addresses = Watch::new(others.map(|it| (it.id, Some(it.peers.clone()))).collect());
+        let addresses =
+            Watch::new(others.map(|founder| (founder.id, Some(founder.peers.clone()))).collect());
         let config = tcp::runtime_config().with_storage_directory(scratch);
         runtime::Runner::new(config).start(|context| async move {
-            let inbox = Arc::new(Queue::new(Lane::Dealing.max_bytes()));
+            let inbox = Arc::new(Queue::new(Topic::Dealing.max_bytes()));
             let arrivals = inbox.clone();
             let receive = move |_, from, body| arrivals.push(from, body);
-            let door = Door::new(self.identity.clone(), self.terms.0, TokioHost::current());
-            let context = Steady::new(context, door);
+            let preauth = PreAuth::new(self.identity.clone(), self.terms.0, TokioHost::current());
+            let context = Monotonic::new(context, preauth);
             let (wire, connections) =
                 tcp::start(&context, &self.identity, &self.terms.0, listen, &addresses, receive);
             let mut connections = std::pin::pin!(connections);
-let mut deadline = Instant::now() + patience;
+let mut deadline = Instant::now() + timeout;
 let mut ticks = tokio::time::interval(SPEAK_EVERY);
             let mut heard = BTreeSet::from([me]);
             loop {
@@ -131,15 +132,15 @@ let mut ticks = tokio::time::interval(SPEAK_EVERY);
                     biased;
                     () = &mut connections => return Err(CeremonyError::Absent(self.awaited(&heard))),
                     _ = ticks.tick() => {}
-                    parcel = inbox.pop() => {
-                        heard.insert(parcel.peer);
-                        parcel.decode().map_or(Ok(()), |turn| self.hear(parcel.peer, turn))?;
+                    inbound = inbox.pop() => {
+                        heard.insert(inbound.peer);
+                        inbound.decode().map_or(Ok(()), |turn| self.hear(inbound.peer, turn))?;
                         continue;
                     }
                 }
                 self.hear(me, self.turn(me))?;
                 for &founder in self.founders().iter().filter(|&&founder| founder != me) {
-                    wire.send(Lane::Dealing, &[founder], codec::encode(&self.turn(founder)).into());
+                    wire.send(Topic::Dealing, &[founder], codec::encode(&self.turn(founder)).into());
                 }
                 let now = Instant::now();
                 match self.founding() {
@@ -159,18 +160,22 @@ let mut ticks = tokio::time::interval(SPEAK_EVERY);
         self.round.players().members()
     }
 
-    fn turn(&self, to: ValidatorId) -> Turn {
+    fn turn(&self, to: ValidatorId) -> CeremonyMessage {
         let needs_answer = !self.dealings.contains_key(&to);
-        Turn {
+        CeremonyMessage {
             offer: self.dealer.as_ref().and_then(|dealer| dealer.offers().get(&to).cloned()),
-            acceptance: self.accepted.get(&to).filter(|_| needs_answer).map(|it| it.1.clone()),
+            acceptance: self
+                .accepted
+                .get(&to)
+                .filter(|_| needs_answer)
+                .map(|accepted| accepted.1.clone()),
             dealing: self.dealings.get(&self.identity.id()).cloned(),
             verdict: self.outcome.as_ref().map(|(_, verdict)| *verdict),
             finished: self.founding().is_some(),
         }
     }
 
-    fn hear(&mut self, from: ValidatorId, turn: Turn) -> Result<(), CeremonyError> {
+    fn hear(&mut self, from: ValidatorId, turn: CeremonyMessage) -> Result<(), CeremonyError> {
         if self.founding().is_some() {
             // What is agreed cannot be spoiled any more.
             self.finished.extend(turn.finished.then_some(from));
@@ -193,7 +198,9 @@ let mut ticks = tokio::time::interval(SPEAK_EVERY);
         if let Some(dealer) = self.dealer.take_if(|dealer| dealer.offers().is_empty()) {
             self.dealings.insert(self.identity.id(), Arc::new(dealer.finish()));
         }
-        if let Some(dealing) = turn.dealing.filter(|it| self.dealings.get(&from) != Some(it)) {
+        if let Some(dealing) =
+            turn.dealing.filter(|dealing| self.dealings.get(&from) != Some(dealing))
+        {
             let sound = self.round.admits(from, &dealing);
             if !sound || self.dealings.insert(from, dealing).is_some() {
                 return Err(CeremonyError::Spoiled(from));

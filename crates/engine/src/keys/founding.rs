@@ -12,7 +12,7 @@ use crate::Committee;
 /// A network's first committee and its keys, with each founder's shares sealed to its identity.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Founding {
-    era_blocks: NonZeroU64,
+    term_blocks: NonZeroU64,
     keys: Arc<Keys>,
     public: Vec<ThresholdKey>,
 }
@@ -32,8 +32,8 @@ pub enum BadFounding {
 impl Founding {
     const VERSION: u8 = 1;
     const MAX_BYTES: usize = 4 << 20;
-    /// A committee can change about every 40 s on an idle log. Each era's end costs a round trip.
-    const ERA_BLOCKS: NonZeroU64 = NonZeroU64::new(256).expect("it is not zero");
+    /// A committee can change about every 40 s on an idle log. Each term's end costs a round trip.
+    const TERM_BLOCKS: NonZeroU64 = NonZeroU64::new(256).expect("it is not zero");
 
     /// Runs the whole ceremony in this process, for a network whose identities are all in one
     /// hand anyway.
@@ -64,9 +64,9 @@ impl Founding {
         Ok(Self::conclude(&round, &dealings).expect(SOUND))
     }
 
-    /// The same keys with eras of another length, at least two blocks. All validators need the same.
-    pub fn with_era_blocks(self, blocks: u64) -> Self {
-        Self { era_blocks: NonZeroU64::MIN.saturating_add(blocks.max(2) - 1), ..self }
+    /// The same keys with terms of another length, at least two blocks. All validators need the same.
+    pub fn with_term_blocks(self, blocks: u64) -> Self {
+        Self { term_blocks: NonZeroU64::MIN.saturating_add(blocks.max(2) - 1), ..self }
     }
 
     /// The key that verifies certificates.
@@ -86,7 +86,7 @@ impl Founding {
 
     /// The file's content.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let content = (self.era_blocks, &self.keys);
+        let content = (self.term_blocks, &self.keys);
         codec::encode(&(Self::VERSION, content, Digest::of("tollgate/founding/1", &content)))
     }
 
@@ -101,7 +101,7 @@ impl Founding {
             return Err(BadFounding::Damaged);
         }
         let founding = Self::new(content.1).ok_or(BadFounding::Damaged)?;
-        Ok(founding.with_era_blocks(content.0.get()))
+        Ok(founding.with_term_blocks(content.0.get()))
     }
 
     pub(super) fn committee(founders: &[ValidatorId]) -> Result<Committee, BadFounding> {
@@ -114,7 +114,7 @@ impl Founding {
 
     fn new(keys: Arc<Keys>) -> Option<Self> {
         let public = keys.sharings()?.iter().map(|sharing| (*sharing.public()).into()).collect();
-        Some(Self { era_blocks: Self::ERA_BLOCKS, keys, public })
+        Some(Self { term_blocks: Self::TERM_BLOCKS, keys, public })
     }
 
     pub(crate) fn founded(&self, network: &Network) -> bool {
@@ -123,8 +123,8 @@ impl Founding {
             && self.keys.holders().is(&genesis.validators)
     }
 
-    pub(crate) fn era_blocks(&self) -> NonZeroU64 {
-        self.era_blocks
+    pub(crate) fn term_blocks(&self) -> NonZeroU64 {
+        self.term_blocks
     }
 
     pub(crate) fn keys(&self) -> &Arc<Keys> {

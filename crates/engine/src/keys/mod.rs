@@ -28,7 +28,7 @@ use commonware_cryptography::bls12381::primitives::variant::MinSig;
 use commonware_parallel::Sequential;
 use tollgate_protocol::{Denomination, SecretKey, ValidatorId};
 
-pub(crate) use self::ceremony::Turn;
+pub(crate) use self::ceremony::CeremonyMessage;
 pub use self::ceremony::{Ceremony, CeremonyError};
 pub use self::founding::{BadFounding, Founding};
 pub(crate) use self::reshare::{Message, reshare};
@@ -50,7 +50,7 @@ pub(crate) struct Keys {
 }
 
 /// [`Keys`] made ready for one validator's use.
-pub(crate) struct Ring {
+pub(crate) struct KeyRing {
     /// Names the sharing. Parts of a signature combine only within one.
     pub round: u64,
     pub holders: Committee,
@@ -95,13 +95,13 @@ impl Keys {
     }
 
     /// Decodes the sharings, and opens this validator's shares if it is a holder.
-    pub fn open(&self, identity: &SecretKey) -> Ring {
+    pub fn open(&self, identity: &SecretKey) -> KeyRing {
         let holder = self.holders().contains(identity.id());
         let shares = holder.then(|| self.round.open(identity, &self.dealings)).flatten();
         if holder && shares.is_none() {
             tracing::error!(round = self.round_number(), "cannot open this validator's shares");
         }
-        Ring {
+        KeyRing {
             round: self.round_number(),
             holders: self.holders().clone(),
             sharings: self.sharings().expect("keys are concluded here, or checked, or certified"),

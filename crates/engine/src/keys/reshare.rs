@@ -9,12 +9,12 @@ use tollgate_protocol::{ValidatorId, codec};
 use super::Round;
 use super::dealer::Dealer;
 use super::round::{Acceptance, Offer};
-use crate::net::Lane;
+use crate::net::Topic;
 use crate::shared::Shared;
 
 const REPEAT_EVERY: Duration = Duration::from_secs(1);
 /// How long a dealer waits for the last sitting members, before it reveals their secrets to go on.
-const PATIENCE: Duration = Duration::from_secs(15);
+const TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Message {
@@ -41,7 +41,7 @@ async fn take_part(shared: &Arc<Shared>, round: &Arc<Round>) {
     let mut next_repeat = host.uptime();
     loop {
         let now = host.uptime();
-        let may_miss = if now - started < PATIENCE { 0 } else { round.players().max_faults() };
+        let may_miss = if now - started < TIMEOUT { 0 } else { round.players().max_faults() };
         let can_finish = |dealer: &mut Dealer| {
             let unaccepted = dealer.offers();
             unaccepted.len() <= may_miss
@@ -57,13 +57,13 @@ async fn take_part(shared: &Arc<Shared>, round: &Arc<Round>) {
                 send(shared, round, player, Message::Offer(offer.clone()));
             }
         }
-        let inbox = shared.switchboard.queue(Lane::Dealing);
-        let Some(parcel) = host.within(next_repeat - now, inbox.pop()).await else { continue };
-        let from = parcel.peer;
-        match parcel.decode::<(u64, Message)>() {
+        let inbox = shared.mux.queue(Topic::Dealing);
+        let Some(inbound) = host.within(next_repeat - now, inbox.pop()).await else { continue };
+        let from = inbound.peer;
+        match inbound.decode::<(u64, Message)>() {
             Some((number, Message::Offer(offer))) if number == round.number() => {
                 // A newcomer's acceptance is what seats it. The dealer repeats its offer meanwhile.
-                let is_ready = shared.status().caught_up && shared.application.is_ready_to_sit();
+                let is_ready = shared.status().caught_up && shared.application.is_ready_to_join();
                 if !round.dealers().contains(shared.me) && !is_ready {
                     continue;
                 }
@@ -102,8 +102,8 @@ async fn start_dealing(shared: &Arc<Shared>, round: &Arc<Round>) -> Option<Deale
 fn send(shared: &Shared, round: &Round, to: ValidatorId, message: Message) {
     let body = codec::encode(&(round.number(), message)).into();
     if to == shared.me {
-        shared.switchboard.queue(Lane::Dealing).push(to, body);
+        shared.mux.queue(Topic::Dealing).push(to, body);
     } else {
-        shared.switchboard.send(Lane::Dealing, &[to], body);
+        shared.mux.send(Topic::Dealing, &[to], body);
     }
 }

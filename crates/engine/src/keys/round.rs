@@ -1,4 +1,4 @@
-//! One round of dealing: its terms, its messages, and the player's side. A player keeps no state.
+//! One round of dealing: its parameters, its messages, and the player's side. A player keeps no state.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -103,7 +103,7 @@ impl Round {
     }
 
     /// The players who hold no shares yet. No dealing counts unless all of them have accepted it,
-    /// so that nobody is seated who is not there.
+    /// so that nobody is admitted who is not there.
     pub fn newcomers(&self) -> impl Iterator<Item = ValidatorId> {
         self.players.members().iter().copied().filter(|&player| !self.dealers.contains(player))
     }
@@ -118,7 +118,7 @@ impl Round {
         let Some(deal) = dealing.commitments().map(|all| self.deal(dealer, &all)) else {
             return false;
         };
-        let vouched = |(&player, envelope): (&_, &Envelope)| {
+        let confirmed = |(&player, envelope): (&_, &Envelope)| {
             self.players.contains(player) && envelope.is_from(player, deal)
         };
         let covered = |log: &DealerLog| match log.summary() {
@@ -131,7 +131,7 @@ impl Round {
         };
         self.dealers.contains(dealer)
             && logs.iter().all(covered)
-            && dealing.envelopes.iter().all(vouched)
+            && dealing.envelopes.iter().all(confirmed)
     }
 
     /// A player's answer to an offer, if every secret in it matches its commitment.

@@ -1,4 +1,4 @@
-//! Shows a lane to Commonware's actors as the channel, peer list and blocker that they expect.
+//! Shows a topic to Commonware's actors as the channel, peer list and blocker that they expect.
 
 use std::convert::Infallible;
 use std::num::NonZeroUsize;
@@ -17,15 +17,15 @@ use commonware_utils::NZUsize;
 use commonware_utils::channel::ring;
 use tollgate_protocol::ValidatorId;
 
-use super::{Lane, Queue, Switchboard};
+use super::{Mux, Queue, Topic};
 use crate::committee::validator_id;
 
-/// Both ends of one lane, in one era if it has eras.
+/// Both ends of one topic, in one term if it has terms.
 #[derive(Clone)]
 pub(crate) struct Link {
-    switchboard: Arc<Switchboard>,
-    lane: Lane,
-    era: Option<u64>,
+    mux: Arc<Mux>,
+    topic: Topic,
+    term: Option<u64>,
     queue: Arc<Queue>,
     outlet: Option<Arc<Outlet>>,
 }
@@ -38,17 +38,17 @@ pub(crate) struct Addressed<'a> {
 }
 
 impl Link {
-    pub fn new(switchboard: &Arc<Switchboard>, lane: Lane) -> Self {
-        let queue = switchboard.queue(lane).clone();
-        Self { switchboard: switchboard.clone(), lane, era: None, queue, outlet: None }
+    pub fn new(mux: &Arc<Mux>, topic: Topic) -> Self {
+        let queue = mux.queue(topic).clone();
+        Self { mux: mux.clone(), topic, term: None, queue, outlet: None }
     }
 
-    pub fn in_era(switchboard: &Arc<Switchboard>, lane: Lane, era: u64) -> Self {
-        let queue = switchboard.era_queue(era, lane);
-        Self { switchboard: switchboard.clone(), lane, era: Some(era), queue, outlet: None }
+    pub fn in_term(mux: &Arc<Mux>, topic: Topic, term: u64) -> Self {
+        let queue = mux.term_queue(term, topic);
+        Self { mux: mux.clone(), topic, term: Some(term), queue, outlet: None }
     }
 
-    /// Hands what is sent to `outlet`, instead of to the switchboard.
+    /// Hands what is sent to `outlet`, instead of to the mux.
     pub fn through(self, outlet: impl Fn(&[ValidatorId], Bytes) + Send + Sync + 'static) -> Self {
         Self { outlet: Some(Arc::new(outlet)), ..self }
     }
@@ -65,14 +65,14 @@ impl LimitedSender for Link {
 
     fn check(&mut self, recipients: Recipients<PublicKey>) -> Result<Addressed<'_>, SystemTime> {
         let mut to = match recipients {
-            Recipients::All => self.switchboard.peers(),
+            Recipients::All => self.mux.peers(),
             Recipients::Some(peers) => peers.iter().map(validator_id).collect(),
             Recipients::One(peer) => vec![validator_id(&peer)],
         };
-        if matches!(self.lane, Lane::Repair | Lane::Backfill) {
+        if matches!(self.topic, Topic::Repair | Topic::Backfill) {
             // Told that a request went nowhere, a resolver tries the next peer without waiting.
-            let reachable = self.switchboard.reachable();
-            to.retain(|&peer| reachable.contains(&peer) && !self.switchboard.shuns(peer));
+            let reachable = self.mux.reachable();
+            to.retain(|&peer| reachable.contains(&peer) && !self.mux.shuns(peer));
         }
         Ok(Addressed { link: self, to })
     }
@@ -82,7 +82,7 @@ impl CheckedSender for Addressed<'_> {
     type PublicKey = PublicKey;
 
     fn recipients(&self) -> Vec<PublicKey> {
-        self.to.iter().filter_map(|&peer| self.link.switchboard.key(peer)).collect()
+        self.to.iter().filter_map(|&peer| self.link.mux.key(peer)).collect()
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
@@ -90,17 +90,17 @@ impl CheckedSender for Addressed<'_> {
             return Unreliable::Rejected;
         }
         let mut message = message.into();
-        let body = match self.link.era {
+        let body = match self.link.term {
             None => message.copy_to_bytes(message.remaining()),
-            Some(era) => {
-                let mut body = era.to_be_bytes().to_vec();
+            Some(term) => {
+                let mut body = term.to_be_bytes().to_vec();
                 body.put(message);
                 Bytes::from(body)
             }
         };
         match &self.link.outlet {
             Some(outlet) => outlet(&self.to, body),
-            None => self.link.switchboard.send(self.link.lane, &self.to, body),
+            None => self.link.mux.send(self.link.topic, &self.to, body),
         }
         Unreliable::new(Feedback::Ok)
     }
@@ -112,9 +112,9 @@ impl Receiver for Link {
 
     async fn recv(&mut self) -> Result<Message<PublicKey>, Infallible> {
         loop {
-            let parcel = self.queue.pop().await;
-            if let Some(key) = self.switchboard.key(parcel.peer) {
-                return Ok((key, parcel.body.clone().into()));
+            let inbound = self.queue.pop().await;
+            if let Some(key) = self.mux.key(inbound.peer) {
+                return Ok((key, inbound.body.clone().into()));
             }
         }
     }
@@ -128,12 +128,12 @@ impl Provider for Link {
     type PublicKey = PublicKey;
 
     async fn peer_set(&mut self, index: u64) -> Option<TrackedPeers<PublicKey>> {
-        let current = self.switchboard.peer_set();
+        let current = self.mux.peer_set();
         (current.index == index).then_some(current.latest)
     }
 
     async fn subscribe(&mut self) -> PeerSetSubscription<PublicKey> {
-        self.switchboard.subscribe()
+        self.mux.subscribe()
     }
 }
 
@@ -141,11 +141,11 @@ impl Blocker for Link {
     type PublicKey = PublicKey;
 
     fn block(&mut self, peer: PublicKey) -> Feedback {
-        self.switchboard.shun(validator_id(&peer));
+        self.mux.ban(validator_id(&peer));
         Feedback::Ok
     }
 
-    /// Nothing is published: requests to a shunned peer are refused instead.
+    /// Nothing is published: requests to a banned peer are refused instead.
     fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
         ring::channel(NonZeroUsize::MIN).1
     }
@@ -153,6 +153,6 @@ impl Blocker for Link {
 
 impl std::fmt::Debug for Link {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Link({:?}, {:?})", self.lane, self.era)
+        write!(f, "Link({:?}, {:?})", self.topic, self.term)
     }
 }

@@ -1,13 +1,13 @@
 //! Messages between validators: authenticated, private, in no fixed order, and allowed to be lost.
 //!
-//! Each kind of message has a [`Lane`], with a limit on its size and on how much one sender may
-//! have waiting in it. So a flood harms only its sender's own messages. Under the lanes is a
+//! Each kind of message has a [`Topic`], with a limit on its size and on how much one sender may
+//! have waiting in it. So a flood harms only its sender's own messages. Under the topics is a
 //! [`Transport`]: Commonware's authenticated TCP connections, or a simulated network.
 
 mod adapter;
-mod door;
+mod mux;
+mod preauth;
 mod queue;
-mod switchboard;
 pub(crate) mod tcp;
 
 use std::sync::Arc;
@@ -16,18 +16,18 @@ use bytes::Bytes;
 use tollgate_protocol::ValidatorId;
 
 pub(crate) use self::adapter::Link;
-pub use self::door::MAX_SOCKETS;
-pub(crate) use self::door::{Door, Guarded, Password};
-pub(crate) use self::queue::{Parcel, Queue};
-pub(crate) use self::switchboard::Switchboard;
+pub(crate) use self::mux::Mux;
+pub use self::preauth::MAX_SOCKETS;
+pub(crate) use self::preauth::{Guarded, Password, PreAuth};
+pub(crate) use self::queue::{Inbound, Queue};
 use crate::block::MAX_BLOCK_BYTES;
 
-/// The most that an application can send in one letter.
-pub const MAX_LETTER_BYTES: usize = 4 << 20;
+/// The most that an application can send in one message.
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 
-/// A kind of message. On the first three, each begins with its era, as eight big-endian bytes.
+/// A kind of message. On the first three, each begins with its term, as eight big-endian bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lane {
+pub enum Topic {
     /// Simplex's votes.
     Votes,
     /// Simplex's certificates.
@@ -39,29 +39,29 @@ pub enum Lane {
     /// Requests for blocks that were missed, and their answers.
     Backfill,
     /// How far each validator is, and what it remembers of the others.
-    Reports,
+    Gossip,
     /// Parts of threshold signatures, and requests for them.
     Signing,
     /// Shares on their way to a new committee.
     Dealing,
     /// The application's own messages.
-    Letters,
+    Application,
     /// Word that a vote to finalize is ready to be sent.
     Pledges,
 }
 
-impl Lane {
-    /// Every lane, in the order of their numbers.
+impl Topic {
+    /// Every topic, in the order of their numbers.
     pub const ALL: [Self; 10] = [
         Self::Votes,
         Self::Certificates,
         Self::Repair,
         Self::Blocks,
         Self::Backfill,
-        Self::Reports,
+        Self::Gossip,
         Self::Signing,
         Self::Dealing,
-        Self::Letters,
+        Self::Application,
         Self::Pledges,
     ];
 
@@ -72,8 +72,8 @@ impl Lane {
             Self::Certificates | Self::Repair => 16 << 10,
             Self::Signing | Self::Dealing => 128 << 10,
             // A block may travel with its certificate.
-            Self::Blocks | Self::Backfill | Self::Reports => MAX_BLOCK_BYTES + (16 << 10),
-            Self::Letters => MAX_LETTER_BYTES,
+            Self::Blocks | Self::Backfill | Self::Gossip => MAX_BLOCK_BYTES + (16 << 10),
+            Self::Application => MAX_MESSAGE_BYTES,
         }
     }
 
@@ -82,35 +82,35 @@ impl Lane {
         match self {
             Self::Votes | Self::Certificates | Self::Repair | Self::Pledges => 1 << 20,
             Self::Dealing => 256 << 10,
-            Self::Signing | Self::Reports => 8 << 20,
+            Self::Signing | Self::Gossip => 8 << 20,
             Self::Blocks | Self::Backfill => 32 << 20,
-            Self::Letters => 64 << 20,
+            Self::Application => 64 << 20,
         }
     }
 
-    const fn is_by_era(self) -> bool {
+    const fn is_by_term(self) -> bool {
         matches!(self, Self::Votes | Self::Certificates | Self::Repair)
     }
 
-    /// Whether it overtakes the other lanes on a busy connection.
+    /// Whether it overtakes the other topics on a busy connection.
     const fn is_urgent(self) -> bool {
-        !matches!(self, Self::Backfill | Self::Letters)
+        !matches!(self, Self::Backfill | Self::Application)
     }
 }
 
 /// Carries messages to other validators.
 pub trait Transport: Send + Sync + 'static {
-    /// Sends without waiting. The message is within its lane's limit.
-    fn send(&self, lane: Lane, to: &[ValidatorId], body: Bytes);
+    /// Sends without waiting. The message is within its topic's limit.
+    fn send(&self, topic: Topic, to: &[ValidatorId], body: Bytes);
 }
 
 /// Sees every message between an engine and its [`Transport`], and decides what becomes of it.
-pub trait Courier: Send + Sync + 'static {
+pub trait Interceptor: Send + Sync + 'static {
     /// Is given what the engine wants sent, to pass on to the transport now, later or never.
-    fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>);
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>);
 
     /// Whether a message that has arrived should reach the engine.
-    fn incoming(&self, _lane: Lane, _from: ValidatorId, _body: &Bytes) -> bool {
+    fn incoming(&self, _topic: Topic, _from: ValidatorId, _body: &Bytes) -> bool {
         true
     }
 }

@@ -15,7 +15,7 @@ const OVERHEAD_BYTES: usize = 1024;
 /// A first-in, first-out queue for one reader.
 #[derive(Debug)]
 pub(crate) struct Queue {
-    waiting: Mutex<VecDeque<Parcel>>,
+    waiting: Mutex<VecDeque<Inbound>>,
     arrived: Notify,
     budget: Budget,
 }
@@ -30,7 +30,7 @@ pub(super) struct Budget {
 /// A message. It counts against its peer's budget until it is dropped, not merely until it is
 /// taken from the queue.
 #[derive(Debug)]
-pub(crate) struct Parcel {
+pub(crate) struct Inbound {
     pub peer: ValidatorId,
     pub body: Bytes,
     held: Arc<Mutex<BTreeMap<ValidatorId, usize>>>,
@@ -42,12 +42,12 @@ impl Budget {
     }
 
     /// Counts a message against a peer, unless that peer is over budget.
-    pub fn charge(&self, peer: ValidatorId, body: Bytes) -> Option<Parcel> {
+    pub fn charge(&self, peer: ValidatorId, body: Bytes) -> Option<Inbound> {
         let mut held = self.held.lock();
         let held = held.entry(peer).or_default();
         (*held < self.bytes).then(|| {
             *held += body.len() + OVERHEAD_BYTES;
-            Parcel { peer, body, held: self.held.clone() }
+            Inbound { peer, body, held: self.held.clone() }
         })
     }
 }
@@ -63,37 +63,37 @@ impl Queue {
 
     /// Drops the message if its sender is over budget.
     pub fn push(&self, from: ValidatorId, body: Bytes) {
-        if let Some(parcel) = self.budget.charge(from, body) {
-            self.waiting.lock().push_back(parcel);
+        if let Some(inbound) = self.budget.charge(from, body) {
+            self.waiting.lock().push_back(inbound);
             self.arrived.notify_one();
         }
     }
 
     /// It is safe to cancel.
-    pub async fn pop(&self) -> Parcel {
+    pub async fn pop(&self) -> Inbound {
         loop {
-            if let Some(parcel) = self.waiting.lock().pop_front() {
-                return parcel;
+            if let Some(inbound) = self.waiting.lock().pop_front() {
+                return inbound;
             }
             self.arrived.notified().await;
         }
     }
 }
 
-impl Parcel {
-    /// Its content. The lane has already limited its size.
+impl Inbound {
+    /// Its content. The topic has already limited its size.
     pub fn decode<T: BorshDeserialize>(&self) -> Option<T> {
         codec::decode(&self.body, self.body.len()).ok()
     }
 }
 
-impl AsRef<[u8]> for Parcel {
+impl AsRef<[u8]> for Inbound {
     fn as_ref(&self) -> &[u8] {
         &self.body
     }
 }
 
-impl Drop for Parcel {
+impl Drop for Inbound {
     fn drop(&mut self) {
         let mut held = self.held.lock();
         if let Some(bytes) = held.get_mut(&self.peer) {
@@ -120,7 +120,7 @@ mod tests {
         (0..100).for_each(|_| queue.push(flooder, Bytes::new()));
         queue.push(other, Bytes::new());
         let in_hand = drain();
-        let senders: Vec<_> = in_hand.iter().map(|parcel| parcel.peer).collect();
+        let senders: Vec<_> = in_hand.iter().map(|inbound| inbound.peer).collect();
         assert_eq!(senders, [flooder, flooder, flooder, other]);
 
         queue.push(flooder, Bytes::new());

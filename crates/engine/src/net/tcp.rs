@@ -1,6 +1,6 @@
 //! The real transport: Commonware's authenticated, encrypted TCP connections.
 //!
-//! Its recommended settings suit a public chain of strangers, and wait a minute to redial. Here
+//! Its recommended settings suit a permissionless chain, and wait a minute to redial. Here
 //! every peer is staked and few are needed, so a broken connection is replaced in about a second.
 
 use std::collections::BTreeMap;
@@ -22,12 +22,12 @@ use commonware_utils::{Hostname, NZU32, NZUsize};
 use parking_lot::Mutex;
 use tollgate_protocol::{SecretKey, ValidatorId};
 
-use super::door::{self, Introduced};
+use super::preauth::{self, Introduced};
 use super::queue::Budget;
-use super::{Door, Lane, Transport};
+use super::{PreAuth, Topic, Transport};
 use crate::Watch;
 use crate::committee::{MAX_PEERS, peer_key, signing_key, validator_id};
-use crate::steady::Steady;
+use crate::monotonic::Monotonic;
 
 /// Where a peer whose address is unknown is dialled in vain, until it dials us.
 const NOWHERE: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
@@ -37,7 +37,7 @@ pub(crate) type Addresses = BTreeMap<ValidatorId, Option<String>>;
 
 struct Tcp {
     /// Commonware bounds its queues by count, which lets a peer that reads slowly hold gigabytes.
-    lanes: Vec<(Mutex<lookup::Sender<PublicKey, Steady>>, Budget)>,
+    topics: Vec<(Mutex<lookup::Sender<PublicKey, Monotonic>>, Budget)>,
     keys: Mutex<BTreeMap<ValidatorId, PublicKey>>,
 }
 
@@ -52,7 +52,7 @@ pub(crate) fn runtime_config() -> runtime::Config {
 /// Starts listening, and returns the transport and a future that keeps it connected to `addresses`.
 /// The future ends only if the network does. Only peers with the same `namespace` can connect.
 pub(crate) fn start<'a, R>(
-    context: &Steady,
+    context: &Monotonic,
     identity: &SecretKey,
     namespace: &[u8],
     listen: SocketAddr,
@@ -60,22 +60,22 @@ pub(crate) fn start<'a, R>(
     receive: R,
 ) -> (Arc<dyn Transport>, impl Future<Output = ()> + use<'a, R>)
 where
-    R: Fn(Lane, ValidatorId, Bytes) + Clone + Send + 'static,
+    R: Fn(Topic, ValidatorId, Bytes) + Clone + Send + 'static,
 {
-    let door = context.own.door.clone();
-    let config = config(door.clone(), identity, namespace, listen);
+    let preauth = context.own.preauth.clone();
+    let config = config(preauth.clone(), identity, namespace, listen);
     let (mut network, mut oracle) = lookup::Network::new(context.child("network"), config);
-    let lanes = Lane::ALL.map(|lane| {
-        let (sender, mut receiver) = network.register(lane as u64, quota(lane));
+    let topics = Topic::ALL.map(|topic| {
+        let (sender, mut receiver) = network.register(topic as u64, quota(topic));
         let receive = receive.clone();
-        context.child("lane").spawn(move |_| async move {
+        context.child("topic").spawn(move |_| async move {
             while let Ok((from, body)) = receiver.recv().await {
-                receive(lane, validator_id(&from), body.into());
+                receive(topic, validator_id(&from), body.into());
             }
         });
-        (Mutex::new(sender), Budget::new(lane.budget_bytes()))
+        (Mutex::new(sender), Budget::new(topic.budget_bytes()))
     });
-    let tcp = Arc::new(Tcp { lanes: lanes.into(), keys: Mutex::default() });
+    let tcp = Arc::new(Tcp { topics: topics.into(), keys: Mutex::default() });
     let transport = tcp.clone();
     let running = network.start();
     let follow = async move {
@@ -86,7 +86,7 @@ where
             let keys: BTreeMap<_, _> =
                 now.keys().filter_map(|&id| Some((id, peer_key(id)?))).collect();
             let peers = keys.iter().map(|(id, key)| (key.clone(), address(now[id].as_deref())));
-            door.expect(keys.keys().copied());
+            preauth.expect(keys.keys().copied());
             oracle.track(version, Map::from_iter_dedup(peers));
             *tcp.keys.lock() = keys;
             known = Some(now);
@@ -102,30 +102,30 @@ where
 }
 
 impl Transport for Tcp {
-    fn send(&self, lane: Lane, to: &[ValidatorId], body: Bytes) {
-        if body.len() > lane.max_bytes() {
+    fn send(&self, topic: Topic, to: &[ValidatorId], body: Bytes) {
+        if body.len() > topic.max_bytes() {
             return;
         }
-        let (sender, unsent) = &self.lanes[lane as usize];
+        let (sender, unsent) = &self.topics[topic as usize];
         for &peer in to {
             let key = self.keys.lock().get(&peer).cloned();
             if let Some(key) = key
-                && let Some(parcel) = unsent.charge(peer, body.clone())
+                && let Some(inbound) = unsent.charge(peer, body.clone())
             {
-                let body = Bytes::from_owner(parcel);
-                sender.lock().send(Recipients::One(key), body, lane.is_urgent());
+                let body = Bytes::from_owner(inbound);
+                sender.lock().send(Recipients::One(key), body, topic.is_urgent());
             }
         }
     }
 }
 
 fn config(
-    door: Arc<Door>,
+    preauth: Arc<PreAuth>,
     identity: &SecretKey,
     namespace: &[u8],
     listen: SocketAddr,
 ) -> lookup::Config<Cups<Introduced<Sake<PrivateKey>>, ChaCha20Poly1305>> {
-    // Each side's timestamp is its own uptime (see `Steady`), so any must do. The handshake's
+    // Each side's timestamp is its own uptime (see `Monotonic`), so any must do. The handshake's
     // fresh keys make a replay useless, and the timestamps would only have saved work.
     let any_clock = Duration::from_secs(100 * 365 * 24 * 3600);
     let sake = Sake {
@@ -134,10 +134,10 @@ fn config(
         max_handshake_age: any_clock,
         version: sake::Version::V1,
     };
-    let largest = Lane::ALL.map(Lane::max_bytes).into_iter().max().unwrap_or_default();
-    let handshakes = NZU32!(door::MAX_HANDSHAKES as u32);
+    let largest = Topic::ALL.map(Topic::max_bytes).into_iter().max().unwrap_or_default();
+    let handshakes = NZU32!(preauth::MAX_HANDSHAKES as u32);
     lookup::Config {
-        handshake: Cups::new(Introduced(door, sake), cups::Version::V1),
+        handshake: Cups::new(Introduced(preauth, sake), cups::Version::V1),
         namespace: [b"tollgate/peers/3", namespace].concat(),
         listen,
         allow_private_ips: true,
@@ -148,7 +148,7 @@ fn config(
         max_peers_per_set: NonZeroUsize::MIN.saturating_add(MAX_PEERS),
         mailbox_size: NZUsize!(1024),
         send_batch_size: NZUsize!(8),
-        handshake_timeout: door::PATIENCE,
+        handshake_timeout: preauth::TIMEOUT,
         dial_timeout: Duration::from_secs(4),
         peer_connection_cooldown: Duration::from_millis(400),
         // The door gives each peer its own turns, so none of these three is ever reached.
@@ -163,16 +163,16 @@ fn config(
 }
 
 /// Messages a second to or from one peer: far above honest use, since what exceeds it is dropped.
-fn quota(lane: Lane) -> Quota {
-    let (rate, burst) = match lane {
-        Lane::Dealing => (NZU32!(8), NZU32!(16)),
-        Lane::Reports => (NZU32!(32), NZU32!(32)),
-        Lane::Blocks => (NZU32!(256), NZU32!(64)),
-        Lane::Votes | Lane::Certificates | Lane::Repair | Lane::Pledges => {
+fn quota(topic: Topic) -> Quota {
+    let (rate, burst) = match topic {
+        Topic::Dealing => (NZU32!(8), NZU32!(16)),
+        Topic::Gossip => (NZU32!(32), NZU32!(32)),
+        Topic::Blocks => (NZU32!(256), NZU32!(64)),
+        Topic::Votes | Topic::Certificates | Topic::Repair | Topic::Pledges => {
             (NZU32!(1024), NZU32!(128))
         }
-        Lane::Backfill => (NZU32!(8192), NZU32!(256)),
-        Lane::Signing | Lane::Letters => (NZU32!(20_000), NZU32!(1024)),
+        Topic::Backfill => (NZU32!(8192), NZU32!(256)),
+        Topic::Signing | Topic::Application => (NZU32!(20_000), NZU32!(1024)),
     };
     Quota::per_second(rate).allow_burst(burst)
 }

@@ -16,7 +16,7 @@ use commonware_utils::Participant;
 use tollgate_protocol::{Digest, ThresholdSignature, ValidatorId};
 
 use crate::Subject;
-use crate::keys::{KEY_COUNT, Ring};
+use crate::keys::{KEY_COUNT, KeyRing};
 
 /// The most notes in one request, which fit in a message with room for evidence.
 const MAX_NOTES: usize = 2048;
@@ -52,7 +52,7 @@ pub(super) fn id(subject: &Subject) -> Digest {
 
 /// What to try next, leaving out those who lied before.
 pub(super) fn attempt(
-    ring: &Ring,
+    ring: &KeyRing,
     replies: &BTreeMap<ValidatorId, Reply>,
     liars: &BTreeSet<ValidatorId>,
     me: ValidatorId,
@@ -74,7 +74,7 @@ pub(super) fn attempt(
 }
 
 impl Reply {
-    pub fn counts_in(&self, ring: &Ring) -> bool {
+    pub fn counts_in(&self, ring: &KeyRing) -> bool {
         matches!(self, Self::Part { round, .. } if *round == ring.round)
     }
 
@@ -107,7 +107,7 @@ impl Job {
     }
 
     /// This validator's part, if it holds shares.
-    pub fn part(&self, ring: &Ring) -> Option<Reply> {
+    pub fn part(&self, ring: &KeyRing) -> Option<Reply> {
         let shares = ring.shares.as_ref()?;
         let sign = |&(key, point): &(usize, G1)| shares[key].private.expose(|share| point * share);
         let values = self.points.iter().map(|point| sign(point).into()).collect();
@@ -117,14 +117,16 @@ impl Job {
     /// The checked signatures, or those whose replies were bad: at least one.
     pub fn combine(
         &self,
-        ring: &Ring,
+        ring: &KeyRing,
         attempt: &Attempt,
     ) -> Result<Vec<ThresholdSignature>, Vec<ValidatorId>> {
         let group_key = |key: usize| Some(*ring.sharings[key].public());
         let parts = match attempt {
             Attempt::Parts(parts) => parts,
             Attempt::Whole(from, signature) => {
-                let good = self.decode(&[*signature]).is_some_and(|it| self.holds(&it, group_key));
+                let good = self
+                    .decode(&[*signature])
+                    .is_some_and(|decoded| self.holds(&decoded, group_key));
                 return if good { Ok(vec![*signature]) } else { Err(vec![*from]) };
             }
         };
@@ -154,7 +156,7 @@ impl Job {
         all.then(|| values.iter().map(ThresholdSignature::point).collect())?
     }
 
-    fn interpolate(&self, ring: &Ring, parts: &[(Participant, Vec<G1>)]) -> Option<Vec<G1>> {
+    fn interpolate(&self, ring: &KeyRing, parts: &[(Participant, Vec<G1>)]) -> Option<Vec<G1>> {
         let of_point = |place: usize| -> Vec<_> {
             let part = |(index, values): &(_, Vec<G1>)| PartialSignature::<MinSig> {
                 index: *index,

@@ -24,8 +24,8 @@ use tollgate_protocol::{Digest, ThresholdSignature, ValidatorId, codec};
 pub use self::job::BadNotes;
 use self::job::{Job, Reply};
 use self::recent::Recent;
-use crate::keys::Ring;
-use crate::net::{Lane, Parcel, Switchboard};
+use crate::keys::KeyRing;
+use crate::net::{Inbound, Mux, Topic};
 use crate::{Application, Host, Subject, Watch};
 
 /// Longer than a round trip and the lag between two validators' execution, so it is rarely needed.
@@ -59,10 +59,10 @@ enum Audience {
 pub(crate) struct Signer {
     me: ValidatorId,
     host: Arc<dyn Host>,
-    switchboard: Arc<Switchboard>,
+    mux: Arc<Mux>,
     application: Arc<dyn Application>,
     /// Empty until the shares have been opened.
-    pub ring: Watch<Option<Arc<Ring>>>,
+    pub ring: Watch<Option<Arc<KeyRing>>>,
     state: Mutex<State>,
     mint_threads: Semaphore,
 }
@@ -98,7 +98,7 @@ impl Signer {
     pub fn new(
         me: ValidatorId,
         host: Arc<dyn Host>,
-        switchboard: Arc<Switchboard>,
+        mux: Arc<Mux>,
         application: Arc<dyn Application>,
     ) -> Self {
         let state = Mutex::new(State {
@@ -110,7 +110,7 @@ impl Signer {
         });
         let ring = Watch::default();
         let mint_threads = Semaphore::new(MINT_THREADS);
-        Self { me, host, switchboard, application, ring, state, mint_threads }
+        Self { me, host, mux, application, ring, state, mint_threads }
     }
 
     /// One signature for a statement, or one for each note.
@@ -157,13 +157,13 @@ impl Signer {
     /// Handles other validators' messages, for as long as the engine runs.
     pub async fn serve(self: Arc<Self>) {
         loop {
-            let parcel = self.switchboard.queue(Lane::Signing).pop().await;
-            match parcel.decode() {
-                Some(Message::Reply { id, reply }) => self.file(parcel.peer, id, reply),
+            let inbound = self.mux.queue(Topic::Signing).pop().await;
+            match inbound.decode() {
+                Some(Message::Reply { id, reply }) => self.file(inbound.peer, id, reply),
                 Some(Message::Ask { subject, evidence }) => {
                     let id = job::id(&subject);
-                    if self.state.lock().answering.insert((parcel.peer, id)) {
-                        let answer = self.clone().answer(parcel, id, subject, evidence);
+                    if self.state.lock().answering.insert((inbound.peer, id)) {
+                        let answer = self.clone().answer(inbound, id, subject, evidence);
                         self.host.spawn(Box::pin(answer));
                     }
                 }
@@ -176,7 +176,7 @@ impl Signer {
     async fn canvass(
         &self,
         job: &Arc<Job>,
-        ring: &Arc<Ring>,
+        ring: &Arc<KeyRing>,
         collection: &Collection<'_>,
         audience: Audience,
         ask: &bytes::Bytes,
@@ -184,8 +184,10 @@ impl Signer {
         let Collection { id, replies, .. } = collection;
         let ask_the_rest = || {
             let mut rest = ring.holders.members().to_vec();
-            replies.read(|got| rest.retain(|id| !got.get(id).is_some_and(|it| it.counts_in(ring))));
-            self.switchboard.send(Lane::Signing, &rest, ask.clone());
+            replies.read(|got| {
+                rest.retain(|id| !got.get(id).is_some_and(|reply| reply.counts_in(ring)))
+            });
+            self.mux.send(Topic::Signing, &rest, ask.clone());
         };
         if audience == Audience::Nobody {
             ask_the_rest();
@@ -194,7 +196,7 @@ impl Signer {
             match audience {
                 Audience::Nobody => {}
                 Audience::Committee => self.reply(ring.holders.members(), *id, reply.clone()),
-                Audience::AllPeers => self.reply(&self.switchboard.peers(), *id, reply.clone()),
+                Audience::AllPeers => self.reply(&self.mux.peers(), *id, reply.clone()),
             }
             replies.update(|got| got.insert(self.me, reply));
         }
@@ -210,7 +212,7 @@ impl Signer {
     async fn combine(
         &self,
         job: &Arc<Job>,
-        ring: &Arc<Ring>,
+        ring: &Arc<KeyRing>,
         replies: &Replies,
     ) -> Vec<ThresholdSignature> {
         let mut liars = BTreeSet::new();
@@ -229,7 +231,13 @@ impl Signer {
     }
 
     /// The parcel is held to the end, so that its sender's budget bounds the work in hand.
-    async fn answer(self: Arc<Self>, ask: Parcel, id: Digest, subject: Subject, evidence: Vec<u8>) {
+    async fn answer(
+        self: Arc<Self>,
+        ask: Inbound,
+        id: Digest,
+        subject: Subject,
+        evidence: Vec<u8>,
+    ) {
         if let Some(reply) = self.opinion(ask.peer, id, subject, &evidence).await {
             self.reply(&[ask.peer], id, reply);
         }
@@ -273,7 +281,7 @@ impl Signer {
             .clone()
     }
 
-    async fn part(&self, job: &Arc<Job>, ring: &Arc<Ring>) -> Option<Reply> {
+    async fn part(&self, job: &Arc<Job>, ring: &Arc<KeyRing>) -> Option<Reply> {
         let work = job.clone();
         let ring = ring.clone();
         self.compute(job.is_notes(), move || work.part(&ring)).await
@@ -289,11 +297,7 @@ impl Signer {
     }
 
     fn reply(&self, to: &[ValidatorId], id: Digest, reply: Reply) {
-        self.switchboard.send(
-            Lane::Signing,
-            to,
-            codec::encode(&Message::Reply { id, reply }).into(),
-        );
+        self.mux.send(Topic::Signing, to, codec::encode(&Message::Reply { id, reply }).into());
     }
 
     fn file(&self, from: ValidatorId, id: Digest, reply: Reply) {
@@ -302,7 +306,7 @@ impl Signer {
             replies.update(|got| got.insert(from, reply));
         } else if reply.is_single() && state.agreed.get(&id).is_none() {
             if !state.early.contains_key(&from) {
-                let peers = self.switchboard.peers();
+                let peers = self.mux.peers();
                 state.early.retain(|peer, _| peers.contains(peer));
             }
             let early =

@@ -9,24 +9,24 @@ use commonware_math::algebra::HashToGroup;
 use tollgate_protocol::{ThresholdSignature, ValidatorId};
 
 use super::Simulation;
-use crate::net::{Courier, Lane, Transport};
+use crate::net::{Interceptor, Topic, Transport};
 
 /// Withholds, delays, repeats and garbles an honest engine's messages, differently for each peer.
 /// Run it on twins, and it equivocates too.
 pub struct Liar(pub Simulation);
 
-impl Courier for Liar {
-    fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+impl Interceptor for Liar {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
         for &peer in to {
-            // Peers soon shun whoever garbles the first lanes, and then it can do no harm there.
-            let odds = if lane <= Lane::Backfill { 2 } else { 250 };
+            // Peers soon ban whoever garbles the first topics, and then it can do no harm there.
+            let odds = if topic <= Topic::Backfill { 2 } else { 250 };
             let body = match self.0.roll(0..1000) < odds {
-                true => self.garble(lane, &body),
+                true => self.garble(topic, &body),
                 false => body.clone(),
             };
             let pace = self.0.roll(0..20);
             if pace >= 3 {
-                wire.send(lane, &[peer], body.clone());
+                wire.send(topic, &[peer], body.clone());
             }
             if (1..=3).contains(&pace) {
                 let host = self.0.host();
@@ -34,7 +34,7 @@ impl Courier for Liar {
                 let delay = host.sleep(Duration::from_millis(self.0.roll(0..2500)));
                 host.spawn(Box::pin(async move {
                     delay.await;
-                    wire.send(lane, &[peer], body);
+                    wire.send(topic, &[peer], body);
                 }));
             }
         }
@@ -42,11 +42,11 @@ impl Courier for Liar {
 }
 
 impl Liar {
-    fn garble(&self, lane: Lane, body: &[u8]) -> Bytes {
+    fn garble(&self, topic: Topic, body: &[u8]) -> Bytes {
         let mut body = body.to_vec();
         match (self.0.roll(0..3), body.last_chunk_mut()) {
             // A wrong value that is still a curve point gets past the decoder.
-            (0 | 1, Some(value)) if lane == Lane::Signing => {
+            (0 | 1, Some(value)) if topic == Topic::Signing => {
                 *value = ThresholdSignature::from(G1::hash_to_group(b"lie", &value[..])).0;
             }
             (0, _) => body.truncate(self.0.roll(0..=body.len())),

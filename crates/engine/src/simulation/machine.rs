@@ -10,7 +10,7 @@ use tollgate_protocol::ValidatorId;
 use super::context::{SimulatedHost, WithDisk};
 use super::network::Wire;
 use super::{Disk, Image, Simulation};
-use crate::net::Switchboard;
+use crate::net::Mux;
 use crate::shared::Shared;
 use crate::{Application, Config, Engine, Host, Inbox, Log, StartError, Status, consensus, handle};
 
@@ -83,8 +83,9 @@ impl Machine {
 
     /// Whether its engine has caught up, and votes if it is a member.
     pub fn is_well(&self) -> bool {
-        self.status()
-            .is_some_and(|it| it.caught_up && it.voting == it.committee.contains(&self.id()))
+        self.status().is_some_and(|status| {
+            status.caught_up && status.voting == status.committee.contains(&self.id())
+        })
     }
 
     /// Runs its program, unless it is running.
@@ -126,7 +127,7 @@ impl Machine {
         if let Some(life) = self.0.life.lock().take() {
             life.root.abort();
             life.host.halt();
-            life.engine.inspect(|engine| engine.switchboard.attach(None));
+            life.engine.inspect(|engine| engine.mux.attach(None));
         }
         let mut disk = self.0.disk.lock();
         *disk = disk.with(image);
@@ -141,12 +142,13 @@ impl Machine {
         self.0.place
     }
 
-    pub(super) fn switchboard(&self) -> Option<Arc<Switchboard>> {
-        self.engine().map(|engine| engine.switchboard.clone())
+    pub(super) fn mux(&self) -> Option<Arc<Mux>> {
+        self.engine().map(|engine| engine.mux.clone())
     }
 
     pub(super) fn describe(&self) -> String {
-        let state = self.engine().map(|it| (it.position.get().height(), it.progress.get()));
+        let state =
+            self.engine().map(|engine| (engine.position.get().height(), engine.progress.get()));
         format!("machine {} ({:.6}): {state:?}", self.0.place, self.0.id)
     }
 
@@ -173,7 +175,7 @@ impl Boot {
         let ends = handle::ends(&shared);
         let Some(inner) = self.life.context() else { return Ok(ends) };
         let wire = Wire { simulation: machine.0.simulation.clone(), from: machine.clone() };
-        shared.switchboard.attach(Some(Arc::new(wire)));
+        shared.mux.attach(Some(Arc::new(wire)));
         if let Some(life) = &mut *machine.0.life.lock() {
             life.engine = Some(shared.clone());
         }

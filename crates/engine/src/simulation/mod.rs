@@ -5,14 +5,14 @@
 //! minute takes only as long as its signatures do.
 //!
 //! The simulation watches every vote that arrives anywhere, and panics if an honest validator
-//! contradicts itself. [`Simulation::storm`] supplies faults, and [`Liar`] a Byzantine member.
+//! contradicts itself. [`Simulation::fault_schedule`] supplies faults, and [`Liar`] a Byzantine member.
 
 mod context;
 mod disk;
+mod faults;
 mod liar;
 mod machine;
 mod network;
-mod storm;
 mod survey;
 
 use std::sync::Arc;
@@ -30,7 +30,7 @@ pub use self::disk::{Disk, Image};
 pub use self::liar::Liar;
 pub use self::machine::{Boot, Machine};
 use self::network::Network;
-pub use self::network::Weather;
+pub use self::network::NetworkFaults;
 pub use self::survey::survey;
 use crate::Host;
 

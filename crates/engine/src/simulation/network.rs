@@ -13,11 +13,11 @@ use tollgate_protocol::ValidatorId;
 use super::{Machine, Simulation};
 use crate::Host;
 use crate::consensus::Vote;
-use crate::net::{Lane, Transport};
+use crate::net::{Topic, Transport};
 
 /// How the wires behave. Messages between two machines keep their order, as on TCP.
 #[derive(Clone, Copy, Debug)]
-pub struct Weather {
+pub struct NetworkFaults {
     /// The least time that a message takes.
     pub delay: Duration,
     /// Up to this much more.
@@ -28,18 +28,18 @@ pub struct Weather {
 
 #[derive(Default)]
 pub(super) struct Network {
-    weather: Weather,
+    network_faults: NetworkFaults,
     /// From which machine to which nothing passes.
     cut: BTreeSet<(usize, usize)>,
     last_arrival: BTreeMap<(usize, usize), Duration>,
     dishonest: BTreeSet<ValidatorId>,
-    stances: BTreeMap<(ValidatorId, Round), Stance>,
+    stances: BTreeMap<(ValidatorId, Round), VotesCast>,
     contradictions: usize,
 }
 
 /// What a validator has said in one view.
 #[derive(Default)]
-struct Stance {
+struct VotesCast {
     notarized: Option<Digest>,
     /// The block that it finalized, or none if it voted to skip the view.
     decided: Option<Option<Digest>>,
@@ -50,7 +50,7 @@ pub(super) struct Wire {
     pub from: Machine,
 }
 
-impl Default for Weather {
+impl Default for NetworkFaults {
     fn default() -> Self {
         let delay = Duration::from_millis(10);
         let jitter = Duration::from_millis(5);
@@ -60,8 +60,8 @@ impl Default for Weather {
 
 impl Simulation {
     /// Changes how every wire behaves.
-    pub fn set_weather(&self, weather: Weather) {
-        self.0.network.lock().weather = weather;
+    pub fn set_network_faults(&self, network_faults: NetworkFaults) {
+        self.0.network.lock().network_faults = network_faults;
     }
 
     /// Loses all that some machines send to others, but not the other way, until [`Self::heal`].
@@ -99,7 +99,7 @@ impl Simulation {
     /// When a message sent now would arrive, if it does.
     fn arrival(&self, path: (usize, usize)) -> Option<Duration> {
         let network = &mut *self.0.network.lock();
-        let Weather { delay, jitter, loss_per_mille } = network.weather;
+        let NetworkFaults { delay, jitter, loss_per_mille } = network.network_faults;
         if network.cut.contains(&path) || self.roll(0..1000) < loss_per_mille {
             return None;
         }
@@ -112,12 +112,14 @@ impl Simulation {
 }
 
 impl Transport for Wire {
-    fn send(&self, lane: Lane, to: &[ValidatorId], body: Bytes) {
+    fn send(&self, topic: Topic, to: &[ValidatorId], body: Bytes) {
         let host = &self.simulation.0.host;
         let from = self.from.id();
-        for machine in self.simulation.machines().into_iter().filter(|it| to.contains(&it.id())) {
+        for machine in
+            self.simulation.machines().into_iter().filter(|machine| to.contains(&machine.id()))
+        {
             // A message belongs to one connection, so no later life of its recipient gets it.
-            let Some(connection) = machine.switchboard() else { continue };
+            let Some(connection) = machine.mux() else { continue };
             let Some(due) = self.simulation.arrival((self.from.place(), machine.place())) else {
                 continue;
             };
@@ -126,14 +128,11 @@ impl Transport for Wire {
             let simulation = self.simulation.clone();
             host.spawn(Box::pin(async move {
                 delay.await;
-                if machine
-                    .switchboard()
-                    .is_some_and(|now| std::sync::Arc::ptr_eq(&now, &connection))
-                {
-                    if lane == Lane::Votes {
+                if machine.mux().is_some_and(|now| std::sync::Arc::ptr_eq(&now, &connection)) {
+                    if topic == Topic::Votes {
                         simulation.0.network.lock().observe(from, &body);
                     }
-                    connection.receive(lane, from, body);
+                    connection.receive(topic, from, body);
                 }
             }));
         }
@@ -143,11 +142,11 @@ impl Transport for Wire {
 impl Network {
     fn observe(&mut self, voter: ValidatorId, body: &Bytes) {
         let Ok(vote) = Vote::decode(body.slice(body.len().min(8)..)) else { return };
-        let stance = self.stances.entry((voter, vote.round())).or_default();
+        let cast = self.stances.entry((voter, vote.round())).or_default();
         let consistent = match &vote {
-            Vote::Notarize(it) => agrees(&mut stance.notarized, it.proposal.payload),
-            Vote::Finalize(it) => agrees(&mut stance.decided, Some(it.proposal.payload)),
-            Vote::Nullify(_) => agrees(&mut stance.decided, None),
+            Vote::Notarize(vote) => agrees(&mut cast.notarized, vote.proposal.payload),
+            Vote::Finalize(vote) => agrees(&mut cast.decided, Some(vote.proposal.payload)),
+            Vote::Nullify(_) => agrees(&mut cast.decided, None),
         };
         if !consistent {
             assert!(self.dishonest.contains(&voter), "{voter:.6} contradicted itself: {vote:?}");

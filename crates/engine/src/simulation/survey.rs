@@ -25,9 +25,10 @@ pub fn survey<T: Send>(
             .inspect_err(|_| println!("seed {seed} failed"))
     };
     let results: Vec<_> = seeds.clone().into_par_iter().map(tell).collect();
-    let failed: Vec<u64> = results.iter().filter_map(|it| it.as_ref().err().copied()).collect();
+    let failed: Vec<u64> =
+        results.iter().filter_map(|result| result.as_ref().err().copied()).collect();
     let passed: Vec<T> = results.into_iter().flatten().collect();
-    println!("seeds {seeds:?}: {} storms weathered, {} not", passed.len(), failed.len());
+    println!("seeds {seeds:?}: {} passed, {} failed", passed.len(), failed.len());
     if !passed.is_empty() {
         sum_up(passed);
     }

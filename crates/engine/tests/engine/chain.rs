@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tollgate_engine::{
-    Application, Block, Bookmark, Engine, Founding, Host, Log, Stop, Subject, Watch,
+    Application, Block, Engine, EngineState, Founding, Host, Log, Stop, Subject, Watch,
 };
 use tollgate_protocol::{
     Certified, Digest, Genesis, Network, Params, RoutedPrefix, SecretKey, Statement, Timestamp,
@@ -45,7 +45,7 @@ pub enum Order {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Snapshot {
-    pub bookmark: Bookmark,
+    pub engine_state: EngineState,
     link: Link,
     nominees: (u64, Vec<ValidatorId>),
 }
@@ -65,7 +65,7 @@ pub struct Record {
     pub waiting: BTreeSet<Order>,
     pub links: BTreeMap<u64, Link>,
     pub proposers: BTreeMap<u64, ValidatorId>,
-    bookmarks: BTreeMap<u64, Digest>,
+    engine_states: BTreeMap<u64, Digest>,
     /// Stands in for fetching a certified snapshot from a peer.
     newest: Option<Snapshot>,
     pub jumps: usize,
@@ -131,7 +131,7 @@ impl Chain {
         mut save: impl FnMut(Snapshot),
     ) -> Stop {
         let mut state = resume.unwrap_or_else(|| Snapshot {
-            bookmark: log.bookmark(),
+            engine_state: log.engine_state(),
             link: Link { height: 0, time: Timestamp(0), digest: Digest::ZERO },
             nominees: (0, self.world.founding.validators()),
         });
@@ -146,7 +146,7 @@ impl Chain {
                         && newest.link.height > state.link.height
                     {
                         save(newest.clone());
-                        assert!(log.jump(newest.bookmark.clone()));
+                        assert!(log.jump(newest.engine_state.clone()));
                         (state, record.jumps) = (newest, record.jumps + 1);
                     }
                     continue;
@@ -155,7 +155,7 @@ impl Chain {
             self.execute(&mut state, &block);
             log.acknowledge(&state.nominees.1);
             if block.height % SNAPSHOT_EVERY == 0 {
-                state.bookmark = log.bookmark();
+                state.engine_state = log.engine_state();
                 self.publish(&state);
                 save(state.clone());
                 engine.prune(block.height - SNAPSHOT_EVERY);
@@ -191,11 +191,15 @@ impl Chain {
 
     fn publish(&self, state: &Snapshot) {
         let height = state.link.height;
-        let encoded = codec::encode(&state.bookmark);
-        assert_eq!(codec::decode(&encoded, encoded.len()), Ok(state.bookmark.clone()));
-        let digest = Digest::of("bookmark", &encoded);
+        let encoded = codec::encode(&state.engine_state);
+        assert_eq!(codec::decode(&encoded, encoded.len()), Ok(state.engine_state.clone()));
+        let digest = Digest::of("engine_state", &encoded);
         let mut record = self.world.record.lock();
-        assert_eq!(*record.bookmarks.entry(height).or_insert(digest), digest, "bookmarks differ");
+        assert_eq!(
+            *record.engine_states.entry(height).or_insert(digest),
+            digest,
+            "engine_states differ"
+        );
         if record.newest.as_ref().is_none_or(|newest| newest.link.height < height) {
             record.newest = Some(state.clone());
         }
@@ -241,7 +245,7 @@ impl Application for Chain {
         subject.statement::<RoutedPrefix>(self.world.network.id()).is_some()
     }
 
-    fn is_ready_to_sit(&self) -> bool {
+    fn is_ready_to_join(&self) -> bool {
         self.is_ready.get()
     }
 }

@@ -7,11 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use tollgate_engine::simulation::Simulation;
-use tollgate_engine::wire::{self, Courier, Lane, Transport};
+use tollgate_engine::wire::{self, Interceptor, Topic, Transport};
 use tollgate_protocol::{Digest, Timestamp, ValidatorId, codec};
 
 use crate::chain::Link;
-use crate::stage::{Stage, seconds};
+use crate::harness::{Harness, seconds};
 
 /// Pads its reports with empty votes, and asks in each for a floor, to see whether it was read.
 #[derive(Default)]
@@ -20,20 +20,20 @@ struct Padder {
     floors: AtomicUsize,
 }
 
-impl Courier for Padder {
-    fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+impl Interceptor for Padder {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
         let votes = self.votes.load(Relaxed);
         // A report to a peer that is there ends in an empty list of votes, and no wish for a floor.
-        let start = body.strip_suffix(&[0; 5]).filter(|_| lane == Lane::Reports && votes > 0);
-        let Some(start) = start else { return wire.send(lane, to, body) };
+        let start = body.strip_suffix(&[0; 5]).filter(|_| topic == Topic::Gossip && votes > 0);
+        let Some(start) = start else { return wire.send(topic, to, body) };
         let padded =
             [start, &codec::encode(&(vec![Vec::<u8>::new(); votes], Some(10_u64)))].concat();
-        assert!(wire::is_well_formed(lane, &padded));
-        wire.send(lane, to, padded.into());
+        assert!(wire::is_well_formed(topic, &padded));
+        wire.send(topic, to, padded.into());
     }
 
-    fn incoming(&self, lane: Lane, _: ValidatorId, body: &Bytes) -> bool {
-        self.floors.fetch_add((lane == Lane::Reports && body[0] == 1).into(), Relaxed);
+    fn incoming(&self, topic: Topic, _: ValidatorId, body: &Bytes) -> bool {
+        self.floors.fetch_add((topic == Topic::Gossip && body[0] == 1).into(), Relaxed);
         true
     }
 }
@@ -41,12 +41,12 @@ impl Courier for Padder {
 #[test]
 fn a_report_far_longer_than_any_honest_one_is_dropped_unread() {
     Simulation::run(1, async |simulation| {
-        let mut stage = Stage::new(&simulation, 4);
+        let mut harness = Harness::new(&simulation, 4);
         let padder = Arc::<Padder>::default();
-        stage.enter(0, Some(padder.clone()));
-        (1..4).for_each(|identity| stage.enter(identity, None));
-        stage.all_well(seconds(5)).await;
-        stage.all_well(seconds(5)).await;
+        harness.enter(0, Some(padder.clone()));
+        (1..4).for_each(|identity| harness.enter(identity, None));
+        harness.all_well(seconds(5)).await;
+        harness.all_well(seconds(5)).await;
         for (votes, is_read) in [(100_000, false), (10, true)] {
             padder.votes.store(votes, Relaxed);
             simulation.wait(seconds(2)).await;
@@ -58,19 +58,19 @@ fn a_report_far_longer_than_any_honest_one_is_dropped_unread() {
 #[test]
 fn a_peer_has_three_questions_in_hand_at_a_time_and_delays_nobody_elses() {
     Simulation::run(1, async |simulation| {
-        let stage = Stage::founded(&simulation, 4).await;
+        let harness = Harness::founded(&simulation, 4).await;
         let host = simulation.host();
         // An application waits for a block that it has not reached, as it might for its disk.
         let far = |height| Link { height, time: Timestamp(0), digest: Digest::ZERO };
-        let greedy = stage.actors[0].engine();
-        let modest = stage.actors[1].engine();
+        let greedy = harness.actors[0].engine();
+        let modest = harness.actors[1].engine();
         let questions = join_all((1_000..1_050).map(|height| greedy.sign(far(height))));
         let question = async {
             simulation.wait(Duration::from_millis(200)).await;
             modest.sign(far(2_000)).await
         };
         host.within(seconds(2), futures::future::join(questions, question)).await;
-        let asked = stage.actors[2].chain().asked.lock().clone();
+        let asked = harness.actors[2].chain().asked.lock().clone();
         assert_eq!((asked.range(1_000..1_050).count(), asked.contains(&2_000)), (3, true));
     });
 }

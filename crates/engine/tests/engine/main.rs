@@ -1,10 +1,10 @@
 //! The engine's tests, in one program: it is slow to link.
 
-mod ambushes;
 mod chain;
 mod greed;
+mod harness;
+mod hidden_rollbacks;
+mod random_faults;
 mod scenarios;
 mod sockets;
-mod stage;
-mod storms;
 mod wall_clock;

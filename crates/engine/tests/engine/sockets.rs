@@ -23,7 +23,7 @@ use tollgate_protocol::{
 };
 
 /// Only a bound on a hang: a loaded machine may be very slow.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// More than a validator will keep waiting.
 const SIEGE_CALLS: usize = 800;
 
@@ -47,7 +47,7 @@ impl Cluster {
     async fn start() -> Self {
         let _ = tracing_subscriber::fmt::try_init();
         let identities = identities(4);
-        let founding = Founding::among(&identities).expect("four keys").with_era_blocks(32);
+        let founding = Founding::among(&identities).expect("four keys").with_term_blocks(32);
         let host = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
         let ports =
             [(); 4].map(|()| TcpListener::bind(SocketAddr::from((host, 0))).expect("a port"));
@@ -78,10 +78,10 @@ impl Cluster {
             founding: self.world.founding.clone(),
             identity: self.identities[index].clone(),
             endpoints: self.identities.iter().zip(&self.addresses).map(endpoint).collect(),
-            resume: resume.as_ref().map(|snapshot| snapshot.bookmark.clone()),
+            resume: resume.as_ref().map(|snapshot| snapshot.engine_state.clone()),
             timing: Default::default(),
             host: host.clone(),
-            courier: None,
+            interceptor: None,
         };
         let chain = Chain::new(&self.world);
         let (engine, log, inbox) = tollgate_engine::start(
@@ -138,14 +138,14 @@ impl Cluster {
 }
 
 async fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = tokio::time::Instant::now() + PATIENCE;
+    let deadline = tokio::time::Instant::now() + TIMEOUT;
     while !holds() {
         assert!(tokio::time::Instant::now() < deadline, "waited too long for {what}");
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
 }
 
-/// Strangers at many addresses, the validators' own among them, who call and then say nothing.
+/// Outsiders at many addresses, the validators' own among them, who call and then say nothing.
 async fn besiege(port: SocketAddr, calls: Arc<AtomicUsize>) {
     let mut held = Vec::new();
     for network in (0..=255).cycle() {
@@ -203,15 +203,15 @@ async fn four_validators_order_certify_mint_and_write_to_each_other() {
     let lie = engine.sign(Link { height: 6, ..link });
     assert!(tokio::time::timeout(Duration::from_secs(1), lie).await.is_err());
 
-    let body = bytes::Bytes::from(vec![7; tollgate_engine::MAX_LETTER_BYTES]);
-    let letter = loop {
+    let body = bytes::Bytes::from(vec![7; tollgate_engine::MAX_MESSAGE_BYTES]);
+    let message = loop {
         engine.send(&[cluster.identities[2].id()], body.clone());
         let wait = tokio::time::timeout(Duration::from_secs(5), cluster.nodes[2].inbox.next());
-        if let Ok(letter) = wait.await {
-            break letter;
+        if let Ok(message) = wait.await {
+            break message;
         }
     };
-    assert_eq!((letter.from, letter.body), (cluster.identities[0].id(), body));
+    assert_eq!((message.from, message.body), (cluster.identities[0].id(), body));
     assert!(matches!(cluster.launch(1), Err(StartError::Listen { .. })));
     cluster.finish().await;
 }
@@ -242,14 +242,14 @@ async fn the_log_goes_on_after_everyone_restarts_and_a_wiped_validator_is_soon_n
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restarted_validator_rejoins_while_strangers_crowd_every_port() {
+async fn a_restarted_validator_rejoins_while_outsiders_crowd_every_port() {
     let files = 16 * SIEGE_CALLS as u64;
     assert!(rlimit::increase_nofile_limit(files).unwrap() >= files, "too few files are allowed");
     let mut cluster = Cluster::start().await;
-    let mut strangers = JoinSet::new();
+    let mut outsiders = JoinSet::new();
     let calls = [(); 4].map(|()| Arc::new(AtomicUsize::new(0)));
     for (&port, calls) in cluster.addresses.iter().zip(&calls) {
-        strangers.spawn(besiege(port, calls.clone()));
+        outsiders.spawn(besiege(port, calls.clone()));
     }
     let crowded = |calls: &Arc<AtomicUsize>| calls.load(Relaxed) > 4 * SIEGE_CALLS;
     eventually("a crowd", || calls.iter().all(crowded)).await;
@@ -266,8 +266,8 @@ async fn a_restarted_validator_rejoins_while_strangers_crowd_every_port() {
         .await;
         cluster.healthy().await;
     }
-    assert!(strangers.try_join_next().is_none(), "the siege ended early");
-    strangers.shutdown().await;
+    assert!(outsiders.try_join_next().is_none(), "the siege ended early");
+    outsiders.shutdown().await;
     cluster.finish().await;
 }
 
@@ -299,7 +299,7 @@ async fn a_bug_whose_panic_sounds_like_damage_stops_the_validator_and_leaves_its
     cluster.advance(20).await;
     cluster.world.record.lock().bug = Some("journal replay: finalization missing");
     let stops = cluster.nodes.iter().map(|node| Box::pin(node.engine.stopped()));
-    let (stop, ..) = timeout(PATIENCE, select_all(stops)).await.expect("a leader stops");
+    let (stop, ..) = timeout(TIMEOUT, select_all(stops)).await.expect("a leader stops");
     assert!(matches!(stop, Stop::Failed(_)), "{stop:?}");
 
     cluster.world.record.lock().bug = None;
@@ -320,7 +320,7 @@ async fn the_log_goes_on_when_every_wall_clock_steps_back_an_hour_and_forward_ag
     for ahead_s in [-3_600, 0] {
         clock.set_ahead_s(ahead_s);
         assert_eq!(before.elapsed().is_err(), ahead_s < 0, "the clock was not stepped");
-        // More than any lane's burst, and then a handshake and a timeout.
+        // More than any topic's burst, and then a handshake and a timeout.
         cluster.advance(150).await;
         cluster.stop(0).await;
         cluster.advance(10).await;

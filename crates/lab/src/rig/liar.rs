@@ -8,7 +8,7 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tollgate_engine::wire::{Courier, Lane, Transport};
+use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_protocol::{Network, SecretKey, ValidatorId};
 use tollgate_validator::{Hooks, Validator};
 
@@ -37,7 +37,8 @@ impl Lies {
         let told = attack_events.clone();
         let liar =
             Liar::new(network, key, self.relays, Arc::new(move |event| told.lock().push(event)));
-        hooks.courier = hooks.courier.take().map(|next| Arc::new(Both(liar.courier(), next)) as _);
+        hooks.interceptor =
+            hooks.interceptor.take().map(|next| Arc::new(Both(liar.interceptor(), next)) as _);
         let front = liar.clone();
         let next = hooks.api.take();
         hooks.api = Some(Box::new(move |api: Router| {
@@ -61,25 +62,25 @@ impl Lies {
     }
 }
 
-/// One courier, and then another.
-struct Both(Arc<dyn Courier>, Arc<dyn Courier>);
+/// One interceptor, and then another.
+struct Both(Arc<dyn Interceptor>, Arc<dyn Interceptor>);
 
-/// A courier with its transport, as the transport of the courier before it.
-struct Onward(Arc<dyn Courier>, Arc<dyn Transport>);
+/// An interceptor with its transport, as the transport of the interceptor before it.
+struct Onward(Arc<dyn Interceptor>, Arc<dyn Transport>);
 
-impl Courier for Both {
-    fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+impl Interceptor for Both {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
         let onward: Arc<dyn Transport> = Arc::new(Onward(self.1.clone(), wire.clone()));
-        self.0.outgoing(lane, to, body, &onward);
+        self.0.outgoing(topic, to, body, &onward);
     }
 
-    fn incoming(&self, lane: Lane, from: ValidatorId, body: &Bytes) -> bool {
-        self.1.incoming(lane, from, body) && self.0.incoming(lane, from, body)
+    fn incoming(&self, topic: Topic, from: ValidatorId, body: &Bytes) -> bool {
+        self.1.incoming(topic, from, body) && self.0.incoming(topic, from, body)
     }
 }
 
 impl Transport for Onward {
-    fn send(&self, lane: Lane, to: &[ValidatorId], body: Bytes) {
-        self.0.outgoing(lane, to, body, &self.1);
+    fn send(&self, topic: Topic, to: &[ValidatorId], body: Bytes) {
+        self.0.outgoing(topic, to, body, &self.1);
     }
 }

@@ -70,7 +70,7 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
     let usage = get(async || Json(Usage::of(std::process::id())));
     let api = Box::new(|routes: Router| routes.route(USAGE, usage));
     runtime.block_on(async {
-        let mut hooks = Hooks { courier: Some(wan), api: Some(api), ..Hooks::default() };
+        let mut hooks = Hooks { interceptor: Some(wan), api: Some(api), ..Hooks::default() };
         let mut lying = None;
         if let Ok(lies) = std::fs::read(lies(folder, place)) {
             let lies: Lies = serde_json::from_slice(&lies)?;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
-use tollgate_engine::wire::{Courier, Lane, Transport};
+use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_protocol::ValidatorId;
 
 /// What becomes of one validator's messages to the others.
@@ -32,7 +32,7 @@ pub(super) struct Wan {
 }
 
 /// Takes messages for one peer, each with when it should arrive.
-type Pipe = mpsc::UnboundedSender<(Instant, Lane, Bytes)>;
+type Pipe = mpsc::UnboundedSender<(Instant, Topic, Bytes)>;
 
 impl Wan {
     pub fn new(runtime: Handle) -> Self {
@@ -56,17 +56,17 @@ impl Wan {
     fn pipe(&self, to: ValidatorId, wire: Arc<dyn Transport>) -> Pipe {
         let (pipe, mut flying) = mpsc::unbounded_channel();
         self.runtime.spawn(async move {
-            while let Some((due, lane, body)) = flying.recv().await {
+            while let Some((due, topic, body)) = flying.recv().await {
                 tokio::time::sleep_until(due).await;
-                wire.send(lane, &[to], body);
+                wire.send(topic, &[to], body);
             }
         });
         pipe
     }
 }
 
-impl Courier for Wan {
-    fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+impl Interceptor for Wan {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
         let paths = self.paths.read();
         let mut near = Vec::new();
         for &peer in to {
@@ -76,11 +76,11 @@ impl Courier for Wan {
                 Some(delay) => {
                     let mut pipes = self.pipes.lock();
                     let pipe = pipes.entry(peer).or_insert_with(|| self.pipe(peer, wire.clone()));
-                    let _ = pipe.send((Instant::now() + delay, lane, body.clone()));
+                    let _ = pipe.send((Instant::now() + delay, topic, body.clone()));
                 }
                 None => {}
             }
         }
-        wire.send(lane, &near, body);
+        wire.send(topic, &near, body);
     }
 }

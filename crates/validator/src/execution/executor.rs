@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_engine::{Block, Bookmark, Committee, Log, Stop};
+use tollgate_engine::{Block, Committee, EngineState, Log, Stop};
 use tollgate_ledger::{Event, Executed, Ledger, Lookup, LookupResults, Membership};
 use tollgate_protocol::{
     Body, Checked, Checkpoint, Digest, Epoch, RelayId, Role, Timestamp, Transaction, ValidatorId,
@@ -62,7 +62,7 @@ pub fn list_of(ledger: &Ledger, committee: &Committee) -> ValidatorList {
 /// Runs the block that follows `before` through the ledger.
 pub fn apply(
     ledger: &mut Ledger,
-    before: &Bookmark,
+    before: &EngineState,
     block: &Block,
     payload: &Payload,
     transactions: &[Verified<Checked>],
@@ -143,14 +143,15 @@ impl Executor {
         let mut ledger = context.ledger.clone().write_owned().await;
         let began = context.now();
         let height = block.height;
-        let bookmark = self.log.bookmark();
+        let engine_state = self.log.engine_state();
         let claimants = bonded_claimants(&ledger, &batches);
         let relays = ledger.draw().map_or(0, |draw| draw.roster().relays.len());
         let filed = self.validator.register.filed();
         let shared = context.clone();
         let execute = move || {
             let transactions: Vec<_> = batches.iter().flat_map(|it| it.iter()).cloned().collect();
-            let executed = apply(&mut ledger, &bookmark, &block, &payload, &transactions, recalled);
+            let executed =
+                apply(&mut ledger, &engine_state, &block, &payload, &transactions, recalled);
             shared.charges.settle(shared.network.params(), &ledger, &transactions, &executed);
             ledger.drop_nullifiers(filed);
             (executed, ledger.downgrade(), payload)
@@ -176,10 +177,12 @@ impl Executor {
         self.unsaved_bytes += payload.size() as u64;
         if snapshots::is_due(context.network.params(), &before, &checkpoint, self.unsaved_bytes) {
             self.unsaved_bytes = 0;
-            let bookmark = self.log.bookmark();
+            let engine_state = self.log.engine_state();
             let draw = self.validator.draws.current();
-            snapshots
-                .take(Position { bookmark, draw, ledger: ledger.snapshot() }, checkpoint.settled);
+            snapshots.take(
+                Position { engine_state, draw, ledger: ledger.snapshot() },
+                checkpoint.settled,
+            );
         }
     }
 
@@ -201,12 +204,15 @@ impl Executor {
 
     async fn jump(&mut self, manifest: Manifest, (position, catalogue): Loaded) {
         let Validator { context, snapshots, draws, .. } = &*self.validator;
-        let Position { bookmark, draw, ledger } = position;
-        tracing::info!(height = bookmark.height(), "going on from a peer's snapshot");
+        let Position { engine_state, draw, ledger } = position;
+        tracing::info!(height = engine_state.height(), "going on from a peer's snapshot");
         snapshots.adopt(manifest, catalogue).await;
         draws.set(draw, ledger.awaited_beacon());
         *context.ledger.write().await = ledger;
-        assert!(self.log.jump(bookmark), "a certified snapshot is of this network, and was later");
+        assert!(
+            self.log.jump(engine_state),
+            "a certified snapshot is of this network, and was later"
+        );
         self.unsaved_bytes = 0;
         self.resume().await;
     }
@@ -223,7 +229,7 @@ impl Executor {
         let Validator { context, intake, .. } = &*self.validator;
         let tip = tip_of(ledger);
         let admitted = self.admit_peers(ledger);
-        let committee = self.log.bookmark().committee().clone();
+        let committee = self.log.engine_state().committee().clone();
         let now = context.now();
         let params = context.network.params();
         let closing = tip.closing();

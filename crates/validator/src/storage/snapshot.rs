@@ -1,4 +1,4 @@
-//! A snapshot on disk: the ledger, the engine's bookmark and the current draw, after one block,
+//! A snapshot on disk: the ledger, the engine's state and the current draw, after one block,
 //! and the catalogue of the nullifiers that the ledger has filed.
 //!
 //! `HEIGHT.state` holds the same bytes on every validator. `HEIGHT.manifest` lists the hash of each
@@ -9,7 +9,7 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_engine::Bookmark;
+use tollgate_engine::EngineState;
 use tollgate_ledger::Ledger;
 use tollgate_protocol::{Certified, Digest, DrawProof, Network, Statement, codec};
 
@@ -24,7 +24,7 @@ pub const SYNC_BYTES: usize = 32 * CHUNK_BYTES;
 
 /// All that a validator needs to go on from a block, but the settled epochs.
 pub struct Position<L> {
-    pub bookmark: Bookmark,
+    pub engine_state: EngineState,
     pub draw: Option<Arc<DrawProof>>,
     pub ledger: L,
 }
@@ -83,10 +83,10 @@ impl Manifest {
     /// The state that it describes, unless that is damaged.
     pub fn load(&self, network: &Network, disk: &dyn Disk) -> Option<Loaded> {
         let mut from = Chunks { disk, manifest: self, next: 0, rest: io::Cursor::default() };
-        let (bookmark, draw, catalogue) =
+        let (engine_state, draw, catalogue) =
             <(_, Option<DrawProof>, _)>::deserialize_reader(&mut from).ok()?;
         let (ledger, _) = Ledger::restore(network, from).ok()?;
-        Some((Position { bookmark, draw: draw.map(Arc::new), ledger }, catalogue))
+        Some((Position { engine_state, draw: draw.map(Arc::new), ledger }, catalogue))
     }
 }
 
@@ -113,9 +113,9 @@ pub fn write(
     position: Position<tollgate_ledger::Snapshot>,
     catalogue: &Catalogue,
 ) -> Vec<Digest> {
-    let name = state_name(position.bookmark.height());
+    let name = state_name(position.engine_state.height());
     let mut to = Chunker { disk, name, unsynced: Vec::new(), chunks: Vec::new() };
-    let head = (&position.bookmark, position.draw.as_deref(), catalogue).serialize(&mut to);
+    let head = (&position.engine_state, position.draw.as_deref(), catalogue).serialize(&mut to);
     head.and_then(|()| position.ledger.write(&mut to)).expect("a failed write stops the process");
     to.sync();
     to.chunks

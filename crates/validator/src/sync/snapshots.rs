@@ -198,7 +198,7 @@ impl Snapshots {
         loop {
             self.due.until(Option::is_some).await;
             let Some((mut position, settled)) = self.due.update(Option::take) else { continue };
-            let height = position.bookmark.height();
+            let height = position.engine_state.height();
             let disk = context.disk.clone();
             let began = context.now();
             let file = move || (position.ledger.flush_nullifiers(), position);

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tollgate_engine::MAX_LETTER_BYTES;
+use tollgate_engine::MAX_MESSAGE_BYTES;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{Digest, Epoch};
 
@@ -60,7 +60,7 @@ impl Letter {
     /// Reads one from the wire.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         match bytes.split_first() {
-            Some((&VERSION, letter)) => codec::decode(letter, MAX_LETTER_BYTES),
+            Some((&VERSION, letter)) => codec::decode(letter, MAX_MESSAGE_BYTES),
             other => Err(DecodeError::Version(other.map_or(0, |(version, _)| *version))),
         }
     }

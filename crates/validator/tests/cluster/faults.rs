@@ -9,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tollgate_engine::wire::{Courier, Lane, Transport};
+use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_engine::{Application, Block, Subject};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
@@ -73,7 +73,7 @@ async fn a_wiped_validator_gets_back_every_epoch_though_the_log_is_pruned() {
         let height = |file: fs::DirEntry| file.path().file_stem()?.to_str()?.parse::<u64>().ok();
         kept.filter_map(height).min() > Some(100)
     };
-    eventually("two eras to be behind", async || (0..3).all(is_far_on).then_some(())).await;
+    eventually("two terms to be behind", async || (0..3).all(is_far_on).then_some(())).await;
     let last = rig.save(&channel, 200).await;
     rig.start(3);
     assert_eq!(rig.saved(3, &channel).await, Some(200));
@@ -205,16 +205,17 @@ async fn a_validator_that_spreads_forgeries_gets_none_into_the_log() {
 /// Answers every request for a file with one more chunk of nothing, just in time.
 struct Dripping(tokio::runtime::Handle);
 
-impl Courier for Dripping {
-    fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
-        let (Lane::Letters, Ok(Letter::Answer(serial, _))) = (lane, Letter::decode(&body)) else {
-            return wire.send(lane, to, body);
+impl Interceptor for Dripping {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        let (Topic::Application, Ok(Letter::Answer(serial, _))) = (topic, Letter::decode(&body))
+        else {
+            return wire.send(topic, to, body);
         };
         let to = to.to_vec();
         let wire = wire.clone();
         self.0.spawn(async move {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            wire.send(lane, &to, Letter::Answer(serial, Some(vec![0; 256 << 10])).encode());
+            wire.send(topic, &to, Letter::Answer(serial, Some(vec![0; 256 << 10])).encode());
         });
     }
 }
@@ -222,8 +223,8 @@ impl Courier for Dripping {
 /// Validator 0 drips, and validator 3 is stopped with its epochs deleted.
 async fn lose_epochs_beside_a_slow_liar() -> Rig {
     let mut rig = Rig::new(1_000, 0);
-    let courier = Some(Arc::new(Dripping(tokio::runtime::Handle::current())) as _);
-    rig.start_with(0, Hooks { courier, ..Hooks::default() });
+    let interceptor = Some(Arc::new(Dripping(tokio::runtime::Handle::current())) as _);
+    rig.start_with(0, Hooks { interceptor, ..Hooks::default() });
     (1..4).for_each(|validator| rig.start(validator));
     let long_run = async || (rig.metric(3, "snapshots_total").await >= 3).then_some(());
     eventually("many epochs to be behind a snapshot", long_run).await;
@@ -244,17 +245,17 @@ async fn a_liar_that_sends_an_endless_file_slowly_keeps_nobody_from_catching_up(
 /// Hears one validator alone, until it has asked that one for an epoch.
 struct Cornered(ValidatorId, AtomicBool);
 
-impl Courier for Cornered {
-    fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
-        if let (Lane::Letters, Ok(Letter::Ask(_, Want::Epoch { .. }))) =
-            (lane, Letter::decode(&body))
+impl Interceptor for Cornered {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        if let (Topic::Application, Ok(Letter::Ask(_, Want::Epoch { .. }))) =
+            (topic, Letter::decode(&body))
         {
             self.1.store(true, Relaxed);
         }
-        wire.send(lane, to, body);
+        wire.send(topic, to, body);
     }
 
-    fn incoming(&self, _: Lane, from: ValidatorId, _: &Bytes) -> bool {
+    fn incoming(&self, _: Topic, from: ValidatorId, _: &Bytes) -> bool {
         from == self.0 || self.1.load(Relaxed)
     }
 }
@@ -263,7 +264,7 @@ impl Courier for Cornered {
 async fn a_slow_liar_that_is_the_first_to_reconnect_does_not_get_every_turn() {
     let mut rig = lose_epochs_beside_a_slow_liar().await;
     let cornered = Arc::new(Cornered(rig.keys[0].id(), AtomicBool::new(false)));
-    rig.start_with(3, Hooks { courier: Some(cornered), ..Hooks::default() });
+    rig.start_with(3, Hooks { interceptor: Some(cornered), ..Hooks::default() });
     eventually("every epoch", async || rig.validator(3).status().caught_up.then_some(())).await;
     rig.finish().await;
 }
@@ -372,10 +373,10 @@ async fn a_wiped_validator_takes_a_snapshot_even_while_the_whole_log_is_kept() {
 #[derive(Default)]
 struct Unanswering(Mutex<Vec<ValidatorId>>);
 
-impl Courier for Unanswering {
-    fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
-        if let (Lane::Letters, Ok(Letter::Ask(_, Want::Manifest | Want::Snapshot { .. }))) =
-            (lane, Letter::decode(&body))
+impl Interceptor for Unanswering {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        if let (Topic::Application, Ok(Letter::Ask(_, Want::Manifest | Want::Snapshot { .. }))) =
+            (topic, Letter::decode(&body))
         {
             let mut asked = self.0.lock();
             asked.extend(to);
@@ -383,14 +384,14 @@ impl Courier for Unanswering {
                 return;
             }
         }
-        wire.send(lane, to, body);
+        wire.send(topic, to, body);
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_silent_peer_does_not_keep_a_wiped_validator_from_a_snapshot() {
-    let courier = Some(Arc::new(Unanswering::default()) as _);
-    wipe_one_and_see_it_take_a_snapshot(Hooks { courier, ..Hooks::default() }).await;
+    let interceptor = Some(Arc::new(Unanswering::default()) as _);
+    wipe_one_and_see_it_take_a_snapshot(Hooks { interceptor, ..Hooks::default() }).await;
 }
 
 async fn wipe_one_and_see_it_take_a_snapshot(hooks: Hooks) {

@@ -54,7 +54,7 @@ impl Rig {
         let mut folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         folder.disable_cleanup(true);
         let keys: Vec<_> = (0..4 + outsiders).map(|_| SecretKey::generate()).collect();
-        let founding = Founding::among(&keys[..4]).unwrap().with_era_blocks(40);
+        let founding = Founding::among(&keys[..4]).unwrap().with_term_blocks(40);
         let user = SecretKey::generate();
         let relay = SecretKey::generate();
         let funded = [&user, &relay].into_iter().chain(&keys[4..]);

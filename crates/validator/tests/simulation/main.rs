@@ -95,7 +95,7 @@ async fn story(simulation: Simulation, seed: u64) -> Tale {
     let mut clients = Box::pin(async { futures::join!(pay, check, change) });
     tokio::select! {
         biased;
-        _ = simulation.storm(STORM, (founders - 1) / 3, !seed.is_multiple_of(7)) => calm.set(true),
+        _ = simulation.fault_schedule(STORM, (founders - 1) / 3, !seed.is_multiple_of(7)) => calm.set(true),
         _ = &mut clients => unreachable!("they go on until it is calm"),
     }
     let ended = simulation.host().uptime();
@@ -129,7 +129,7 @@ fn tell(seed: u64) -> (Tale, String) {
 }
 
 #[test]
-fn no_storm_loses_a_receipt_changes_an_epoch_or_stops_the_network_for_good() {
+fn no_fault_schedule_loses_a_receipt_changes_an_epoch_or_stops_the_network_for_good() {
     let _ = tracing_subscriber::fmt::try_init();
     survey(
         0..8,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tollgate_engine::simulation::{self, Boot, Liar, Machine, Simulation};
-use tollgate_engine::wire::Courier;
+use tollgate_engine::wire::Interceptor;
 use tollgate_engine::{Config, Founding, Host, StartError};
 use tollgate_ledger::Ledger;
 use tollgate_protocol::rpc::{Request, Response};
@@ -17,7 +17,7 @@ use tollgate_validator::{Disk, Setup, Status, Validator};
 
 /// Short, so that a storm sees epochs settle, snapshots taken and the log pruned.
 const EPOCH_MS: u64 = 5_000;
-const ERA_BLOCKS: u64 = 24;
+const TERM_BLOCKS: u64 = 24;
 /// Keys below this number are validators', and all keys are funded.
 pub const USER: usize = 8;
 pub const RELAY: usize = 9;
@@ -51,7 +51,7 @@ impl Town {
     pub fn new(simulation: &Simulation, founders: usize) -> Self {
         static FOUNDINGS: [OnceLock<Founding>; USER] = [const { OnceLock::new() }; _];
         let found = || Founding::seeded(&Vec::from_iter((0..founders).map(key)), [0; 32]).unwrap();
-        let founding = FOUNDINGS[founders].get_or_init(found).clone().with_era_blocks(ERA_BLOCKS);
+        let founding = FOUNDINGS[founders].get_or_init(found).clone().with_term_blocks(TERM_BLOCKS);
         let funds = |number| Allocation { account: key(number).id(), amount: Amount(1 << 50) };
         let genesis = Genesis {
             name: "simulation".into(),
@@ -69,7 +69,8 @@ impl Town {
 
     /// Boots a new machine with one of the keys.
     pub fn add(&mut self, number: usize, lies: bool) {
-        let courier = lies.then(|| Arc::new(Liar(self.simulation.clone())) as Arc<dyn Courier>);
+        let interceptor =
+            lies.then(|| Arc::new(Liar(self.simulation.clone())) as Arc<dyn Interceptor>);
         let network = self.network.clone();
         let founding = self.founding.clone();
         let running = Arc::new(Mutex::new(None));
@@ -94,7 +95,7 @@ impl Town {
                     resume,
                     timing: Default::default(),
                     host: boot.host.clone(),
-                    courier: courier.clone(),
+                    interceptor: interceptor.clone(),
                 };
                 boot.start(config, application)
             };

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tollgate_engine::wire::Courier;
+use tollgate_engine::wire::Interceptor;
 use tollgate_protocol::{Network, RelayId, SecretKey};
 
 use super::AttackEvent;
@@ -48,7 +48,7 @@ impl Liar {
     }
 
     /// What stands between the engine and its peers. Call it on a runtime.
-    pub fn courier(self: &Arc<Self>) -> Arc<dyn Courier> {
+    pub fn interceptor(self: &Arc<Self>) -> Arc<dyn Interceptor> {
         Arc::new(peers::TwoFaced::new(self.clone()))
     }
 

@@ -16,7 +16,7 @@ use commonware_cryptography::Digestible;
 use commonware_cryptography::blake3::Digest;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tollgate_engine::wire::{Courier, Framed, Lane, Scheme, Transport, Vote};
+use tollgate_engine::wire::{Framed, Interceptor, Scheme, Topic, Transport, Vote};
 use tollgate_engine::{Committee, Timing};
 use tollgate_protocol::ValidatorId;
 
@@ -57,7 +57,7 @@ impl TwoFaced {
     }
 
     fn twin_vote(&self, body: &Bytes) -> Option<Bytes> {
-        let (era, vote) = body.split_first_chunk::<8>()?;
+        let (term, vote) = body.split_first_chunk::<8>()?;
         // A signature does not cover the signer's place, so a committee of one can make it.
         let alone = Committee::new(&[self.liar.key.id()])?;
         let scheme = Scheme::signer(self.liar.network.id(), &alone, &self.liar.key)?;
@@ -80,7 +80,7 @@ impl TwoFaced {
             }
             Vote::Nullify(_) => return None,
         };
-        Some([era, &vote.encode()[..]].concat().into())
+        Some([term, &vote.encode()[..]].concat().into())
     }
 
     fn stall(&self) -> Duration {
@@ -91,25 +91,26 @@ impl TwoFaced {
     }
 }
 
-impl Courier for TwoFaced {
-    fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
-        if lane == Lane::Blocks
+impl Interceptor for TwoFaced {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        if topic == Topic::Blocks
             && self.liar.does(Lie::ForgeBatches)
             && let Ok(Framed { block, .. }) = Framed::decode(Copying(&body))
         {
             for letter in batches::forge(&self.liar, block.height) {
-                wire.send(Lane::Letters, to, letter);
+                wire.send(Topic::Application, to, letter);
             }
         }
         let stall = self.stall();
         let equivocates = self.liar.does(Lie::Equivocate);
-        if !matches!(lane, Lane::Blocks | Lane::Votes | Lane::Signing)
+        if !matches!(topic, Topic::Blocks | Topic::Votes | Topic::Signing)
             || (stall.is_zero() && !equivocates)
         {
-            return wire.send(lane, to, body);
+            return wire.send(topic, to, body);
         }
-        let block = (equivocates && lane == Lane::Blocks).then(|| self.twin_block(&body)).flatten();
-        if lane == Lane::Blocks && !stall.is_zero() {
+        let block =
+            (equivocates && topic == Topic::Blocks).then(|| self.twin_block(&body)).flatten();
+        if topic == Topic::Blocks && !stall.is_zero() {
             self.liar.told(Lie::StallBelowTimeout);
         }
         let this = self.clone();
@@ -117,12 +118,12 @@ impl Courier for TwoFaced {
         let wire = wire.clone();
         self.runtime.spawn(async move {
             tokio::time::sleep(stall.max(VOTE_DELAY)).await;
-            let twin = if lane == Lane::Votes { this.twin_vote(&body) } else { block };
+            let twin = if topic == Topic::Votes { this.twin_vote(&body) } else { block };
             if let Some(twin) = twin {
                 to.sort();
-                wire.send(lane, &to.split_off(to.len().div_ceil(2)), twin);
+                wire.send(topic, &to.split_off(to.len().div_ceil(2)), twin);
             }
-            wire.send(lane, &to, body);
+            wire.send(topic, &to, body);
         });
     }
 }

@@ -55,7 +55,7 @@ fn hooks(context: &MemberContext) -> Hooks {
     );
     let context = context.clone();
     let turning = liar.clone();
-    let courier = liar.courier();
+    let interceptor = liar.interceptor();
     tokio::spawn(async move {
         let adversary = match context.adversary() {
             Some(adversary) => adversary,
@@ -65,7 +65,7 @@ fn hooks(context: &MemberContext) -> Hooks {
         turning.turn(adversary);
     });
     Hooks {
-        courier: Some(courier),
+        interceptor: Some(interceptor),
         api: Some(Box::new(move |api| liar.front(api))),
         ..Hooks::default()
     }

@@ -1,4 +1,4 @@
-//! Commonware's Tokio runtime, with a clock that never steps, and a [`Door`] before its listener.
+//! Commonware's Tokio runtime, with a clock that never steps, and a [`PreAuth`] before its listener.
 //!
 //! Commonware times its timeouts and rate limits by the wall clock. Set that back ten minutes, and
 //! a validator believes that it has used up ten minutes of every allowance, and falls silent.
@@ -13,27 +13,27 @@ use std::time::{Duration, Instant, SystemTime};
 use commonware_runtime::tokio::Context;
 use commonware_runtime::{BlobVersion, Clock, Error, Network, Resolver, SinkOf, Storage, StreamOf};
 
-use crate::net::{Door, Guarded};
+use crate::net::{Guarded, PreAuth};
 use crate::overlay::Overlay;
 
 /// Where the clock starts: far enough from 1970 for anything to be subtracted from it.
 const START: Duration = Duration::from_secs(1 << 30);
 
-pub(crate) type Steady = Overlay<Context, Additions>;
+pub(crate) type Monotonic = Overlay<Context, Additions>;
 
 #[derive(Clone)]
 pub(crate) struct Additions {
     started: Instant,
-    pub door: Arc<Door>,
+    pub preauth: Arc<PreAuth>,
 }
 
-impl Steady {
-    pub fn new(inner: Context, door: Door) -> Self {
-        Self { inner, own: Additions { started: Instant::now(), door: Arc::new(door) } }
+impl Monotonic {
+    pub fn new(inner: Context, preauth: PreAuth) -> Self {
+        Self { inner, own: Additions { started: Instant::now(), preauth: Arc::new(preauth) } }
     }
 }
 
-impl Clock for Steady {
+impl Clock for Monotonic {
     fn current(&self) -> SystemTime {
         SystemTime::UNIX_EPOCH + START + self.own.started.elapsed()
     }
@@ -50,7 +50,7 @@ impl Clock for Steady {
     }
 }
 
-impl governor::clock::Clock for Steady {
+impl governor::clock::Clock for Monotonic {
     type Instant = SystemTime;
 
     fn now(&self) -> SystemTime {
@@ -58,9 +58,9 @@ impl governor::clock::Clock for Steady {
     }
 }
 
-impl governor::clock::ReasonablyRealtime for Steady {}
+impl governor::clock::ReasonablyRealtime for Monotonic {}
 
-impl Storage for Steady {
+impl Storage for Monotonic {
     type Blob = <Context as Storage>::Blob;
 
     async fn open_versioned(
@@ -81,11 +81,11 @@ impl Storage for Steady {
     }
 }
 
-impl Network for Steady {
+impl Network for Monotonic {
     type Listener = Guarded<<Context as Network>::Listener>;
 
     async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
-        self.own.door.clone().guard(self.inner.bind(socket).await?)
+        self.own.preauth.clone().guard(self.inner.bind(socket).await?)
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
@@ -93,7 +93,7 @@ impl Network for Steady {
     }
 }
 
-impl Resolver for Steady {
+impl Resolver for Monotonic {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
         self.inner.resolve(host).await
     }

@@ -1,4 +1,4 @@
-//! What a validator that was not greeted may say, in views that an earlier life may have reached.
+//! What a validator that has not recovered may say, in views that an earlier life may have reached.
 //!
 //! Its own disk is no guide, and nor are its peers' copies of its votes, which may have reached only
 //! those who are away. It goes by how far the peers have voted *themselves*, which their journals
@@ -31,57 +31,57 @@ const MAX_LEAD: u64 = 8;
 /// and against skipping, for long enough that it can show its certificate several times.
 const LONE_WORD_LASTS: Duration = Duration::from_secs(4);
 
-/// One view of one era.
+/// One view of one term.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
-pub(crate) struct Place {
-    pub era: u64,
+pub(crate) struct ViewId {
+    pub term: u64,
     pub view: u64,
 }
 
 /// How far a validator has voted.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Standing {
+pub(crate) struct LastVotes {
     /// It has cast no vote beyond this,
-    pub voted: Place,
+    pub voted: ViewId,
     /// and none to finalize beyond this.
-    pub finalized: Place,
+    pub finalized: ViewId,
 }
 
 /// The least that each peer has claimed since this validator started. Whatever they have done
 /// since then, no earlier life can have seen.
 #[derive(Clone, Default)]
-pub(super) struct Standings(Arc<Mutex<BTreeMap<ValidatorId, Standing>>>);
+pub(super) struct PeerVotes(Arc<Mutex<BTreeMap<ValidatorId, LastVotes>>>);
 
-/// The limits in one era. They loosen as more peers answer.
+/// The limits in one term. They loosen as more peers answer.
 #[derive(Clone)]
-pub(super) struct Leash {
-    pub standings: Standings,
+pub(super) struct VotingLimits {
+    pub peer_votes: PeerVotes,
     pub host: Arc<dyn Host>,
     pub committee: Committee,
-    pub era: u64,
+    pub term: u64,
     /// When the validator was cleared to vote, by [`Host::uptime`].
     pub since: Duration,
 }
 
 /// The furthest view that peers claim to have reached.
 #[derive(Clone, Copy)]
-pub(super) struct Claims {
+pub(super) struct ClaimedViews {
     /// In the quorum that claims least.
     by_quorum: u64,
     by_anyone: u64,
 }
 
-impl From<Round> for Place {
+impl From<Round> for ViewId {
     fn from(round: Round) -> Self {
-        Self { era: round.epoch().get(), view: round.view().get() }
+        Self { term: round.epoch().get(), view: round.view().get() }
     }
 }
 
-impl Standing {
+impl LastVotes {
     pub(super) fn note(&mut self, vote: &Vote) {
-        let place = Place::from(vote.round());
+        let place = ViewId::from(vote.round());
         self.voted = self.voted.max(place);
         if matches!(vote, Vote::Finalize(_)) {
             self.finalized = self.finalized.max(place);
@@ -89,9 +89,9 @@ impl Standing {
     }
 }
 
-impl Standings {
-    /// Takes a claim that was made after its peer had heard this life's greeting.
-    pub fn hear(&self, peer: ValidatorId, claim: Standing) {
+impl PeerVotes {
+    /// Takes a claim that was made after its peer had heard this life's recovery nonce.
+    pub fn hear(&self, peer: ValidatorId, claim: LastVotes) {
         let mut all = self.0.lock();
         let least = all.entry(peer).or_insert(claim);
         least.voted = least.voted.min(claim.voted);
@@ -103,32 +103,32 @@ impl Standings {
     }
 }
 
-impl Leash {
+impl VotingLimits {
     /// Whether it may vote to notarize or finalize a block in this view.
     pub fn may_back(&self, view: u64) -> bool {
-        self.claims(|standing| standing.voted).is_some_and(|voted| voted.allow_backing(view))
+        self.claims(|last_votes| last_votes.voted).is_some_and(|voted| voted.allow_backing(view))
     }
 
     /// Whether it may vote to skip this view.
     pub fn may_skip(&self, view: u64) -> bool {
         let heeds_anyone = self.host.uptime() < self.since + LONE_WORD_LASTS;
-        let finalized = self.claims(|standing| standing.finalized);
+        let finalized = self.claims(|last_votes| last_votes.finalized);
         finalized.is_some_and(|finalized| finalized.allow_skipping(view, heeds_anyone))
     }
 
-    fn claims(&self, which: impl Fn(&Standing) -> Place) -> Option<Claims> {
-        let view = |place: Place| match place.era.cmp(&self.era) {
+    fn claims(&self, which: impl Fn(&LastVotes) -> ViewId) -> Option<ClaimedViews> {
+        let view = |place: ViewId| match place.term.cmp(&self.term) {
             std::cmp::Ordering::Less => 0,
             std::cmp::Ordering::Equal => place.view,
             std::cmp::Ordering::Greater => u64::MAX,
         };
-        let all = self.standings.0.lock();
+        let all = self.peer_votes.0.lock();
         let peers = self.committee.members().iter().filter_map(|member| all.get(member));
-        Claims::new(peers.map(which).map(view), self.committee.quorum())
+        ClaimedViews::new(peers.map(which).map(view), self.committee.quorum())
     }
 }
 
-impl Claims {
+impl ClaimedViews {
     /// From the view that each peer claims, if enough have answered to make a quorum.
     pub fn new(peers: impl Iterator<Item = u64>, quorum: usize) -> Option<Self> {
         // This validator is the quorum's first member, and its own word counts for nothing.
@@ -148,8 +148,8 @@ impl Claims {
     }
 }
 
-impl std::fmt::Debug for Leash {
+impl std::fmt::Debug for VotingLimits {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Leash(era {}, {:?})", self.era, self.standings.0.lock())
+        write!(f, "VotingLimits(term {}, {:?})", self.term, self.peer_votes.0.lock())
     }
 }

@@ -1,4 +1,4 @@
-//! Knows who the peers are, and sorts their messages into lanes.
+//! Knows who the peers are, and sorts their messages into topics.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,24 +13,24 @@ use parking_lot::Mutex;
 use tollgate_protocol::{Endpoint, ValidatorId};
 
 use super::tcp::Addresses;
-use super::{Courier, Lane, Queue, Transport};
+use super::{Interceptor, Queue, Topic, Transport};
 use crate::committee::{MAX_PEERS, peer_key};
-use crate::consensus::Witness;
+use crate::consensus::VoteCache;
 use crate::{Config, Host, Watch};
 
 /// Reports come four times a second, so a peer silent for this long is down or cut off.
 const SILENCE: Duration = Duration::from_secs(2);
-/// Short, because a validator that is shunned by mistake counts as a faulty one meanwhile.
-const SHUN_FOR: Duration = Duration::from_secs(10);
+/// Short, because a validator that is banned by mistake counts as a faulty one meanwhile.
+const BAN_FOR: Duration = Duration::from_secs(10);
 
-pub(crate) struct Switchboard {
+pub(crate) struct Mux {
     me: ValidatorId,
     host: Arc<dyn Host>,
-    courier: Option<Arc<dyn Courier>>,
-    queues: [Arc<Queue>; Lane::ALL.len()],
+    interceptor: Option<Arc<dyn Interceptor>>,
+    queues: [Arc<Queue>; Topic::ALL.len()],
     state: Mutex<State>,
     pub addresses: Watch<Addresses>,
-    pub witness: Mutex<Witness>,
+    pub vote_cache: Mutex<VoteCache>,
 }
 
 #[derive(Default)]
@@ -43,27 +43,27 @@ struct State {
     /// Counts changes of `peers`.
     version: u64,
     subscribers: Vec<mpsc::UnboundedSender<PeerSetUpdate<PublicKey>>>,
-    era: u64,
-    /// For this era and the next, whose first leader may start before we do.
-    by_era: BTreeMap<(u64, Lane), Arc<Queue>>,
+    term: u64,
+    /// For this term and the next, whose first leader may start before we do.
+    by_term: BTreeMap<(u64, Topic), Arc<Queue>>,
 }
 
 struct Peer {
     key: PublicKey,
     heard: Option<Duration>,
-    shunned_until: Duration,
+    banned_until: Duration,
 }
 
-impl Switchboard {
+impl Mux {
     pub fn new(config: &Config) -> Self {
         Self {
             me: config.identity.id(),
             host: config.host.clone(),
-            courier: config.courier.clone(),
-            queues: Lane::ALL.map(|lane| Arc::new(Queue::new(lane.budget_bytes()))),
+            interceptor: config.interceptor.clone(),
+            queues: Topic::ALL.map(|topic| Arc::new(Queue::new(topic.budget_bytes()))),
             state: Mutex::new(State { configured: config.endpoints.clone(), ..State::default() }),
             addresses: Watch::default(),
-            witness: Mutex::default(),
+            vote_cache: Mutex::default(),
         }
     }
 
@@ -80,67 +80,67 @@ impl Switchboard {
         }
     }
 
-    /// Follows the log: its era, and who has a part in it.
-    pub fn follow(&self, era: u64, involved: Vec<ValidatorId>) {
+    /// Follows the log: its term, and who has a part in it.
+    pub fn follow(&self, term: u64, involved: Vec<ValidatorId>) {
         let mut state = self.state.lock();
-        state.era = era;
-        state.by_era.retain(|&(of, _), _| of >= era);
+        state.term = term;
+        state.by_term.retain(|&(of, _), _| of >= term);
         if state.involved != involved {
             state.involved = involved;
             self.admit(&mut state);
         }
     }
 
-    pub fn send(&self, lane: Lane, to: &[ValidatorId], body: Bytes) {
-        if body.len() > lane.max_bytes() {
-            tracing::error!(?lane, bytes = body.len(), "a message is too big for its lane");
+    pub fn send(&self, topic: Topic, to: &[ValidatorId], body: Bytes) {
+        if body.len() > topic.max_bytes() {
+            tracing::error!(?topic, bytes = body.len(), "a message is too big for its topic");
             return;
         }
         let Some(wire) = self.state.lock().transport.clone() else { return };
         let to: Vec<_> = to.iter().copied().filter(|&peer| peer != self.me).collect();
-        match &self.courier {
-            Some(courier) => courier.outgoing(lane, &to, body, &wire),
-            None => wire.send(lane, &to, body),
+        match &self.interceptor {
+            Some(interceptor) => interceptor.outgoing(topic, &to, body, &wire),
+            None => wire.send(topic, &to, body),
         }
     }
 
     /// Takes a message from the transport.
-    pub fn receive(&self, lane: Lane, from: ValidatorId, mut body: Bytes) {
-        let passes = |courier: &Arc<dyn Courier>| courier.incoming(lane, from, &body);
-        if body.len() > lane.max_bytes() || !self.courier.as_ref().is_none_or(passes) {
+    pub fn receive(&self, topic: Topic, from: ValidatorId, mut body: Bytes) {
+        let passes = |interceptor: &Arc<dyn Interceptor>| interceptor.incoming(topic, from, &body);
+        if body.len() > topic.max_bytes() || !self.interceptor.as_ref().is_none_or(passes) {
             return;
         }
         let now = self.host.uptime();
         let mut state = self.state.lock();
         let Some(peer) = state.peers.get_mut(&from) else { return };
         peer.heard = Some(now);
-        if now < peer.shunned_until && lane <= Lane::Backfill {
+        if now < peer.banned_until && topic <= Topic::Backfill {
             return;
         }
         // Proposals are held in memory unasked, so mere candidates may not send them.
-        if lane == Lane::Blocks && !state.involved.contains(&from) {
+        if topic == Topic::Blocks && !state.involved.contains(&from) {
             return;
         }
-        if !lane.is_by_era() {
-            return self.queue(lane).push(from, body);
+        if !topic.is_by_term() {
+            return self.queue(topic).push(from, body);
         }
-        let Some(&era) = body.first_chunk() else { return };
-        let body = body.split_off(era.len());
-        if lane == Lane::Votes {
-            self.witness.lock().record(from, &body);
+        let Some(&term) = body.first_chunk() else { return };
+        let body = body.split_off(term.len());
+        if topic == Topic::Votes {
+            self.vote_cache.lock().record(from, &body);
         }
-        let era = u64::from_be_bytes(era);
-        if era.checked_sub(state.era).is_some_and(|ahead| ahead <= 1) {
-            state.era_queue(era, lane).push(from, body);
+        let term = u64::from_be_bytes(term);
+        if term.checked_sub(state.term).is_some_and(|ahead| ahead <= 1) {
+            state.term_queue(term, topic).push(from, body);
         }
     }
 
-    pub fn queue(&self, lane: Lane) -> &Arc<Queue> {
-        &self.queues[lane as usize]
+    pub fn queue(&self, topic: Topic) -> &Arc<Queue> {
+        &self.queues[topic as usize]
     }
 
-    pub fn era_queue(&self, era: u64, lane: Lane) -> Arc<Queue> {
-        self.state.lock().era_queue(era, lane)
+    pub fn term_queue(&self, term: u64, topic: Topic) -> Arc<Queue> {
+        self.state.lock().term_queue(term, topic)
     }
 
     /// Everyone admitted, but for this validator.
@@ -162,15 +162,15 @@ impl Switchboard {
     }
 
     /// Ignores for a while what a peer says in consensus, where it has broken a rule.
-    pub(super) fn shun(&self, peer: ValidatorId) {
+    pub(super) fn ban(&self, peer: ValidatorId) {
         if let Some(peer) = self.state.lock().peers.get_mut(&peer) {
-            peer.shunned_until = self.host.uptime() + SHUN_FOR;
+            peer.banned_until = self.host.uptime() + BAN_FOR;
         }
     }
 
     pub(super) fn shuns(&self, peer: ValidatorId) -> bool {
         let now = self.host.uptime();
-        self.state.lock().peers.get(&peer).is_some_and(|peer| now < peer.shunned_until)
+        self.state.lock().peers.get(&peer).is_some_and(|peer| now < peer.banned_until)
     }
 
     pub(super) fn peer_set(&self) -> PeerSetUpdate<PublicKey> {
@@ -195,7 +195,7 @@ impl Switchboard {
                 && !peers.contains_key(&id)
                 && let Some(key) = peer_key(id)
             {
-                let new = Peer { key, heard: None, shunned_until: Duration::ZERO };
+                let new = Peer { key, heard: None, banned_until: Duration::ZERO };
                 peers.insert(id, state.peers.remove(&id).unwrap_or(new));
                 let endpoint = endpoints().find(|known| known.id == id);
                 addresses.insert(id, endpoint.map(|known| known.peers.clone()));
@@ -205,15 +205,15 @@ impl Switchboard {
         state.version += 1;
         let update = state.peer_set(self.me);
         state.subscribers.retain(|subscriber| subscriber.send(update.clone()).is_ok());
-        self.witness.lock().retain(|peer| addresses.contains_key(&peer));
+        self.vote_cache.lock().retain(|peer| addresses.contains_key(&peer));
         self.addresses.set(addresses);
     }
 }
 
 impl State {
-    fn era_queue(&mut self, era: u64, lane: Lane) -> Arc<Queue> {
-        let new = || Arc::new(Queue::new(lane.budget_bytes()));
-        self.by_era.entry((era, lane)).or_insert_with(new).clone()
+    fn term_queue(&mut self, term: u64, topic: Topic) -> Arc<Queue> {
+        let new = || Arc::new(Queue::new(topic.budget_bytes()));
+        self.by_term.entry((term, topic)).or_insert_with(new).clone()
     }
 
     fn peer_set(&self, me: ValidatorId) -> PeerSetUpdate<PublicKey> {

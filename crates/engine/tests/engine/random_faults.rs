@@ -7,7 +7,7 @@ use std::time::Duration;
 use tollgate_engine::simulation::{Liar, Simulation, survey};
 
 use crate::chain::Order;
-use crate::stage::{Stage, seconds};
+use crate::harness::{Harness, seconds};
 
 /// What one storm came to.
 #[derive(Debug, PartialEq)]
@@ -19,41 +19,46 @@ struct Tale {
 }
 
 /// The application and the simulation check safety as they go. This checks that all is well after.
-fn weather(seed: u64) -> (Tale, String) {
+fn network_faults(seed: u64) -> (Tale, String) {
     Simulation::run(seed, async |simulation| {
         let founders = if seed % 4 == 3 { 7 } else { 4 };
         let has_liar = seed.is_multiple_of(3);
         let changes_committee = seed % 5 < 2;
-        let mut stage = Stage::new(&simulation, founders);
+        let mut harness = Harness::new(&simulation, founders);
         let liar = || Some(Arc::new(Liar(simulation.clone())) as _).filter(|_| has_liar);
-        stage.enter(0, liar());
-        (1..founders + usize::from(changes_committee)).for_each(|it| stage.enter(it, None));
+        harness.enter(0, liar());
+        (1..founders + usize::from(changes_committee)).for_each(|it| harness.enter(it, None));
         if has_liar {
-            stage.enter(0, liar());
+            harness.enter(0, liar());
         }
-        stage.all_well(seconds(30)).await;
+        harness.all_well(seconds(30)).await;
 
-        let mut committee = stage.world.founding.validators();
+        let mut committee = harness.world.founding.validators();
         let clients = async {
             let change_at = simulation.roll(0..200);
             for serial in 0_u64..200 {
                 simulation.wait(Duration::from_millis(simulation.roll(0..300))).await;
-                stage.world.record.lock().waiting.insert(Order::Note(serial.to_le_bytes().into()));
-                stage.actors.iter().for_each(|actor| actor.engine().wake());
+                harness
+                    .world
+                    .record
+                    .lock()
+                    .waiting
+                    .insert(Order::Note(serial.to_le_bytes().into()));
+                harness.actors.iter().for_each(|actor| actor.engine().wake());
                 if changes_committee && serial == change_at {
                     let leaver = simulation.roll(0..=founders + 1);
-                    committee = stage.nominate(1, (0..=founders).filter(|&it| it != leaver));
+                    committee = harness.nominate(1, (0..=founders).filter(|&it| it != leaver));
                 }
             }
         };
-        futures::join!(simulation.storm(seconds(30), (founders - 1) / 3, false), clients);
+        futures::join!(simulation.fault_schedule(seconds(30), (founders - 1) / 3, false), clients);
 
-        let recovery = stage.all_well(seconds(40)).await;
-        stage.committee_becomes(&committee, seconds(90)).await;
-        let ordered = || stage.world.record.lock().waiting.is_empty();
+        let recovery = harness.all_well(seconds(40)).await;
+        harness.committee_becomes(&committee, seconds(90)).await;
+        let ordered = || harness.world.record.lock().waiting.is_empty();
         simulation.expect("every order to be final", seconds(120), ordered).await;
-        stage.all_well(seconds(30)).await;
-        let record = stage.world.record.lock();
+        harness.all_well(seconds(30)).await;
+        let record = harness.world.record.lock();
         let (&blocks, last) = record.links.last_key_value().expect("there are blocks");
         assert!(last.time <= simulation.host().now().plus_ms(1_500), "the log's clock ran ahead");
         Tale { blocks, jumps: record.jumps, lies: simulation.contradictions(), recovery }
@@ -61,11 +66,11 @@ fn weather(seed: u64) -> (Tale, String) {
 }
 
 #[test]
-fn no_storm_forks_the_log_makes_a_validator_vote_twice_or_stops_it_for_good() {
+fn no_fault_schedule_forks_the_log_makes_a_validator_vote_twice_or_stops_it_for_good() {
     let _ = tracing_subscriber::fmt::try_init();
     survey(
         0..12,
-        |seed| weather(seed).0,
+        |seed| network_faults(seed).0,
         |mut tales| {
             tales.sort_by_key(|tale| tale.recovery);
             println!(
@@ -81,7 +86,7 @@ fn no_storm_forks_the_log_makes_a_validator_vote_twice_or_stops_it_for_good() {
 }
 
 #[test]
-fn a_seed_replays_its_storm_exactly() {
-    let (first, second) = rayon::join(|| weather(6), || weather(6));
+fn a_seed_replays_its_fault_schedule_exactly() {
+    let (first, second) = rayon::join(|| network_faults(6), || network_faults(6));
     assert_eq!(first, second);
 }

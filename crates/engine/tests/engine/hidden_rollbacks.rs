@@ -1,4 +1,4 @@
-//! Rollbacks that nobody who answers can detect, which a storm hardly ever deals.
+//! Rollbacks that nobody who answers can detect, which a random fault schedule hardly ever deals.
 //!
 //! From the moment of its backup, the victim's votes reach only members who then die. It comes back
 //! from that backup, and the log needs its vote. The simulation fails if it contradicts itself.
@@ -9,11 +9,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tollgate_engine::simulation::{Machine, Simulation, survey};
-use tollgate_engine::wire::{Courier, Lane, Transport};
+use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_protocol::ValidatorId;
 
 use crate::chain::Order;
-use crate::stage::{Stage, seconds};
+use crate::harness::{Harness, seconds};
 
 /// Loses some of one validator's messages.
 #[derive(Default)]
@@ -22,29 +22,30 @@ struct Muffler {
     hears_no_certificates: Mutex<bool>,
 }
 
-impl Courier for Muffler {
-    fn outgoing(&self, lane: Lane, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
-        let only = self.votes_reach_only.lock().clone().filter(|_| lane == Lane::Votes);
-        wire.send(lane, only.as_deref().unwrap_or(to), body);
+impl Interceptor for Muffler {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        let only = self.votes_reach_only.lock().clone().filter(|_| topic == Topic::Votes);
+        wire.send(topic, only.as_deref().unwrap_or(to), body);
     }
 
-    fn incoming(&self, lane: Lane, _: ValidatorId, _: &Bytes) -> bool {
-        !(matches!(lane, Lane::Certificates | Lane::Repair) && *self.hears_no_certificates.lock())
+    fn incoming(&self, topic: Topic, _: ValidatorId, _: &Bytes) -> bool {
+        !(matches!(topic, Topic::Certificates | Topic::Repair)
+            && *self.hears_no_certificates.lock())
     }
 }
 
-async fn ambush(stage: &Stage, muffler: &Muffler) {
-    let simulation = &stage.simulation;
-    let members = stage.actors.len();
+async fn ambush(harness: &Harness, muffler: &Muffler) {
+    let simulation = &harness.simulation;
+    let members = harness.actors.len();
     let pause =
         async |longest| simulation.wait(Duration::from_millis(simulation.roll(0..longest))).await;
     let orders = (0..40).map(|_| Order::Note(simulation.roll(..u64::MAX).to_le_bytes().into()));
-    stage.world.record.lock().waiting.extend(orders);
+    harness.world.record.lock().waiting.extend(orders);
     pause(500).await;
 
-    let mut others = stage.machines(1..members);
+    let mut others = harness.machines(1..members);
     others.rotate_left(simulation.roll(0..members - 1));
-    let victim = &stage.actors[0].machine;
+    let victim = &harness.actors[0].machine;
     let (doomed, rest) = others.split_at((members - 1) / 3);
     let backup = victim.image();
     *muffler.votes_reach_only.lock() = Some(doomed.iter().map(Machine::id).collect());
@@ -53,7 +54,7 @@ async fn ambush(stage: &Stage, muffler: &Muffler) {
         simulation.cut(&[doomed, std::slice::from_ref(victim)].concat(), rest);
     } else {
         // Some do, and vote to finalize it too.
-        simulation.partition(&rest[..doomed.len()], &stage.machines(0..members));
+        simulation.partition(&rest[..doomed.len()], &harness.machines(0..members));
     }
     pause(150).await;
 
@@ -69,9 +70,9 @@ async fn ambush(stage: &Stage, muffler: &Muffler) {
     simulation.wait(seconds(simulation.roll(0..12))).await;
     *muffler.hears_no_certificates.lock() = false;
 
-    stage.all_well(seconds(20)).await;
+    harness.all_well(seconds(20)).await;
     doomed.iter().for_each(Machine::boot);
-    stage.all_well(seconds(20)).await;
+    harness.all_well(seconds(20)).await;
 }
 
 #[test]
@@ -80,13 +81,13 @@ fn a_lost_vote_that_reached_only_the_dead_is_not_contradicted_and_the_log_goes_o
     let story = |seed| {
         Simulation::run(seed, async |simulation| {
             let founders = if seed % 4 == 3 { 7 } else { 4 };
-            let mut stage = Stage::new(&simulation, founders);
+            let mut harness = Harness::new(&simulation, founders);
             let muffler = Arc::<Muffler>::default();
-            stage.enter(0, Some(muffler.clone()));
-            (1..founders).for_each(|identity| stage.enter(identity, None));
-            stage.all_well(seconds(5)).await;
+            harness.enter(0, Some(muffler.clone()));
+            (1..founders).for_each(|identity| harness.enter(identity, None));
+            harness.all_well(seconds(5)).await;
             for _ in 0..4 {
-                ambush(&stage, &muffler).await;
+                ambush(&harness, &muffler).await;
             }
         });
     };

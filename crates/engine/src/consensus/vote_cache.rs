@@ -10,13 +10,13 @@ pub(super) const KEPT_VOTES: usize = 32;
 
 /// The votes are as they arrived, and unchecked: only their signer has a use for them.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Witness {
+pub(crate) struct VoteCache {
     votes: BTreeMap<ValidatorId, VecDeque<Vec<u8>>>,
     #[borsh(skip)]
     unsaved: bool,
 }
 
-impl Witness {
+impl VoteCache {
     pub fn record(&mut self, voter: ValidatorId, vote: &[u8]) {
         let votes = self.votes.entry(voter).or_default();
         // A vote to skip a view is repeated for as long as the view lasts.

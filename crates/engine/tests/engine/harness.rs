@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tollgate_engine::simulation::{Boot, Machine, Simulation};
-use tollgate_engine::wire::Courier;
+use tollgate_engine::wire::Interceptor;
 use tollgate_engine::{Config, Engine, Founding};
 use tollgate_protocol::{Endpoint, SecretKey, ValidatorId, codec};
 
@@ -14,9 +14,9 @@ use crate::chain::{Chain, Order, Snapshot, World, identities};
 
 /// Enough for two committees with nobody in common, or seven and a spare.
 const IDENTITIES: usize = 8;
-pub const ERA_BLOCKS: u64 = 24;
+pub const TERM_BLOCKS: u64 = 24;
 
-pub struct Stage {
+pub struct Harness {
     pub simulation: Simulation,
     pub world: Arc<World>,
     pub identities: Vec<SecretKey>,
@@ -34,27 +34,27 @@ pub const fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
-impl Stage {
-    /// A network of so many founders, none of them on stage yet.
+impl Harness {
+    /// A network of so many founders, none of them on harness yet.
     pub fn new(simulation: &Simulation, founders: usize) -> Self {
         static FOUNDINGS: [OnceLock<Founding>; IDENTITIES] = [const { OnceLock::new() }; _];
         let identities = identities(IDENTITIES);
         let found = || Founding::seeded(&identities[..founders], [0; 32]).expect("real keys");
-        let founding = FOUNDINGS[founders].get_or_init(found).clone().with_era_blocks(ERA_BLOCKS);
+        let founding = FOUNDINGS[founders].get_or_init(found).clone().with_term_blocks(TERM_BLOCKS);
         let world = World::new(founding, 10);
         Self { simulation: simulation.clone(), world, identities, actors: Vec::new() }
     }
 
     /// So many honest founders, all voting.
     pub async fn founded(simulation: &Simulation, founders: usize) -> Self {
-        let mut stage = Self::new(simulation, founders);
-        (0..founders).for_each(|identity| stage.enter(identity, None));
-        stage.all_well(seconds(5)).await;
-        stage
+        let mut harness = Self::new(simulation, founders);
+        (0..founders).for_each(|identity| harness.enter(identity, None));
+        harness.all_well(seconds(5)).await;
+        harness
     }
 
     /// Boots a new machine with one of the identities.
-    pub fn enter(&mut self, identity: usize, courier: Option<Arc<dyn Courier>>) {
+    pub fn enter(&mut self, identity: usize, interceptor: Option<Arc<dyn Interceptor>>) {
         let nowhere = |key: &SecretKey| Endpoint { id: key.id(), peers: "".into(), api: "".into() };
         let endpoints: Vec<_> = self.identities.iter().map(nowhere).collect();
         let world = self.world.clone();
@@ -71,10 +71,10 @@ impl Stage {
                 founding: world.founding.clone(),
                 identity: identity.clone(),
                 endpoints: endpoints.clone(),
-                resume: resume.as_ref().map(|snapshot| snapshot.bookmark.clone()),
+                resume: resume.as_ref().map(|snapshot| snapshot.engine_state.clone()),
                 timing: Default::default(),
                 host: boot.host.clone(),
-                courier: courier.clone(),
+                interceptor: interceptor.clone(),
             };
             let chain = Chain::new(&world);
             let (engine, log, _) = boot.start(config, chain.clone()).expect("it starts");
@@ -115,8 +115,8 @@ impl Stage {
     }
 
     pub async fn committee_becomes(&self, validators: &[ValidatorId], limit: Duration) -> Duration {
-        let seated = |actor: &Actor| actor.engine().status().committee == validators;
-        self.simulation.expect("the new committee", limit, || self.honest().all(seated)).await
+        let admitted = |actor: &Actor| actor.engine().status().committee == validators;
+        self.simulation.expect("the new committee", limit, || self.honest().all(admitted)).await
     }
 
     /// How many blocks each validator proposes in the next while.

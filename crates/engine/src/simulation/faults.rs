@@ -7,9 +7,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::{Image, Machine, Simulation, Weather};
+use super::{Image, Machine, NetworkFaults, Simulation};
 
-struct Storm<'a> {
+struct RandomFaults<'a> {
     simulation: &'a Simulation,
     machines: Vec<Machine>,
     backups: Vec<Image>,
@@ -23,10 +23,10 @@ impl Simulation {
     ///
     /// Faults pile up, and keep the log still for most of the time. With `lulls`, all is put right
     /// after about every third, so that they strike a network that is busy.
-    pub async fn storm(&self, duration: Duration, tolerated: usize, lulls: bool) {
+    pub async fn fault_schedule(&self, duration: Duration, tolerated: usize, lulls: bool) {
         let machines = self.machines();
         let liars = machines.iter().map(Machine::id).filter(|&id| !self.is_honest(id));
-        let mut storm = Storm {
+        let mut fault_schedule = RandomFaults {
             simulation: self,
             tolerated: tolerated.saturating_sub(liars.collect::<BTreeSet<_>>().len()),
             backups: machines.iter().map(Machine::image).collect(),
@@ -36,22 +36,22 @@ impl Simulation {
         let host = self.host();
         let end = host.uptime() + duration;
         while host.uptime() < end {
-            let event = storm.strike();
+            let event = fault_schedule.strike();
             tracing::info!("{:.2?}: {event}", host.uptime());
             // Some faults come close enough together to catch a view halfway.
             let longest = [50, 1_000, 4_000][self.roll(0..3)];
             self.wait(Duration::from_millis(self.roll(0..longest))).await;
             if lulls && self.roll(0..3) == 0 {
                 tracing::info!("{:.2?}: a lull", host.uptime());
-                storm.calm();
+                fault_schedule.calm();
                 self.wait(Duration::from_millis(self.roll(0..5_000))).await;
             }
         }
-        storm.calm();
+        fault_schedule.calm();
     }
 }
 
-impl Storm<'_> {
+impl RandomFaults<'_> {
     fn strike(&mut self) -> String {
         let simulation = self.simulation;
         self.amnesiacs.retain(|&place| !self.machines[place].is_well());
@@ -86,13 +86,13 @@ impl Storm<'_> {
             }
             9..=11 => self.divide(),
             12 => {
-                let weather = Weather {
+                let network_faults = NetworkFaults {
                     delay: Duration::from_millis(simulation.roll(1..120)),
                     jitter: Duration::from_millis(simulation.roll(0..100)),
                     loss_per_mille: [0, 10, 100][simulation.roll(0..3)],
                 };
-                simulation.set_weather(weather);
-                format!("{weather:?}")
+                simulation.set_network_faults(network_faults);
+                format!("{network_faults:?}")
             }
             13 => {
                 let error_ms = [-3_600_000, -900, 900, 3_600_000][simulation.roll(0..4)];
@@ -133,7 +133,7 @@ impl Storm<'_> {
 
     fn calm(&self) {
         self.simulation.heal();
-        self.simulation.set_weather(Weather::default());
+        self.simulation.set_network_faults(NetworkFaults::default());
         for machine in &self.machines {
             machine.set_clock_error_ms(0);
             machine.disk().set_sync_time(Duration::from_millis(1));

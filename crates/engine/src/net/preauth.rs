@@ -1,12 +1,12 @@
-//! The validators' own port, where a stranger never gets as far as a handshake.
+//! The validators' own port, where an unauthenticated peer never gets as far as a handshake.
 //!
 //! Commonware has a fixed number of handshakes, and gives them to whoever calls first. Addresses
-//! cannot tell strangers from validators, who move, join, and may share an address with anyone. So a
+//! cannot tell unauthenticated peers from validators, who move, join, and may share an address with anyone. So a
 //! caller's first bytes are a password: its name, the time, and a hash of both under a secret that
 //! it shares with the one it calls. Any two validators have such a secret, from their keys alone.
 //!
 //! A validator sends its password as it connects. So when callers are too many, the one who has
-//! waited longest is dropped, and a crowd can hold nothing that a validator needs.
+//! waited longest is dropped, and a flood can hold nothing that a validator needs.
 //!
 //! A password only lets the handshake begin, and anyone on the path can repeat it. Each peer has its
 //! own turns, which are apart for passwords that are no newer than its last. So a peer uses up no
@@ -39,7 +39,7 @@ use crate::committee::{MAX_PEERS, validator_id};
 /// The most sockets that the validators' port has open, whoever calls.
 pub const MAX_SOCKETS: usize = MAX_WAITING + MAX_HANDSHAKES + 2 * MAX_PEERS;
 /// For a password, and again for the handshake.
-pub(super) const PATIENCE: Duration = Duration::from_secs(3);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(3);
 /// As many as all peers' turns can keep open.
 pub(super) const MAX_HANDSHAKES: usize = MAX_PEERS * (turns(NEW_EVERY) + turns(OLD_EVERY));
 
@@ -49,7 +49,7 @@ const NEW_EVERY: Duration = Duration::from_millis(300);
 const OLD_EVERY: Duration = Duration::from_secs(1);
 
 /// Makes this validator's passwords, and judges its peers'.
-pub(crate) struct Door {
+pub(crate) struct PreAuth {
     identity: SecretKey,
     /// Names the network, or the ceremony that founds it.
     namespace: [u8; 32],
@@ -65,7 +65,7 @@ pub(crate) struct Guarded<L: Listener> {
 
 /// A handshake whose dialler gives its password first.
 #[derive(Clone)]
-pub(super) struct Introduced<H>(pub Arc<Door>, pub H);
+pub(super) struct Introduced<H>(pub Arc<PreAuth>, pub H);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Password {
@@ -83,7 +83,7 @@ struct Peer {
 
 type Call<L> = (SocketAddr, <L as Listener>::Sink, <L as Listener>::Stream);
 
-impl Door {
+impl PreAuth {
     pub fn new(identity: SecretKey, namespace: [u8; 32], host: Arc<dyn Host>) -> Self {
         Self { identity, namespace, host, peers: Mutex::default() }
     }
@@ -126,12 +126,12 @@ impl Door {
                 sleep(Duration::from_millis(10)).await;
                 continue;
             };
-            let door = self.clone();
+            let preauth = self.clone();
             let inside = inside.clone();
-            waiting.push_back(tokio::spawn(timeout(PATIENCE, async move {
+            waiting.push_back(tokio::spawn(timeout(TIMEOUT, async move {
                 let frame = recv_frame(&mut stream, Password::BYTES).await.ok()?.coalesce();
                 let password = Password::decode(frame.as_ref())?;
-                door.admits(&password, door.host.uptime()).then_some(())?;
+                preauth.admits(&password, preauth.host.uptime()).then_some(())?;
                 inside.send((from, sink, stream)).await.ok()
             })));
         }
@@ -198,8 +198,8 @@ impl<H: Handshake<PublicKey = PublicKey, Error = sake::Error>> Handshake for Int
         stream: &mut I,
         sink: &mut O,
     ) -> Result<Transcript, sake::Error> {
-        let Self(door, handshake) = self;
-        let password = door.password(validator_id(&peer), door.host.now());
+        let Self(preauth, handshake) = self;
+        let password = preauth.password(validator_id(&peer), preauth.host.now());
         let password = password.ok_or_else(|| sake::Error::PeerRejected(peer.encode().into()))?;
         send_frame(sink, codec::encode(&password), Password::BYTES).await?;
         handshake.dial(context, namespace, peer, stream, sink).await
@@ -226,7 +226,7 @@ impl<H: Handshake<PublicKey = PublicKey, Error = sake::Error>> Handshake for Int
 
 /// How many handshakes can be open, of those begun at this pace.
 const fn turns(every: Duration) -> usize {
-    (PATIENCE.as_millis() / every.as_millis()) as usize + 1
+    (TIMEOUT.as_millis() / every.as_millis()) as usize + 1
 }
 
 /// X25519 between two Ed25519 keys, converted as libsodium does it.
@@ -241,51 +241,52 @@ mod tests {
     use crate::TokioHost;
 
     /// Doors that expect the first three of them.
-    fn doors() -> [Door; 4] {
+    fn doors() -> [PreAuth; 4] {
         let keys = [1, 2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32]));
-        let door = |key: &SecretKey| {
-            let door = Door::new(key.clone(), [0; 32], TokioHost::current());
-            door.expect(keys[..3].iter().map(SecretKey::id));
-            door
+        let preauth = |key: &SecretKey| {
+            let preauth = PreAuth::new(key.clone(), [0; 32], TokioHost::current());
+            preauth.expect(keys[..3].iter().map(SecretKey::id));
+            preauth
         };
-        keys.each_ref().map(door)
+        keys.each_ref().map(preauth)
     }
 
-    fn password(from: &Door, to: &Door, time: u64) -> Password {
+    fn password(from: &PreAuth, to: &PreAuth, time: u64) -> Password {
         from.password(to.identity.id(), Timestamp(time)).unwrap()
     }
 
     #[tokio::test]
-    async fn a_password_opens_only_the_door_that_it_was_made_for_and_only_to_a_peer() {
-        let [door, peer, other, stranger] = doors();
+    async fn a_password_opens_only_the_preauth_that_it_was_made_for_and_only_to_a_peer() {
+        let [preauth, peer, other, outsider] = doors();
         let now = Duration::ZERO;
-        let good = password(&peer, &door, 5);
+        let good = password(&peer, &preauth, 5);
         for bad in [
-            password(&stranger, &door, 5),
+            password(&outsider, &preauth, 5),
             password(&peer, &other, 5),
-            Password { caller: peer.identity.id(), ..password(&other, &door, 5) },
-            Password { caller: peer.identity.id(), ..password(&door, &peer, 5) },
+            Password { caller: peer.identity.id(), ..password(&other, &preauth, 5) },
+            Password { caller: peer.identity.id(), ..password(&preauth, &peer, 5) },
             Password { time: Timestamp(6), ..good },
         ] {
-            assert!(!door.admits(&bad, now));
+            assert!(!preauth.admits(&bad, now));
         }
-        assert!(door.admits(&good, now));
-        door.expect([stranger.identity.id()].into_iter());
-        assert!(door.admits(&password(&stranger, &door, 5), now));
-        assert!(!door.admits(&password(&peer, &door, 6), OLD_EVERY));
+        assert!(preauth.admits(&good, now));
+        preauth.expect([outsider.identity.id()].into_iter());
+        assert!(preauth.admits(&password(&outsider, &preauth, 5), now));
+        assert!(!preauth.admits(&password(&peer, &preauth, 6), OLD_EVERY));
     }
 
     #[tokio::test]
     async fn neither_an_eavesdropper_nor_a_greedy_peer_takes_another_peers_turn() {
-        let [door, peer, greedy, _] = doors();
+        let [preauth, peer, greedy, _] = doors();
         let mut taken = 0;
-        for ms in 0..PATIENCE.as_millis() as u64 {
+        for ms in 0..TIMEOUT.as_millis() as u64 {
             let now = Duration::from_millis(ms);
             if ms % 400 == 0 {
-                assert!(door.admits(&password(&peer, &door, 1 + ms), now));
+                assert!(preauth.admits(&password(&peer, &preauth, 1 + ms), now));
             }
-            door.admits(&password(&peer, &door, 1 + ms - ms % 400), now);
-            let tries = [1 + ms, 0].map(|time| door.admits(&password(&greedy, &door, time), now));
+            preauth.admits(&password(&peer, &preauth, 1 + ms - ms % 400), now);
+            let tries =
+                [1 + ms, 0].map(|time| preauth.admits(&password(&greedy, &preauth, time), now));
             taken += tries.into_iter().filter(|opened| *opened).count();
         }
         assert!(taken <= MAX_HANDSHAKES / MAX_PEERS, "{taken}");
@@ -293,8 +294,10 @@ mod tests {
 
     #[tokio::test]
     async fn a_peer_whose_clock_was_set_back_still_gets_in() {
-        let [door, peer, ..] = doors();
-        assert!(door.admits(&password(&peer, &door, 1_000_000), Duration::ZERO));
-        assert!((0..3).all(|it| door.admits(&password(&peer, &door, it.into()), OLD_EVERY * it)));
+        let [preauth, peer, ..] = doors();
+        assert!(preauth.admits(&password(&peer, &preauth, 1_000_000), Duration::ZERO));
+        assert!((0..3).all(|attempt| {
+            preauth.admits(&password(&peer, &preauth, attempt.into()), OLD_EVERY * attempt)
+        }));
     }
 }

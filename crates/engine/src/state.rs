@@ -1,11 +1,11 @@
 //! The engine's own replicated state: a pure function of the log and the application's nominations.
 //!
-//! The log is cut into *eras* of a fixed number of blocks, each ordered by one committee. When the
+//! The log is cut into *terms* of a fixed number of blocks, each ordered by one committee. When the
 //! application nominates another, the old members deal it new shares of every key, and put their
 //! dealings in their own blocks. Once a quorum's dealings are in, the new committee holds the keys,
-//! and it takes over when the era ends. Until then a nomination costs nothing, and can be changed.
+//! and it takes over when the term ends. Until then a nomination costs nothing, and can be changed.
 //!
-//! Nothing of this is stored by the engine. The application keeps a bookmark in its snapshot, so
+//! Nothing of this is stored by the engine. The application keeps an engine state in its snapshot, so
 //! the two can never be restored to different heights.
 
 use std::collections::BTreeMap;
@@ -23,31 +23,31 @@ use crate::{Committee, Founding, StartError};
 
 /// The engine's state after some block. Every validator's encodes to the same bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Bookmark(Arc<State>);
+pub struct EngineState(Arc<State>);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct State {
     origin: Digest,
-    era_blocks: NonZeroU64,
+    term_blocks: NonZeroU64,
     height: u64,
     digest: [u8; 32],
-    /// The last block of the era before, on which this era's first is built.
-    era_root: [u8; 32],
-    /// Who ordered the era before. A validator that jumps here may need to check one of its blocks.
+    /// The last block of the term before, on which this term's first is built.
+    term_root: [u8; 32],
+    /// Who ordered the term before. A validator that jumps here may need to check one of its blocks.
     predecessors: Committee,
     keys: Arc<Keys>,
     nominees: Committee,
-    succession: Succession,
+    handover: Handover,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum Succession {
+enum Handover {
     None,
     Dealing { round: Arc<Round>, dealings: BTreeMap<ValidatorId, Arc<Dealing>> },
     Dealt(Arc<Keys>),
 }
 
-impl Bookmark {
+impl EngineState {
     const VERSION: u8 = 1;
 
     /// The height of the block that it comes after.
@@ -60,15 +60,15 @@ impl Bookmark {
         self.0.keys.holders()
     }
 
-    /// Who has been dealt shares, and takes over when the era ends whatever is nominated meanwhile.
+    /// Who has been dealt shares, and takes over when the term ends whatever is nominated meanwhile.
     pub fn incoming(&self) -> &[ValidatorId] {
-        match &self.0.succession {
-            Succession::Dealt(keys) => keys.holders().members(),
+        match &self.0.handover {
+            Handover::Dealt(keys) => keys.holders().members(),
             _ => &[],
         }
     }
 
-    /// Where an engine starts: at a snapshot's bookmark, or else before the first block.
+    /// Where an engine starts: at a snapshot's engine state, or else before the first block.
     pub(crate) fn resume(
         network: &Network,
         founding: &Founding,
@@ -79,25 +79,25 @@ impl Bookmark {
         }
         let genesis = Self::genesis(network.genesis_hash(), founding);
         match saved {
-            Some(at) if at != genesis && !at.follows(&genesis) => Err(StartError::WrongBookmark),
+            Some(at) if at != genesis && !at.follows(&genesis) => Err(StartError::WrongEngineState),
             saved => Ok(saved.unwrap_or(genesis)),
         }
     }
 
     pub(crate) fn genesis(network: NetworkId, founding: &Founding) -> Self {
-        let origin = Digest::of("tollgate/origin/1", &(network, founding.era_blocks()));
+        let origin = Digest::of("tollgate/origin/1", &(network, founding.term_blocks()));
         let digest = Framed::genesis(origin.0).digest().0;
         let keys = founding.keys().clone();
         Self(Arc::new(State {
             origin,
-            era_blocks: founding.era_blocks(),
+            term_blocks: founding.term_blocks(),
             height: 0,
             digest,
-            era_root: digest,
+            term_root: digest,
             predecessors: keys.holders().clone(),
             nominees: keys.holders().clone(),
             keys,
-            succession: Succession::None,
+            handover: Handover::None,
         }))
     }
 
@@ -113,26 +113,26 @@ impl Bookmark {
         self.0.digest.into()
     }
 
-    /// The era of the next block.
-    pub(crate) fn era(&self) -> u64 {
-        (self.0.height + 1) / self.0.era_blocks
+    /// The term of the next block.
+    pub(crate) fn term(&self) -> u64 {
+        (self.0.height + 1) / self.0.term_blocks
     }
 
-    pub(crate) fn era_blocks(&self) -> NonZeroU64 {
-        self.0.era_blocks
+    pub(crate) fn term_blocks(&self) -> NonZeroU64 {
+        self.0.term_blocks
     }
 
-    pub(crate) fn era_root(&self) -> blake3::Digest {
-        self.0.era_root.into()
+    pub(crate) fn term_root(&self) -> blake3::Digest {
+        self.0.term_root.into()
     }
 
-    /// The height of the era's last block.
-    pub(crate) fn era_end(&self) -> u64 {
-        (self.era() + 1) * self.0.era_blocks.get() - 1
+    /// The height of the term's last block.
+    pub(crate) fn term_end(&self) -> u64 {
+        (self.term() + 1) * self.0.term_blocks.get() - 1
     }
 
-    pub(crate) fn committee_of(&self, era: u64) -> Option<&Committee> {
-        match self.era().checked_sub(era)? {
+    pub(crate) fn committee_of(&self, term: u64) -> Option<&Committee> {
+        match self.term().checked_sub(term)? {
             0 => Some(self.committee()),
             1 => Some(&self.0.predecessors),
             _ => None,
@@ -141,8 +141,8 @@ impl Bookmark {
 
     /// Everyone with a part to play, the most needed first.
     pub(crate) fn involved(&self) -> Vec<ValidatorId> {
-        let next = match &self.0.succession {
-            Succession::Dealt(keys) => keys.holders(),
+        let next = match &self.0.handover {
+            Handover::Dealt(keys) => keys.holders(),
             _ => &self.0.nominees,
         };
         [self.committee(), next, &self.0.predecessors].map(Committee::members).concat()
@@ -154,14 +154,14 @@ impl Bookmark {
 
     /// The round of dealing that is under way.
     pub(crate) fn round(&self) -> Option<&Arc<Round>> {
-        match &self.0.succession {
-            Succession::Dealing { round, .. } => Some(round),
+        match &self.0.handover {
+            Handover::Dealing { round, .. } => Some(round),
             _ => None,
         }
     }
 
     pub(crate) fn awaits_dealing(&self, number: u64, dealer: ValidatorId) -> bool {
-        matches!(&self.0.succession, Succession::Dealing { round, dealings }
+        matches!(&self.0.handover, Handover::Dealing { round, dealings }
             if round.number() == number && !dealings.contains_key(&dealer))
     }
 
@@ -173,12 +173,12 @@ impl Bookmark {
         if !next.dealing.is_empty() {
             state.record(next.block.proposer, &next.dealing);
         }
-        if state.height == self.era_end() {
-            state.era_root = digest.0;
+        if state.height == self.term_end() {
+            state.term_root = digest.0;
             state.predecessors = state.keys.holders().clone();
-            if let Succession::Dealt(keys) = &state.succession {
+            if let Handover::Dealt(keys) = &state.handover {
                 state.keys = keys.clone();
-                state.succession = Succession::None;
+                state.handover = Handover::None;
             }
         }
         Self(Arc::new(state))
@@ -192,14 +192,14 @@ impl Bookmark {
         {
             state.nominees = nominees;
         }
-        match &state.succession {
-            Succession::Dealt(_) => {}
-            Succession::Dealing { round, .. } if *round.players() == state.nominees => {}
-            _ if state.nominees == *state.keys.holders() => state.succession = Succession::None,
+        match &state.handover {
+            Handover::Dealt(_) => {}
+            Handover::Dealing { round, .. } if *round.players() == state.nominees => {}
+            _ if state.nominees == *state.keys.holders() => state.handover = Handover::None,
             _ => {
                 let round = state.keys.hand_over(state.height, state.nominees.clone());
-                state.succession =
-                    Succession::Dealing { round: Arc::new(round), dealings: BTreeMap::new() };
+                state.handover =
+                    Handover::Dealing { round: Arc::new(round), dealings: BTreeMap::new() };
             }
         }
         self
@@ -209,7 +209,7 @@ impl Bookmark {
 impl State {
     /// Only a dealer's first dealing counts, and a bad one counts for nothing.
     fn record(&mut self, dealer: ValidatorId, bytes: &[u8]) {
-        let Succession::Dealing { round, dealings } = &mut self.succession else { return };
+        let Handover::Dealing { round, dealings } = &mut self.handover else { return };
         if dealings.contains_key(&dealer) {
             return;
         }
@@ -217,19 +217,19 @@ impl State {
         if round.admits(dealer, &dealing) {
             dealings.insert(dealer, Arc::new(dealing));
             if let Some(keys) = Keys::conclude(round, dealings) {
-                self.succession = Succession::Dealt(Arc::new(keys));
+                self.handover = Handover::Dealt(Arc::new(keys));
             }
         }
     }
 }
 
-impl BorshSerialize for Bookmark {
+impl BorshSerialize for EngineState {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (Self::VERSION, &self.0).serialize(writer)
     }
 }
 
-impl BorshDeserialize for Bookmark {
+impl BorshDeserialize for EngineState {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         match u8::deserialize_reader(reader)? {
             Self::VERSION => Arc::deserialize_reader(reader).map(Self),
