@@ -11,7 +11,7 @@ use tollgate_session::Liveness;
 use tollgate_transport::Options;
 use tollgate_wallet::{Invitation, Wallet, WalletError};
 
-use crate::dial::{Dialer, Opening};
+use crate::dial::{Dialer, EarlyData};
 use crate::path::{Paths, Supervisor};
 use crate::relays::directory::Directory;
 use crate::tasks::Tasks;
@@ -106,7 +106,7 @@ impl Client {
     /// Connects to a destination. A name is resolved by the exit, never here.
     pub async fn connect(&self, host: &str, port: u16) -> Result<Connection, ConnectError> {
         let target = tollgate_transport::Target::Host { host: host.into(), port };
-        self.dialer.dial(&target, &mut Opening::new(tokio::io::empty())).await
+        self.dialer.dial(&target, &mut EarlyData::new(tokio::io::empty())).await
     }
 
     /// Waits until there is a path, for as long as a connection would.

@@ -10,7 +10,7 @@ use tollgate_transport::Observer;
 use tollgate_uplink::Route;
 use tollgate_wallet::{ChannelSize, Invitation};
 
-use crate::{Departure, Hops};
+use crate::{FailureReason, Hops};
 
 /// A client's configuration file. It needs `network`, `invite`, or a data folder that has had one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,12 +86,12 @@ pub struct Hooks {
     /// Told of each total before its receipt leaves.
     pub signed: Option<Observer>,
     /// Told when a relay fails or is left, and why.
-    pub left: Option<DepartureHook>,
+    pub left: Option<FailureHook>,
     /// Wraps each way to the ledger.
     pub route: Option<RouteHook>,
 }
 
 /// See [`Hooks::left`].
-pub type DepartureHook = Arc<dyn Fn(RelayId, &Departure) + Send + Sync>;
+pub type FailureHook = Arc<dyn Fn(RelayId, &FailureReason) + Send + Sync>;
 /// See [`Hooks::route`].
 pub type RouteHook = Arc<dyn Fn(Arc<dyn Route>) -> Arc<dyn Route> + Send + Sync>;

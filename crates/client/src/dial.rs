@@ -25,13 +25,13 @@ const ATTEMPTS: usize = 4;
 
 /// What an application says before the relay has answered. It is sent on at once, which saves a
 /// round trip, and kept in case another path has to be tried.
-pub(crate) struct Opening<R> {
+pub(crate) struct EarlyData<R> {
     application: R,
     said: Vec<u8>,
     done: bool,
 }
 
-impl<R: AsyncRead + Unpin> Opening<R> {
+impl<R: AsyncRead + Unpin> EarlyData<R> {
     const LONGEST: usize = 16 << 10;
 
     pub fn new(application: R) -> Self {
@@ -88,9 +88,9 @@ impl Dialer {
     pub async fn dial<R: AsyncRead + Unpin>(
         &self,
         target: &Target,
-        opening: &mut Opening<R>,
+        early_data: &mut EarlyData<R>,
     ) -> Result<Connection, ConnectError> {
-        self.try_paths(target, opening).await.inspect_err(|error| {
+        self.try_paths(target, early_data).await.inspect_err(|error| {
             if !matches!(error, ConnectError::Application(_)) {
                 self.paths.count_failure();
             }
@@ -100,7 +100,7 @@ impl Dialer {
     async fn try_paths<R: AsyncRead + Unpin>(
         &self,
         target: &Target,
-        opening: &mut Opening<R>,
+        early_data: &mut EarlyData<R>,
     ) -> Result<Connection, ConnectError> {
         let to = destination(target);
         let mut tried = Vec::new();
@@ -110,7 +110,7 @@ impl Dialer {
             let path = slot.path();
             let began = Instant::now();
             tried.push(path);
-            let attempt = self.attempt(slot, &to, &tried, target, opening);
+            let attempt = self.attempt(slot, &to, &tried, target, early_data);
             let Ok(outcome) = waking_timeout(Liveness::IDLE_TIMEOUT, attempt).await else {
                 return Err(TunnelError::Silent.into());
             };
@@ -125,7 +125,7 @@ impl Dialer {
             let is_denied = matches!(error, TunnelError::Denied(_));
             if tried.len() == ATTEMPTS
                 || error == Denial::BadTarget.into()
-                || !(is_denied || opening.is_repeatable())
+                || !(is_denied || early_data.is_repeatable())
             {
                 return Err(error.into());
             }
@@ -223,32 +223,32 @@ impl Dialer {
         to: &Destination,
         tried: &[SessionId],
         target: &Target,
-        opening: &mut Opening<R>,
+        early_data: &mut EarlyData<R>,
     ) -> Result<Connection, ConnectError> {
         let path = slot.path();
-        let impatient = async {
+        let give_up = async {
             let silent = self.paths.until(|| (!self.paths.is_responsive(path)).then_some(()));
             waking_timeout(ANSWER_TIMEOUTS * self.paths.timeout(path), silent).await.ok();
             self.paths.until(|| self.paths.has_path(Some(to), tried).then_some(())).await;
         };
-        let mut impatient = std::pin::pin!(impatient);
+        let mut give_up = std::pin::pin!(give_up);
         let mut connection = tokio::select! {
             biased;
             opened = Connection::open(slot, target) => opened?,
-            () = &mut impatient => return Err(TunnelError::Silent.into()),
+            () = &mut give_up => return Err(TunnelError::Silent.into()),
         };
         let mut sent = 0;
         loop {
-            if connection.write_all(&opening.said[sent..]).await.is_err() {
+            if connection.write_all(&early_data.said[sent..]).await.is_err() {
                 // The relay's answer, if it gave one, is the better explanation.
                 return connection.connected().await.map(|()| connection).map_err(Into::into);
             }
-            let repeatable = opening.is_repeatable();
+            let repeatable = early_data.is_repeatable();
             tokio::select! {
                 biased;
                 answer = connection.connected() => return Ok(answer.map(|()| connection)?),
-                more = opening.listen() => sent = more.map_err(|it| ConnectError::Application(it.into()))?,
-                () = &mut impatient, if repeatable => return Err(TunnelError::Silent.into()),
+                more = early_data.listen() => sent = more.map_err(|error| ConnectError::Application(error.into()))?,
+                () = &mut give_up, if repeatable => return Err(TunnelError::Silent.into()),
             }
         }
     }

@@ -23,12 +23,12 @@ mod tasks;
 mod treasury;
 
 pub use client::{Addresses, Client};
-pub use config::{Config, DepartureHook, Hooks, RouteHook};
+pub use config::{Config, FailureHook, Hooks, RouteHook};
 pub use connection::Connection;
 pub use error::{ConnectError, StartError};
 pub use path::Route;
-pub use path::budget::Budget;
-pub use relays::Departure;
+pub use path::budget::TopUpPolicy;
+pub use relays::FailureReason;
 pub use relays::access::Access;
 pub use relays::roster::choice_weight;
 pub use session::Session;

@@ -5,7 +5,7 @@ use tollgate_protocol::{Amount, ByteCount};
 use tollgate_uplink::Backoff;
 use tollgate_wallet::{ChannelSize, Gift, Wallet, WalletError};
 
-use crate::Budget;
+use crate::TopUpPolicy;
 
 pub(crate) struct Treasury {
     pub wallet: Wallet,
@@ -39,7 +39,7 @@ impl Treasury {
     /// Waits until it is known what the wallet can afford, and returns the size of a first channel.
     pub async fn ready(&self) -> Result<ChannelSize, WalletError> {
         self.is_open.cancelled().await;
-        let _turn = self.counting.lock().await;
+        let _guard = self.counting.lock().await;
         if self.wallet.balance().free() < self.wallet.least_size().value() {
             self.wallet.refresh().await?;
         }
@@ -51,7 +51,7 @@ impl Treasury {
     }
 
     fn size_for(&self, funds: Amount) -> ChannelSize {
-        Budget::first_size(ChannelSize::covering(self.first_channel_bytes), funds)
+        TopUpPolicy::first_size(ChannelSize::covering(self.first_channel_bytes), funds)
             .max(self.wallet.least_size())
     }
 

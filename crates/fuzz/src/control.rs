@@ -8,7 +8,7 @@ use borsh::BorshDeserialize;
 use tokio::time::Instant;
 use tollgate_protocol::{ByteCount, ChannelId, Rate, Receipt};
 use tollgate_session::relay::{
-    ClaimBook, Conditions, Credentials, CreditRule, Direction, LedgerTime, Sessions,
+    Conditions, Credentials, CreditRule, Direction, LedgerTime, PendingClaims, Sessions,
 };
 use tollgate_transport::wire::{
     self, Attach, Binding, Deframer, FromClient, FromRelay, Highest, Payment,
@@ -23,7 +23,7 @@ pub fn from_client(bytes: &[u8]) {
     static CHANNELS: LazyLock<Vec<Credentials>> =
         LazyLock::new(|| (1..=8).map(credentials).collect());
     let params = network().params();
-    let book = ClaimBook::new(key(0).id(), params, Vec::new());
+    let book = PendingClaims::new(key(0).id(), params, Vec::new());
     let mut sessions = Sessions::new(book, CreditRule::new(params, Rate::mbps(50)), Vec::new());
     let time = LedgerTime::new(checkpoint().time, &checkpoint());
     let mut now = Instant::now();
@@ -89,7 +89,7 @@ pub fn from_relay(bytes: &[u8]) {
             FromRelay::Forwarded(total) => _ = payer.handle_forwarded(total, now),
             FromRelay::Attached(Ok(Highest::Signed(receipt))) => _ = receipt.verify(network().id()),
             FromRelay::Attached(Ok(Highest::Saved(proof))) => _ = proof.verify(network()),
-            FromRelay::Recall(recall) => _ = payer.handle_recall(recall),
+            FromRelay::Revoke(recall) => _ = payer.handle_revoke(recall),
             FromRelay::Returned(id, _) => payer.handle_return(id, ByteCount::ZERO),
             FromRelay::Ended(ending) => drop(ending.to_string()),
             _ => {}

@@ -38,6 +38,6 @@ pub use relay::{
 };
 pub use settle::claims::{CLAIM_HEDGE_DELAY, CLAIM_TIMEOUT};
 pub use settle::{
-    Acknowledged, ClaimBook, EpochRecord, LedgerTime, PayoutPolling, SettledEpoch, Statement,
+    Acknowledged, EpochRecord, LedgerTime, PayoutPolling, PendingClaims, SettledEpoch, Statement,
     StatementLine, Unsaved,
 };

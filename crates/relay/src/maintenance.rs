@@ -112,7 +112,7 @@ pub(crate) async fn persist(
                 accounts: earnings.accounts.lock().clone(),
             });
             (has_news || archive.is_some())
-                .then(|| (sessions.book.unsaved().copied().collect(), archive))
+                .then(|| (sessions.claims.unsaved().copied().collect(), archive))
         });
         let Some((unsaved, archive)) = changes else { continue };
         if archive.is_some() {

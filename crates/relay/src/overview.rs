@@ -91,9 +91,9 @@ impl Overview {
         let status = *relay.status.borrow();
         let (statement, latest, month_bytes, unsaved_channels) = relay.sessions.with(|sessions| {
             let accounts = relay.earnings.accounts.lock();
-            let statement = accounts.statement(sessions.book.unsaved().map(|it| it.bytes).sum());
+            let statement = accounts.statement(sessions.claims.unsaved().map(|it| it.bytes).sum());
             let latest = accounts.epochs().back().cloned();
-            (statement, latest, accounts.carried_this_month(), sessions.book.unsaved().len())
+            (statement, latest, accounts.carried_this_month(), sessions.claims.unsaved().len())
         });
         let bonds = registration.account.iter().flat_map(|account| &account.bonds);
         let mut overview = Self {

@@ -31,7 +31,7 @@ use crate::settle::store::Store;
 use crate::status::{self, Status};
 use crate::tasks::Tasks;
 use crate::{
-    ClaimBook, Config, Dial, DrainReason, Internet, Overview, SettledEpoch, maintenance,
+    Config, Dial, DrainReason, Internet, Overview, PendingClaims, SettledEpoch, maintenance,
     registration,
 };
 
@@ -96,7 +96,7 @@ pub fn start_with(
     let config = Arc::new(config);
     let params = uplink.network().params();
     let credit = CreditRule::new(params, config.limit());
-    let book = ClaimBook::new(id, params, unsaved);
+    let book = PendingClaims::new(id, params, unsaved);
     let sessions = SessionTable::new(Sessions::new(book, credit, archive.channels));
     let earnings = Arc::new(Earnings::new(archive.accounts));
     let status = watch::Sender::<Status>::default();
@@ -254,12 +254,12 @@ impl Relay {
         let Sources { sessions, admission, earnings, .. } = &*self.sources;
         status::change(&self.status, |status| status.drain_reason = Some(DrainReason::Stopping));
         // Claimed at once as well, in case whoever is stopping the relay loses patience.
-        sessions.with(|sessions| sessions.book.flush());
+        sessions.with(|sessions| sessions.claims.flush());
         let _ = timeout(self.drain, self.drained()).await;
         status::change(&self.status, |status| status.is_shut = true);
         wait_until(Self::LAST_RECEIPTS, || admission.clients() == 0).await;
-        sessions.with(|sessions| sessions.book.flush());
-        let is_saved = || sessions.with(|sessions| sessions.book.unsaved().len() == 0);
+        sessions.with(|sessions| sessions.claims.flush());
+        let is_saved = || sessions.with(|sessions| sessions.claims.unsaved().len() == 0);
         if !wait_until(Self::LAST_CLAIMS, is_saved).await {
             tracing::warn!("some receipts are unacknowledged; start the relay again to claim them");
         }

@@ -24,9 +24,9 @@ pub struct ClientSession {
     /// For each unanswered ping, whether the driver asked for it.
     pings: VecDeque<bool>,
     outputs: VecDeque<Output>,
-    is_starved: bool,
+    is_credit_blocked: bool,
     is_draining: bool,
-    is_strained: bool,
+    is_overloaded: bool,
     deliveries: BTreeMap<ChannelId, Signed<Delivery>>,
 }
 
@@ -84,9 +84,9 @@ impl ClientSession {
             offers: VecDeque::new(),
             pings: VecDeque::new(),
             outputs: VecDeque::new(),
-            is_starved: false,
+            is_credit_blocked: false,
             is_draining: false,
-            is_strained: false,
+            is_overloaded: false,
             deliveries: BTreeMap::new(),
         }
     }
@@ -111,7 +111,7 @@ impl ClientSession {
 
     /// Signs for all that is owed, without waiting for more to gather.
     pub fn pay_up(&mut self, now: Instant) {
-        self.payer.hurry();
+        self.payer.flush();
         self.pay(now);
     }
 
@@ -151,12 +151,15 @@ impl ClientSession {
                     self.liveness.handle_payload(now);
                 }
             }
-            FromRelay::Starved(is_starved) => self.is_starved = is_starved,
+            FromRelay::CreditBlocked(is_credit_blocked) => {
+                self.is_credit_blocked = is_credit_blocked
+            }
             FromRelay::Draining => self.is_draining = true,
-            FromRelay::Strained(is_strained) => self.is_strained = is_strained,
+            FromRelay::Overloaded(is_overloaded) => self.is_overloaded = is_overloaded,
             FromRelay::Delivered(delivery) => {
                 self.deliveries.insert(delivery.unverified().channel, delivery);
-                self.deliveries.retain(|&id, _| self.payer.channels().any(|it| it.terms.id == id));
+                self.deliveries
+                    .retain(|&id, _| self.payer.channels().any(|usage| usage.terms.id == id));
             }
             FromRelay::Pong => {
                 let round_trip = self.liveness.handle_pong(now).ok_or(SessionError::Unasked)?;
@@ -165,10 +168,10 @@ impl ClientSession {
                 }
             }
             FromRelay::Ended(ending) => return Err(SessionError::Ended(ending)),
-            FromRelay::Recall(recall) => {
+            FromRelay::Revoke(revoke) => {
                 self.pay_up(now);
-                if self.payer.handle_recall(recall) {
-                    self.send(FromClient::Yield(recall.channel));
+                if self.payer.handle_revoke(revoke) {
+                    self.send(FromClient::Yield(revoke.channel));
                 }
             }
             FromRelay::Returned(channel, Ok(highest)) => {
@@ -225,8 +228,8 @@ impl ClientSession {
     }
 
     /// Whether streams are stuck, or crawl, until another channel is attached.
-    pub fn is_starved(&self) -> bool {
-        self.is_starved
+    pub fn is_credit_blocked(&self) -> bool {
+        self.is_credit_blocked
     }
 
     /// Whether the relay is stopping, and has asked for new streams to go elsewhere.
@@ -235,8 +238,8 @@ impl ClientSession {
     }
 
     /// Whether the relay says that its link is overloaded, so that everything may be late.
-    pub fn is_strained(&self) -> bool {
-        self.is_strained
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded
     }
 
     /// The relay's newest statement of what it has sent. Its signature has not been checked.
@@ -251,7 +254,7 @@ impl ClientSession {
             Ok(highest) => {
                 let total = proved(highest, &network, terms.id)?.max(signed);
                 self.payer.attach(network.id(), key, terms, total);
-                self.is_starved = false;
+                self.is_credit_blocked = false;
                 self.network = Some(network);
                 Ok(total)
             }

@@ -64,7 +64,7 @@ pub(crate) enum Due {
 impl Liveness {
     /// RFC 6298 section 2.4. Under this, one retransmission beneath us would look like silence.
     pub const MIN_TIMEOUT: Duration = Duration::from_secs(1);
-    /// A relay controls its own round trip, and must not gain unbounded patience by it.
+    /// A relay controls its own round trip, and must not gain an unbounded timeout by it.
     pub const MAX_TIMEOUT: Duration = Duration::from_secs(5);
     /// Under the half minute after which the strictest NATs forget a mapping.
     pub const KEEPALIVE: Duration = Duration::from_secs(25);

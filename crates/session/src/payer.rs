@@ -18,13 +18,13 @@ use tollgate_protocol::{ByteCount, ChannelId, ChannelTerms, NetworkId, Receipt, 
 use tollgate_runtime::Instant;
 
 use crate::SessionError;
-use crate::wire::{Payment, Recall};
+use crate::wire::{Payment, Revoke};
 
 /// Counts one connection's bytes and signs for them.
 #[derive(Debug, Default)]
 pub struct Payer {
     /// Spent channels first, then those with money left in the order of their use.
-    purses: VecDeque<Purse>,
+    channels: VecDeque<PayingChannel>,
     unsigned: ByteCount,
     signed: ByteCount,
     sent: ByteCount,
@@ -34,7 +34,7 @@ pub struct Payer {
     counted: Option<(Instant, Instant)>,
     urgent: bool,
     /// When the payments made in a hurry would have been over, had they come one to a pause.
-    hurried_until: Option<Instant>,
+    urgent_until: Option<Instant>,
 }
 
 /// How much of a channel has been used.
@@ -57,7 +57,7 @@ impl ChannelUse {
 
 impl Payer {
     /// A relay checks only so many small receipts. After a run of this many, they come one to a pause.
-    const HURRIES: u32 = 100;
+    const URGENT_BURST: u32 = 100;
     /// A pause this long is taken for the end of a transfer.
     const PAUSE: Duration = Duration::from_millis(40);
     /// The most time's worth of traffic that a relay loses when a client vanishes.
@@ -76,35 +76,41 @@ impl Payer {
         terms: ChannelTerms,
         signed: ByteCount,
     ) {
-        if self.channels().filter(|it| it.remaining().0 == 0).count() >= Self::SPENT_CHANNELS_KEPT {
-            self.purses.pop_front();
+        if self.channels().filter(|usage| usage.remaining().0 == 0).count()
+            >= Self::SPENT_CHANNELS_KEPT
+        {
+            self.channels.pop_front();
         }
         let usage = ChannelUse { terms, signed, superseded: false };
-        self.purses.push_back(Purse { network, key, usage, is_away: false });
+        self.channels.push_back(PayingChannel { network, key, usage, is_revoked: false });
     }
 
     /// Signs no more on a channel until it is returned. It says whether the channel was here.
-    pub fn handle_recall(&mut self, Recall { channel, superseded }: Recall) -> bool {
-        let Some(purse) = self.purse(channel).filter(|it| !it.is_away) else { return false };
-        (purse.is_away, purse.usage.superseded) = (true, superseded);
+    pub fn handle_revoke(&mut self, Revoke { channel, superseded }: Revoke) -> bool {
+        let Some(paying) = self.channel_mut(channel).filter(|paying| !paying.is_revoked) else {
+            return false;
+        };
+        paying.is_revoked = true;
+        paying.usage.superseded = superseded;
         true
     }
 
     /// A channel is back, with this total proved.
     pub fn handle_return(&mut self, channel: ChannelId, total: ByteCount) {
-        if let Some(Purse { usage, is_away, .. }) = self.purse(channel) {
-            (usage.signed, *is_away) = (usage.signed.max(total), false);
+        if let Some(PayingChannel { usage, is_revoked, .. }) = self.channel_mut(channel) {
+            usage.signed = usage.signed.max(total);
+            *is_revoked = false;
         }
     }
 
-    /// Whether something is owed that only a channel which is away can pay.
+    /// Whether something is owed that only a channel which is revoked can pay.
     pub fn awaits_turn(&self) -> bool {
         self.unsigned.0 > 0 && !self.can_sign() && self.left().0 > 0
     }
 
     /// Stops using a channel.
     pub fn detach(&mut self, channel: ChannelId) {
-        self.purses.retain(|purse| purse.usage.terms.id != channel);
+        self.channels.retain(|paying| paying.usage.terms.id != channel);
     }
 
     /// The application took these bytes from a stream.
@@ -129,8 +135,8 @@ impl Payer {
     }
 
     /// Makes whatever is owed due at once, because the session or a channel is ending.
-    pub fn hurry(&mut self) {
-        self.hurried_until = None;
+    pub fn flush(&mut self) {
+        self.urgent_until = None;
         self.handle_end();
     }
 
@@ -147,8 +153,9 @@ impl Payer {
             return Some(oldest);
         }
         if self.urgent {
-            let allowed =
-                self.hurried_until.and_then(|it| it.checked_sub(Self::HURRIES * Self::PAUSE));
+            let allowed = self
+                .urgent_until
+                .and_then(|until| until.checked_sub(Self::URGENT_BURST * Self::PAUSE));
             return Some(allowed.map_or(oldest, |allowed| allowed.max(oldest)));
         }
         Some((oldest + Self::LONGEST_WAIT).min(newest + Self::PAUSE))
@@ -158,33 +165,37 @@ impl Payer {
     pub fn poll_payment(&mut self, now: Instant) -> Option<Payment> {
         self.poll_timeout().filter(|due| *due <= now)?;
         if self.urgent {
-            self.hurried_until =
-                Some(self.hurried_until.map_or(now, |it| it.max(now)) + Self::PAUSE);
+            self.urgent_until =
+                Some(self.urgent_until.map_or(now, |until| until.max(now)) + Self::PAUSE);
         }
         let mut receipts = Vec::new();
-        for purse in self.purses.iter_mut().filter(|purse| !purse.is_away) {
-            let part = self.unsigned.min(purse.usage.remaining());
+        for paying in self.channels.iter_mut().filter(|paying| !paying.is_revoked) {
+            let part = self.unsigned.min(paying.usage.remaining());
             if part.0 > 0 {
-                purse.usage.signed += part;
+                paying.usage.signed += part;
                 self.unsigned -= part;
                 self.signed += part;
-                receipts.push(purse.receipt());
+                receipts.push(paying.receipt());
             }
         }
         if self.unsigned.0 == 0 {
-            (self.counted, self.urgent) = (None, false);
+            self.counted = None;
+            self.urgent = false;
         }
         Some(Payment { receipts, taken: std::mem::take(&mut self.taken).into_iter().collect() })
     }
 
     /// The channels in use, after the last few that were spent.
     pub fn channels(&self) -> impl Iterator<Item = ChannelUse> {
-        self.purses.iter().map(|purse| purse.usage)
+        self.channels.iter().map(|paying| paying.usage)
     }
 
     /// The newest receipt of a channel.
     pub fn receipt(&self, channel: ChannelId) -> Option<Receipt> {
-        self.purses.iter().find(|purse| purse.usage.terms.id == channel).map(Purse::receipt)
+        self.channels
+            .iter()
+            .find(|paying| paying.usage.terms.id == channel)
+            .map(PayingChannel::receipt)
     }
 
     /// What the channels can pay for beyond what has been counted.
@@ -197,16 +208,18 @@ impl Payer {
         self.sent - self.forwarded
     }
 
-    fn purse(&mut self, channel: ChannelId) -> Option<&mut Purse> {
-        self.purses.iter_mut().find(|purse| purse.usage.terms.id == channel)
+    fn channel_mut(&mut self, channel: ChannelId) -> Option<&mut PayingChannel> {
+        self.channels.iter_mut().find(|paying| paying.usage.terms.id == channel)
     }
 
     fn can_sign(&self) -> bool {
-        self.purses.iter().any(|purse| !purse.is_away && purse.usage.remaining().0 > 0)
+        self.channels.iter().any(|paying| !paying.is_revoked && paying.usage.remaining().0 > 0)
     }
 
     fn left(&self) -> ByteCount {
-        self.channels().map(|it| it.remaining()).fold(ByteCount::ZERO, ByteCount::saturating_add)
+        self.channels()
+            .map(|usage| usage.remaining())
+            .fold(ByteCount::ZERO, ByteCount::saturating_add)
     }
 
     fn count(&mut self, bytes: ByteCount, now: Instant) {
@@ -218,14 +231,14 @@ impl Payer {
 }
 
 #[derive(Debug)]
-struct Purse {
+struct PayingChannel {
     network: NetworkId,
     key: SecretKey,
     usage: ChannelUse,
-    is_away: bool,
+    is_revoked: bool,
 }
 
-impl Purse {
+impl PayingChannel {
     fn receipt(&self) -> Receipt {
         *Receipt::sign(self.network, &self.key, self.usage.signed)
     }

@@ -105,7 +105,7 @@ pub enum FromClient {
     Release(ChannelId),
     /// Asks for a [`FromRelay::Pong`], which comes after the answers to all that was said before.
     Ping,
-    /// Answers a [`FromRelay::Recall`]: nothing more is signed on this channel until it is returned.
+    /// Answers a [`FromRelay::Revoke`]: nothing more is signed on this channel until it is returned.
     Yield(ChannelId),
 }
 
@@ -140,7 +140,7 @@ pub enum FromRelay {
     /// All the client's payload that has been passed on over this connection.
     Forwarded(ByteCount),
     /// Whether streams are stuck for want of credit, which another channel would bring.
-    Starved(bool),
+    CreditBlocked(bool),
     /// The relay is stopping: open streams may finish, and new ones should go elsewhere.
     Draining,
     /// Answers each [`FromClient::Ping`].
@@ -148,18 +148,18 @@ pub enum FromRelay {
     /// The last word.
     Ended(Ending),
     /// Another copy of the wallet needs a turn with a channel.
-    Recall(Recall),
+    Revoke(Revoke),
     /// Answers each [`FromClient::Yield`], when it is this connection's turn again.
     Returned(ChannelId, Result<Highest, Rejection>),
     /// Whether its link is overloaded, so that everything may be late. It is said before any pong.
-    Strained(bool),
+    Overloaded(bool),
     /// How much it has sent, for a client that must prove that it made a probe.
     Delivered(Signed<Delivery>),
 }
 
 /// Asks for a [`FromClient::Yield`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Recall {
+pub struct Revoke {
     /// Which channel.
     pub channel: ChannelId,
     /// A newer connection has it, so this one should get another when it can. If both did, copies

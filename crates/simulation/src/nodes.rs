@@ -137,7 +137,7 @@ impl Launch {
         let record = self.record.clone();
         hooks.left = Some(Arc::new(move |relay, why| {
             left.lock().insert(relay);
-            record.lock().handle_departure(relay, why);
+            record.lock().handle_session_failure(relay, why);
         }));
         hooks.signed = Some(self.observer(Some(user)));
         hooks

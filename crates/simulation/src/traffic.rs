@@ -116,9 +116,9 @@ impl Applications {
         let count = |bytes| self.record.lock().users[self.user].uploaded += bytes as u64;
         count(size_of_val(&request));
         send(&mut connection, id, up, count).await?;
-        let impatience =
+        let silence_limit =
             (self.bug == Some(Bug::ClientIsImpatient)).then_some(Duration::from_secs(2));
-        let received = receive(&mut connection, id, down, &self.record, impatience).await;
+        let received = receive(&mut connection, id, down, &self.record, silence_limit).await;
         if received.as_ref().is_err_and(|error| error.to_string() == ENDED_EARLY) {
             let detail = format!("transfer {id} was cut short, and looked complete");
             self.record.lock().violate(Property::Integrity, detail);

@@ -139,7 +139,8 @@ impl Validators {
     fn make_block(&self, state: &mut State) {
         let (mut transactions, submitters): (Vec<_>, Vec<_>) = state.mempool.drain(..).unzip();
         let beacon = state.ledger.awaited_beacon();
-        transactions.extend(beacon.map(|it| Transaction::Beacon(self.authority.certify(it))));
+        transactions
+            .extend(beacon.map(|beacon| Transaction::Beacon(self.authority.certify(beacon))));
         let height = state.ledger.checkpoint().map_or(1, |last| last.height + 1);
         let founders = &self.network().genesis().validators;
         let executed = state.ledger.execute(&Block {

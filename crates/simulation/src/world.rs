@@ -173,11 +173,9 @@ impl World {
             let time = tick * (now().as_nanos() / tick.as_nanos() + 1) as u32;
             libc_overrides::set_now(time);
             self.network.lock().advance_to(time);
-            let is_everyones_turn = is_multiple(time, QUIET_TICK);
+            let runs_everyone = is_multiple(time, QUIET_TICK);
             for Member { machine, .. } in self.members.values_mut() {
-                if is_everyones_turn
-                    || self.network.lock().last_woken(machine.id) + QUIET_TICK > time
-                {
+                if runs_everyone || self.network.lock().last_woken(machine.id) + QUIET_TICK > time {
                     machine.step();
                 }
             }

@@ -23,7 +23,10 @@ fn reports(arguments: &[&str]) -> Vec<Value> {
 #[test]
 fn a_seed_replays_exactly_with_or_without_logs_and_another_seed_differs() {
     let digests = || -> Vec<_> {
-        reports(&["0..8"]).iter().map(|it| it["digest"].as_str().unwrap().to_owned()).collect()
+        reports(&["0..8"])
+            .iter()
+            .map(|report| report["digest"].as_str().unwrap().to_owned())
+            .collect()
     };
     let mut first = digests();
     assert_eq!(first, digests());
@@ -59,7 +62,11 @@ fn under_random_faults_no_seed_loses_money_or_bytes_and_under_3_percent_stall() 
 fn assert_found(bug: &str, property: &str) {
     let breaks = |arguments: &[&str]| {
         let report = &reports(arguments)[0];
-        report["violations"].as_array().unwrap().iter().any(|it| it["property"] == property)
+        report["violations"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|violation| violation["property"] == property)
     };
     let mut seeds = (0..100).map(|seed| seed.to_string());
     let is_found = seeds.any(|seed| breaks(&[&seed, "--plant", bug]) && !breaks(&[&seed]));

@@ -57,11 +57,11 @@ pub struct Status {
     /// What has been written to streams, and not yet passed on by the relay.
     pub backlog: ByteCount,
     /// Streams are stuck, or crawl, until another channel is attached.
-    pub starved: bool,
+    pub credit_blocked: bool,
     /// The relay is stopping, and new streams should go elsewhere.
     pub draining: bool,
     /// The relay says that its link is overloaded, so everything may be late.
-    pub strained: bool,
+    pub overloaded: bool,
     /// The connection has broken, and the tunnel waits to be [resumed](Tunnel::resume).
     pub broken: bool,
     /// How promptly the relay answers.
@@ -231,9 +231,9 @@ impl Tunnel {
             channels: session.payer().channels().collect(),
             remaining: session.payer().remaining(),
             backlog: session.payer().backlog(),
-            starved: session.is_starved(),
+            credit_blocked: session.is_credit_blocked(),
             draining: session.is_draining(),
-            strained: session.is_strained(),
+            overloaded: session.is_overloaded(),
             broken: self.driver.link.legs.is_broken(),
             responsiveness: session.responsiveness(),
             ended: ended.clone(),

@@ -12,7 +12,7 @@ use tollgate_wallet::ChannelSize;
 
 /// One client's spending at one relay.
 #[derive(Clone, Debug)]
-pub struct Budget {
+pub struct TopUpPolicy {
     first: ChannelSize,
     epoch: Duration,
     used: u64,
@@ -22,7 +22,7 @@ pub struct Budget {
     usual: f64,
 }
 
-impl Budget {
+impl TopUpPolicy {
     /// Several times what an opening takes through a slow relay.
     const OPENING: Duration = Duration::from_secs(8);
     const EPOCHS_WITHOUT_LEDGER: f64 = 3.0;
@@ -86,14 +86,15 @@ mod tests {
 
     /// The sizes opened, and the ticks spent stalled, when an opening takes two seconds.
     fn download(rate: Rate, ticks: u32) -> (Vec<ChannelSize>, u32) {
-        let mut budget = Budget::new(ChannelSize::FIRST, EPOCH);
+        let mut budget = TopUpPolicy::new(ChannelSize::FIRST, EPOCH);
         let mut left = ChannelSize::FIRST.value().buys();
         let mut opening = None::<(u32, ChannelSize)>;
         let mut sizes = Vec::new();
         let mut stalled = 0;
         for tick in 0..ticks {
-            left +=
-                opening.take_if(|it| it.0 == tick).map_or(ByteCount(0), |it| it.1.value().buys());
+            left += opening
+                .take_if(|(due, _)| *due == tick)
+                .map_or(ByteCount(0), |(_, size)| size.value().buys());
             let carried = rate.over_ms(100).min(left);
             stalled += u32::from(carried < rate.over_ms(100));
             left -= carried;
@@ -117,7 +118,7 @@ mod tests {
 
     #[test]
     fn one_receipt_that_is_seen_at_once_is_not_taken_for_a_fast_link() {
-        let mut budget = Budget::new(ChannelSize::FIRST, EPOCH);
+        let mut budget = TopUpPolicy::new(ChannelSize::FIRST, EPOCH);
         budget.record(ByteCount(500_000), Duration::ZERO);
         assert!(budget.speed() <= Rate::mbps(4));
     }
@@ -129,7 +130,8 @@ mod tests {
 
     #[test]
     fn a_small_wallet_starts_small() {
-        let first = |free| Budget::first_size(ChannelSize::FIRST, Amount(free)).value().0 >> 20;
+        let first =
+            |free| TopUpPolicy::first_size(ChannelSize::FIRST, Amount(free)).value().0 >> 20;
         assert_eq!([0, 10 << 20, 100 << 20, 500 << 20, 1 << 40].map(first), [1, 1, 4, 16, 64]);
     }
 }

@@ -16,9 +16,9 @@ use tollgate_uplink::CallError;
 use tollgate_wallet::{Change, ChannelSize, Wallet, WalletError};
 
 use super::Paths;
-use super::budget::Budget;
+use super::budget::TopUpPolicy;
 use crate::treasury::Treasury;
-use crate::{Departure, Session};
+use crate::{FailureReason, Session};
 
 /// The open channels to a session's relay that have money left and are not attached, oldest first.
 fn spare_channels(wallet: &Wallet, session: &Session) -> Vec<Funding> {
@@ -51,27 +51,27 @@ fn newly_signed(before: &[ChannelUse], after: &[ChannelUse]) -> ByteCount {
     signed
 }
 
-pub(super) struct Treasurer<'a> {
+pub(super) struct ChannelFunder<'a> {
     id: SessionId,
     session: &'a Session,
     paths: &'a Paths,
     treasury: &'a Treasury,
     wallet: &'a Wallet,
     epoch: Duration,
-    budget: Budget,
+    budget: TopUpPolicy,
     /// The tunnel's channels at the last look.
     seen: Vec<ChannelUse>,
     seen_at: Instant,
     /// Bytes have been carried since a channel was last found to need renewal.
     has_traffic: bool,
     /// Channels added only because the relay said that its credit window was shut.
-    pleas: u32,
+    credit_top_ups: u32,
 }
 
-impl<'a> Treasurer<'a> {
+impl<'a> ChannelFunder<'a> {
     /// A channel this close to expiry no longer counts towards the reserve.
     const LAST_EPOCHS: u64 = 2;
-    const MAX_PLEAS: u32 = 3;
+    const MAX_CREDIT_TOP_UPS: u32 = 3;
 
     pub fn new(
         id: SessionId,
@@ -88,16 +88,16 @@ impl<'a> Treasurer<'a> {
             treasury,
             wallet,
             epoch,
-            budget: Budget::new(treasury.first_size(), epoch),
+            budget: TopUpPolicy::new(treasury.first_size(), epoch),
             seen: Vec::new(),
             seen_at: Instant::now(),
             has_traffic: false,
-            pleas: 0,
+            credit_top_ups: 0,
         }
     }
 
     /// Runs until the session cannot be kept in funds.
-    pub async fn run(mut self) -> Result<std::convert::Infallible, Departure> {
+    pub async fn run(mut self) -> Result<std::convert::Infallible, FailureReason> {
         self.attach_spares().await?;
         loop {
             let status = self.session.tunnel().status();
@@ -123,8 +123,9 @@ impl<'a> Treasurer<'a> {
         self.seen.clone_from(&status.channels);
         self.seen_at = Instant::now();
         self.has_traffic |= carried.0 > 0;
-        if !status.starved {
-            self.pleas = self.pleas.saturating_sub(u32::from(carried.0 >= 1 << 20));
+        if !status.credit_blocked {
+            self.credit_top_ups =
+                self.credit_top_ups.saturating_sub(u32::from(carried.0 >= 1 << 20));
         }
     }
 
@@ -132,14 +133,15 @@ impl<'a> Treasurer<'a> {
     async fn wait(&mut self, status: &Status) {
         let tunnel = self.session.tunnel();
         let before = status.remaining.0;
-        let stirred = |now: &Status| now.remaining.0 < before || now.starved != status.starved;
+        let has_changed =
+            |now: &Status| now.remaining.0 < before || now.credit_blocked != status.credit_blocked;
         // An unfunded session looks often, for an opening that finished without anyone waiting.
         let longest = if before == 0 { Liveness::MAX_TIMEOUT } else { self.epoch / 2 };
-        if timeout(longest, tunnel.wait_for(stirred)).await.is_ok() {
+        if timeout(longest, tunnel.wait_for(has_changed)).await.is_ok() {
             // The idle time before a burst is no part of its speed.
             self.budget.record(ByteCount::ZERO, self.seen_at.elapsed());
             self.seen_at = Instant::now();
-            let step = |now: &Status| now.remaining.0 <= before - before / 8 || now.starved;
+            let step = |now: &Status| now.remaining.0 <= before - before / 8 || now.credit_blocked;
             timeout(Liveness::MIN_TIMEOUT / 2, tunnel.wait_for(step)).await.ok();
         }
         if tunnel.status().ended.is_some() {
@@ -153,7 +155,7 @@ impl<'a> Treasurer<'a> {
         let lasting: ByteCount = lasting.map(ChannelUse::remaining).sum();
         let reserve = self.budget.reserve(self.wallet.balance().free());
         self.has_traffic &= !live().any(|channel| self.is_passing(channel));
-        let is_short = lasting.min(status.remaining) < reserve || status.starved;
+        let is_short = lasting.min(status.remaining) < reserve || status.credit_blocked;
         let has_room = live().count() < wire::MAX_CHANNELS - 1;
         let cause = if self.has_traffic { Shortage::Traffic } else { Shortage::Upkeep };
         (is_short && has_room).then_some(cause)
@@ -186,7 +188,7 @@ impl<'a> Treasurer<'a> {
 
     /// Offers the channels that the wallet already has, all in one round trip, and says whether
     /// there were any.
-    async fn attach_spares(&mut self) -> Result<bool, Departure> {
+    async fn attach_spares(&mut self) -> Result<bool, FailureReason> {
         let status = self.session.tunnel().status();
         let live = status.channels.iter().filter(|channel| channel.remaining().0 > 0);
         let mut spares = spare_channels(self.wallet, self.session);
@@ -200,28 +202,32 @@ impl<'a> Treasurer<'a> {
         let is_gone = |error: &_| {
             matches!(error, TunnelError::Rejected(Rejection::Closed | Rejection::Expired))
         };
-        if let Some(error) = verdicts.into_iter().filter_map(Result::err).find(|it| !is_gone(it)) {
+        if let Some(error) =
+            verdicts.into_iter().filter_map(Result::err).find(|error| !is_gone(error))
+        {
             self.carry_on_or(error.into()).await?;
         }
         Ok(has_offered)
     }
 
-    async fn add_channel(&mut self, status: &Status) -> Result<(), Departure> {
+    async fn add_channel(&mut self, status: &Status) -> Result<(), FailureReason> {
         let free = self.wallet.balance().free();
-        let is_plea = status.starved && status.remaining >= self.budget.reserve(free);
-        if is_plea && self.pleas >= Self::MAX_PLEAS {
-            return self.carry_on_or(Departure::Unfunded).await;
+        let is_credit_top_up =
+            status.credit_blocked && status.remaining >= self.budget.reserve(free);
+        if is_credit_top_up && self.credit_top_ups >= Self::MAX_CREDIT_TOP_UPS {
+            return self.carry_on_or(FailureReason::Unfunded).await;
         }
         // If the ledger is slow the spend goes on without us, and the next try takes it up.
-        let opened = waking_timeout(3 * Liveness::MAX_TIMEOUT, self.open(status, is_plea)).await;
+        let opened =
+            waking_timeout(3 * Liveness::MAX_TIMEOUT, self.open(status, is_credit_top_up)).await;
         let opened = opened.unwrap_or(Err(WalletError::Ledger(RpcError::Unreachable.into())));
         self.paths.record_opening(self.id, opened.as_ref().err());
         match opened {
             Ok(funding) => {
-                self.pleas += u32::from(is_plea);
+                self.credit_top_ups += u32::from(is_credit_top_up);
                 if status.channels.is_empty() {
                     // Only now is it known what the wallet holds.
-                    self.budget = Budget::new(self.treasury.first_size(), self.epoch);
+                    self.budget = TopUpPolicy::new(self.treasury.first_size(), self.epoch);
                 }
                 match self.session.attach(funding).await {
                     Ok(_) => self.paths.clear_trouble(self.id),
@@ -234,15 +240,15 @@ impl<'a> Treasurer<'a> {
                 Ok(())
             }
             Err(_) if status.channels.is_empty() && !is_refusal(&opened) => Ok(()),
-            Err(WalletError::Empty { .. }) => self.carry_on_or(Departure::Unfunded).await,
-            Err(_) if is_refusal(&opened) => self.carry_on_or(Departure::NoLedger).await,
+            Err(WalletError::Empty { .. }) => self.carry_on_or(FailureReason::Unfunded).await,
+            Err(_) if is_refusal(&opened) => self.carry_on_or(FailureReason::NoLedger).await,
             Err(_) => Ok(()),
         }
     }
 
-    async fn open(&self, status: &Status, is_plea: bool) -> Result<Funding, WalletError> {
+    async fn open(&self, status: &Status, is_credit_top_up: bool) -> Result<Funding, WalletError> {
         let free = self.wallet.balance().free();
-        let size = if status.channels.is_empty() || is_plea {
+        let size = if status.channels.is_empty() || is_credit_top_up {
             self.treasury.ready().await?
         } else {
             self.budget.next_size(free)
@@ -256,7 +262,7 @@ impl<'a> Treasurer<'a> {
     }
 
     /// No channel can be added for now. The session ends only if it is stuck without one.
-    async fn carry_on_or(&self, departure: Departure) -> Result<(), Departure> {
+    async fn carry_on_or(&self, departure: FailureReason) -> Result<(), FailureReason> {
         let before = self.session.tunnel().status();
         if before.channels.is_empty() {
             return Err(departure);
@@ -264,7 +270,7 @@ impl<'a> Treasurer<'a> {
         // The last bytes that were paid for are still on their way to applications, and a window that
         // is only worn grows back as it is used.
         sleep(before.responsiveness.timeout).await;
-        let is_stuck = before.remaining.0 == 0 || before.starved;
+        let is_stuck = before.remaining.0 == 0 || before.credit_blocked;
         if is_stuck && self.session.tunnel().status().remaining == before.remaining {
             return Err(departure);
         }

@@ -19,23 +19,23 @@ use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use tollgate_protocol::{ByteCount, Network, RelayId};
 use tollgate_session::paths::{
-    Assignment, Candidate, ConnectionEvent, Destination, Discovery, Fault, Pool, SessionId,
+    Assignment, Candidate, ConnectionEvent, Destination, Discovery, EndCause, Pool, SessionId,
     Settings, Shortage, WaiterId,
 };
 use tollgate_transport::{Leg, Tunnel};
 use tollgate_wallet::{Wallet, WalletError};
 
 pub(crate) use self::supervisor::Supervisor;
-use crate::relays::roster::Roster;
+use crate::relays::roster::RelayTable;
 use crate::{
-    Config, ConnectError, Departure, Hooks, HopStatus, PathStatus, Session, Stall, Status,
+    Config, ConnectError, FailureReason, Hooks, HopStatus, PathStatus, Session, Stall, Status,
     choice_weight,
 };
 
 /// A client's paths. Its lock is taken before the roster's, and no hook but `pull` runs under it.
 pub(crate) struct Paths {
     state: Mutex<State>,
-    pub roster: Arc<Mutex<Roster>>,
+    pub roster: Arc<Mutex<RelayTable>>,
     pub roster_changed: Notify,
     /// A prepaid relay was not found at its address.
     pub relay_missed: Notify,
@@ -68,7 +68,7 @@ struct Hop {
     /// What an attempt to resume a session has made.
     leg: Option<Leg>,
     received: Arc<AtomicU64>,
-    order: watch::Sender<Order>,
+    command: watch::Sender<Command>,
     /// The pool has granted an opening, which has not begun yet.
     may_open: bool,
     /// The tasks of the sessions that run through it.
@@ -88,7 +88,7 @@ struct FirstHop {
 
 /// What a session's task is to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Order {
+enum Command {
     Connect,
     Serve,
     /// Pay what is owed, and hang up.
@@ -103,7 +103,7 @@ impl Paths {
     pub fn new(
         config: &Config,
         network: &Network,
-        roster: Arc<Mutex<Roster>>,
+        roster: Arc<Mutex<RelayTable>>,
         hooks: &Hooks,
     ) -> Self {
         let settings = Settings {
@@ -324,25 +324,25 @@ impl Paths {
     }
 
     /// A session or an attempt has ended, and not by the pool's choice.
-    fn end(&self, id: SessionId, why: &Departure) {
+    fn end(&self, id: SessionId, why: &FailureReason) {
         let (relay, is_blamed) = {
             let mut state = self.state.lock();
             let Some(hop) = state.hops.remove(&id) else { return };
             tracing::debug!(?id, %why, "a session ended");
             hop.stop(match why {
-                Departure::Failed(_) => Order::Abort,
-                _ if why.fault() == Fault::Cheated => Order::Release,
-                _ => Order::Close,
+                FailureReason::Failed(_) => Command::Abort,
+                _ if why.cause() == EndCause::Cheated => Command::Release,
+                _ => Command::Close,
             });
-            (hop.relay, state.pool.handle_ended(id, why.fault(), Instant::now()))
+            (hop.relay, state.pool.handle_ended(id, why.cause(), Instant::now()))
         };
         if is_blamed {
-            self.record_departure(relay, why);
+            self.record_session_failure(relay, why);
         }
         self.wake();
     }
 
-    fn record_departure(&self, relay: RelayId, why: &Departure) {
+    fn record_session_failure(&self, relay: RelayId, why: &FailureReason) {
         tracing::info!("relay {relay:.8}: {why}");
         let is_prepaid = {
             let mut state = self.state.lock();
@@ -354,7 +354,7 @@ impl Paths {
             .known
             .relays
             .entry(relay)
-            .and_modify(|it| it.avoided = Some(why.clone()));
+            .and_modify(|entry| entry.avoided = Some(why.clone()));
         if is_prepaid && why.may_have_moved() {
             self.relay_missed.notify_one();
         }
@@ -369,12 +369,12 @@ impl Hop {
         Some(self.session.as_ref()?.tunnel().status())
     }
 
-    fn stop(&self, order: Order) {
+    fn stop(&self, command: Command) {
         // Not left to the task, since the relay's channels may be attached elsewhere at once.
-        if let Some(session) = self.session.as_ref().filter(|_| order == Order::Abort) {
+        if let Some(session) = self.session.as_ref().filter(|_| command == Command::Abort) {
             session.tunnel().abort();
         }
-        self.order.send_replace(order);
+        self.command.send_replace(command);
     }
 }
 
@@ -421,7 +421,7 @@ impl Slot {
     }
 
     pub fn reject(&self) {
-        self.paths.end(self.path(), &Departure::BadData);
+        self.paths.end(self.path(), &FailureReason::BadData);
     }
 }
 

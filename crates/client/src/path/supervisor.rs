@@ -16,11 +16,11 @@ use tollgate_session::paths::{
 use tollgate_transport::{Ending, Leg, Link, Options, Status, Target, Tunnel, TunnelError};
 use tollgate_wallet::Change;
 
-use super::fund::{self, Treasurer};
-use super::{FirstHop, Hop, Order, Paths, State, Way};
+use super::fund::{self, ChannelFunder};
+use super::{Command, FirstHop, Hop, Paths, State, Way};
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
-use crate::{Access, Departure, Session};
+use crate::{Access, FailureReason, Session};
 
 pub(crate) struct Supervisor {
     pub paths: Arc<Paths>,
@@ -32,13 +32,13 @@ pub(crate) struct Supervisor {
 
 impl Supervisor {
     pub async fn run(self: Arc<Self>) {
-        let mut carriers = BTreeMap::new();
+        let mut session_routes = BTreeMap::new();
         let mut saved = Instant::now();
         loop {
             // Epochs pass, and abandoned spends finish, without anyone saying so.
             let latest = Instant::now() + Liveness::KEEPALIVE;
             let deadline = self.plan(&mut saved).map_or(latest, |deadline| deadline.min(latest));
-            self.update_carriers(&mut carriers);
+            self.update_session_routes(&mut session_routes);
             self.paths.planned.send_replace(());
             let soon = async {
                 self.paths.wake_soon.notified().await;
@@ -79,7 +79,7 @@ impl Supervisor {
         let deadline = state.pool.poll_timeout();
         drop(state);
         for (relay, why) in departures {
-            self.paths.record_departure(relay, &why);
+            self.paths.record_session_failure(relay, &why);
         }
         deadline
     }
@@ -103,7 +103,7 @@ impl Supervisor {
         self: &Arc<Self>,
         action: Action,
         hops: &mut BTreeMap<SessionId, Hop>,
-    ) -> Option<(RelayId, Departure)> {
+    ) -> Option<(RelayId, FailureReason)> {
         tracing::debug!(?action);
         match action {
             Action::Connect { session, relay, via, resumes } => {
@@ -116,33 +116,35 @@ impl Supervisor {
                 *hop.way.lock() = attempt.way.lock().take();
                 hop.session.as_ref()?.tunnel().resume(attempt.leg?);
             }
-            Action::Attach(id) => drop(hops.get(&id)?.order.send_replace(Order::Serve)),
+            Action::Attach(id) => drop(hops.get(&id)?.command.send_replace(Command::Serve)),
             Action::OpenChannel(id) => hops.get_mut(&id)?.may_open = true,
             Action::Ping(id) => {
                 drop(hops.get(&id)?.session.as_ref()?.tunnel().ping().now_or_never())
             }
             Action::Close(id, closing) => {
                 let hop = hops.remove(&id)?;
-                let (order, why) = match closing {
-                    Closing::Unneeded => (Order::Close, None),
-                    Closing::Stale => (Order::Abort, None),
+                let (command, why) = match closing {
+                    Closing::Unneeded => (Command::Close, None),
+                    Closing::Stale => (Command::Abort, None),
                     Closing::Silent if hop.status().is_some_and(|status| status.broken) => {
                         let error = TunnelError::Broken("it could not be reached again".into());
-                        (Order::Abort, Some(error.into()))
+                        (Command::Abort, Some(error.into()))
                     }
-                    Closing::Silent => (Order::Abort, Some(TunnelError::Silent.into())),
-                    Closing::Slow => (Order::Close, Some(Departure::Slow)),
-                    Closing::Failing(stall) => (Order::Close, Some(Departure::Stalling(stall))),
-                    Closing::Draining => (Order::Close, Some(Departure::Draining)),
+                    Closing::Silent => (Command::Abort, Some(TunnelError::Silent.into())),
+                    Closing::Slow => (Command::Close, Some(FailureReason::Slow)),
+                    Closing::Failing(stall) => {
+                        (Command::Close, Some(FailureReason::Stalling(stall)))
+                    }
+                    Closing::Draining => (Command::Close, Some(FailureReason::Draining)),
                     Closing::Reassigned => {
                         tracing::warn!(
                             "every known exit has seen this device's address, so {:.8} is used anyway",
                             hop.relay
                         );
-                        (Order::Release, None)
+                        (Command::Release, None)
                     }
                 };
-                hop.stop(order);
+                hop.stop(command);
                 return Some((hop.relay, why?));
             }
         }
@@ -166,19 +168,19 @@ impl Supervisor {
     }
 
     /// Sends ledger requests through the direct sessions that answer.
-    fn update_carriers(&self, carriers: &mut BTreeMap<SessionId, Tunnel>) {
+    fn update_session_routes(&self, session_routes: &mut BTreeMap<SessionId, Tunnel>) {
         let current: BTreeMap<_, _> = {
             let state = self.paths.state.lock();
             let tunnel = |id| Some((id, state.hops.get(&id)?.session.as_ref()?.tunnel().clone()));
-            state.pool.carriers().filter_map(tunnel).collect()
+            state.pool.direct_sessions().filter_map(tunnel).collect()
         };
-        for (_, gone) in carriers.iter().filter(|(id, _)| !current.contains_key(id)) {
-            self.access.remove_carrier(gone.relay());
+        for (_, gone) in session_routes.iter().filter(|(id, _)| !current.contains_key(id)) {
+            self.access.remove_session_route(gone.relay());
         }
-        for (_, new) in current.iter().filter(|(id, _)| !carriers.contains_key(id)) {
-            self.access.add_carrier(new);
+        for (_, new) in current.iter().filter(|(id, _)| !session_routes.contains_key(id)) {
+            self.access.add_session_route(new);
         }
-        *carriers = current;
+        *session_routes = current;
     }
 
     /// Spawns a session's task.
@@ -190,10 +192,10 @@ impl Supervisor {
         resumes: Option<SessionId>,
         hops: &BTreeMap<SessionId, Hop>,
     ) -> Hop {
-        let (order, orders) = watch::channel(Order::Connect);
+        let (command, commands) = watch::channel(Command::Connect);
         let dependents = TaskTracker::new();
         let contact =
-            self.paths.roster.lock().known.relays.get(&relay).map(|it| it.contact.clone());
+            self.paths.roster.lock().known.relays.get(&relay).map(|entry| entry.contact.clone());
         let first = via.and_then(|id| {
             let hop = hops.get(&id)?;
             Some(FirstHop {
@@ -210,7 +212,7 @@ impl Supervisor {
             supervisor: self.clone(),
             id,
             way: way.clone(),
-            orders,
+            commands,
             dependents: dependents.clone(),
         };
         self.tasks.spawn(async move {
@@ -221,7 +223,7 @@ impl Supervisor {
             }
         });
         let received = Arc::default();
-        Hop { relay, way, session: None, leg: None, received, order, may_open: false, dependents }
+        Hop { relay, way, session: None, leg: None, received, command, may_open: false, dependents }
     }
 }
 
@@ -230,7 +232,7 @@ struct SessionTask {
     supervisor: Arc<Supervisor>,
     id: SessionId,
     way: Way,
-    orders: watch::Receiver<Order>,
+    commands: watch::Receiver<Command>,
     dependents: TaskTracker,
 }
 
@@ -250,8 +252,8 @@ impl SessionTask {
         // An exit's last words go through its first hop, so it hangs up first.
         self.dependents.close();
         self.dependents.wait().await;
-        let order = *self.orders.borrow();
-        if order == Order::Release || (order == Order::Serve && tasks.is_leaving()) {
+        let command = *self.commands.borrow();
+        if command == Command::Release || (command == Command::Serve && tasks.is_leaving()) {
             fund::gather(&treasury.wallet, &session).await;
             session.release(Change::Notes).await;
         } else {
@@ -307,19 +309,20 @@ impl SessionTask {
         }
     }
 
-    async fn serve(&self, session: &Session) -> Departure {
+    async fn serve(&self, session: &Session) -> FailureReason {
         let Supervisor { paths, treasury, .. } = &*self.supervisor;
         let funding = async {
-            self.orders.clone().wait_for(|order| *order == Order::Serve).await.ok();
-            Treasurer::new(self.id, session, paths, treasury).run().await
+            self.commands.clone().wait_for(|command| *command == Command::Serve).await.ok();
+            ChannelFunder::new(self.id, session, paths, treasury).run().await
         };
         let why = tokio::select! {
             biased;
             error = self.watch(session.tunnel()) => error.into(),
             Err(why) = funding => why,
         };
-        if let Departure::Failed(TunnelError::Ended(Ending::Superseded(id) | Ending::Expired(id))) =
-            why
+        if let FailureReason::Failed(TunnelError::Ended(
+            Ending::Superseded(id) | Ending::Expired(id),
+        )) = why
             && session.tunnel().receipt(id).is_some()
         {
             // If too many copies of this wallet share the channel, coming back would push one out.
@@ -332,8 +335,13 @@ impl SessionTask {
     async fn watch(&self, tunnel: &Tunnel) -> TunnelError {
         let gist = |status: &Status| {
             let is_funded = status.remaining.0 > 0;
-            let flags =
-                [is_funded, status.starved, status.broken, status.draining, status.strained];
+            let flags = [
+                is_funded,
+                status.credit_blocked,
+                status.broken,
+                status.draining,
+                status.overloaded,
+            ];
             (status.responsiveness, flags)
         };
         let mut seen = None;
@@ -347,7 +355,7 @@ impl SessionTask {
         }
     }
 
-    fn fail(&self, why: Departure) {
+    fn fail(&self, why: FailureReason) {
         // An attempt fails with its first hop through no fault of its own.
         if let Some((id, first)) = self.first_hop()
             && let Some(error) = first.tunnel().status().ended
@@ -358,10 +366,10 @@ impl SessionTask {
     }
 
     async fn until_stopped<T>(&self, work: impl Future<Output = T>) -> Option<T> {
-        let mut orders = self.orders.clone();
+        let mut commands = self.commands.clone();
         tokio::select! {
             biased;
-            _ = orders.wait_for(|order| *order > Order::Serve) => None,
+            _ = commands.wait_for(|command| *command > Command::Serve) => None,
             () = self.supervisor.tasks.stopping.cancelled() => None,
             outcome = work => Some(outcome),
         }
@@ -374,9 +382,9 @@ fn summary(status: &Status, received: u64) -> SessionStatus {
         remaining: status.remaining,
         received: ByteCount(received),
         has_backlog: status.backlog.0 > 0,
-        is_starved: status.starved,
+        is_credit_blocked: status.credit_blocked,
         is_broken: status.broken,
         is_draining: status.draining,
-        is_strained: status.strained,
+        is_overloaded: status.overloaded,
     }
 }

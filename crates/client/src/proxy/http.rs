@@ -19,7 +19,7 @@ use tollgate_transport::{Denial, Target, TunnelError};
 
 use super::{Promise, REQUEST_PATIENCE};
 use crate::ConnectError;
-use crate::dial::{Dialer, Opening};
+use crate::dial::{Dialer, EarlyData};
 
 type Answer = Response<Either<Incoming, Full<Bytes>>>;
 
@@ -82,7 +82,7 @@ async fn forward(
     target: Target,
     dialer: Arc<Dialer>,
 ) -> Result<Answer, ConnectError> {
-    let connection = dialer.dial(&target, &mut Opening::new(tokio::io::empty())).await?;
+    let connection = dialer.dial(&target, &mut EarlyData::new(tokio::io::empty())).await?;
     let uri = std::mem::take(request.uri_mut());
     *request.uri_mut() = uri.path_and_query().cloned().map(Uri::from).unwrap_or_default();
     let headers = request.headers_mut();

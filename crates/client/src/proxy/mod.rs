@@ -15,7 +15,7 @@ use tokio::task::yield_now;
 use tollgate_runtime::net::{TcpListener, TcpStream};
 use tollgate_transport::Target;
 
-use crate::dial::{Dialer, Opening};
+use crate::dial::{Dialer, EarlyData};
 use crate::{ConnectError, Connection};
 
 /// How long an application may take to say where it wants to go.
@@ -56,7 +56,7 @@ impl Promise {
         if dialer.is_optimistic {
             return dialer.ready().await.map(|()| Self::Optimistic(target));
         }
-        let connection = dialer.dial(&target, &mut Opening::new(tokio::io::empty())).await?;
+        let connection = dialer.dial(&target, &mut EarlyData::new(tokio::io::empty())).await?;
         Ok(Self::Connected(Box::new(connection)))
     }
 
@@ -72,11 +72,11 @@ impl Promise {
     ) -> io::Result<()> {
         let carried = async {
             let (reader, mut writer) = application.split();
-            let mut opening = Opening::new(early.chain(reader));
+            let mut early_data = EarlyData::new(early.chain(reader));
             let dialled = async {
                 match self {
                     Self::Connected(connection) => Ok(*connection),
-                    Self::Optimistic(target) => dialer.dial(&target, &mut opening).await,
+                    Self::Optimistic(target) => dialer.dial(&target, &mut early_data).await,
                 }
             };
             // The request to the relay has much further to go, so it leaves first.
@@ -86,7 +86,7 @@ impl Promise {
             };
             let (connection, told) = tokio::join!(dialled, told);
             let connection = told.and(connection.map_err(io::Error::other))?;
-            let (reader, said) = opening.into_parts();
+            let (reader, said) = early_data.into_parts();
             pipe::carry(reader, writer, connection, &said).await
         };
         let carried = carried.await;

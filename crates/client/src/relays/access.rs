@@ -21,26 +21,26 @@ use rand::seq::SliceRandom;
 use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Contact, Endpoint, Genesis, Network, RelayId};
-use tollgate_session::paths::Fault;
+use tollgate_session::paths::EndCause;
 use tollgate_transport::{Denial, Link, Tunnel, TunnelError};
 use tollgate_uplink::{Direct, GatewayKeys, Route, Uplink};
 use tollgate_wallet::{Introduction, Invitation};
 
 use super::greeting::greet;
-use super::links::Links;
-use super::roster::{Entry, Known, Roster};
+use super::links::LinkCache;
+use super::roster::{Entry, Known, RelayTable};
 use crate::path::Paths;
 use crate::{Config, Hops, RouteHook, StartError};
 
 /// A client's network, its known relays, and an uplink over them.
 pub struct Access {
     uplink: Uplink,
-    bank: Uplink,
-    pub(crate) roster: Arc<Mutex<Roster>>,
-    pub(crate) links: Links,
-    carriers: Mutex<Vec<(RelayId, Arc<dyn Route>)>>,
+    account_uplink: Uplink,
+    pub(crate) roster: Arc<Mutex<RelayTable>>,
+    pub(crate) links: LinkCache,
+    session_routes: Mutex<Vec<(RelayId, Arc<dyn Route>)>>,
     validators: Vec<Arc<dyn Route>>,
-    scout: Arc<dyn Route>,
+    fallback: Arc<dyn Route>,
     gateway_keys: GatewayKeys,
     hook: Option<RouteHook>,
     folder: PathBuf,
@@ -68,7 +68,7 @@ impl Access {
             }
             (given, _) => given,
         };
-        let links = Links::new(config.source);
+        let links = LinkCache::new(config.source);
         let mut greeting = None;
         let mut endpoints = Vec::new();
         let network = match (given, &saved, &config.invite) {
@@ -84,7 +84,7 @@ impl Access {
             (None, None, None) => return Err(StartError::NoNetwork),
         };
         let known = saved.filter(|(saved, _)| saved.id() == network.id()).map(|(_, known)| known);
-        let mut roster = Roster::new(known.unwrap_or_default());
+        let mut roster = RelayTable::new(known.unwrap_or_default());
         if let Some(invitation) = &config.invite {
             let invited = invitation.network;
             let own = network.genesis_hash();
@@ -99,34 +99,35 @@ impl Access {
 
         let roster = Arc::new(Mutex::new(roster));
         let uplink = Uplink::new(network, Vec::new());
-        greeting.iter().flat_map(|it| it.tip).for_each(|tip| uplink.observe(tip));
+        greeting.iter().flat_map(|greeting| greeting.tip).for_each(|tip| uplink.observe(tip));
 
         let gateway_keys = GatewayKeys::new(uplink.network().clone());
         if let Some(key) = greeting.and_then(|greeting| greeting.gateway_key) {
             gateway_keys.learn(&key);
         }
 
-        let scout = Scout { roster: roster.clone(), links: links.clone(), spares_exits };
+        let fallback = FallbackRoute { roster: roster.clone(), links: links.clone(), spares_exits };
         endpoints.shuffle(&mut tollgate_runtime::rng());
         let direct = |endpoint| {
             Arc::new(Direct::new(uplink.network().id(), endpoint, config.source)) as Arc<dyn Route>
         };
-        let validators = endpoints.iter().map(|it| hooked(hook.as_ref(), direct(it))).collect();
-        let scout = hooked(hook.as_ref(), Arc::new(gateway_keys.through(scout)));
-        let bank = Uplink::new(uplink.network().clone(), Vec::new());
+        let validators =
+            endpoints.iter().map(|endpoint| hooked(hook.as_ref(), direct(endpoint))).collect();
+        let fallback = hooked(hook.as_ref(), Arc::new(gateway_keys.through(fallback)));
+        let account_uplink = Uplink::new(uplink.network().clone(), Vec::new());
         let access = Self {
             uplink,
-            bank,
+            account_uplink,
             roster,
             links,
-            carriers: Mutex::default(),
+            session_routes: Mutex::default(),
             validators,
-            scout,
+            fallback,
             gateway_keys,
             hook,
             folder: config.data.clone(),
         };
-        access.change_carriers(|_| ());
+        access.change_session_routes(|_| ());
         Ok(access)
     }
 
@@ -140,32 +141,36 @@ impl Access {
     pub fn invitation(&self) -> Option<Invitation> {
         let mut relays: Vec<_> = self.roster.lock().known.relays.values().cloned().collect();
         relays.shuffle(&mut tollgate_runtime::rng());
-        relays
-            .sort_by_key(|it| (it.avoided.is_some(), it.contact.via.is_some(), it.score.is_none()));
+        relays.sort_by_key(|entry| {
+            (entry.avoided.is_some(), entry.contact.via.is_some(), entry.score.is_none())
+        });
         let exit = relays.iter().position(Entry::is_general_exit).unwrap_or(0);
         relays.get_mut(..=exit)?.rotate_right(1);
-        let introduce = |it: Entry| Introduction { exit: it.exit.is_some(), contact: it.contact };
+        let introduce =
+            |entry: Entry| Introduction { exit: entry.exit.is_some(), contact: entry.contact };
         let relays = relays.into_iter().take(3).map(introduce).collect();
         Some(Invitation { network: self.uplink.network().genesis_hash(), relays, gift: None })
     }
 
     pub(crate) fn bank(&self) -> &Uplink {
-        &self.bank
+        &self.account_uplink
     }
 
     /// The newest comes first, as the one most lately known to be there.
-    pub(crate) fn add_carrier(&self, tunnel: &Tunnel) {
-        let route = self.gateway_keys.through(Carrier(tunnel.clone()));
+    pub(crate) fn add_session_route(&self, tunnel: &Tunnel) {
+        let route = self.gateway_keys.through(SessionRoute(tunnel.clone()));
         let route = hooked(self.hook.as_ref(), Arc::new(route));
-        self.change_carriers(|carriers| {
-            carriers.retain(|(relay, _)| *relay != tunnel.relay());
-            carriers.insert(0, (tunnel.relay(), route));
+        self.change_session_routes(|session_routes| {
+            session_routes.retain(|(relay, _)| *relay != tunnel.relay());
+            session_routes.insert(0, (tunnel.relay(), route));
         });
     }
 
-    pub(crate) fn remove_carrier(&self, relay: RelayId) {
-        if self.carriers.lock().iter().any(|(carrier, _)| *carrier == relay) {
-            self.change_carriers(|carriers| carriers.retain(|(carrier, _)| *carrier != relay));
+    pub(crate) fn remove_session_route(&self, relay: RelayId) {
+        if self.session_routes.lock().iter().any(|(other, _)| *other == relay) {
+            self.change_session_routes(|session_routes| {
+                session_routes.retain(|(other, _)| *other != relay)
+            });
         }
     }
 
@@ -197,16 +202,16 @@ impl Access {
         }
     }
 
-    fn change_carriers(&self, change: impl FnOnce(&mut Vec<(RelayId, Arc<dyn Route>)>)) {
-        let mut carriers = self.carriers.lock();
-        change(&mut carriers);
-        let carriers = carriers.iter().map(|(_, route)| route);
+    fn change_session_routes(&self, change: impl FnOnce(&mut Vec<(RelayId, Arc<dyn Route>)>)) {
+        let mut session_routes = self.session_routes.lock();
+        change(&mut session_routes);
+        let session_routes = session_routes.iter().map(|(_, route)| route);
         let validators = self.validators.iter();
-        let routes = carriers.clone().chain(validators.clone()).chain([&self.scout]);
+        let routes = session_routes.clone().chain(validators.clone()).chain([&self.fallback]);
         self.uplink.set_ranked_routes(routes.cloned().collect());
         // Only one validator comes first, since where one is blocked they all are.
-        let routes = validators.clone().take(1).chain([&self.scout]).chain(carriers);
-        self.bank.set_ranked_routes(routes.chain(validators.skip(1)).cloned().collect());
+        let routes = validators.clone().take(1).chain([&self.fallback]).chain(session_routes);
+        self.account_uplink.set_ranked_routes(routes.chain(validators.skip(1)).cloned().collect());
     }
 }
 
@@ -218,24 +223,24 @@ fn hooked(hook: Option<&RouteHook>, route: Arc<dyn Route>) -> Arc<dyn Route> {
 }
 
 /// Through a relay that is in use.
-struct Carrier(Tunnel);
+struct SessionRoute(Tunnel);
 
 #[async_trait]
-impl Route for Carrier {
+impl Route for SessionRoute {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         self.0.rpc(request).await.map_err(unanswered)
     }
 }
 
 /// Through any known relay, and a different one every few seconds.
-struct Scout {
-    roster: Arc<Mutex<Roster>>,
-    links: Links,
+struct FallbackRoute {
+    roster: Arc<Mutex<RelayTable>>,
+    links: LinkCache,
     /// With two hops, a relay that may become the exit must not see the client's address.
     spares_exits: bool,
 }
 
-impl Scout {
+impl FallbackRoute {
     /// Some relays may be blocked, so others follow without waiting for a failure.
     async fn call(&self) -> Option<(RelayId, Link)> {
         const HEAD_START: Duration = Duration::from_millis(700);
@@ -243,14 +248,15 @@ impl Scout {
         let spares_exits = self.spares_exits && relays.len() > 1;
         relays.retain(|relay| {
             let may_be_exit = relay.exit.is_some() && !relay.history.is_dialled;
-            let is_banned = relay.avoided.as_ref().is_some_and(|why| why.fault() == Fault::Cheated);
+            let is_banned =
+                relay.avoided.as_ref().is_some_and(|why| why.cause() == EndCause::Cheated);
             !(relay.is_in_use || is_banned || spares_exits && may_be_exit)
         });
         relays.shuffle(&mut tollgate_runtime::rng());
         relays.sort_by_key(|relay| (relay.avoided.is_some(), relay.contact.via.is_some()));
         let contacts = relays.into_iter().take(3).map(|relay| relay.contact);
-        let connect = |(turn, contact): (u32, Contact)| async move {
-            tokio::time::sleep(turn * HEAD_START).await;
+        let connect = |(rank, contact): (u32, Contact)| async move {
+            tokio::time::sleep(rank * HEAD_START).await;
             Some((contact.relay, self.links.share(&contact).await.ok()?))
         };
         let attempts: FuturesUnordered<_> = (0..).zip(contacts).map(connect).collect();
@@ -259,7 +265,7 @@ impl Scout {
 }
 
 #[async_trait]
-impl Route for Scout {
+impl Route for FallbackRoute {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         let (relay, link) = match self.links.ready() {
             Some(ready) => ready,

@@ -100,7 +100,7 @@ impl Directory {
             let shown = self.wallet.uplink().listings(&Request::Discover(pass)).await;
             passes.asked = Some(Instant::now());
             let has_news = shown.as_deref().is_ok_and(|shown| !self.learn(shown).is_empty());
-            // A pass that is not full has shown the whole network, unless its carrier hid some.
+            // A pass that is not full has shown the whole network, unless a relay hid some.
             let is_exhausted = shown.is_ok_and(|shown| shown.len() < Discover::RELAYS);
             if has_news || need < Discovery::Buy || (is_exhausted && !is_urgent) {
                 return Ok(());
@@ -197,10 +197,13 @@ impl Directory {
         let network = self.wallet.network();
         let epoch = self.wallet.epoch().unwrap_or_default();
         let mut news = Vec::new();
-        for (descriptor, row) in listings.iter().take(MOST).filter_map(|it| it.verify(network).ok())
+        for (descriptor, row) in
+            listings.iter().take(MOST).filter_map(|listing| listing.verify(network).ok())
         {
             let life = FRESH_EPOCHS + 1;
-            let row = row.filter(|row| row.measured_epoch.is_some_and(|it| it.plus(life) >= epoch));
+            let row = row.filter(|row| {
+                row.measured_epoch.is_some_and(|measured| measured.plus(life) >= epoch)
+            });
             if self.paths.roster.lock().learn(descriptor, row.and_then(|row| row.capacity_bps)) {
                 news.push(descriptor.contact.relay);
             }

@@ -12,7 +12,7 @@ use tollgate_session::Liveness;
 use tollgate_uplink::Backoff;
 use tollgate_wallet::Invitation;
 
-use super::links::Links;
+use super::links::LinkCache;
 use crate::StartError;
 
 /// What an invited relay said, checked against the invitation.
@@ -27,15 +27,15 @@ pub(super) struct Greeting {
 /// `spares_exits` asks them in turn, exits last, since one that it has dialled cannot be its exit.
 pub(super) async fn greet(
     invitation: &Invitation,
-    links: &Links,
+    links: &LinkCache,
     spares_exits: bool,
     dialled: &Mutex<Vec<RelayId>>,
 ) -> Result<Greeting, StartError> {
-    const PATIENCE: Duration = Liveness::MAX_TIMEOUT.saturating_mul(3);
+    const TIMEOUT: Duration = Liveness::MAX_TIMEOUT.saturating_mul(3);
     const RETRIES: usize = 4;
-    let persist = async |contact: &Contact, turn: u32| {
-        if spares_exits && turn > 0 {
-            sleep(turn * Liveness::MAX_TIMEOUT).await;
+    let persist = async |contact: &Contact, rank: u32| {
+        if spares_exits && rank > 0 {
+            sleep(rank * Liveness::MAX_TIMEOUT).await;
         }
         dialled.lock().push(contact.relay);
         let mut backoff = Backoff::default();
@@ -54,8 +54,8 @@ pub(super) async fn greet(
     let mut asked = FuturesUnordered::new();
     let mut relays: Vec<_> = invitation.relays.iter().collect();
     relays.sort_by_key(|relay| spares_exits && relay.exit);
-    for (turn, relay) in (0..).zip(relays) {
-        asked.push(persist(&relay.contact, turn));
+    for (rank, relay) in (0..).zip(relays) {
+        asked.push(persist(&relay.contact, rank));
     }
     let mut failure = StartError::Unanswered("no answer in time".into());
     let first = async {
@@ -68,11 +68,11 @@ pub(super) async fn greet(
         }
         None
     };
-    let first = timeout(PATIENCE, first).await;
+    let first = timeout(TIMEOUT, first).await;
     first.ok().flatten().ok_or(failure)
 }
 
-async fn ask(contact: &Contact, id: NetworkId, links: &Links) -> Result<Greeting, StartError> {
+async fn ask(contact: &Contact, id: NetworkId, links: &LinkCache) -> Result<Greeting, StartError> {
     let link = links.share(contact).await.map_err(unanswered)?;
     let ask = async |request| {
         let reply = link.rpc(rpc::encode(&request).into()).await.map_err(unanswered)?;

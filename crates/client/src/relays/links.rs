@@ -18,37 +18,37 @@ use tollgate_transport::{Link, TunnelError};
 
 /// Clones share their connections.
 #[derive(Clone)]
-pub(crate) struct Links {
+pub(crate) struct LinkCache {
     source: Option<IpAddr>,
-    calls: Arc<Mutex<BTreeMap<RelayId, Call>>>,
+    cached: Arc<Mutex<BTreeMap<RelayId, CachedLink>>>,
 }
 
-struct Call {
+struct CachedLink {
     contact: Contact,
     link: Shared<BoxFuture<'static, Result<Link, TunnelError>>>,
     /// A connection has room for one session.
     taken: bool,
 }
 
-impl Links {
+impl LinkCache {
     /// Long enough for a run of requests, and short enough that a liar is soon replaced.
     const KEPT_FOR: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
 
     pub fn new(source: Option<IpAddr>) -> Self {
-        Self { source, calls: Arc::default() }
+        Self { source, cached: Arc::default() }
     }
 
     /// A connection for ledger requests, which others may be using too.
     pub async fn share(&self, contact: &Contact) -> Result<Link, TunnelError> {
         let relay = contact.relay;
         let link =
-            self.calls.lock().entry(relay).or_insert_with(|| self.call(contact)).link.clone();
+            self.cached.lock().entry(relay).or_insert_with(|| self.call(contact)).link.clone();
         link.await.inspect_err(|_| self.forget(relay))
     }
 
     /// A connection for a session.
     pub async fn take(&self, contact: &Contact) -> Result<Link, TunnelError> {
-        let waiting = self.calls.lock().get_mut(&contact.relay).and_then(|call| {
+        let waiting = self.cached.lock().get_mut(&contact.relay).and_then(|call| {
             let free = call.contact == *contact && !std::mem::replace(&mut call.taken, true);
             free.then(|| call.link.clone())
         });
@@ -60,31 +60,31 @@ impl Links {
 
     /// A connection that is up, and if possible not one that a path has taken.
     pub fn ready(&self) -> Option<(RelayId, Link)> {
-        let calls = self.calls.lock();
-        let up = calls
+        let cached = self.cached.lock();
+        let up = cached
             .iter()
-            .filter_map(|(id, it)| Some((it.taken, *id, it.link.peek()?.clone().ok()?)));
+            .filter_map(|(id, call)| Some((call.taken, *id, call.link.peek()?.clone().ok()?)));
         up.min_by_key(|(taken, ..)| *taken).map(|(_, relay, link)| (relay, link))
     }
 
     pub fn forget(&self, relay: RelayId) {
-        self.calls.lock().remove(&relay);
+        self.cached.lock().remove(&relay);
     }
 
-    fn call(&self, contact: &Contact) -> Call {
+    fn call(&self, contact: &Contact) -> CachedLink {
         let to = contact.clone();
         let source = self.source;
-        let calls = Arc::downgrade(&self.calls);
+        let cached = Arc::downgrade(&self.cached);
         let link = async move { Link::connect(&to, source).await }.boxed().shared();
         let own = link.clone();
         let relay = contact.relay;
         tokio::spawn(async move {
             let kept = if own.clone().await.is_ok() { Self::KEPT_FOR } else { Duration::ZERO };
             tokio::time::sleep(kept).await;
-            if let Some(calls) = calls.upgrade() {
-                calls.lock().retain(|id, call| *id != relay || !call.link.ptr_eq(&own));
+            if let Some(cached) = cached.upgrade() {
+                cached.lock().retain(|id, call| *id != relay || !call.link.ptr_eq(&own));
             }
         });
-        Call { contact: contact.clone(), link, taken: false }
+        CachedLink { contact: contact.clone(), link, taken: false }
     }
 }

@@ -6,14 +6,14 @@ mod greeting;
 mod links;
 pub(crate) mod roster;
 
-use tollgate_session::paths::{Fault, Stall};
+use tollgate_session::paths::{EndCause, Stall};
 use tollgate_transport::TunnelError;
 
 /// Why a client's session with a relay, or an attempt at one, ended. Only cheating costs the relay
 /// its channels: after any of the others it can be used again without the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
-pub enum Departure {
+pub enum FailureReason {
     #[error(transparent)]
     Failed(#[from] TunnelError),
     #[error("it is stopping, and has asked its users to move on")]
@@ -30,21 +30,21 @@ pub enum Departure {
     NoLedger,
 }
 
-impl Departure {
+impl FailureReason {
     /// Whether this is how a relay's old address would answer.
     pub(crate) fn may_have_moved(&self) -> bool {
         use TunnelError::{Denied, Handshake, NotARelay, Silent, Unreachable};
         matches!(self, Self::Failed(Unreachable(_) | Handshake(_) | NotARelay | Silent | Denied(_)))
     }
 
-    pub(crate) fn fault(&self) -> Fault {
+    pub(crate) fn cause(&self) -> EndCause {
         use TunnelError::{BadMessage, FalseAcknowledgement, FalseTotal, Unreachable};
         match self {
             Self::BadData | Self::Failed(FalseTotal | FalseAcknowledgement | BadMessage(_)) => {
-                Fault::Cheated
+                EndCause::Cheated
             }
-            Self::Failed(Unreachable(_)) => Fault::Unreachable,
-            _ => Fault::Failed,
+            Self::Failed(Unreachable(_)) => EndCause::Unreachable,
+            _ => EndCause::Failed,
         }
     }
 }

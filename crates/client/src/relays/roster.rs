@@ -7,7 +7,7 @@ use tollgate_protocol::{Contact, Descriptor, Discover, ExitPolicy, Rate, RelayId
 use tollgate_session::paths::History;
 use tollgate_wallet::Introduction;
 
-use crate::Departure;
+use crate::FailureReason;
 
 /// A relay's weight when a client draws one from those that it knows.
 ///
@@ -40,7 +40,7 @@ pub(crate) struct Entry {
     pub is_in_use: bool,
     /// Why its last session ended, unless another has been funded since.
     #[borsh(skip)]
-    pub avoided: Option<Departure>,
+    pub avoided: Option<FailureReason>,
 }
 
 impl Entry {
@@ -49,11 +49,11 @@ impl Entry {
     }
 }
 
-pub(crate) struct Roster {
+pub(crate) struct RelayTable {
     pub known: Known,
 }
 
-impl Roster {
+impl RelayTable {
     const MAX_RELAYS: usize = 64;
     const MAX_PASSES: usize = 3;
 
@@ -137,10 +137,10 @@ mod tests {
 
     #[test]
     fn the_roster_stays_bounded_and_keeps_what_is_in_use() {
-        let mut roster = Roster::new(Known::default());
+        let mut roster = RelayTable::new(Known::default());
         roster.insert(introduction(0, true).contact, None).is_in_use = true;
         (1..200).for_each(|number| roster.introduce(introduction(number, false)));
-        assert_eq!(roster.known.relays.len(), Roster::MAX_RELAYS);
+        assert_eq!(roster.known.relays.len(), RelayTable::MAX_RELAYS);
         assert!(roster.known.relays.contains_key(&RelayId([0; 32])));
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::sleep;
-use tollgate_client::{Client, Config, Departure, Hops, Session, Stall};
+use tollgate_client::{Client, Config, FailureReason, Hops, Session, Stall};
 use tollgate_protocol::{ByteCount, Params, RelayId};
 use tollgate_transport::Options;
 use tollgate_wallet::{ChannelSize, WalletError};
@@ -30,8 +30,8 @@ fn on_a_device_of_its_own(test: impl AsyncFnOnce(&World, Client)) {
 }
 
 fn stalls(world: &World) -> Vec<Stall> {
-    let stall = |(_, why): &(_, Departure)| match why {
-        Departure::Stalling(stall) => Some(*stall),
+    let stall = |(_, why): &(_, FailureReason)| match why {
+        FailureReason::Stalling(stall) => Some(*stall),
         _ => None,
     };
     world.departures.lock().iter().filter_map(stall).collect()

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tollgate_client::{Client, Config, Departure, Hooks, Hops};
+use tollgate_client::{Client, Config, FailureReason, Hooks, Hops};
 use tollgate_protocol::{ByteCount, ChannelTerms, Params, Purpose, Spend, Transaction};
 use tollgate_transport::{Denial, Target, TunnelError};
 use tollgate_wallet::ChannelSize;
@@ -129,7 +129,7 @@ async fn junk_that_the_caller_rejects_is_not_paid_for_and_its_relay_is_dropped()
     assert_eq!(world.fetch(&client, 500_000).await, Err("bad data".into()));
     world.fetch(&client, 500_000).await.unwrap();
     client.stop().await.unwrap();
-    assert_eq!(world.why_left(cheat), Some(Departure::BadData));
+    assert_eq!(world.why_left(cheat), Some(FailureReason::BadData));
     assert!(signed(&client, Some(cheat.id())) <= 8, "only the request may be paid for");
 }
 
@@ -177,7 +177,7 @@ async fn a_relay_that_takes_many_seconds_over_one_record_is_not_taken_for_dead()
     world.ledger_up.send_replace(false);
     world.relays[0].wire.crawling.store(true, Relaxed);
     world.fetch(&client, 12_000).await.unwrap();
-    assert!(!matches!(world.why_left(&world.relays[0]), Some(Departure::Failed(_))));
+    assert!(!matches!(world.why_left(&world.relays[0]), Some(FailureReason::Failed(_))));
 }
 
 #[tokio::test(flavor = "multi_thread")]

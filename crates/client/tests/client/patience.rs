@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
-use tollgate_client::{Client, Config, Departure, Hooks, Hops};
+use tollgate_client::{Client, Config, FailureReason, Hooks, Hops};
 
 use crate::world::{Act, Member, World, until};
 
@@ -63,7 +63,7 @@ async fn a_relay_that_was_passed_over_and_never_answers_is_blamed_after_all() {
     let world = World::new(&[true; 4]).await;
     let blocked = &world.relays[0];
     let _client = have_overtaken(&world, || _ = blocked.reachable.send_replace(false)).await;
-    until("the blame", || matches!(world.why_left(blocked), Some(Departure::Failed(_)))).await;
+    until("the blame", || matches!(world.why_left(blocked), Some(FailureReason::Failed(_)))).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -74,7 +74,7 @@ async fn a_funded_relay_that_is_very_slow_to_greet_and_to_take_the_channel_is_ke
     *world.relays[0].wire.first_waits.lock() = [10, 8].map(Duration::from_secs).into();
     let client = world.client(Config { invite: None, ..world.config() }, 1).await;
     world.fetch(&client, 1000).await.unwrap();
-    assert!(!matches!(world.why_left(&world.relays[0]), Some(Departure::Failed(_))));
+    assert!(!matches!(world.why_left(&world.relays[0]), Some(FailureReason::Failed(_))));
 }
 
 /// A client with two paths, and the relay of the first, which says that it is strained.
@@ -87,7 +87,7 @@ async fn with_a_strained_relay(world: &World, act: Act) -> (Client, &Member) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_relay_that_says_it_is_strained_has_longer_to_bring_an_answer() {
+async fn a_relay_that_says_it_is_overloaded_has_longer_to_bring_an_answer() {
     let world = World::new(&[true, true]).await;
     let (client, relay) = with_a_strained_relay(&world, Act::Ponder(LONG_SILENCE)).await;
     let mut connection = client.connect("localhost", 1).await.unwrap();
@@ -98,7 +98,7 @@ async fn a_relay_that_says_it_is_strained_has_longer_to_bring_an_answer() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_black_hole_that_says_it_is_strained_still_gets_no_more() {
+async fn a_black_hole_that_says_it_is_overloaded_still_gets_no_more() {
     let world = World::new(&[true, true]).await;
     let (client, relay) = with_a_strained_relay(&world, Act::Swallow).await;
     tokio::select! {
@@ -127,7 +127,7 @@ async fn have_overtaken(world: &World, hinder: impl FnOnce()) -> Client {
     let departures = world.departures.clone();
     let pull =
         move |relay| if relay == first { 1e12 * f64::from(wanted.load(Relaxed)) } else { 1.0 };
-    let left = move |relay, why: &Departure| departures.lock().push((relay, why.clone()));
+    let left = move |relay, why: &FailureReason| departures.lock().push((relay, why.clone()));
     let hooks =
         Hooks { pull: Some(Arc::new(pull)), left: Some(Arc::new(left)), ..Hooks::default() };
     let client = Client::start_with(world.config(), world.key.clone(), None, hooks).await.unwrap();

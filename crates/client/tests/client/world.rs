@@ -14,7 +14,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use tollgate_client::{Client, Config, Departure, Health, Hooks, PathStatus, StartError};
+use tollgate_client::{Client, Config, FailureReason, Health, Hooks, PathStatus, StartError};
 use tollgate_platform::files::FolderLock;
 use tollgate_protocol::*;
 use tollgate_relay::{Dial, ExitConfig, Internet, PayingClient, Relay, RelayHooks};
@@ -40,7 +40,7 @@ pub struct World {
 
     /// Applies to the relays that are started from now on.
     pub allow_ports: Vec<u16>,
-    pub departures: Arc<Mutex<Vec<(RelayId, Departure)>>>,
+    pub departures: Arc<Mutex<Vec<(RelayId, FailureReason)>>>,
 }
 
 pub struct Member {
@@ -198,7 +198,7 @@ impl World {
 
     pub async fn try_client(&self, config: Config) -> Result<Client, StartError> {
         let departures = self.departures.clone();
-        let left = move |relay, why: &Departure| departures.lock().push((relay, why.clone()));
+        let left = move |relay, why: &FailureReason| departures.lock().push((relay, why.clone()));
         let hooks = Hooks { left: Some(Arc::new(left)), ..Hooks::default() };
         Client::start_with(config, self.key.clone(), None, hooks).await
     }
@@ -232,7 +232,7 @@ impl World {
         assert!(paths.iter().all(|path| path.health != Health::Poor), "{paths:?}");
     }
 
-    pub fn why_left(&self, member: &Member) -> Option<Departure> {
+    pub fn why_left(&self, member: &Member) -> Option<FailureReason> {
         self.departures.lock().iter().rfind(|it| it.0 == member.id()).map(|it| it.1.clone())
     }
 

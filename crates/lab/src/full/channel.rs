@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use tollgate_protocol::{ByteCount, ChannelTerms, Purpose, Receipt, SecretKey, Spend, Transaction};
-use tollgate_session::relay::Account;
+use tollgate_session::relay::ChannelCredit;
 use tollgate_transport::Payer;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::ChannelSize;
@@ -17,7 +17,7 @@ pub struct Channel {
     pub key: SecretKey,
     pub relay: Arc<Identity>,
     /// The relay's view of it.
-    pub account: Account,
+    pub account: ChannelCredit,
     /// Whether it pays for a user's traffic, rather than for a probe or an attack.
     pub honest: bool,
     /// The epoch in which it was opened.
@@ -43,20 +43,26 @@ impl Channel {
     }
 
     pub fn new(key: SecretKey, relay: Arc<Identity>, terms: ChannelTerms, honest: bool) -> Self {
-        Self { key, relay, account: Account::new(terms, ByteCount::ZERO), honest, opened: 0.0 }
+        Self {
+            key,
+            relay,
+            account: ChannelCredit::new(terms, ByteCount::ZERO),
+            honest,
+            opened: 0.0,
+        }
     }
 
     /// Signs for as much of `bytes` as it can afford, and hands the receipt to its relay.
     ///
     /// The payer is set up for the occasion, since three million of them would not fit in memory.
     pub fn pay(&mut self, world: &World, bytes: ByteCount) -> Option<Receipt> {
-        let Account { terms, paid, .. } = self.account;
+        let ChannelCredit { terms, paid, .. } = self.account;
         let bytes = bytes.min(self.account.left());
         let mut payer = Payer::default();
         let now = Instant::now();
         payer.attach(world.network.id(), self.key.clone(), terms, paid);
         payer.handle_taken(0, bytes, now);
-        payer.hurry();
+        payer.flush();
         let receipt = payer.poll_payment(now)?.receipts.pop()?;
         world.recorder.signed(terms.id, receipt.total);
 
@@ -68,7 +74,7 @@ impl Channel {
 
     /// How far its relay will run ahead of its receipts.
     pub fn credit(&self) -> ByteCount {
-        self.relay.credit.window(self.account.standing).min(self.account.left())
+        self.relay.credit.window(self.account.lifetime_paid).min(self.account.left())
     }
 
     /// Says goodbye, so that the relay closes it and the change can be collected.

@@ -11,8 +11,8 @@ use tollgate_protocol::{
     AccountTx, Action, Amount, ByteCount, ChannelId, Claims, Denomination, Epoch, Receipt, RelayId,
     SecretKey, Signed, Timestamp, Transaction, TxResult,
 };
-use tollgate_relay::{CLAIM_HEDGE_DELAY, CLAIM_TIMEOUT, ClaimBook, PayoutPolling};
-use tollgate_session::relay::{Account, CreditRule};
+use tollgate_relay::{CLAIM_HEDGE_DELAY, CLAIM_TIMEOUT, PayoutPolling, PendingClaims};
+use tollgate_session::relay::{ChannelCredit, CreditRule};
 use tollgate_uplink::{Answer, Backoff, CallError, Uplink};
 
 use super::setup::rate;
@@ -32,7 +32,7 @@ pub struct Identity {
 }
 
 struct ReceiptState {
-    book: ClaimBook,
+    book: PendingClaims,
     /// Signed by honest users, and not refused.
     honest_bytes: u64,
     /// The channels in the book that are not honest users'.
@@ -53,7 +53,7 @@ impl Identity {
         let id = key.id();
         let speed = rate(world.setup.all.relays[index].claim_mbps * 1e6);
         let (honest_bytes, foreign, closing, saved_in, paid_at) = Default::default();
-        let book = ClaimBook::new(id, params, Vec::new());
+        let book = PendingClaims::new(id, params, Vec::new());
         let receipt_state =
             Mutex::new(ReceiptState { book, honest_bytes, foreign, closing, saved_in, paid_at });
         let member = Member::Relay(index);
@@ -87,7 +87,7 @@ impl Identity {
         world.counters.receipts.add(1);
     }
 
-    pub fn close(&self, world: &World, key: SecretKey, account: Account) {
+    pub fn close(&self, world: &World, key: SecretKey, account: ChannelCredit) {
         let change = Denomination::split(account.left().price()).map(Denomination::value).sum();
         let time = world.ledger_time();
         let mut receipt_state = self.receipt_state.lock();
@@ -139,7 +139,7 @@ impl Identity {
         let on_disk =
             self.receipt_state.lock().book.unsaved().copied().filter(|_| since > 0.0).collect();
         world.until(at).await;
-        self.receipt_state.lock().book = ClaimBook::new(self.id, &world.setup.params, on_disk);
+        self.receipt_state.lock().book = PendingClaims::new(self.id, &world.setup.params, on_disk);
     }
 
     async fn claim(self: Arc<Self>, world: Arc<World>) {

@@ -1,7 +1,7 @@
 //! The full form: real validators, under the load of a world too large to run for real.
 //!
 //! Every user, relay and seat is a task that sends really signed messages. The real [`Payer`] signs
-//! each receipt and the real [`Account`] takes it; the real [`ClaimBook`] decides what is submitted when;
+//! each receipt and the real [`ChannelCredit`] takes it; the real [`PendingClaims`] decides what is submitted when;
 //! seats keep the real [`Plan`]; every channel is bought with real blind notes; and every answer is
 //! verified by the real uplink and put on the checker's record.
 //!
@@ -9,8 +9,8 @@
 //! this form proves nothing about the accuracy of probes. `docs/lab.md` lists what else is left out.
 //!
 //! [`Payer`]: tollgate_transport::Payer
-//! [`Account`]: tollgate_session::relay::Account
-//! [`ClaimBook`]: tollgate_relay::ClaimBook
+//! [`ChannelCredit`]: tollgate_session::relay::ChannelCredit
+//! [`PendingClaims`]: tollgate_relay::PendingClaims
 //! [`Plan`]: tollgate_prober::Plan
 
 mod attackers;

@@ -19,7 +19,7 @@ use tokio::io::BufReader;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_checker::Entry;
-use tollgate_client::{Client, Config, Departure, Hooks};
+use tollgate_client::{Client, Config, FailureReason, Hooks};
 use tollgate_protocol::{ByteCount, ChannelId, ChannelTerms, RelayId};
 use tollgate_transport::TunnelError;
 use tollgate_wallet::{Introduction, Invitation, Wallet};
@@ -165,13 +165,15 @@ impl<'a> UserSession<'a> {
         let testbed = self.testbed.clone();
         let active_transfers = self.active_transfers.clone();
         let wallet = self.wallet.clone();
-        let left = move |relay, why: &Departure| {
+        let left = move |relay, why: &FailureReason| {
             tracing::debug!(user, relay = testbed.relays.get(&relay), %why, "left a relay");
             testbed.counters.left_relay(why);
             // Silence is no fault of the relay's while it is the user who could not hear.
             let me = Member::User(user);
-            let waited =
-                matches!(why, Departure::Failed(TunnelError::Silent) | Departure::Stalling(_));
+            let waited = matches!(
+                why,
+                FailureReason::Failed(TunnelError::Silent) | FailureReason::Stalling(_)
+            );
             let was_away = testbed.machine(me).is_some_and(Machine::is_just_back);
             let heard =
                 testbed.net.internet.faults().passes(Some(me), None) && !(waited && was_away);
@@ -191,7 +193,7 @@ impl<'a> UserSession<'a> {
                 && (last.is_some() || !was_away && is_plain())
                 && let Some(&relay) = testbed.relays.get(&relay)
                 && heard
-                && matches!(why, Departure::Failed(_) | Departure::Stalling(_))
+                && matches!(why, FailureReason::Failed(_) | FailureReason::Stalling(_))
             {
                 // A relay that left, and is back at another address, is still gone from this one.
                 // That is no excuse if the user has signed there since, and still has a channel.
@@ -201,7 +203,7 @@ impl<'a> UserSession<'a> {
                 let departure = testbed.setup.all.relays[relay].departure;
                 let moved =
                     departure.is_some_and(|departure| departure.at < now && !found(departure.at));
-                if !(moved && matches!(why, Departure::Failed(TunnelError::Unreachable(_)))) {
+                if !(moved && matches!(why, FailureReason::Failed(TunnelError::Unreachable(_)))) {
                     let kept = if funded.is_some() { "still holds" } else { "has given back" };
                     let used = used.map_or("nothing lately".into(), |at| format!("at {at:.2}"));
                     let why = format!(

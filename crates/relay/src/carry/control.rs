@@ -65,7 +65,7 @@ impl Control {
         Conditions {
             is_draining: status.drain_reason.is_some(),
             is_shut: status.is_shut,
-            is_strained: self.scheduler.is_congested() || self.is_congested.load(Relaxed),
+            is_overloaded: self.scheduler.is_congested() || self.is_congested.load(Relaxed),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Sends what the [claim book](super::ClaimBook) says is due, until a quorum has acknowledged it.
+//! Sends what the [pending claims](super::PendingClaims) say is due, until a quorum has acknowledged it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,7 +34,7 @@ impl Claimer {
         loop {
             let time = ledger_time(&self.uplink);
             let next_sweep = self.sessions.with(|sessions| {
-                let book = &mut sessions.book;
+                let book = &mut sessions.claims;
                 while in_flight.len() < MAX_IN_FLIGHT
                     && let Some(claims) = book.poll_claims(time)
                 {
@@ -64,10 +64,10 @@ impl Claimer {
                 "claims were not acknowledged"
             );
             sleep(Duration::from_millis(tollgate_runtime::random_range(200..600))).await;
-            return self.sessions.with(|sessions| sessions.book.handle_failure(&claims));
+            return self.sessions.with(|sessions| sessions.claims.handle_failure(&claims));
         };
         let outcome = self.sessions.with(|sessions| {
-            let outcome = sessions.book.handle_saved(&claims, &refused);
+            let outcome = sessions.claims.handle_saved(&claims, &refused);
             for channel in &outcome.dead {
                 sessions.handle_dead(*channel);
             }

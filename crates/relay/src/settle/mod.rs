@@ -12,4 +12,4 @@ pub use accounts::{EpochRecord, Statement, StatementLine};
 pub(crate) use clock::{expiry_epoch, ledger_time};
 pub(crate) use earnings::Earnings;
 pub use payouts::{PayoutPolling, SettledEpoch};
-pub use tollgate_session::relay::{Acknowledged, ClaimBook, LedgerTime, Unsaved};
+pub use tollgate_session::relay::{Acknowledged, LedgerTime, PendingClaims, Unsaved};

@@ -152,7 +152,7 @@ impl Payouts {
         loop {
             // The ledger halted with this epoch open. If it is back, its grace waits for what came since.
             if std::mem::take(&mut halted) {
-                self.sessions.with(|sessions| sessions.book.flush());
+                self.sessions.with(|sessions| sessions.claims.flush());
             }
             match uplink.payout(epoch, self.id).await {
                 Ok((payout, summary)) => return (Some(payout), summary),
@@ -195,7 +195,8 @@ impl Payouts {
     async fn covers(&self, epoch: Epoch) -> Option<Epoch> {
         let earliest_unsaved = || {
             self.sessions.with(|sessions| {
-                let receipts = sessions.book.unsaved().filter(|unsaved| unsaved.receipt.is_some());
+                let receipts =
+                    sessions.claims.unsaved().filter(|unsaved| unsaved.receipt.is_some());
                 receipts.map(|unsaved| unsaved.since).min()
             })
         };

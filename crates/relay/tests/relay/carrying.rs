@@ -42,7 +42,7 @@ async fn a_download_crosses_two_successors_unbroken() {
     let top_up = async {
         // The first comes ahead of need, and the second only when the stream has run dry.
         tunnel.attach(world.network(), world.channel(relay.id(), 3 * MB)).await.unwrap();
-        tunnel.wait_for(|status| status.remaining.0 == 0 && status.starved).await;
+        tunnel.wait_for(|status| status.remaining.0 == 0 && status.credit_blocked).await;
         tunnel.attach(world.network(), world.channel(relay.id(), 15 * MB)).await.unwrap();
     };
     let (moved, ()) = tokio::join!(world.download(&tunnel, 10 * MB), top_up);
@@ -146,7 +146,7 @@ async fn a_client_whose_cancelled_downloads_have_left_only_a_trickle_of_credit_i
     }
     tokio::select! {
         _ = world.download(&tunnel, MB) => panic!("it was left to crawl"),
-        status = tunnel.wait_for(|status| status.starved) => assert_eq!(status.ended, None),
+        status = tunnel.wait_for(|status| status.credit_blocked) => assert_eq!(status.ended, None),
     }
 }
 

@@ -60,7 +60,7 @@ impl Rogue {
             send.send_data((2 * MB).to_be_bytes().to_vec().into(), false).unwrap();
             streams.push((answer, send));
         }
-        assert_eq!(self.hear().await, FromRelay::Starved(true));
+        assert_eq!(self.hear().await, FromRelay::CreditBlocked(true));
     }
 }
 
@@ -151,7 +151,7 @@ async fn connections_that_share_a_channel_have_one_credit_window_between_them() 
     for rogue in &mut rogues[..2] {
         rogue.say(wire::frame(&FromClient::Yield(funding.key.id())));
         while !matches!(rogue.hear().await, FromRelay::Returned(_, Ok(_))) {}
-        assert_eq!(rogue.hear().await, FromRelay::Starved(false));
+        assert_eq!(rogue.hear().await, FromRelay::CreditBlocked(false));
         rogue.grab(&world).await;
     }
     let carried = relay.overview().statement.carried_bytes;

@@ -99,7 +99,7 @@ async fn cut_off_from_the_ledger_a_relay_serves_to_the_deposit_and_a_crash_loses
     let mut stream = tunnel.open(&world.target()).await.unwrap();
     stream.write_u64(20 * MB).await.unwrap();
     stream.read_exact(&mut vec![0; 7 * MB as usize - 8]).await.unwrap();
-    tunnel.wait_for(|status| status.starved).await;
+    tunnel.wait_for(|status| status.credit_blocked).await;
     assert_eq!(relay.overview().statement.carried_bytes.0, 7 * MB);
 
     let file = world.config(0).data.join("receipts");
@@ -238,7 +238,7 @@ async fn an_expired_channel_carries_no_more_is_not_taken_again_and_is_closed_wit
     assert_eq!(tunnel.wait_for(|status| status.channels.is_empty()).await.ended, None);
 
     stream.write_u64(1000).await.unwrap();
-    let status = tunnel.wait_for(|status| status.starved).await;
+    let status = tunnel.wait_for(|status| status.credit_blocked).await;
     assert_eq!((status.ended, status.backlog.0), (None, 8), "the stream waits for a successor");
     assert_eq!(tunnel.open(&world.target()).await.unwrap_err(), Denial::Unpaid.into());
     drop((stream, tunnel));

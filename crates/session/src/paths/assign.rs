@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use tollgate_protocol::RelayId;
 use tollgate_runtime::Instant;
 
-use super::{Delivery, Pool, Relay, SessionId, Stopwatch, Transfer};
+use super::{Pool, Relay, ServiceRecord, SessionId, Stopwatch, Transfer};
 
 /// Where a connection is going.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -220,7 +220,7 @@ impl Pool {
         paths.sort_by_cached_key(|&path| {
             // Positive floats are ordered as their bits are.
             let share = std::cmp::Reverse(self.share(path, rivals(path)).to_bits());
-            let is_timed = self.speed(path, Delivery::speed).is_some();
+            let is_timed = self.speed(path, ServiceRecord::speed).is_some();
             (self.health(path), share, is_timed, self.hops(path).count(), path)
         });
     }
@@ -236,7 +236,7 @@ impl Pool {
     }
 
     fn share(&self, path: SessionId, rivals: usize) -> f64 {
-        self.quality(path, Delivery::speed) / (1 + rivals) as f64
+        self.quality(path, ServiceRecord::speed) / (1 + rivals) as f64
     }
 
     fn rivals(&self, path: SessionId, site: &str, now: Instant) -> usize {

@@ -11,7 +11,7 @@ use crate::Liveness;
 /// Moving averages of a relay's speed and of its share of connections that went well. Its published
 /// score plays no part, since a relay can show probers more than it gives users.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Delivery {
+pub struct ServiceRecord {
     bytes: f64,
     seconds: f64,
     /// The share of connections that failed.
@@ -19,7 +19,7 @@ pub struct Delivery {
     updated: Epoch,
 }
 
-impl Delivery {
+impl ServiceRecord {
     /// A half-life of three samples, so three failures in a row make a relay unreliable.
     const DECAY: f64 = 0.79;
     /// Evidence this old is dropped, which gives a relay that was slow another try.
@@ -165,7 +165,7 @@ mod tests {
     /// The speed in kB/s that is read from one request, whose answer comes as (wait in ms, bytes).
     fn timed(pieces: &[(u64, u64)], others_bytes: u64, is_reader_slow: bool) -> Option<u64> {
         let mut stopwatch = Stopwatch::default();
-        let mut delivery = Delivery::default();
+        let mut delivery = ServiceRecord::default();
         let mut now = Instant::now();
         let mut received = ByteCount::ZERO;
         let mut transfers = Vec::from_iter(stopwatch.handle_write(now, received));

@@ -10,7 +10,7 @@ use tollgate_protocol::{ByteCount, Rate};
 
 use super::assign::Connection;
 use super::backoff::Clock;
-use super::{Action, Closing, Delivery, Hops, Pool, Relay, SessionId, Stall};
+use super::{Action, Closing, Hops, Pool, Relay, ServiceRecord, SessionId, Stall};
 
 /// A path whose quality is no more than this is not good.
 pub(super) const POOR: f64 = 0.5;
@@ -55,7 +55,7 @@ impl Pool {
             hops: self.hops(path).collect(),
             health: self.health(path),
             connections: self.sessions[&path].connections.len(),
-            speed: self.speed(path, Delivery::speed).map(|speed| Rate((8.0 * speed) as u64)),
+            speed: self.speed(path, ServiceRecord::speed).map(|speed| Rate((8.0 * speed) as u64)),
         };
         paths.into_iter().map(view).collect()
     }
@@ -103,11 +103,11 @@ impl Pool {
     }
 
     pub(super) fn is_reliable(&self, path: SessionId) -> bool {
-        self.relay_of(path).history.delivery.reliability() > POOR && !self.is_starved(path)
+        self.relay_of(path).history.delivery.reliability() > POOR && !self.is_credit_blocked(path)
     }
 
-    fn is_starved(&self, path: SessionId) -> bool {
-        self.hops(path).any(|hop| self.sessions[&hop].status.is_starved)
+    fn is_credit_blocked(&self, path: SessionId) -> bool {
+        self.hops(path).any(|hop| self.sessions[&hop].status.is_credit_blocked)
     }
 
     pub(super) fn is_good(&self, path: SessionId) -> bool {
@@ -119,7 +119,7 @@ impl Pool {
             Health::Silent
         } else if !self.is_open(path) {
             Health::Unfunded
-        } else if self.quality(path, Delivery::conclusive_speed) <= POOR {
+        } else if self.quality(path, ServiceRecord::conclusive_speed) <= POOR {
             Health::Poor
         } else {
             Health::Good
@@ -132,13 +132,13 @@ impl Pool {
         let reliability = self.relay_of(path).history.delivery.reliability();
         speed
             * reliability
-            * if self.is_draining(path) || self.is_starved(path) { POOR } else { 1.0 }
+            * if self.is_draining(path) || self.is_credit_blocked(path) { POOR } else { 1.0 }
     }
 
     /// Whether a relay's record is that of a poor path, so that it is not worth connecting to.
     pub(super) fn has_poor_record(&self, relay: &Relay) -> bool {
         let delivery = &relay.history.delivery;
-        let speed = self.relative(delivery.conclusive_speed(), Delivery::conclusive_speed);
+        let speed = self.relative(delivery.conclusive_speed(), ServiceRecord::conclusive_speed);
         speed * delivery.reliability() <= POOR
     }
 
@@ -165,8 +165,9 @@ impl Pool {
         let measured = self.sessions.values().map(|session| session.status.responsiveness);
         let timeouts = measured.filter_map(|found| found.round_trip.and(Some(found.timeout)));
         self.usual_timeout = timeouts.min().unwrap_or(self.usual_timeout);
-        let timed =
-            self.working_paths().filter_map(|path| self.speed(path, Delivery::conclusive_speed));
+        let timed = self
+            .working_paths()
+            .filter_map(|path| self.speed(path, ServiceRecord::conclusive_speed));
         if let speeds @ [_, _, ..] = &timed.collect::<Vec<_>>()[..] {
             self.modest_speed = speeds.iter().copied().fold(0.0, f64::max).min(MODEST_SPEED);
         }
@@ -190,7 +191,7 @@ impl Pool {
             (is_waited_on && self.is_open(id)).then(|| session.stalled_since.unwrap_or(clock.now));
         // An upload may be held up by its destination, and an overloaded link holds up everything.
         let has_excuse = session.status.has_backlog
-            || self.hops(id).any(|hop| self.sessions[&hop].status.is_strained);
+            || self.hops(id).any(|hop| self.sessions[&hop].status.is_overloaded);
         let allowed = self.timeout(id) * if has_excuse { 8 } else { 2 };
         self.update(id, |session| session.stalled_since = since);
         if let Some(since) = since
@@ -227,5 +228,5 @@ impl Pool {
     }
 }
 
-/// How much evidence a speed needs: [`Delivery::speed`] or [`Delivery::conclusive_speed`].
-pub(super) type ReadSpeed = fn(&Delivery) -> Option<f64>;
+/// How much evidence a speed needs: [`ServiceRecord::speed`] or [`ServiceRecord::conclusive_speed`].
+pub(super) type ReadSpeed = fn(&ServiceRecord) -> Option<f64>;

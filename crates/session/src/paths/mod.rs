@@ -7,7 +7,7 @@
 //! into its *quality*:
 //!
 //! ```text
-//! quality = speed / best path's speed × share of connections that went well × (1/2 if draining or starved)
+//! quality = speed / best path's speed × share of connections that went well × (1/2 if draining or credit-blocked)
 //! ```
 //!
 //! A path is *good* if it answers pings, has money, and its quality is over 1/2. New connections go
@@ -43,7 +43,7 @@ use tollgate_runtime::Instant;
 pub use self::assign::{Assignment, ConnectionEvent, Destination, Stall, WaiterId};
 use self::assign::{Connection, Pin};
 use self::backoff::{Backoff, Clock};
-pub use self::delivery::{Delivery, Stopwatch, Transfer};
+pub use self::delivery::{ServiceRecord, Stopwatch, Transfer};
 pub use self::funds::{ChannelSummary, Funds};
 pub use self::health::{Health, PathView};
 use crate::{Liveness, Responsiveness};
@@ -133,7 +133,7 @@ pub struct Candidate {
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct History {
     /// How it has served.
-    pub delivery: Delivery,
+    pub delivery: ServiceRecord,
     /// With [`Hops::Two`], that it has seen the client's address, and so must not be its exit.
     pub is_dialled: bool,
 }
@@ -154,13 +154,13 @@ pub struct SessionStatus {
     /// Part of an upload has not been passed on yet.
     pub has_backlog: bool,
     /// The relay gives little or no credit, since bytes lost in broken connections have used it up.
-    pub is_starved: bool,
+    pub is_credit_blocked: bool,
     /// The connection has broken, and the session waits to be resumed.
     pub is_broken: bool,
     /// The relay is stopping or crowded.
     pub is_draining: bool,
     /// The relay says that its link is overloaded.
-    pub is_strained: bool,
+    pub is_overloaded: bool,
 }
 
 /// Why a session wants a channel to be opened.
@@ -225,7 +225,7 @@ pub enum Closing {
 
 /// How a session or an attempt ended by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fault {
+pub enum EndCause {
     /// No connection was made.
     Unreachable,
     /// It broke, or the relay refused to serve.
@@ -426,10 +426,10 @@ impl Pool {
 
     /// A session or an attempt has ended. Returns whether that is its own relay's failure, rather than
     /// its first hop's, or that of a second attempt at a relay which is connected.
-    pub fn handle_ended(&mut self, id: SessionId, fault: Fault, now: Instant) -> bool {
+    pub fn handle_ended(&mut self, id: SessionId, fault: EndCause, now: Instant) -> bool {
         let Some(session) = self.remove(id, now) else { return false };
         let way_is_down = session.via.is_some_and(|via| !self.is_open(via));
-        if way_is_down && fault != Fault::Cheated {
+        if way_is_down && fault != EndCause::Cheated {
             return false;
         }
         if let Some(first) = session.via.and_then(|via| self.sessions.get_mut(&via)) {
@@ -441,9 +441,9 @@ impl Pool {
         let ban = self.epoch().saturating_mul(self.params.channel_epochs as u32);
         let relay = self.back_off(&session, now);
         match fault {
-            Fault::Unreachable => relay.history.is_dialled = session.was_dialled,
-            Fault::Failed => {}
-            Fault::Cheated => relay.banned_until = Some(now + ban),
+            EndCause::Unreachable => relay.history.is_dialled = session.was_dialled,
+            EndCause::Failed => {}
+            EndCause::Cheated => relay.banned_until = Some(now + ban),
         }
         if let Some(old) = session.resumes {
             self.update(old, |old| {
@@ -499,7 +499,7 @@ impl Pool {
     }
 
     /// The direct sessions that answer, and so can forward requests to the ledger.
-    pub fn carriers(&self) -> impl Iterator<Item = SessionId> {
+    pub fn direct_sessions(&self) -> impl Iterator<Item = SessionId> {
         let direct = self.sessions.iter().filter(|(_, session)| session.via.is_none());
         direct.map(|(&id, _)| id).filter(|&id| self.is_responsive(id))
     }

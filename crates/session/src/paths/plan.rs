@@ -121,7 +121,7 @@ impl Pool {
             let serves = self.is_exit(id) && self.relay_of(id).serves(goal.to.as_ref());
             let is_first_hop = !serves && session.via.is_none() && !self.leads_to_exit(id);
             let is_redial = self.session_with(session.relay).is_some_and(|other| other != id);
-            let is_ending = without.is_some() && self.is_lapsing(id);
+            let is_ending = without.is_some() && self.awaits_renewal(id);
             if self.hops(id).any(|hop| Some(hop) == without) || is_ending || is_redial {
                 continue;
             }
@@ -150,7 +150,7 @@ impl Pool {
     }
 
     /// Whether a path needs a channel opened, and has not been granted one.
-    fn is_lapsing(&self, id: SessionId) -> bool {
+    fn awaits_renewal(&self, id: SessionId) -> bool {
         let has = |opening| self.hops(id).any(|hop| self.sessions[&hop].opening == opening);
         has(Opening::Asked(Shortage::Upkeep)) && !has(Opening::Granted)
     }
@@ -203,8 +203,8 @@ impl Pool {
         let worth = goals.iter().find_map(|goal| self.worth_a_fee(id, goal, clock));
         if !is_needed && worth.is_none() {
             let is_spent = self.sessions[&id].status.remaining.0 == 0;
-            let is_only_carrier = self.carriers().eq([id]);
-            if is_spent && !is_only_carrier && self.is_overdue(id, false, clock) {
+            let is_only_ledger_route = self.direct_sessions().eq([id]);
+            if is_spent && !is_only_ledger_route && self.is_overdue(id, false, clock) {
                 self.close(id, Closing::Unneeded, clock.now);
             }
             return;
@@ -316,7 +316,7 @@ impl Pool {
 
     fn extensions_of(&self, is_chosen: impl Fn(SessionId) -> bool, search: Search) -> Vec<Step> {
         let mut steps = Vec::new();
-        for first in self.carriers().filter(|_| self.settings.hops != Hops::One) {
+        for first in self.direct_sessions().filter(|_| self.settings.hops != Hops::One) {
             let session = &self.sessions[&first];
             if !self.is_open(first)
                 || !is_chosen(first)
@@ -374,7 +374,7 @@ impl Pool {
         search.to.is_none()
             && self.is_busy(search.clock)
             && self.paths().any(|path| self.is_open(path) && self.sessions[&path].via.is_some())
-            && self.carriers().filter(|id| is_direct(id) && self.is_open(*id)).count() < 2
+            && self.direct_sessions().filter(|id| is_direct(id) && self.is_open(*id)).count() < 2
             && self.first_hops_coming(besides, search) == 0
     }
 
@@ -403,8 +403,8 @@ impl Pool {
         // relays that are not exits would earn nothing.
         let is_dialling_exit =
             self.sessions.keys().any(|&id| self.is_exit(id) && !self.is_open(id));
-        let is_hurried = search.to.is_some() || search.tally.open == 0 && !is_dialling_exit;
-        if is_hurried && !exits.is_empty() {
+        let wants_shortest = search.to.is_some() || search.tally.open == 0 && !is_dialling_exit;
+        if wants_shortest && !exits.is_empty() {
             first_hops.clear();
         }
         let costs_no_exit = |relay: &&Relay| !relay.serves(None) || relay.history.is_dialled;
@@ -438,7 +438,7 @@ impl Pool {
             return Vec::new();
         }
         let is_locked_out = is_urgent
-            && self.carriers().next().is_none()
+            && self.direct_sessions().next().is_none()
             && search.clock.has_reached(self.hold_down + Liveness::KEEPALIVE);
         let fees = if is_locked_out { search.fees } else { 0 };
         let can_convert = |relay: &&Relay| {

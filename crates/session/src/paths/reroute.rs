@@ -15,7 +15,7 @@ use crate::Liveness;
 /// A relay that is this silent is given up even if an attempt is still under way.
 const LOST_AFTER: u32 = 20;
 /// A relay that says it is overloaded is spared the handshake for this many timeouts.
-const STRAINED_GRACE: u32 = 3;
+const OVERLOADED_GRACE: u32 = 3;
 
 impl Pool {
     pub(super) fn reroute(&mut self, id: SessionId, clock: &Clock) {
@@ -81,7 +81,7 @@ impl Pool {
         let has_failed = !session.failed_ways.is_empty()
             && !self.ways(id).any(is_hopeful)
             && !self.hops(id).any(may_return);
-        !self.is_responsive(id) && (has_failed || (is_overdue && !session.status.is_strained))
+        !self.is_responsive(id) && (has_failed || (is_overdue && !session.status.is_overloaded))
     }
 
     /// Whether a session is broken, has stayed silent through a first attempt to resume it, or is
@@ -111,7 +111,8 @@ impl Pool {
             && self.is_carrying(id)
             && !self.is_first_hop(id)
             && self.settings.hops != Hops::One;
-        let first_hops = self.carriers().filter(move |&first| first != id && self.is_open(first));
+        let first_hops =
+            self.direct_sessions().filter(move |&first| first != id && self.is_open(first));
         let direct = (self.settings.hops == Hops::Auto).then_some(None);
         let others = first_hops.map(Some).chain(direct).filter(move |way| may_move && *way != own);
         own.is_none_or(|via| self.is_open(via)).then_some(own).into_iter().chain(others)
@@ -141,13 +142,13 @@ impl Pool {
 
 impl Session {
     fn is_out_of_credit(&self) -> bool {
-        self.status.remaining.0 == 0 || self.status.is_starved
+        self.status.remaining.0 == 0 || self.status.is_credit_blocked
     }
 
     /// How many timeouts it may miss before another way is tried. It doubles with each recent redial,
     /// since on an overloaded link every handshake and replay adds to the trouble.
     fn grace(&self) -> u32 {
-        let first = if self.status.is_strained { STRAINED_GRACE } else { 1 };
+        let first = if self.status.is_overloaded { OVERLOADED_GRACE } else { 1 };
         first << self.redials.len().min(2)
     }
 }

@@ -14,7 +14,7 @@ use tollgate_protocol::{
 use tollgate_runtime::Instant;
 
 use super::lease::Lease;
-use super::{Account, ClaimBook, LedgerTime, Output, SessionId, Sessions};
+use super::{ChannelCredit, LedgerTime, Output, PendingClaims, SessionId, Sessions};
 use crate::wire::{Attach, Binding, Ending, FromRelay, Highest, MAX_CHANNELS, Rejection};
 
 /// About 20 MB. Beyond it, idle channels are forgotten, and looked up again if they return.
@@ -74,7 +74,7 @@ pub struct StoredChannel {
 
 #[derive(Debug)]
 pub(super) struct Channel {
-    pub account: Account,
+    pub account: ChannelCredit,
     pub lease: Lease,
     pub is_closed: bool,
     /// It has expired, and is kept only until its holder has paid up.
@@ -88,9 +88,9 @@ pub(super) struct Channel {
 
 impl Channel {
     /// Unsaved receipts reach the disk sooner than channels do, so after a crash they may be ahead.
-    pub fn restore(stored: StoredChannel, book: &ClaimBook) -> (ChannelId, Self) {
+    pub fn restore(stored: StoredChannel, claims: &PendingClaims) -> (ChannelId, Self) {
         let mut channel = Self {
-            account: Account::new(stored.terms, stored.paid),
+            account: ChannelCredit::new(stored.terms, stored.paid),
             lease: Lease::default(),
             is_closed: stored.is_closed,
             is_expired: false,
@@ -98,7 +98,7 @@ impl Channel {
             proof: None,
             is_confirmed: false,
         };
-        if let Some(unsaved) = book.get(stored.terms.id) {
+        if let Some(unsaved) = claims.get(stored.terms.id) {
             if unsaved.receipt.is_some_and(|receipt| channel.account.raise(receipt.total).0 > 0) {
                 channel.receipt = unsaved.receipt;
             }
@@ -133,7 +133,7 @@ impl Sessions {
         is_new
     }
 
-    /// Takes a receipt, and returns what it adds. It returns nothing for one that crossed a recall. A bad
+    /// Takes a receipt, and returns what it adds. It returns nothing for one that crossed a revocation. A bad
     /// one ends the session.
     pub fn handle_receipt(
         &mut self,
@@ -161,7 +161,8 @@ impl Sessions {
     /// saved total loses the channel, and gets it back with the proof.
     pub fn handle_lookup(&mut self, terms: ChannelTerms, proof: Proof) {
         // Once the ledger has forgotten a channel, its key can open another, to any relay.
-        let state = proof.unverified().result.channel(terms.id).filter(|it| it.terms == terms);
+        let state =
+            proof.unverified().result.channel(terms.id).filter(|state| state.terms == terms);
         let is_over = state.is_none_or(|state| state.closed);
         let saved = state.map_or(ByteCount::ZERO, |state| state.saved);
         let is_behind = saved > self.channel(terms).account.paid;
@@ -192,7 +193,7 @@ impl Sessions {
     pub fn handle_disclosed(&mut self, terms: ChannelTerms, time: LedgerTime) {
         self.channel(terms);
         self.handle_dead(terms.id);
-        self.book.handle_close(terms.id, time);
+        self.claims.handle_close(terms.id, time);
         self.revision += 1;
     }
 
@@ -212,7 +213,7 @@ impl Sessions {
             self.handle_dead(terms.id);
             self.channels.remove(&terms.id);
             if !was_closed {
-                self.book.handle_close(terms.id, time);
+                self.claims.handle_close(terms.id, time);
             }
         }
     }
@@ -222,7 +223,9 @@ impl Sessions {
         let store = |(id, channel): (&ChannelId, &Channel)| StoredChannel {
             terms: channel.account.terms,
             paid: channel.account.paid,
-            receipt: channel.receipt.filter(|_| !channel.is_closed || self.book.get(*id).is_some()),
+            receipt: channel
+                .receipt
+                .filter(|_| !channel.is_closed || self.claims.get(*id).is_some()),
             is_closed: channel.is_closed,
         };
         self.channels.iter().map(store).collect()
@@ -258,11 +261,12 @@ impl Sessions {
         channel.is_confirmed = !is_in_doubt;
         channel.is_closed |= state.closed;
         channel.account.raise(state.saved);
-        let newer = receipt.filter(|it| it.total > channel.account.paid && !channel.is_closed);
+        let newer =
+            receipt.filter(|receipt| receipt.total > channel.account.paid && !channel.is_closed);
         if let Some(receipt) = newer {
             let more = channel.account.raise(receipt.total);
             channel.receipt = Some(*receipt);
-            self.book.handle_receipt(*receipt, more, time);
+            self.claims.handle_receipt(*receipt, more, time);
             self.revision += 1;
         }
         let channel = self.channel(state.terms);
@@ -302,7 +306,7 @@ impl Sessions {
         if channel.account.left().0 == 0 {
             self.retire(receipt.channel);
         }
-        self.book.handle_receipt(**receipt, more, time);
+        self.claims.handle_receipt(**receipt, more, time);
         self.revision += 1;
         Ok(Some(more))
     }
@@ -312,14 +316,14 @@ impl Sessions {
         self.channels.entry(terms.id).or_insert_with(|| {
             let unused =
                 StoredChannel { terms, paid: ByteCount::ZERO, receipt: None, is_closed: false };
-            Channel::restore(unused, &self.book).1
+            Channel::restore(unused, &self.claims).1
         })
     }
 
     /// The channel that is `attaching` stays: its proof was trusted because of its record.
     fn forget_idle(&mut self, attaching: ChannelId) {
         self.channels.retain(|id, channel| {
-            *id == attaching || channel.lease.is_in_use() || self.book.get(*id).is_some()
+            *id == attaching || channel.lease.is_in_use() || self.claims.get(*id).is_some()
         });
         // Any proof may now be of a forgotten channel, until the ledger has answered again.
         self.horizon = None;

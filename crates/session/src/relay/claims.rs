@@ -1,7 +1,7 @@
 //! Receipts that the ledger has not acknowledged, and when to send them. It has no clock or sockets.
 //!
 //! Only a channel's newest receipt matters, and one that is still in use will need another at the
-//! epoch's end whatever is sent before. So the book sends, at moments of its own that spread the
+//! epoch's end whatever is sent before. So claims are sent, at moments of its own that spread the
 //! network's load:
 //!
 //! - five times an epoch, channels that are closing, have long been quiet, or have much at stake;
@@ -10,7 +10,7 @@
 //! - at the end, everything that is left;
 //! - when an answer comes after a hold-up, everything again: a grace that was held up too may be waiting.
 //!
-//! A receipt leaves the book only when a certificate covers it. All times are the ledger's.
+//! A receipt is dropped only when a certificate covers it. All times are the ledger's.
 
 use std::collections::BTreeMap;
 
@@ -73,7 +73,7 @@ pub struct Acknowledged {
 
 /// One relay's unacknowledged receipts.
 #[derive(Debug)]
-pub struct ClaimBook {
+pub struct PendingClaims {
     epoch_ms: u64,
     /// This relay's place in each sweep, in thousandths.
     phase: u64,
@@ -103,12 +103,12 @@ enum Sweep {
     All,
 }
 
-impl ClaimBook {
+impl PendingClaims {
     const MUCH_AT_STAKE: ByteCount = ByteCount(8 << 20);
     /// In a shorter one the sweep of quiet channels is near enough to the end.
     const LONG_EPOCH_MS: u64 = 150_000;
 
-    /// A book with what was left from before, which is sent at once.
+    /// Starts with what was left from before, which is sent at once.
     pub fn new(relay: RelayId, params: &Params, left: Vec<Unsaved>) -> Self {
         let [high, low, ..] = Digest::of("tollgate/sweep/1", &relay).0;
         let entry = |unsaved: Unsaved| {
@@ -197,7 +197,8 @@ impl ClaimBook {
             let unsaved = &mut entry.unsaved;
             let beyond = newest.total.saturating_sub(receipt.total);
             outcome.saved += unsaved.bytes.saturating_sub(beyond);
-            outcome.since = Some(outcome.since.map_or(unsaved.since, |it| it.min(unsaved.since)));
+            outcome.since =
+                Some(outcome.since.map_or(unsaved.since, |since| since.min(unsaved.since)));
             unsaved.bytes = unsaved.bytes.min(beyond);
             if let Some((_, since)) = entry.sent.take_if(|(total, _)| *total == receipt.total) {
                 unsaved.since = since.unwrap_or(unsaved.since);
@@ -224,15 +225,17 @@ impl ClaimBook {
     /// Nobody acknowledged these claims. Their channels are due again, with their newest receipts.
     pub fn handle_failure(&mut self, claims: &Claims) {
         self.is_held_up = true;
-        let receipts = claims.receipts.iter().map(|it| (&it.channel, Some(it.total)));
-        for (channel, total) in receipts.chain(claims.close.iter().map(|it| (it, None))) {
+        let receipts =
+            claims.receipts.iter().map(|receipt| (&receipt.channel, Some(receipt.total)));
+        for (channel, total) in receipts.chain(claims.close.iter().map(|channel| (channel, None))) {
             // A newer receipt that is on its way has its own answer coming.
             let overtaken =
-                |it: &Entry| it.sent.zip(total).is_some_and(|((sent, _), lost)| sent > lost);
+                |entry: &Entry| entry.sent.zip(total).is_some_and(|((sent, _), lost)| sent > lost);
             if let Some(entry) =
-                self.entries.get_mut(channel).filter(|it| !it.is_due && !overtaken(it))
+                self.entries.get_mut(channel).filter(|entry| !entry.is_due && !overtaken(entry))
             {
-                (entry.is_due, entry.sent) = (true, None);
+                entry.is_due = true;
+                entry.sent = None;
                 self.due.push(*channel);
             }
         }
@@ -264,7 +267,8 @@ impl ClaimBook {
         let start = Timestamp(time.epoch_ends.0.saturating_sub(length));
         let at =
             move |millionths: u64| start.plus_ms(length.saturating_mul(millionths) / 1_000_000);
-        let ripe = (0..5).map(move |turn| (at(50_000 + (turn * 1000 + phase) * 160), Sweep::Ripe));
+        let ripe =
+            (0..5).map(move |index| (at(50_000 + (index * 1000 + phase) * 160), Sweep::Ripe));
         let quiet = (at(870_000 + phase * 100), Sweep::Quiet);
         // Each leaves the next a third as much, and is spread over a third as long.
         let last_calls = [20_000 - phase * 12, 5_000 - phase * 7 / 2]
@@ -283,7 +287,8 @@ impl ClaimBook {
                 Sweep::Quiet => is_ripe || quiet_ms >= self.epoch_ms / 50,
                 Sweep::All => true,
             };
-            let is_sent = receipt.zip(entry.sent).is_some_and(|(it, (sent, _))| it.total == sent);
+            let is_sent =
+                receipt.zip(entry.sent).is_some_and(|(newest, (sent, _))| newest.total == sent);
             if is_wanted && !is_sent && !entry.is_due {
                 entry.is_due = true;
                 self.due.push(*channel);
@@ -307,8 +312,8 @@ mod tests {
         LedgerTime { now: Timestamp(ms), epoch: Epoch(epoch), epoch_ends }
     }
 
-    fn book(relay: u8) -> ClaimBook {
-        ClaimBook::new(RelayId([relay; 32]), &Params::for_epoch_ms(EPOCH_MS), Vec::new())
+    fn book(relay: u8) -> PendingClaims {
+        PendingClaims::new(RelayId([relay; 32]), &Params::for_epoch_ms(EPOCH_MS), Vec::new())
     }
 
     fn receipt(channel: u8, total: u64) -> Receipt {
@@ -338,7 +343,7 @@ mod tests {
     #[test]
     fn a_long_epoch_leaves_only_its_last_seconds_for_the_end() {
         let params = Params::for_epoch_ms(600_000);
-        let mut book = ClaimBook::new(RelayId([1; 32]), &params, Vec::new());
+        let mut book = PendingClaims::new(RelayId([1; 32]), &params, Vec::new());
         let at =
             |ms| LedgerTime { epoch_ends: Timestamp(600_000), now: Timestamp(ms), epoch: Epoch(0) };
         for tick in 1000..1200 {
@@ -402,7 +407,7 @@ mod tests {
             let last = book.poll_claims(later).or(last).unwrap();
             book.handle_receipt(receipt(2, 7), ByteCount(7), later);
             book.handle_saved(&last, &[]);
-            book.poll_claims(later).is_some_and(|it| it.receipts == [receipt(2, 7)])
+            book.poll_claims(later).is_some_and(|claims| claims.receipts == [receipt(2, 7)])
         };
         assert!(!follows(500, false) && follows(500, true) && follows(EPOCH_MS / 20, false));
     }
@@ -429,7 +434,7 @@ mod tests {
     let mut signed = [0; 5];
     let mut saved = [0; 5];
     let mut counted = 0;
-                let mut save = |book: &mut ClaimBook, claims: Claims| {
+                let mut save = |book: &mut PendingClaims, claims: Claims| {
                     for receipt in &claims.receipts {
                         let total = &mut saved[usize::from(receipt.channel.0[0])];
                         *total = receipt.total.0.max(*total);

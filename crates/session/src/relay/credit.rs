@@ -6,12 +6,12 @@
 //!
 //! Bytes that were carried and not signed for are *debt*. Most debt is merely in flight. Some is
 //! never paid, because a stream was reset or a connection broke with data on the way. It is never
-//! forgiven either, since a cheat can fake both: it stays with the channel ([`Account`]) and takes
+//! forgiven either, since a cheat can fake both: it stays with the channel ([`ChannelCredit`]) and takes
 //! up that much of its window for good. A dead connection looks like a slow one, and would take the
 //! whole window with it. So a session leaves 1/16 of the free credit that it began with to the next,
 //! which may have no ledger to open another channel on.
 //!
-//! The channels on a connection pool their windows, and a spent one leaves its standing to the next,
+//! The channels on a connection pool their windows, and a spent one leaves its lifetime total to the next,
 //! so a stream crosses to a successor at full speed. No stream may hold more than seven times the
 //! credit that is still free, so one that its application has stopped reading cannot block the rest.
 
@@ -41,11 +41,11 @@ impl CreditRule {
         }
     }
 
-    /// The window of a channel with this standing: a quarter of it, but no less than the fee and no
+    /// The window of a channel with this lifetime total: a quarter of it, but no less than the fee and no
     /// more than the pipe. A thirty-second on top is room for the streams that get cancelled.
-    pub fn window(&self, standing: ByteCount) -> ByteCount {
-        let flight = ByteCount(standing.0 / 4).min(self.pipe).max(self.first);
-        flight.saturating_add(ByteCount(standing.0 / 32))
+    pub fn window(&self, lifetime_paid: ByteCount) -> ByteCount {
+        let flight = ByteCount(lifetime_paid.0 / 4).min(self.pipe).max(self.first);
+        flight.saturating_add(ByteCount(lifetime_paid.0 / 32))
     }
 
     /// The debt that a channel's opening fee makes up for.
@@ -54,14 +54,14 @@ impl CreditRule {
     }
 
     /// What these channels allow together.
-    pub(super) fn credit<'a>(&self, accounts: impl Iterator<Item = &'a Account>) -> Credit {
+    pub(super) fn credit<'a>(&self, accounts: impl Iterator<Item = &'a ChannelCredit>) -> Credit {
         let mut credit = Credit {
             window: ByteCount::ZERO,
             left: ByteCount::ZERO,
             useful: ByteCount(self.first.0 / 16),
         };
         for account in accounts {
-            credit.window = credit.window.saturating_add(self.window(account.standing));
+            credit.window = credit.window.saturating_add(self.window(account.lifetime_paid));
             credit.left = credit.left.saturating_add(account.left());
         }
         credit
@@ -70,21 +70,21 @@ impl CreditRule {
 
 /// A channel's total, and its history of credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Account {
+pub struct ChannelCredit {
     /// The channel.
     pub terms: ChannelTerms,
     /// Its highest total.
     pub paid: ByteCount,
     /// What its window has grown by: its own payments, and those of the channels it succeeded.
-    pub standing: ByteCount,
+    pub lifetime_paid: ByteCount,
     /// Carried and not signed for. While a session holds the channel, this is part of that session's debt.
     pub debt: ByteCount,
 }
 
-impl Account {
+impl ChannelCredit {
     /// A channel with no history beyond this total.
     pub fn new(terms: ChannelTerms, paid: ByteCount) -> Self {
-        Self { terms, paid, standing: paid, debt: ByteCount::ZERO }
+        Self { terms, paid, lifetime_paid: paid, debt: ByteCount::ZERO }
     }
 
     /// Takes the total of a client's newest receipt, and returns what it adds.
@@ -109,7 +109,7 @@ impl Account {
     pub(super) fn raise(&mut self, total: ByteCount) -> ByteCount {
         let more = total.saturating_sub(self.paid);
         self.paid += more;
-        self.standing = self.standing.saturating_add(more);
+        self.lifetime_paid = self.lifetime_paid.saturating_add(more);
         self.debt = self.debt.saturating_sub(more);
         more
     }
@@ -133,7 +133,7 @@ pub(super) struct CreditMeter {
     inherited: ByteCount,
     /// Paid for debt that had left with a shared channel, and set against it when it comes back.
     prepaid: ByteCount,
-    /// The standing of a spent channel whose successor has not come yet.
+    /// The lifetime total of a spent channel whose successor has not come yet.
     carried_over: ByteCount,
     /// What each open stream has been sent and its application has not taken.
     unread: BTreeMap<u32, ByteCount>,
@@ -141,13 +141,14 @@ pub(super) struct CreditMeter {
 
 impl CreditMeter {
     /// Takes over the debt of a channel that joins the session.
-    pub fn attach(&mut self, account: &mut Account) {
+    pub fn attach(&mut self, account: &mut ChannelCredit) {
         let prepaid = self.prepaid.min(account.debt);
         self.prepaid -= prepaid;
         let inherited = std::mem::take(&mut account.debt) - prepaid;
         self.debt += inherited;
         self.inherited += inherited;
-        account.standing = account.standing.saturating_add(std::mem::take(&mut self.carried_over));
+        account.lifetime_paid =
+            account.lifetime_paid.saturating_add(std::mem::take(&mut self.carried_over));
     }
 
     /// Gives up to this much of the debt to a channel that leaves.
@@ -158,10 +159,10 @@ impl CreditMeter {
         taken
     }
 
-    /// Passes a closed channel's standing to its successor, now or when it comes.
-    pub fn carry_over(&mut self, standing: ByteCount, successor: Option<&mut Account>) {
-        let heir = successor.map_or(&mut self.carried_over, |account| &mut account.standing);
-        *heir = heir.saturating_add(standing);
+    /// Passes a closed channel's lifetime total to its successor, now or when it comes.
+    pub fn carry_over(&mut self, lifetime_paid: ByteCount, successor: Option<&mut ChannelCredit>) {
+        let total = successor.map_or(&mut self.carried_over, |account| &mut account.lifetime_paid);
+        *total = total.saturating_add(lifetime_paid);
     }
 
     pub fn handle_paid(&mut self, bytes: ByteCount) {

@@ -3,7 +3,7 @@
 //! A receipt is a running total, so only one session at a time can *hold* a channel. It is taken from
 //! its holder in two steps:
 //!
-//! 1. *Revoke.* The channel gives no more credit, and the client is sent a `Recall`. It pays what it
+//! 1. *Revoke.* The channel gives no more credit, and the client is sent a `Revoke`. It pays what it
 //!    owes and answers `Yield`.
 //! 2. *Reclaim.* The channel leaves the session, with its share of the debt, and the session joins the
 //!    channel's queue. Once it has yielded and the channel is free, it is sent `Returned` with proof
@@ -14,7 +14,7 @@
 //! | A newer session attaches it | At once, since the older one is usually dead |
 //! | The ledger has a higher total than the holder is adding to | At once |
 //! | It has expired | At the `Yield`, and closed. Without one the session is ended. |
-//! | A session has waited in the queue for [`TURN`] | At the `Yield`, or after [`YIELD_TIMEOUT`] |
+//! | A session has waited in the queue for [`LEASE_TERM`] | At the `Yield`, or after [`YIELD_TIMEOUT`] |
 //!
 //! The last lets copies of one wallet share a channel in a partition, when neither can open another.
 
@@ -24,11 +24,11 @@ use std::time::Duration;
 use tollgate_protocol::{ByteCount, ChannelId};
 use tollgate_runtime::Instant;
 
-use super::{LedgerTime, SessionId, Sessions, Starvation, Wake};
-use crate::wire::{Ending, FromRelay, Recall, Rejection};
+use super::{CreditShortage, LedgerTime, SessionId, Sessions, Wake};
+use crate::wire::{Ending, FromRelay, Rejection, Revoke};
 
 /// Several round trips, so that handing over is a small part of it, and too short to be a stall.
-const TURN: Duration = Duration::from_millis(400);
+const LEASE_TERM: Duration = Duration::from_millis(400);
 /// A holder that has not yielded by now loses the channel, and the relay its last receipts.
 const YIELD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Beyond this many in a channel's queue, the session that has waited longest is ended.
@@ -94,9 +94,10 @@ impl Sessions {
         }
         let is_last_user = is_holder || (was_queued && self.holder(channel_id).is_none());
         let Some(channel) = self.channels.get(&channel_id).filter(|_| is_last_user) else { return };
-        let session_debt = self.sessions.get(&id).map_or(ByteCount::ZERO, |it| it.meter.debt());
+        let session_debt =
+            self.sessions.get(&id).map_or(ByteCount::ZERO, |session| session.meter.debt());
         if session_debt + channel.account.debt <= self.rule.first_window() {
-            self.book.handle_close(channel_id, time);
+            self.claims.handle_close(channel_id, time);
             self.revision += 1;
         }
         self.retire(channel_id);
@@ -107,10 +108,10 @@ impl Sessions {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         let Some(channel) = self.channels.get_mut(&channel_id) else { return };
         channel.lease.holder = Some(id);
-        channel.lease.until = Some(now + TURN);
+        channel.lease.until = Some(now + LEASE_TERM);
         session.channels.push(channel_id);
         session.meter.attach(&mut channel.account);
-        session.starvation = Starvation::None;
+        session.shortage = CreditShortage::None;
         self.wakes.push((id, Wake::Streams));
         self.wake_queue(channel_id);
     }
@@ -122,7 +123,7 @@ impl Sessions {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         channel.lease.is_revoked = true;
         session.acknowledge();
-        session.send(FromRelay::Recall(Recall { channel: channel_id, superseded }));
+        session.send(FromRelay::Revoke(Revoke { channel: channel_id, superseded }));
         self.wakes.push((id, Wake::Control));
     }
 
@@ -142,10 +143,10 @@ impl Sessions {
     pub(super) fn retire(&mut self, channel_id: ChannelId) {
         let Some(channel) = self.channels.get_mut(&channel_id) else { return };
         channel.is_closed = true;
-        let standing = channel.account.standing;
+        let lifetime_paid = channel.account.lifetime_paid;
         if let Some(session) = self.detach(channel_id).and_then(|id| self.sessions.get_mut(&id)) {
             let successor = session.channels.first().and_then(|id| self.channels.get_mut(id));
-            session.meter.carry_over(standing, successor.map(|channel| &mut channel.account));
+            session.meter.carry_over(lifetime_paid, successor.map(|channel| &mut channel.account));
         }
     }
 
@@ -160,7 +161,7 @@ impl Sessions {
             let Some(session) = self.sessions.get_mut(&id) else { continue };
             let Some(channel) = self.channels.get_mut(&channel_id) else { continue };
             let is_last = session.channels.is_empty();
-            let window = self.rule.window(channel.account.standing);
+            let window = self.rule.window(channel.account.lifetime_paid);
             let debt = if is_last { session.meter.debt() } else { window };
             channel.account.debt = session.meter.take_debt(debt);
         }
@@ -170,7 +171,7 @@ impl Sessions {
     }
 
     /// Returns to a session each channel that it has yielded and whose turn has come.
-    pub(super) fn claim_turns(&mut self, id: SessionId, now: Instant) {
+    pub(super) fn claim_leases(&mut self, id: SessionId, now: Instant) {
         let Some(session) = self.sessions.get(&id) else { return };
         let yielded = session.queued.iter().filter(|(_, has_yielded)| **has_yielded);
         for channel_id in yielded.map(|(channel_id, _)| *channel_id).collect::<Vec<_>>() {
@@ -180,7 +181,7 @@ impl Sessions {
                 Some(channel) => Ok(channel.evidence()),
             };
             if verdict.is_ok() {
-                if self.first_in_queue(channel_id) != Some(id) || !self.end_turn(channel_id, now) {
+                if self.first_in_queue(channel_id) != Some(id) || !self.end_lease(channel_id, now) {
                     continue;
                 }
                 self.grant(id, channel_id, now);
@@ -192,8 +193,8 @@ impl Sessions {
         }
     }
 
-    /// When [`Self::claim_turns`] will next have something to do, unless the session is woken first.
-    pub(super) fn next_turn(&self, id: SessionId) -> Option<Instant> {
+    /// When [`Self::claim_leases`] will next have something to do, unless the session is woken first.
+    pub(super) fn next_handover(&self, id: SessionId) -> Option<Instant> {
         let queued = self.sessions.get(&id)?.queued.keys();
         let awaited = queued.filter(|channel_id| self.first_in_queue(**channel_id) == Some(id));
         awaited.filter_map(|channel_id| self.channels.get(channel_id)?.lease.until).min()
@@ -201,7 +202,8 @@ impl Sessions {
 
     /// Has the sessions that wait for a channel look at it again.
     pub(super) fn wake_queue(&mut self, channel_id: ChannelId) {
-        let queue = self.channels.get(&channel_id).into_iter().flat_map(|it| &it.lease.queue);
+        let queue =
+            self.channels.get(&channel_id).into_iter().flat_map(|channel| &channel.lease.queue);
         self.wakes.extend(queue.map(|id| (*id, Wake::Control)));
     }
 
@@ -210,8 +212,9 @@ impl Sessions {
     }
 
     /// Takes the step that is due towards freeing a channel, and says whether it is free.
-    fn end_turn(&mut self, channel_id: ChannelId, now: Instant) -> bool {
-        let Some(lease) = self.channels.get_mut(&channel_id).map(|it| &mut it.lease) else {
+    fn end_lease(&mut self, channel_id: ChannelId, now: Instant) -> bool {
+        let Some(lease) = self.channels.get_mut(&channel_id).map(|channel| &mut channel.lease)
+        else {
             return false;
         };
         if lease.until.is_some_and(|until| now < until) {
@@ -257,7 +260,9 @@ impl Sessions {
             channel.lease.queue.retain(|queued| *queued != id);
         }
         self.wake_queue(channel_id);
-        self.sessions.get_mut(&id).is_some_and(|it| it.queued.remove(&channel_id).is_some())
+        self.sessions
+            .get_mut(&id)
+            .is_some_and(|session| session.queued.remove(&channel_id).is_some())
     }
 
     /// The first that has yielded. One that never does is a dead connection.

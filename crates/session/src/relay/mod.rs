@@ -3,7 +3,7 @@
 //! [`Sessions`] is one state machine for the whole relay, because a channel can move between
 //! sessions. A channel's total, credit history and debt are kept in one table (`channels`). A session
 //! only names the channels that it holds, and works its credit out from them (`credit`). A channel is
-//! taken from a session in one way, whatever the reason (`lease`). Receipts wait in the [`ClaimBook`]
+//! taken from a session in one way, whatever the reason (`lease`). Receipts wait in the [`PendingClaims`]
 //! until the ledger has saved them.
 //!
 //! The driver checks signatures, since that is slow, and then calls a `handle_*` method. Any call may
@@ -24,8 +24,8 @@ use tollgate_runtime::Instant;
 
 use self::channels::Channel;
 pub use self::channels::{Credentials, StoredChannel};
-pub use self::claims::{Acknowledged, ClaimBook, LedgerTime, Unsaved};
-pub use self::credit::{Account, CreditRule};
+pub use self::claims::{Acknowledged, LedgerTime, PendingClaims, Unsaved};
+pub use self::credit::{ChannelCredit, CreditRule};
 use self::credit::{Credit, CreditMeter};
 use crate::delivery::Deliveries;
 use crate::wire::{Ending, FromRelay};
@@ -36,7 +36,7 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 const ACKNOWLEDGE_BYTES: ByteCount = ByteCount(64 << 10);
 const ACKNOWLEDGE_DELAY: Duration = Duration::from_millis(2);
 /// Streams that lack credit for this long are not merely waiting for a receipt that is on its way.
-const STARVATION_DELAY: Duration = Duration::from_millis(1500);
+const CREDIT_BLOCKED_DELAY: Duration = Duration::from_millis(1500);
 
 /// Names a session. It is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -59,7 +59,7 @@ pub struct Conditions {
     /// Its time for draining is over.
     pub is_shut: bool,
     /// Its link is overloaded.
-    pub is_strained: bool,
+    pub is_overloaded: bool,
 }
 
 /// What a session asks of its driver, in order.
@@ -86,7 +86,7 @@ pub enum Wake {
 #[derive(Debug)]
 pub struct Sessions {
     /// Receipts and closings that the ledger has yet to acknowledge.
-    pub book: ClaimBook,
+    pub claims: PendingClaims,
     revision: u64,
     rule: CreditRule,
     channels: BTreeMap<ChannelId, Channel>,
@@ -112,15 +112,15 @@ struct Session {
     forwarded: ByteCount,
     acknowledged: ByteCount,
     acknowledge_at: Option<Instant>,
-    starvation: Starvation,
+    shortage: CreditShortage,
     /// What the client has been told.
-    said_starved: bool,
+    said_credit_blocked: bool,
     said_draining: bool,
-    said_strained: bool,
+    said_overloaded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Starvation {
+enum CreditShortage {
     None,
     /// A stream has just found next to no credit.
     Noticed,
@@ -130,11 +130,11 @@ enum Starvation {
 
 impl Sessions {
     /// Starts from what was on disk.
-    pub fn new(book: ClaimBook, rule: CreditRule, stored: Vec<StoredChannel>) -> Self {
-        let restore = |stored| Channel::restore(stored, &book);
+    pub fn new(claims: PendingClaims, rule: CreditRule, stored: Vec<StoredChannel>) -> Self {
+        let restore = |stored| Channel::restore(stored, &claims);
         Self {
             channels: stored.into_iter().map(restore).collect(),
-            book,
+            claims,
             revision: 0,
             rule,
             horizon: None,
@@ -190,7 +190,7 @@ impl Sessions {
         }
         // What cancelled streams have left of a window may bring a trickle of receipts, and no more.
         if !session.meter.is_worn_out(credit) {
-            session.starvation = Starvation::None;
+            session.shortage = CreditShortage::None;
         }
         self.wakes.push((id, Wake::Streams));
     }
@@ -204,8 +204,9 @@ impl Sessions {
             Direction::Down(stream) => session.meter.room_to_send(stream, credit),
             Direction::Up => session.meter.room_to_forward(credit),
         };
-        if room.0 == 0 && session.starvation == Starvation::None && session.meter.is_short(credit) {
-            session.starvation = Starvation::Noticed;
+        if room.0 == 0 && session.shortage == CreditShortage::None && session.meter.is_short(credit)
+        {
+            session.shortage = CreditShortage::Noticed;
             self.wakes.push((id, Wake::Control));
         }
         room
@@ -240,8 +241,9 @@ impl Sessions {
     /// Does what is due. The driver calls it after each message and each [`Wake::Control`], when the
     /// conditions change, and at [`Self::poll_timeout`].
     pub fn handle_timeout(&mut self, id: SessionId, conditions: Conditions, now: Instant) {
-        self.claim_turns(id, now);
-        let Some(session) = self.sessions.get_mut(&id).filter(|it| it.ending.is_none()) else {
+        self.claim_leases(id, now);
+        let Some(session) = self.sessions.get_mut(&id).filter(|session| session.ending.is_none())
+        else {
             return;
         };
         if now >= session.heard_at + IDLE_TIMEOUT {
@@ -255,12 +257,14 @@ impl Sessions {
                 session.acknowledge();
             }
         }
-        if session.starvation == Starvation::Noticed {
-            session.starvation = Starvation::Due(now + STARVATION_DELAY);
+        if session.shortage == CreditShortage::Noticed {
+            session.shortage = CreditShortage::Due(now + CREDIT_BLOCKED_DELAY);
         }
-        let is_starved = matches!(session.starvation, Starvation::Due(at) if now >= at);
-        if std::mem::replace(&mut session.said_starved, is_starved) != is_starved {
-            session.send(FromRelay::Starved(is_starved));
+        let is_credit_blocked = matches!(session.shortage, CreditShortage::Due(at) if now >= at);
+        if std::mem::replace(&mut session.said_credit_blocked, is_credit_blocked)
+            != is_credit_blocked
+        {
+            session.send(FromRelay::CreditBlocked(is_credit_blocked));
         }
         session.report(conditions);
     }
@@ -268,12 +272,12 @@ impl Sessions {
     /// When to call [`Self::handle_timeout`] next.
     pub fn poll_timeout(&self, id: SessionId) -> Option<Instant> {
         let session = self.sessions.get(&id)?;
-        let starved_at = match session.starvation {
-            Starvation::Due(at) if !session.said_starved => Some(at),
+        let blocked_at = match session.shortage {
+            CreditShortage::Due(at) if !session.said_credit_blocked => Some(at),
             _ => None,
         };
         let idle_at = Some(session.heard_at + IDLE_TIMEOUT);
-        [idle_at, session.acknowledge_at, starved_at, self.next_turn(id)]
+        [idle_at, session.acknowledge_at, blocked_at, self.next_handover(id)]
             .into_iter()
             .flatten()
             .min()
@@ -300,14 +304,15 @@ impl Sessions {
         self.credit(id).window
     }
 
-    /// Counts changes to the [book](Self::book), so that the disk is written only when there is news.
+    /// Counts changes to the [pending claims](Self::claims), so that the disk is written only when there is news.
     pub fn revision(&self) -> u64 {
         self.revision
     }
 
     fn credit(&self, id: SessionId) -> Credit {
         let held = self.sessions.get(&id).into_iter().flat_map(|session| &session.channels);
-        let in_force = held.map(|id| &self.channels[id]).filter(|it| !it.lease.is_revoked());
+        let in_force =
+            held.map(|id| &self.channels[id]).filter(|channel| !channel.lease.is_revoked());
         self.rule.credit(in_force.map(|channel| &channel.account))
     }
 }
@@ -325,10 +330,10 @@ impl Session {
             forwarded: ByteCount::ZERO,
             acknowledged: ByteCount::ZERO,
             acknowledge_at: None,
-            starvation: Starvation::None,
-            said_starved: false,
+            shortage: CreditShortage::None,
+            said_credit_blocked: false,
             said_draining: false,
-            said_strained: false,
+            said_overloaded: false,
         }
     }
 
@@ -351,9 +356,9 @@ impl Session {
         if conditions.is_draining && !std::mem::replace(&mut self.said_draining, true) {
             self.send(FromRelay::Draining);
         }
-        if self.said_strained != conditions.is_strained {
-            self.said_strained = conditions.is_strained;
-            self.send(FromRelay::Strained(conditions.is_strained));
+        if self.said_overloaded != conditions.is_overloaded {
+            self.said_overloaded = conditions.is_overloaded;
+            self.send(FromRelay::Overloaded(conditions.is_overloaded));
         }
     }
 }

@@ -29,8 +29,8 @@ const TIME: LedgerTime =
 
 fn relay(stored: Vec<StoredChannel>) -> Sessions {
     let params = Params::for_epoch_ms(60_000);
-    let book = ClaimBook::new(RELAY, &params, Vec::new());
-    Sessions::new(book, CreditRule::new(&params, Rate::mbps(50)), stored)
+    let claims = PendingClaims::new(RELAY, &params, Vec::new());
+    Sessions::new(claims, CreditRule::new(&params, Rate::mbps(50)), stored)
 }
 
 fn terms(id: ChannelId, deposit: u64) -> ChannelTerms {
@@ -265,7 +265,7 @@ fn a_session_is_told_of_starvation_and_uploads_on_time_and_is_ended_when_idle() 
     let mut now = pair.now;
     for (at_ms, output) in [
         (2, Output::Send(FromRelay::Forwarded(ByteCount(100)))),
-        (1_500, Output::Send(FromRelay::Starved(true))),
+        (1_500, Output::Send(FromRelay::CreditBlocked(true))),
         (75_000, Output::End(Ending::Idle)),
     ] {
         pair.relay.handle_timeout(pair.id, Conditions::default(), now);
@@ -287,7 +287,7 @@ fn a_client_that_does_not_yield_an_expired_channel_has_no_credit_and_is_ended_in
     assert_eq!(pair.relay.room(pair.id, Direction::Up), ByteCount::ZERO);
     pair.relay.expire(Epoch(11), 2, TIME);
     assert_eq!(pair.relay.sessions[&pair.id].ending, Some(Ending::Expired(channel)));
-    assert!(pair.relay.book.get(channel).is_some_and(|unsaved| unsaved.close));
+    assert!(pair.relay.claims.get(channel).is_some_and(|unsaved| unsaved.close));
 }
 
 #[test]

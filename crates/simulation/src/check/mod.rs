@@ -156,7 +156,7 @@ impl Record {
         }
     }
 
-    pub fn handle_departure(&mut self, relay: RelayId, why: &impl Display) {
+    pub fn handle_session_failure(&mut self, relay: RelayId, why: &impl Display) {
         let relay = self.place_of(relay);
         self.trace(format_args!("leaves Relay({relay}): {why}"));
     }
@@ -164,8 +164,10 @@ impl Record {
     pub fn report(&mut self, seed: u64, packets: u64) -> Report {
         let digest = self.digest.update(&packets.to_le_bytes()).finalize();
         let user_bytes = |relay| {
-            let channels =
-                self.channels.values().filter(|it| it.relay == relay && it.user.is_some());
+            let channels = self
+                .channels
+                .values()
+                .filter(|channel| channel.relay == relay && channel.user.is_some());
             channels.map(|channel| channel.signed).sum()
         };
         let longest_stall = self.users.iter().map(|user| user.longest_stall).max();
@@ -175,8 +177,12 @@ impl Record {
             violations: self.violations.clone(),
             longest_stall_s: longest_stall.unwrap_or_default().as_secs_f64(),
             transfers: self.transfers.iter().filter_map(Transfer::completion).collect(),
-            failed_transfers: self.transfers.iter().filter(|it| it.has_failed()).count(),
-            exposed_transfers: self.transfers.iter().filter(|it| it.is_exposed).count(),
+            failed_transfers: self
+                .transfers
+                .iter()
+                .filter(|transfer| transfer.has_failed())
+                .count(),
+            exposed_transfers: self.transfers.iter().filter(|transfer| transfer.is_exposed).count(),
             relay_bytes: (0..self.relays.len()).map(user_bytes).collect(),
             relay_scores_bps: self.relays.iter().map(|relay| relay.earnings.score_bps).collect(),
             cpu_s: tollgate_runtime::thread_cpu_time().as_secs_f64(),

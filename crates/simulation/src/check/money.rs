@@ -51,7 +51,8 @@ impl Channel {
     }
 
     fn age_receipts(&mut self) {
-        while let Some((_, total)) = self.accepted_lately.pop_front_if(|it| it.0 + DISK_LAG < now())
+        while let Some((_, total)) =
+            self.accepted_lately.pop_front_if(|(at, _)| *at + DISK_LAG < now())
         {
             self.accepted = self.accepted.max(total);
         }
@@ -234,7 +235,7 @@ impl Record {
         }
         self.relays.iter().enumerate().find_map(|(relay, state)| {
             let counted = state.earnings.counted;
-            let saved = self.sum_at(relay, |it| it.saved);
+            let saved = self.sum_at(relay, |channel| channel.saved);
             let detail = || format!("Relay({relay})'s payouts count {counted} of {saved} saved");
             (counted != saved).then(|| (Property::Receipts, detail()))
         })

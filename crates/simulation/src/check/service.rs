@@ -225,8 +225,11 @@ impl Record {
         let mut buyable = Vec::new();
         let mut funds_at = Vec::new();
         for (relay, state) in self.relays.iter().enumerate() {
-            let channels =
-                || self.channels.values().filter(|it| it.relay == relay && it.user == Some(place));
+            let channels = || {
+                self.channels
+                    .values()
+                    .filter(|channel| channel.relay == relay && channel.user == Some(place))
+            };
             let unsigned: u64 = channels().map(|channel| channel.remaining(self.epoch)).sum();
             // What a relay sent into a connection that broke is never signed for, but uses up the
             // prepaid limit all the same. That is at most one credit window.

@@ -215,7 +215,7 @@ impl Network {
 
     /// Makes a machine forget its connections without a word, as when it reboots.
     pub fn forget_connections(&mut self, machine: MachineId) {
-        for socket in self.sockets.iter_mut().flatten().filter(|it| it.machine == machine) {
+        for socket in self.sockets.iter_mut().flatten().filter(|socket| socket.machine == machine) {
             socket.connection.error.get_or_insert(ErrorKind::ConnectionAborted);
         }
     }

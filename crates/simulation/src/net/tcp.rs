@@ -73,13 +73,16 @@ impl Packet {
     }
 
     pub fn opens(&self) -> bool {
-        self.next_expected == 0 && self.segment.as_ref().is_some_and(|it| it.stamp.index == 0)
+        self.next_expected == 0
+            && self.segment.as_ref().is_some_and(|segment| segment.stamp.index == 0)
     }
 
     /// Every segment is acknowledged here and only every second one in Linux, so a bare
     /// acknowledgement counts for half.
     pub fn wire_bytes(&self) -> usize {
-        self.segment.as_ref().map_or(HEADER_BYTES / 2, |it| HEADER_BYTES + it.content.len())
+        self.segment
+            .as_ref()
+            .map_or(HEADER_BYTES / 2, |segment| HEADER_BYTES + segment.content.len())
     }
 }
 
@@ -258,7 +261,7 @@ impl Connection {
         for index in self.first_outstanding..packet.next_expected {
             acked += u32::from(self.mark_acked(now, index));
             let segment = self.outstanding.pop_front();
-            self.info.bytes_acked += segment.map_or(0, |it| it.content.len()) as u64;
+            self.info.bytes_acked += segment.map_or(0, |segment| segment.content.len()) as u64;
             self.first_outstanding += 1;
         }
         let mut lost = 0;
@@ -268,7 +271,7 @@ impl Connection {
             self.observe_rtt(now, now - echo.sent_at);
             // The network never reorders, so whatever left earlier and is unacknowledged is lost.
             while let Some(sent) =
-                self.transmissions.pop_front_if(|it| it.stamp.serial <= echo.serial)
+                self.transmissions.pop_front_if(|sent| sent.stamp.serial <= echo.serial)
             {
                 if sent.stamp.serial == echo.serial {
                     sample = Some(self.sample_rate(now, &sent));
@@ -292,7 +295,9 @@ impl Connection {
 
     /// Returns whether that is news.
     fn mark_acked(&mut self, now: Duration, index: u64) -> bool {
-        let Some(segment) = self.outstanding(index).filter(|it| !it.is_acked) else { return false };
+        let Some(segment) = self.outstanding(index).filter(|segment| !segment.is_acked) else {
+            return false;
+        };
         segment.is_acked = true;
         let bytes = segment.content.len() as u64;
         self.in_flight -= u32::from(segment.in_flight.take().is_some());
@@ -304,7 +309,7 @@ impl Connection {
     /// Returns whether that transmission was still in flight.
     fn mark_lost(&mut self, stamp: Stamp) -> bool {
         let in_flight = self.outstanding(stamp.index).map(|segment| &mut segment.in_flight);
-        if in_flight.and_then(|it| it.take_if(|serial| *serial == stamp.serial)).is_none() {
+        if in_flight.and_then(|slot| slot.take_if(|serial| *serial == stamp.serial)).is_none() {
             return false;
         }
         self.in_flight -= 1;

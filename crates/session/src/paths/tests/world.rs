@@ -138,7 +138,7 @@ impl World {
     pub fn catch_cheating(&mut self) {
         let path = self.downloads[0].place.as_ref().unwrap().0.path;
         self.links.remove(&path);
-        self.pool.handle_ended(path, Fault::Cheated, self.now);
+        self.pool.handle_ended(path, EndCause::Cheated, self.now);
     }
 
     /// The relays of the oldest download, nearest first.
@@ -323,7 +323,7 @@ impl World {
         link.heard = if passes { now } else { link.heard };
         let timeout = if link.is_connected { Liveness::IDLE_TIMEOUT } else { DIAL_TIMEOUT };
         if self.relays[link.relay].state == State::Down || now >= link.heard + timeout {
-            let fault = if link.is_connected { Fault::Failed } else { Fault::Unreachable };
+            let fault = if link.is_connected { EndCause::Failed } else { EndCause::Unreachable };
             self.links.remove(&session);
             self.pool.handle_ended(session, fault, now);
             return;
@@ -388,7 +388,7 @@ impl World {
             }
         }
         let paths: Vec<_> =
-            downloads.iter().filter_map(|it| Some(it.place.as_ref()?.0.path)).collect();
+            downloads.iter().filter_map(|download| Some(download.place.as_ref()?.0.path)).collect();
         for download in &mut downloads {
             match &mut download.place {
                 None => self.place(download),

@@ -83,9 +83,9 @@ impl World {
                 Output::Send(FromRelay::Attached(Ok(highest))) => {
                     device.payer.attach(NETWORK, key.clone(), *terms, total(&highest));
                 }
-                Output::Send(FromRelay::Recall(recall)) => {
-                    device.payer.handle_recall(recall);
-                    relay.handle_yield(id, recall.channel, TIME);
+                Output::Send(FromRelay::Revoke(revoke)) => {
+                    device.payer.handle_revoke(revoke);
+                    relay.handle_yield(id, revoke.channel, TIME);
                     device.is_woken = true;
                 }
                 Output::Send(FromRelay::Returned(channel, Ok(highest))) => {
@@ -100,7 +100,7 @@ impl World {
         relay.handle_carried(id, Direction::Down(1), bytes);
         device.taken += bytes;
         device.payer.handle_taken(1, bytes, *now);
-        device.payer.hurry();
+        device.payer.flush();
         if let Some(payment) = device.payer.poll_payment(*now) {
             for receipt in payment.receipts {
                 relay.handle_receipt(id, &receipt.verify(NETWORK).unwrap(), TIME).unwrap();
@@ -110,7 +110,7 @@ impl World {
     }
 
     fn claimed(&self) -> ByteCount {
-        let receipt = self.relay.book.get(self.terms.id).and_then(|unsaved| unsaved.receipt);
+        let receipt = self.relay.claims.get(self.terms.id).and_then(|unsaved| unsaved.receipt);
         receipt.map_or(ByteCount::ZERO, |receipt| receipt.total)
     }
 }
@@ -144,7 +144,7 @@ fn a_session_that_is_behind_the_ledger_goes_on_from_its_total_and_survives_expir
     world.relay.expire(Epoch(9), 2, TIME);
     assert_eq!(world.run(1), [0]);
     assert_eq!(world.devices[0].ending, None);
-    assert!(world.relay.book.get(world.terms.id).unwrap().close);
+    assert!(world.relay.claims.get(world.terms.id).unwrap().close);
 }
 
 #[test]
