@@ -16,7 +16,7 @@ use crate::{EpochPart, QueryId};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variant")]
 pub enum Entry {
-    /// This relay, seat or validator cheats, so nothing is promised to it or expected of its word.
+    /// This relay, prober or validator cheats, so nothing is promised to it or expected of its word.
     Dishonest(PublicKey),
     /// Some nodes could not reach the validators, or the validators had no quorum.
     Partition(Span),
@@ -46,9 +46,9 @@ pub enum Entry {
     },
     /// The ledger took this note for the spend with this digest.
     Spent { note: PublicKey, on: Digest },
-    /// A seat signed this figure.
-    Reported { epoch: Epoch, seat: ProberId, relay: RelayId, bps: Rate },
-    /// A seat named this channel as a probe.
+    /// A prober signed this figure.
+    Reported { epoch: Epoch, prober: ProberId, relay: RelayId, bps: Rate },
+    /// A prober named this channel as a probe.
     ProbeDisclosed(ChannelId),
     /// An account asked to leave this role.
     Unbonded { account: AccountId, role: Role },

@@ -14,12 +14,12 @@ use crate::{Entry, QueryId, ReadSource};
 pub(crate) fn sent(request: &Request) -> Vec<Entry> {
     match request.transaction() {
         Some(Transaction::Reports(signed)) => {
-            let seat = signed.signer();
+            let prober = signed.signer();
             let epoch = signed.unverified().epoch;
             let named = signed.unverified().channels.iter();
             let reports = signed.unverified().reports.iter();
             reports
-                .map(|it| Entry::Reported { epoch, seat, relay: it.relay, bps: it.bps })
+                .map(|it| Entry::Reported { epoch, prober, relay: it.relay, bps: it.bps })
                 .chain(named.map(|it| Entry::ProbeDisclosed(it.receipt.channel)))
                 .collect()
         }

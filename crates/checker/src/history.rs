@@ -52,7 +52,7 @@ pub(crate) struct Channel {
     pub signed_at: Timestamp,
     /// Whether its own relay asked to close it.
     released: bool,
-    /// Whether some seat said that it was a probe.
+    /// Whether some prober said that it was a probe.
     pub named: bool,
     pub acks: Vec<Ack>,
     pub reads: Vec<Read>,
@@ -81,7 +81,7 @@ pub(crate) struct Settlement {
     pub summaries: Vec<EpochSummary>,
     pub payouts: Option<Vec<Payout>>,
     pub measurements: Option<Vec<Measurement>>,
-    /// The highest figure that each seat signed for each relay.
+    /// The highest figure that each prober signed for each relay.
     pub reported: HashMap<(RelayId, ProberId), Rate>,
     pub shown: BTreeSet<(EpochPart, ValidatorId, Digest)>,
 }
@@ -128,8 +128,8 @@ impl History {
                     self.respent.insert(note);
                 }
             }
-            Entry::Reported { epoch, seat, relay, bps } => {
-                let highest = self.epoch(epoch).reported.entry((relay, seat)).or_default();
+            Entry::Reported { epoch, prober, relay, bps } => {
+                let highest = self.epoch(epoch).reported.entry((relay, prober)).or_default();
                 *highest = bps.max(*highest);
             }
             Entry::ProbeDisclosed(channel) => self.channel(channel).named = true,

@@ -119,7 +119,7 @@ impl Reader {
         }
     }
 
-    /// Every founder, relay and seat that the record has heard of.
+    /// Every founder, relay and prober that the record has heard of.
     fn stakers(&self, history: &History) -> Vec<AccountId> {
         let mut all: BTreeSet<_> = history.accounts.keys().copied().collect();
         all.extend(self.network.genesis().validators.iter().map(|id| id.account()));
@@ -132,7 +132,7 @@ impl Reader {
             .flatten()
         {
             all.insert(row.relay.account());
-            all.extend(row.committee.iter().map(|seat| seat.account()));
+            all.extend(row.committee.iter().map(|prober| prober.account()));
         }
         all.into_iter().collect()
     }

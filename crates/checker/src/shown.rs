@@ -67,7 +67,7 @@ pub(crate) fn of_measurements(rows: &[Measurement]) -> Digest {
     let show = |row: &Measurement| ProbeRow {
         relay: row.relay,
         committee: row.committee.clone(),
-        reports: row.reports.iter().map(|it| Figure { seat: it.seat, bps: it.bps }).collect(),
+        reports: row.reports.iter().map(|it| Figure { prober: it.prober, bps: it.bps }).collect(),
         capacity_bps: row.capacity_bps,
     };
     digest(&rows.iter().map(show).collect::<Vec<_>>())
@@ -107,6 +107,7 @@ struct ProbeRow {
 
 #[derive(Deserialize, BorshSerialize)]
 struct Figure {
-    seat: ProberId,
+    #[serde(rename = "seat")]
+    prober: ProberId,
     bps: Rate,
 }

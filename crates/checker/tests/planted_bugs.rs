@@ -47,7 +47,7 @@ planted! {
     a_known_liar_may_show_what_it_likes: LiarShowsOtherPayouts => [];
     two_blocks_at_one_height_are_a_fork: Forks => [ChangedEpoch];
     scoring_by_the_best_vote_lacks_a_majority: TakesBestVote => [ScoreWithoutMajority];
-    votes_that_no_seat_signed_are_no_majority: InventsVotes => [ScoreWithoutMajority];
+    votes_that_no_prober_signed_are_no_majority: InventsVotes => [ScoreWithoutMajority];
     a_committee_of_one_is_no_majority: ShrinksCommittee => [ScoreWithoutMajority];
     a_score_kept_after_a_missed_quorum_is_a_guess: KeepsOldScore => [ScoreWithoutMajority];
     an_epoch_with_no_probe_table_has_no_majority: HidesProbes => [ScoreWithoutMajority, Unproven];
@@ -99,7 +99,7 @@ struct World {
     recorder: Recorder,
     client: SecretKey,
     relay: SecretKey,
-    seats: Vec<SecretKey>,
+    probers: Vec<SecretKey>,
     height: u64,
     saved: u64,
     counted: u64,
@@ -119,7 +119,7 @@ impl World {
             recorder: Recorder::in_memory(),
             client: SecretKey::generate(),
             relay: SecretKey::generate(),
-            seats: (0..9).map(|_| SecretKey::generate()).collect(),
+            probers: (0..9).map(|_| SecretKey::generate()).collect(),
             height: 0,
             saved: 0,
             counted: 0,
@@ -219,17 +219,17 @@ impl World {
             _ => Rate::mbps(1),
         };
         let mut votes = Vec::new();
-        for (seat, figure) in self.seats.iter().zip(1..) {
+        for (prober, figure) in self.probers.iter().zip(1..) {
             let bps = Rate(unit.0 * figure);
-            let report = Report { bps, ..Report::failed(relay, Finding::Measured) };
+            let report = Report { bps, ..Report::failed(relay, ProbeStatus::Measured) };
             let reports = Reports { epoch, ticket: None, reports: vec![report], channels: vec![] };
-            let reports = Transaction::Reports(Signed::new(self.network(), seat, reports));
+            let reports = Transaction::Reports(Signed::new(self.network(), prober, reports));
             self.recorder.request(&Request::Submit(reports));
             let bps = if self.bug == Bug::InventsVotes { Rate::mbps(9) } else { bps };
-            votes.push(Vote {
-                seat: seat.id(),
+            votes.push(ProberReport {
+                prober: prober.id(),
                 bps,
-                finding: Finding::Measured,
+                status: ProbeStatus::Measured,
                 pull_bps: (figure <= 3).then_some(Rate::mbps(10)),
             });
         }
@@ -239,7 +239,7 @@ impl World {
             _ => Some(votes[4].bps),
         };
         let dropped = if self.bug == Bug::ShrinksCommittee { 8 } else { 0 };
-        let committee = self.seats.iter().skip(dropped).map(SecretKey::id).collect();
+        let committee = self.probers.iter().skip(dropped).map(SecretKey::id).collect();
         let claim_bps = Rate::mbps(if self.bug == Bug::IgnoresClaim { 4 } else { 50 });
         Measurement {
             relay,
@@ -250,8 +250,8 @@ impl World {
             capacity_bps,
             reason: Reason::Majority,
             claim_bps,
-            before: Track::default(),
-            unclosed: Vec::new(),
+            before: ScoreHistory::default(),
+            open_probe_channels: Vec::new(),
         }
     }
 

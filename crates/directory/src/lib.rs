@@ -1,7 +1,7 @@
 //! Relays' addresses, which each validator keeps for itself and off the log.
 //!
 //! Relays announce themselves every so often, so nothing here is irreplaceable. There are two ways to
-//! learn an address: a user pays for a pass, which reveals a few relays picked by capped score, and a seat
+//! learn an address: a user pays for a pass, which reveals a few relays picked by capped score, and a prober
 //! may locate the relays that it is drawn for. `journal/directory.md` and `journal/dealing.md` have the
 //! reasons and the limits.
 
@@ -51,7 +51,7 @@ struct Listing {
 impl Directory {
     /// Relays announce at least once an epoch. Users are not sent to one that has missed two.
     const FRESH_EPOCHS: u64 = 2;
-    /// A relay that is cut off from validators still carries traffic, so seats may go on trying it.
+    /// A relay that is cut off from validators still carries traffic, so probers may go on trying it.
     const KEPT_EPOCHS: u64 = 12;
 
     /// An empty directory. It answers no pass until it is [unlocked](Self::unlock).
@@ -165,7 +165,7 @@ impl Directory {
         Ok(self.descriptors(picked))
     }
 
-    /// Those of the requested relays that the seat is drawn for, as far as they are known.
+    /// Those of the requested relays that the prober is drawn for, as far as they are known.
     pub fn locate(
         &self,
         request: &Signed<Locate>,
@@ -176,8 +176,9 @@ impl Directory {
         }
         let Locate { epoch, relays } =
             request.verify(self.network.id()).or(Err(RpcError::Forbidden))?;
-        let seat = request.signer();
-        Ok(self.descriptors(relays.iter().copied().filter(|&relay| is_drawn(seat, *epoch, relay))))
+        let prober = request.signer();
+        Ok(self
+            .descriptors(relays.iter().copied().filter(|&relay| is_drawn(prober, *epoch, relay))))
     }
 
     /// How many relays' addresses are known.

@@ -80,12 +80,12 @@ fn a_pass_proved_again_reveals_the_same_relays_and_only_to_its_owner_while_it_la
 }
 
 #[test]
-fn a_seat_locates_only_the_relays_that_it_is_drawn_for() {
+fn a_prober_locates_only_the_relays_that_it_is_drawn_for() {
     let world = World::new();
-    let seat = SecretKey::generate();
+    let prober = SecretKey::generate();
     let relays: Vec<RelayId> = world.relays.iter().map(SecretKey::id).collect();
-    let request = world.sign(&seat, Locate { epoch: Epoch(3), relays: relays.clone() });
-    let drawn = |by, epoch, relay| (by, epoch, relay) == (seat.id(), Epoch(3), relays[5]);
+    let request = world.sign(&prober, Locate { epoch: Epoch(3), relays: relays.clone() });
+    let drawn = |by, epoch, relay| (by, epoch, relay) == (prober.id(), Epoch(3), relays[5]);
     let found = world.directory.locate(&request, drawn).unwrap();
     assert_eq!(found.iter().map(Signed::signer).collect::<Vec<RelayId>>(), [relays[5]]);
 }

@@ -50,7 +50,7 @@ pub fn snapshots() -> Vec<Vec<u8>> {
     vec![sample().snapshot]
 }
 
-/// Three relays, nine seats, a channel with a receipt, and two settled epochs.
+/// Three relays, nine probers, a channel with a receipt, and two settled epochs.
 pub fn sample() -> Run {
     static SAMPLE: LazyLock<Run> = LazyLock::new(|| {
         let run = Run { sent: Vec::new(), settled: None, draw: None, snapshot: Vec::new() };
@@ -73,7 +73,7 @@ pub fn sample() -> Run {
         driver.block(1, vec![withdraw, open, Transaction::Claims(signed(0, claims))]);
         for _ in 0..2 {
             let reports =
-                (3..KEYS).map(|seat| driver.reports(seat, [claim; 3], Vec::new())).collect();
+                (3..KEYS).map(|prober| driver.reports(prober, [claim; 3], Vec::new())).collect();
             driver.block(1, reports);
             driver.end_epoch();
         }
@@ -144,7 +144,7 @@ impl Driver {
             9 => {
                 let rates = [rate, Rate(amount.0), Rate(number(input)?)];
                 let reports =
-                    (who..KEYS).map(|seat| self.reports(seat, rates, Vec::new())).collect();
+                    (who..KEYS).map(|prober| self.reports(prober, rates, Vec::new())).collect();
                 self.block(1, reports);
                 return Ok(());
             }
@@ -174,26 +174,26 @@ impl Driver {
         ))
     }
 
-    fn reports(&self, seat: u8, rates: [Rate; 3], receipts: Vec<Receipt>) -> Transaction {
+    fn reports(&self, prober: u8, rates: [Rate; 3], receipts: Vec<Receipt>) -> Transaction {
         let id = network().id();
         let epoch = self.epoch();
-        let probe = Probe { seat: key(seat).id(), epoch };
+        let probe = ProbeDisclosure { prober: key(prober).id(), epoch };
         let own = |&receipt: &Receipt| {
             let owner = (0..KEYS + NOTES)
                 .find(|&it| channel_key(it).id::<ChannelId>() == receipt.channel)?;
             let signature = channel_key(owner).sign(id, &probe);
             let sent = Delivery { channel: receipt.channel, bytes: receipt.total };
-            Some(ProbeChannel { receipt, signature, delivery: Some(signed(seat % 3, sent)) })
+            Some(ProbeChannel { receipt, signature, delivery: Some(signed(prober % 3, sent)) })
         };
         let report = |(relay, bps): (u8, Rate)| {
-            let finding = if bps.0 % 4 == 1 { Finding::Corrupt } else { Finding::Measured };
-            Report { relay: key(relay).id(), bps, finding, pull_bps: Some(rates[2]) }
+            let status = if bps.0 % 4 == 1 { ProbeStatus::Corrupt } else { ProbeStatus::Measured };
+            Report { relay: key(relay).id(), bps, status, pull_bps: Some(rates[2]) }
         };
         let ticket =
-            self.ledger.draw().map(|draw| Lottery::enter(key(seat), draw.randomness()).ticket());
+            self.ledger.draw().map(|draw| Lottery::enter(key(prober), draw.randomness()).ticket());
         let reports = (0..).zip(rates).map(report).collect();
         let channels = receipts.iter().filter_map(own).collect();
-        Transaction::Reports(signed(seat, Reports { epoch, ticket, reports, channels }))
+        Transaction::Reports(signed(prober, Reports { epoch, ticket, reports, channels }))
     }
 
     fn end_epoch(&mut self) {

@@ -25,7 +25,7 @@ enum Command {
     Run(Run),
     /// Releases a receipt for every channel at the instant an epoch ends, and times the validators.
     Flood(Flood),
-    /// Measures what a censor learns of the relays in a day, with funded clients or with one seat.
+    /// Measures what a censor learns of the relays in a day, with funded clients or with one prober.
     Censor(Censor),
     /// Writes a live run's reports again, from what it left in its folder.
     Report { folder: PathBuf },

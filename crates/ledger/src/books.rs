@@ -19,7 +19,7 @@ state! {
         folios: BTreeMap<RelayId, Folio>,
         books: Vec<Book>,
         vacant: BTreeSet<Folio>,
-        /// Signed, and not yet paid, burned or returned to a seat.
+        /// Signed, and not yet paid, burned or returned to a prober.
         owed: Amount,
     }
 
@@ -32,7 +32,7 @@ state! {
         channels: u64,
         /// Saved in the epoch that is taking claims.
         signed: ByteCount,
-        /// The part of `signed` that has gone back to seats.
+        /// The part of `signed` that has gone back to probers.
         probe: ByteCount,
         /// How many epochs have settled in which it had a score, or no stake.
         age: u64,

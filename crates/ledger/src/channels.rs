@@ -31,7 +31,7 @@ state! {
         /// The epoch's lowest bits, which repeat only long after any channel is gone.
         touched: u16,
         closed: bool,
-        /// A seat has owned up to it.
+        /// A prober has owned up to it.
         named: bool,
     }
 }

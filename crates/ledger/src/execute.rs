@@ -89,7 +89,7 @@ impl Run<'_> {
             }
             Ok(Body::Spend { notes, purpose }) => self.spend(notes, *purpose),
             Ok(Body::Account { account, order }) => self.order(*digest, *account, order),
-            Ok(Body::Reports { prober: seat, reports }) => Ok(self.reports(*seat, reports)),
+            Ok(Body::Reports { prober, reports }) => Ok(self.reports(*prober, reports)),
             Ok(Body::Beacon(beacon)) => self.state.scorer.draw(self.params, beacon).map(|drawn| {
                 self.events.extend(drawn.map(Event::Drawn));
                 TxResult::Drawn(beacon.unverified().epoch)
@@ -145,14 +145,14 @@ impl Run<'_> {
         self.state.accounts.credit(self.now, channel.account(), amount - odd);
     }
 
-    fn reports(&mut self, seat: ProberId, said: &Reports) -> TxResult {
+    fn reports(&mut self, prober: ProberId, said: &Reports) -> TxResult {
         let Reports { epoch, ticket, ref reports, ref channels } = *said;
-        if let Err(refusal) = self.state.scorer.admit(seat, epoch, ticket) {
+        if let Err(refusal) = self.state.scorer.admit(prober, epoch, ticket) {
             return TxResult::Refused(refusal);
         }
         let scorer = &mut self.state.scorer;
-        let refused = refusals(reports, |report| scorer.report(self.params, seat, epoch, report));
-        channels.iter().for_each(|channel| self.name(seat, channel));
+        let refused = refusals(reports, |report| scorer.report(self.params, prober, epoch, report));
+        channels.iter().for_each(|channel| self.name(prober, channel));
         TxResult::Saved { epoch, refused, total: ByteCount::ZERO }
     }
 

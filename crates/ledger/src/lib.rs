@@ -11,7 +11,7 @@
 //!   staked ◀──▶ accounts ◀──▶ notes ──▶ escrow ──▶ held ──▶ accounts   (paid, or a probe's refund)
 //!     │          ▲    ▲         │        │  │       │ │
 //!     │          │    └─────────┼────────┘  ▼       ▼ │                (change)
-//!     │          └─ seats' pay ─┴────────────  fees   ▼
+//!     │          └─ probers' pay ─┴────────────  fees   ▼
 //!     └──────────────────────────────────────────▶ burned
 //! ```
 //!

@@ -27,7 +27,7 @@ impl Preload {
         self.0.state.scorer.inherit(id, level);
     }
 
-    /// Adds a seat.
+    /// Adds a prober.
     pub fn prober(&mut self, id: ProberId, stake: Amount, link: Rate) {
         self.0.state.stakes.enter(id.account(), Entry::Prober { link }, stake);
     }

@@ -1,19 +1,19 @@
-//! The money side of probing: a relay earns nothing from a seat's channel, and must close it.
+//! The money side of probing: a relay earns nothing from a prober's channel, and must close it.
 //!
-//! Each place on a committee gives its seat one *allowance* at that relay: so many bytes, on so many
+//! Each place on a committee gives its prober one *allowance* at that relay: so many bytes, on so many
 //! channels, all opened in that epoch. The ledger cannot see what a channel carried, so this is what
 //! keeps a prober from taking back the pay for ordinary traffic: the most that it can have for nothing
 //! is the probe that the relay owed it anyway.
 //!
 //! Naming a channel draws on the allowance, and refunds the opening fee. What was saved in the epoch
-//! that is taking claims goes straight back to the seat. What an earlier epoch counted cannot be taken
+//! that is taking claims goes straight back to the prober. What an earlier epoch counted cannot be taken
 //! out of that epoch, so it becomes a *debt*, which each settlement collects from the relay's account,
 //! once the relay has been paid for those bytes. An allowance that named nothing keeps for a few
-//! epochs, for a seat that crashed. Such a seat may have lost its last total, so whatever is still
+//! epochs, for a prober that crashed. Such a prober may have lost its last total, so whatever is still
 //! saved on that channel goes back too, out of the same allowance.
 //!
 //! Only a relay can close a channel early. So its row lists the named channels that are still open,
-//! and a relay that leaves them open is not measured, and so locks up no more of the seats' money.
+//! and a relay that leaves them open is not measured, and so locks up no more of the probers' money.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,10 +28,10 @@ use crate::measurement::Scorer;
 use crate::prober_pay::Shares;
 
 state! {
-    /// What seats may still name, and what relays owe for what they have named.
+    /// What probers may still name, and what relays owe for what they have named.
     #[derive(Default)]
     pub struct Probes {
-        /// For each place of this epoch's committees, end to end, once its seat has named something.
+        /// For each place of this epoch's committees, end to end, once its prober has named something.
         drawn: Vec<Option<Allowance>>,
         /// Of earlier epochs, under the epoch of each one's draw.
         kept: BTreeMap<(RelayId, ProberId, Epoch), Allowance>,
@@ -56,7 +56,7 @@ impl Probes {
     const KEPT_EPOCHS: u64 = 12;
     /// Long enough for an honest relay to sit out a partition.
     const CLOSING_EPOCHS: u64 = 6;
-    /// More than a relay's seats can name in an epoch.
+    /// More than a relay's probers can name in an epoch.
     const MAX_LISTED: usize = 256;
 
     /// Counts the probes that were proved, keeps the allowances that named nothing, and forgets those
@@ -76,21 +76,21 @@ impl Probes {
             for (&index, relay) in group.members.iter().zip(draw.members(group)) {
                 let row = &rows[index as usize];
                 let first = index as usize * params.committee_size as usize;
-                for (place, seat) in draw.committee(group).enumerate() {
+                for (place, prober) in draw.committee(group).enumerate() {
                     let used = drawn.get(first + place).copied().flatten();
                     if !relay.barred && used.is_none() {
                         let bytes = relay.allowance(params, group.orders_pull(place));
-                        self.kept.insert((relay.id, seat, epoch), Allowance::of(bytes));
+                        self.kept.insert((relay.id, prober, epoch), Allowance::of(bytes));
                     }
                     // Nobody can prove a probe of a relay that is down.
                     let Some(score) = row.capacity_bps else { continue };
-                    let vote = row.reports.iter().find(|vote| vote.seat == seat);
+                    let vote = row.reports.iter().find(|vote| vote.prober == prober);
                     let reported = vote.is_some();
                     let with_pull = group.orders_pull(place)
                         || vote.is_some_and(|vote| vote.pull_bps.is_some());
                     let least = relay.least_probe(params, score, with_pull);
                     shares.count(
-                        seat,
+                        prober,
                         score,
                         reported && used.is_some_and(|used| used.delivered > least),
                     );
@@ -100,7 +100,7 @@ impl Probes {
         shares
     }
 
-    /// The opening fees that seats may still ask back.
+    /// The opening fees that probers may still ask back.
     pub fn reserve(&self, params: &Params) -> Amount {
         let unused = self.kept.values().filter(|kept| kept.channels == Allowance::CHANNELS);
         Amount(params.open_fee.0.saturating_mul(unused.count() as u64))
@@ -128,27 +128,27 @@ impl Probes {
         params: &Params,
         scorer: &Scorer,
         relay: RelayId,
-        seat: ProberId,
+        prober: ProberId,
         opened: Epoch,
     ) -> Option<&mut Allowance> {
         let draw = scorer.committees()?;
         let roster = draw.roster();
         if opened < roster.epoch {
-            return self.kept.get_mut(&(relay, seat, opened));
+            return self.kept.get_mut(&(relay, prober, opened));
         }
-        let seats = params.committee_size as usize;
+        let probers = params.committee_size as usize;
         let index = roster.relay_place(relay)?;
-        let place = draw.place(seat, relay)?;
-        let with_pull = scorer.is_puller(params, seat, relay);
-        self.drawn.resize(roster.relays.len() * seats, None);
+        let place = draw.place(prober, relay)?;
+        let with_pull = scorer.is_puller(params, prober, relay);
+        self.drawn.resize(roster.relays.len() * probers, None);
         let whole = Allowance::of(roster.relays[index].allowance(params, with_pull));
-        Some(self.drawn[index * seats + place].get_or_insert(whole))
+        Some(self.drawn[index * probers + place].get_or_insert(whole))
     }
 }
 
 impl Allowance {
-    /// A seat that restarts makes its visit again.
-    const CHANNELS: u8 = 2 * Reports::CHANNELS_A_VISIT as u8;
+    /// A prober that restarts makes its probe again.
+    const CHANNELS: u8 = 2 * Reports::CHANNELS_PER_PROBE as u8;
 
     fn of(bytes: ByteCount) -> Self {
         Self { bytes, channels: Self::CHANNELS, delivered: ByteCount::ZERO }
@@ -156,8 +156,12 @@ impl Allowance {
 }
 
 impl Run<'_> {
-    /// Saves a channel's receipt, and takes its bytes from the relay, as far as `seat` may.
-    pub fn name(&mut self, seat: ProberId, ProbeChannel { receipt, delivery, .. }: &ProbeChannel) {
+    /// Saves a channel's receipt, and takes its bytes from the relay, as far as `prober` may.
+    pub fn name(
+        &mut self,
+        prober: ProberId,
+        ProbeChannel { receipt, delivery, .. }: &ProbeChannel,
+    ) {
         if self.state.channel(receipt.channel).is_none() {
             return;
         }
@@ -173,16 +177,16 @@ impl Run<'_> {
             }
             _ => ByteCount::ZERO,
         };
-        self.take_back(seat, channel, self.state.clock.claiming(), delivered);
+        self.take_back(prober, channel, self.state.clock.claiming(), delivered);
     }
 
     /// Takes back what has been saved on channels since they were named late.
     pub fn take_back_the_rest(&mut self, epoch: Epoch) {
         let mut late = std::mem::take(&mut self.state.probes.late);
-        late.retain(|&(seat, id)| {
+        late.retain(|&(prober, id)| {
             let Some(channel) = self.state.channel(id) else { return false };
             if self.state.channels.has_risen(epoch, id) {
-                self.take_back(seat, channel, epoch, ByteCount::ZERO);
+                self.take_back(prober, channel, epoch, ByteCount::ZERO);
             }
             !channel.closed
         });
@@ -191,7 +195,7 @@ impl Run<'_> {
 
     fn take_back(
         &mut self,
-        seat: ProberId,
+        prober: ProberId,
         channel: ChannelState,
         epoch: Epoch,
         delivered: ByteCount,
@@ -199,7 +203,7 @@ impl Run<'_> {
         let State { scorer, probes, channels, books, accounts, fees, .. } = self.state;
         let ChannelTerms { id, relay, deposit, expires } = channel.terms;
         let opened = self.params.opening(expires);
-        let allowance = probes.allowance(self.params, scorer, relay, seat, opened);
+        let allowance = probes.allowance(self.params, scorer, relay, prober, opened);
         let Some(allowance) = allowance.filter(|it| it.channels > 0) else { return };
         let named = channels.name_as_probe(books, epoch, id, allowance.bytes);
         allowance.bytes -= named.fresh + named.counted;
@@ -212,15 +216,15 @@ impl Run<'_> {
             let odd = Amount(change % Denomination::SMALLEST.value().0);
             let refund = self.params.open_fee.saturating_add(odd).min(*fees);
             *fees -= refund;
-            accounts.credit(self.now, seat.account(), refund);
+            accounts.credit(self.now, prober.account(), refund);
         }
-        accounts.credit(self.now, seat.account(), named.fresh.price());
+        accounts.credit(self.now, prober.account(), named.fresh.price());
         if named.counted > ByteCount::ZERO {
-            *probes.debts.entry(relay).or_default().entry(seat).or_default() += named.counted;
+            *probes.debts.entry(relay).or_default().entry(prober).or_default() += named.counted;
         }
         if named.first && !channel.closed {
             probes.unclosed.push((epoch, relay, id));
-            probes.late.extend((opened < epoch).then_some((seat, id)));
+            probes.late.extend((opened < epoch).then_some((prober, id)));
         }
     }
 
@@ -239,11 +243,11 @@ impl Run<'_> {
             let mut due = debts.values().copied().sum::<ByteCount>().saturating_sub(held + burned);
             due = due.min(accounts.balance(relay.account()).buys());
             row.returned_bytes = due;
-            debts.retain(|seat, debt| {
+            debts.retain(|prober, debt| {
                 let bytes = due.min(*debt);
                 let earned = Amount((u128::from(bytes.price().0) * kept_ppm / 1_000_000) as u64);
                 accounts.debit(now, relay.account(), earned).expect("no more than it has is due");
-                accounts.credit(now, seat.account(), earned);
+                accounts.credit(now, prober.account(), earned);
                 let forgiven = burned.min(*debt - bytes);
                 (due, burned, *debt) = (due - bytes, burned - forgiven, *debt - bytes - forgiven);
                 *debt > ByteCount::ZERO
@@ -263,9 +267,9 @@ impl Run<'_> {
             let open = channels.state(books, id).is_some_and(|channel| !channel.closed);
             if open
                 && let Ok(place) = rows.binary_search_by_key(&relay, |row| row.relay)
-                && rows[place].unclosed.len() < Probes::MAX_LISTED
+                && rows[place].open_probe_channels.len() < Probes::MAX_LISTED
             {
-                rows[place].unclosed.push(id);
+                rows[place].open_probe_channels.push(id);
             }
             open
         });

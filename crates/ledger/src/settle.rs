@@ -1,6 +1,6 @@
 //! The end of an epoch's grace: scores, pay, everything that falls due, and the next roster.
 //!
-//! The next roster is frozen only now, and no seat can probe before its draw. So no byte of a probe
+//! The next roster is frozen only now, and no prober can probe before its draw. So no byte of a probe
 //! can be saved in an earlier epoch than its report, unless the report is late.
 //!
 //! Only a score turns hours into cap. So if an outage has made an epoch long, and its committees have
@@ -25,10 +25,10 @@ impl Run<'_> {
         if scored.is_patchy() {
             clock.bequeath(self.params, &mut span);
         }
-        for (seat, pay) in shares.divide(fees.saturating_sub(probes.reserve(self.params))) {
+        for (prober, pay) in shares.divide(fees.saturating_sub(probes.reserve(self.params))) {
             *fees -= pay;
-            if !stakes.earn(seat.account(), pay) {
-                accounts.credit(self.now, seat.account(), pay);
+            if !stakes.earn(prober.account(), pay) {
+                accounts.credit(self.now, prober.account(), pay);
             }
         }
         let length_ms = span.length_ms();

@@ -1,4 +1,4 @@
-//! Who is a relay, a seat or a validator, and what each has bonded.
+//! Who is a relay, a prober or a validator, and what each has bonded.
 //!
 //! A bond can rise at once but falls only whole: its owner leaves the role, and the stake stays at
 //! risk for `unbond_epochs` more. Bonding again within that time calls the leaving off.
@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tollgate_protocol::{
     AccountId, AddressTag, Amount, Bond, Endpoint, Epoch, Params, Rate, Refusal, Role, Roster,
-    RosterRelay, RosterSeat, ValidatorId,
+    RosterProber, RosterRelay, ValidatorId,
 };
 
 state! {
@@ -126,9 +126,9 @@ impl Stakes {
         released
     }
 
-    /// All relays and seats that are not leaving.
+    /// All relays and probers that are not leaving.
     pub fn roster(&self, epoch: Epoch) -> Roster {
-        let mut roster = Roster { epoch, relays: Vec::new(), seats: Vec::new() };
+        let mut roster = Roster { epoch, relays: Vec::new(), probers: Vec::new() };
         for (id, member) in self.serving(Role::Relay).chain(self.serving(Role::Prober)) {
             let key = id.key();
             let stake = member.worth();
@@ -137,7 +137,7 @@ impl Stakes {
                     roster.relays.push(RosterRelay::new(key.into(), claim, tag));
                 }
                 Entry::Prober { link } => {
-                    roster.seats.push(RosterSeat::new(key.into(), stake, link))
+                    roster.probers.push(RosterProber::new(key.into(), stake, link))
                 }
                 Entry::Validator { .. } => {}
             }

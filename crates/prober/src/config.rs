@@ -9,13 +9,13 @@ use tollgate_platform::files::FileError;
 use tollgate_protocol::{Amount, Rate};
 use tollgate_wallet::Invitation;
 
-/// A seat's configuration, `prober.toml`.
+/// A prober's configuration, `prober.toml`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
     /// The network file.
     pub network: PathBuf,
-    /// The seat's key, which is also the account that pays for its channels.
+    /// The prober's key, which is also the account that pays for its channels.
     pub key: PathBuf,
     /// Where it keeps its wallet.
     pub data: PathBuf,
@@ -23,16 +23,16 @@ pub struct Config {
     pub api: Option<SocketAddr>,
     /// The address to reach validators and other measurers from, if this machine has several.
     pub source: Option<IpAddr>,
-    /// What to bond, if more than the network's least. It is the seat's weight in draws.
+    /// What to bond, if more than the network's least. It is the prober's weight in draws.
     pub stake: Option<Amount>,
     /// Where this process serves as an origin, if it does.
     pub listen: Option<SocketAddr>,
     /// This process as a measurer. With no link it only directs the others.
     pub measurer: MeasurerConfig,
-    /// An invitation to relays through which to make every visit, so that none shows the seat's
+    /// An invitation to relays through which to make every probe, so that none shows the prober's
     /// addresses. They must be as fast as its link and trusted not to slow it: its owner's, say.
     pub first_hops: Option<Invitation>,
-    /// The seat's other measurers.
+    /// The prober's other measurers.
     pub hosts: Vec<RemoteMeasurer>,
 }
 
@@ -42,16 +42,16 @@ pub struct Config {
 pub struct MeasurerConfig {
     /// What it can really download. Too high a figure lowers honest relays' scores.
     pub link_mbps: f64,
-    /// Addresses to visit relays from, each in turn. A relay can learn one that it sees twice.
+    /// Addresses to probe relays from, each in turn. A relay can learn one that it sees twice.
     pub sources: Vec<IpAddr>,
-    /// The seat's hosts to fetch from, as relays reach them. By default, `listen`.
+    /// The prober's hosts to fetch from, as relays reach them. By default, `listen`.
     pub origins: Vec<SocketAddr>,
-    /// Large files on fast HTTPS sites, to fetch through exits instead. A relay can learn a seat's
+    /// Large files on fast HTTPS sites, to fetch through exits instead. A relay can learn a prober's
     /// hosts, but users visit these sites too.
     pub files: Vec<String>,
 }
 
-/// Another machine of the same seat.
+/// Another machine of the same prober.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RemoteMeasurer {
@@ -61,13 +61,13 @@ pub struct RemoteMeasurer {
     pub link_mbps: f64,
 }
 
-/// The configuration of such a machine. It needs neither the seat's key nor the validators.
+/// The configuration of such a machine. It needs neither the prober's key nor the validators.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HostConfig {
     /// The network file.
     pub network: PathBuf,
-    /// The key that a seat's hosts share.
+    /// The key that a prober's hosts share.
     pub key: PathBuf,
     /// Where it takes orders, and serves as an origin.
     pub listen: SocketAddr,

@@ -1,13 +1,13 @@
-//! What can keep a seat or a host from starting.
+//! What can keep a prober or a host from starting.
 
 use tollgate_wallet::WalletError;
 use tollgate_web::ListenError;
 
-/// Why a seat or a host could not start.
+/// Why a prober or a host could not start.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum StartError {
-    #[error("the seat has no link: set measurer.link_mbps, or add a host")]
+    #[error("the prober has no link: set measurer.link_mbps, or add a host")]
     NoLink,
     #[error(
         "there is nothing to fetch through relays: set listen to an address that they can reach, \

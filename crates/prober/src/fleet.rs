@@ -1,4 +1,4 @@
-//! A seat's measurers, and how much of each one's link is in use.
+//! A prober's measurers, and how much of each one's link is in use.
 //!
 //! The [`Plan`](crate::Plan) books the link ahead, but fetches overrun. So each also takes its room
 //! here before it starts, and waits if there is none.
@@ -13,7 +13,7 @@ use tollgate_protocol::{Rate, Reports};
 
 use crate::measurer::Measurer;
 
-/// All the machines of one seat.
+/// All the machines of one prober.
 pub struct Fleet(Vec<Machine>);
 
 /// One measurer and its link.
@@ -26,7 +26,7 @@ pub struct Machine {
     lost: Mutex<Option<Instant>>,
 }
 
-/// The machines that make one visit, in the fleet's order.
+/// The machines that make one probe, in the fleet's order.
 pub struct Crew<'a>(pub Vec<&'a Machine>);
 
 /// A crew's room on its links, until this is dropped.
@@ -57,7 +57,7 @@ impl Fleet {
         places.shuffle(&mut tollgate_runtime::rng());
         places.sort_by_key(|&place| std::cmp::Reverse(self.0[place].link.min(room)));
         let mut together = Rate::ZERO;
-        places.truncate(Reports::CHANNELS_A_VISIT);
+        places.truncate(Reports::CHANNELS_PER_PROBE);
         places.retain(|&place| {
             let needed = together < room;
             together =

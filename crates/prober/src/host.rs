@@ -1,4 +1,4 @@
-//! The server on each of a seat's machines: an origin, and a measurer that the seat can direct.
+//! The server on each of a prober's machines: an origin, and a measurer that the prober can direct.
 
 use std::io;
 use std::net::SocketAddr;
@@ -17,9 +17,9 @@ use crate::measurer::{Local, remote};
 use crate::wire::{Badge, Purpose, admit, receive};
 use crate::{HostConfig, MeasurerConfig, StartError};
 
-/// The key that a seat gives to its other machines.
-pub fn host_key(seat: &SecretKey) -> SecretKey {
-    SecretKey::from_seed(seat.derive("tollgate/hosts/1", &()))
+/// The key that a prober gives to its other machines.
+pub fn host_key(prober: &SecretKey) -> SecretKey {
+    SecretKey::from_seed(prober.derive("tollgate/hosts/1", &()))
 }
 
 /// A running host. It stops when dropped.
@@ -30,7 +30,7 @@ pub struct Host {
 }
 
 impl Host {
-    /// Starts one of a seat's other machines.
+    /// Starts one of a prober's other machines.
     pub fn start(
         config: &HostConfig,
         key: &SecretKey,
@@ -68,7 +68,7 @@ pub(crate) fn address_of(listener: &TcpListener) -> Result<SocketAddr, StartErro
 /// Connections that have not shown the password yet.
 const MAX_STRANGERS: usize = 1024;
 const GREETING_TIME: Duration = Duration::from_secs(10);
-/// Longer than any visit lingers. Hanging up first would add a farewell that the relay carries unpaid.
+/// Longer than any probe lingers. Hanging up first would add a farewell that the relay carries unpaid.
 const DOWNLOAD_TIME: Duration = Duration::from_secs(600);
 
 async fn accept(listener: TcpListener, badge: Badge, local: Arc<Local>, stop: CancellationToken) {

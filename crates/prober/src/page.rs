@@ -1,4 +1,4 @@
-//! The seat's page, metrics and JSON.
+//! The prober's page, metrics and JSON.
 
 use std::sync::Arc;
 
@@ -6,27 +6,27 @@ use axum::extract::State;
 use axum::response::Html;
 use axum::routing::get;
 use axum::{Json, Router};
-use tollgate_protocol::{Amount, Bond, Finding, Role};
+use tollgate_protocol::{Amount, Bond, ProbeStatus, Role};
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, badge, figure, html, section, table, text, tiles};
 
-use crate::seat::Seat;
+use crate::prober::ProberState;
 use crate::status::{EpochView, View};
 
-pub fn routes(seat: Arc<Seat>) -> Router {
-    let watched = seat.clone();
+pub fn routes(prober: Arc<ProberState>) -> Router {
+    let watched = prober.clone();
     let health = move || watched.status.view().problem.map_or(Ok(()), Err);
-    let common = tollgate_web::common_routes(seat.status.metrics(), health);
-    let status = async |State(seat): State<Arc<Seat>>| Json(seat.status.view());
+    let common = tollgate_web::common_routes(prober.status.metrics(), health);
+    let status = async |State(prober): State<Arc<ProberState>>| Json(prober.status.view());
     Router::new()
         .route("/", get(home))
         .route("/v1/status", get(status))
-        .with_state(seat)
+        .with_state(prober)
         .merge(common)
 }
 
-async fn home(State(seat): State<Arc<Seat>>) -> Html<String> {
-    let view = seat.status.view();
+async fn home(State(prober): State<Arc<ProberState>>) -> Html<String> {
+    let view = prober.status.view();
     let status = match (&view.problem, bond(&view)) {
         (Some(_), _) => badge(Tone::Bad, "not measuring"),
         (None, None) => badge(Tone::Warning, "bonding"),
@@ -34,25 +34,25 @@ async fn home(State(seat): State<Arc<Seat>>) -> Html<String> {
         (None, Some(_)) => badge(Tone::Good, "measuring"),
     };
     let body = html! {
-        (notices(&seat, &view))
-        (summary(&seat, &view))
-        (schedule(&seat, &view))
-        (measurers(&seat))
+        (notices(&prober, &view))
+        (summary(&prober, &view))
+        (schedule(&prober, &view))
+        (measurers(&prober))
         (reports(&view))
         (epochs(&view))
     };
-    page::page("prober", seat.uplink.network(), status, body)
+    page::page("prober", prober.uplink.network(), status, body)
 }
 
 fn bond(view: &View) -> Option<Bond> {
     view.account.as_ref()?.bonds.iter().find(|bond| bond.role == Role::Prober).copied()
 }
 
-fn notices(seat: &Seat, view: &View) -> Markup {
+fn notices(prober: &ProberState, view: &View) -> Markup {
     let now = view.epochs.back().cloned().unwrap_or_default();
     html! {
         @if let Some(problem) = &view.problem {
-            (page::notice(Tone::Bad, problem, format_args!("This seat's account is {}.", seat.id.account().to_bech32m())))
+            (page::notice(Tone::Bad, problem, format_args!("This prober's account is {}.", prober.id.account().to_bech32m())))
         }
         @if now.left_out > 0 {
             (page::notice(
@@ -64,32 +64,32 @@ fn notices(seat: &Seat, view: &View) -> Markup {
         @if now.failed > now.measured.max(3) {
             (page::notice(
                 Tone::Bad,
-                "Most visits fail, so the failures are not being reported.",
-                "Check that relays can reach this seat's origins.",
+                "Most probes fail, so the failures are not being reported.",
+                "Check that relays can reach this prober's origins.",
             ))
         }
     }
 }
 
-fn summary(seat: &Seat, view: &View) -> Markup {
+fn summary(prober: &ProberState, view: &View) -> Markup {
     let now = view.epochs.back().cloned().unwrap_or_default();
     let stake = bond(view).map_or(Amount::ZERO, |it| it.stake);
-    let wallet = seat.wallet.balance();
+    let wallet = prober.wallet.balance();
     let earned = bond(view).map_or(Amount::ZERO, |bond| bond.earned);
     let stake_remark = match bond(view).and_then(|bond| bond.returns) {
         Some(epoch) => html! { "returns in epoch " (epoch) },
-        None => html! { "seat " (page::id(seat.id)) },
+        None => html! { "prober " (page::id(prober.id)) },
     };
-    let visited = now.measured + now.failed;
+    let probed = now.measured + now.failed;
     tiles([
         (
-            "Visited",
-            html! { (count("visited", visited)) " of " (count("planned", now.planned)) },
+            "Probed",
+            html! { (count("probed", probed)) " of " (count("planned", now.planned)) },
             html! { "relays in epoch " (now.epoch) },
         ),
         (
             "Link",
-            figure("link", seat.fleet.link(), seat.fleet.link().0),
+            figure("link", prober.fleet.link(), prober.fleet.link().0),
             html! { (now.fetched_bytes) " fetched in this epoch" },
         ),
         ("Stake", figure("stake", stake, stake.0), stake_remark),
@@ -102,16 +102,16 @@ fn summary(seat: &Seat, view: &View) -> Markup {
     ])
 }
 
-fn schedule(seat: &Seat, view: &View) -> Markup {
-    let epoch_ms = seat.uplink.network().params().epoch_ms;
+fn schedule(prober: &ProberState, view: &View) -> Markup {
+    let epoch_ms = prober.uplink.network().params().epoch_ms;
     let labels: Vec<_> = (0..12).map(|part| format!("{} s", part * epoch_ms / 12_000)).collect();
-    let visits =
-        chart(&labels, &[Series::bars("Visits", view.schedule)], |count| count.to_string());
-    section("Schedule", "When this epoch's visits fall. Whom each is for stays secret.", visits)
+    let probes =
+        chart(&labels, &[Series::bars("Probes", view.schedule)], |count| count.to_string());
+    section("Schedule", "When this epoch's probes fall. Whom each is for stays secret.", probes)
 }
 
-fn measurers(seat: &Seat) -> Markup {
-    let rows = seat.fleet.machines().iter().map(|machine| {
+fn measurers(prober: &ProberState) -> Markup {
+    let rows = prober.fleet.machines().iter().map(|machine| {
         let state =
             if machine.is_up() { badge(Tone::Good, "ready") } else { badge(Tone::Bad, "lost") };
         [text(&machine.name), text(machine.link), text(machine.busy()), state]
@@ -125,28 +125,28 @@ fn measurers(seat: &Seat) -> Markup {
 
 fn reports(view: &View) -> Markup {
     let rows = view.reports.iter().map(|report| {
-        let finding = match report.finding {
-            Finding::Measured => badge(Tone::Good, "measured"),
-            Finding::SeatLimited => badge(Tone::Warning, "our link was full"),
-            Finding::NotListed => badge(Tone::Bad, "not listed"),
-            Finding::WrongAddress => badge(Tone::Bad, "wrong address"),
-            Finding::Unreachable => badge(Tone::Bad, "unreachable"),
-            Finding::Refused => badge(Tone::Bad, "refused"),
-            Finding::Stalled => badge(Tone::Bad, "stalled"),
-            Finding::Corrupt => badge(Tone::Bad, "corrupt"),
+        let status = match report.status {
+            ProbeStatus::Measured => badge(Tone::Good, "measured"),
+            ProbeStatus::ProberLimited => badge(Tone::Warning, "our link was full"),
+            ProbeStatus::NotListed => badge(Tone::Bad, "not listed"),
+            ProbeStatus::WrongAddress => badge(Tone::Bad, "wrong address"),
+            ProbeStatus::Unreachable => badge(Tone::Bad, "unreachable"),
+            ProbeStatus::Refused => badge(Tone::Bad, "refused"),
+            ProbeStatus::Stalled => badge(Tone::Bad, "stalled"),
+            ProbeStatus::Corrupt => badge(Tone::Bad, "corrupt"),
         };
         let pull = report.pull_bps.map(text).unwrap_or_default();
         let expected = text(report.expected_bps);
         let found = text(report.bps);
-        [text(report.epoch), page::id(report.relay), expected, found, pull, finding]
+        [text(report.epoch), page::id(report.relay), expected, found, pull, status]
     });
     section(
         "Reports",
-        "The newest first. A seat is paid the same whatever it reports.",
+        "The newest first. A prober is paid the same whatever it reports.",
         table(
-            ["Epoch", "Relay", "Expected", "Short probe", "Long pull", "Finding"],
+            ["Epoch", "Relay", "Expected", "Short probe", "Long pull", "Status"],
             rows,
-            "No visit has ended yet.",
+            "No probe has ended yet.",
         ),
     )
 }
@@ -164,7 +164,7 @@ fn epochs(view: &View) -> Markup {
         table(
             ["Epoch", "Planned", "Long pulls", "No room", "Failed", "Accepted", "Fetched"],
             view.epochs.iter().rev().map(row),
-            "This seat has not been in a draw yet.",
+            "This prober has not been in a draw yet.",
         ),
     )
 }

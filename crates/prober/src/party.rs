@@ -1,4 +1,4 @@
-//! One relay's part in a visit: the channels to it, and the fetches through it.
+//! One relay's part in a probe: the channels to it, and the fetches through it.
 
 use std::time::Duration;
 
@@ -6,17 +6,18 @@ use futures::future::join_all;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::{
-    ByteCount, ChannelId, Contact, Descriptor, Finding, Params, Rate, Report, Reports, RosterRelay,
+    ByteCount, ChannelId, Contact, Descriptor, Params, ProbeStatus, Rate, Report, Reports,
+    RosterRelay,
 };
 use tollgate_transport::Funding;
 use tollgate_wallet::{Change, ChannelSize};
 
 use crate::fleet::{Crew, Machine};
 use crate::measurer::{Errand, Fare, Fetched, Leg, Limits, Lost, Spent};
-use crate::probe::ShortProbe;
 use crate::round::Round;
+use crate::short_probe::ShortProbe;
 use crate::trace::pull_window;
-use crate::{Notice, Trace, Visit};
+use crate::{PlannedProbe, ProbeNotice, Trace};
 
 /// For opening a stream, or one try of a short probe. A user would have gone elsewhere by then.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -27,7 +28,7 @@ pub struct Party<'a> {
     legs: Vec<PaidLeg<'a>>,
     /// What all the crew's machines can take in.
     crew_link: Rate,
-    /// The largest fetch of the visit, for one leg to take its share of.
+    /// The largest fetch of the probe, for one leg to take its share of.
     largest: ByteCount,
     /// A channel for the pull could not be opened.
     lacks_money: bool,
@@ -45,49 +46,49 @@ struct PaidLeg<'a> {
     /// The channel for a pull, until the relay is shown it.
     top_up: Option<Fare>,
     /// The shortest round trip so far, or why it is not connected.
-    round_trip: Result<Duration, Finding>,
+    round_trip: Result<Duration, ProbeStatus>,
 }
 
 impl<'a> Party<'a> {
     /// Opens the first channels, and gives each machine its errand.
     pub async fn open(
         round: &Round,
-        visit: &Visit,
+        probe: &PlannedProbe,
         crew: &Crew<'a>,
         relay: RosterRelay,
         descriptor: Descriptor,
     ) -> Self {
-        let largest = match visit.pull {
+        let largest = match probe.pull {
             Some(_) => relay.pull_bytes(round.params()).max(relay.probe_bytes()),
             None => relay.probe_bytes(),
         };
         let crew_link = crew.link();
-        let open = |&machine| Self::open_leg(round, visit, &relay, &descriptor, machine, crew_link);
+        let open = |&machine| Self::open_leg(round, probe, &relay, &descriptor, machine, crew_link);
         let legs = join_all(crew.0.iter().map(open)).await.into_iter().flatten().collect();
         Self { relay, legs, crew_link, largest, lacks_money: false }
     }
 
     async fn open_leg(
         round: &Round,
-        visit: &Visit,
+        probe: &PlannedProbe,
         relay: &RosterRelay,
         descriptor: &Descriptor,
         machine: &'a Machine,
         crew_link: Rate,
     ) -> Option<PaidLeg<'a>> {
-        let seat = &round.seat;
+        let prober = &round.prober;
         let need =
             |with_pull| share(relay.allowance(round.params(), with_pull), machine.link, crew_link);
         // The first channel is the same with a pull as without, so it tells the relay nothing.
         let (fare, funds) = pay(round, &descriptor.contact, need(false)).await?;
         let channel = Spent::new(fare.key.clone());
-        let hops = seat.first_hops.iter().filter(|hop| hop.relay != relay.id);
+        let hops = prober.first_hops.iter().filter(|hop| hop.relay != relay.id);
         let mut first_hop = None;
         if let Some(hop) = hops.choose(&mut tollgate_runtime::rng()) {
-            first_hop = pay(round, hop, need(visit.pull.is_some())).await.map(|(fare, _)| fare);
+            first_hop = pay(round, hop, need(probe.pull.is_some())).await.map(|(fare, _)| fare);
         }
         let hop_channel = first_hop.as_ref().map(|fare| fare.key.id());
-        seat.conduct.before_visit(&Notice {
+        prober.conduct.before_probe(&ProbeNotice {
             epoch: round.epoch(),
             relay: relay.id,
             channel: channel.key.id(),
@@ -95,8 +96,8 @@ impl<'a> Party<'a> {
         let errand = Errand { relay: fare, exit: descriptor.exit.is_some(), first_hop };
         let Ok(leg) = machine.measurer.begin(errand).await else {
             machine.note_lost();
-            hop_channel.inspect(|&id| seat.wallet.give_back(id, Change::Notes));
-            channel.name(&seat.unnamed);
+            hop_channel.inspect(|&id| prober.wallet.give_back(id, Change::Notes));
+            channel.name(&prober.undisclosed);
             return None;
         };
         Some(PaidLeg {
@@ -107,7 +108,7 @@ impl<'a> Party<'a> {
             hop_channel,
             funds,
             top_up: None,
-            round_trip: Err(Finding::Unreachable),
+            round_trip: Err(ProbeStatus::Unreachable),
         })
     }
 
@@ -126,7 +127,11 @@ impl<'a> Party<'a> {
             };
             let epoch = round.epoch();
             let channel = fare.key.id();
-            round.seat.conduct.before_visit(&Notice { epoch, relay: self.relay.id, channel });
+            round.prober.conduct.before_probe(&ProbeNotice {
+                epoch,
+                relay: self.relay.id,
+                channel,
+            });
             paid.channels.push(Spent::new(fare.key.clone()));
             paid.funds += funds;
             paid.top_up = Some(fare);
@@ -149,7 +154,7 @@ impl<'a> Party<'a> {
             let timeout_ms = PROBE_TIMEOUT.as_millis() as u64;
             let opened = paid.fetch(Limits { size: ByteCount::ZERO, largest, timeout_ms }).await;
             if !opened.is_whole {
-                paid.round_trip = Err(opened.finding);
+                paid.round_trip = Err(opened.status);
             }
         });
         join_all(opening).await;
@@ -161,25 +166,25 @@ impl<'a> Party<'a> {
         let link = self.legs.iter().map(|paid| paid.machine.link).sum();
         let mut probe =
             ShortProbe::new(round.params(), &self.relay, link, round_trip.unwrap_or_default());
-        let mut finding = Finding::Measured;
-        while let Some(size) = probe.next_size().filter(|_| finding == Finding::Measured) {
+        let mut status = ProbeStatus::Measured;
+        while let Some(size) = probe.next_size().filter(|_| status == ProbeStatus::Measured) {
             let timeout = PROBE_TIMEOUT.min(round.ends.saturating_duration_since(Instant::now()));
             let fetched = self.fetch(round, size, timeout).await;
-            finding = fetched.finding;
+            status = fetched.status;
             if fetched.is_whole {
                 probe.record(size, fetched.trace.peak_rate(self.relay.expected));
             } else if Instant::now() >= round.ends {
                 // The epoch ended. A score is better withheld than made of such figures.
-                finding = Finding::SeatLimited;
+                status = ProbeStatus::ProberLimited;
             } else {
                 probe.record(size, fetched.trace.mean_rate(timeout));
                 break;
             }
         }
-        match (finding, probe.reading().min(self.relay.ceiling())) {
-            (Finding::SeatLimited, Rate::ZERO) => None,
-            (Finding::Measured | Finding::SeatLimited, bps) => {
-                Some(Report { relay: self.relay.id, bps, finding, pull_bps: None })
+        match (status, probe.reading().min(self.relay.ceiling())) {
+            (ProbeStatus::ProberLimited, Rate::ZERO) => None,
+            (ProbeStatus::Measured | ProbeStatus::ProberLimited, bps) => {
+                Some(Report { relay: self.relay.id, bps, status, pull_bps: None })
             }
             (failure, _) => Some(Report::failed(self.relay.id, failure)),
         }
@@ -191,7 +196,7 @@ impl<'a> Party<'a> {
         const INTERVAL: Duration = Duration::from_millis(500);
         let mut until = std::pin::pin!(until);
         while timeout(INTERVAL, &mut until).await.is_err() {
-            let size = ByteCount(Reports::CHANNELS_A_VISIT as u64);
+            let size = ByteCount(Reports::CHANNELS_PER_PROBE as u64);
             if !self.fetch(round, size, 2 * INTERVAL).await.is_whole {
                 return;
             }
@@ -206,9 +211,9 @@ impl<'a> Party<'a> {
         }
         let size = self.relay.pull_bytes(params).min(self.affordable());
         let fetched = self.fetch(round, size, pull_window(params)).await;
-        match fetched.finding {
-            Finding::SeatLimited => None,
-            Finding::Measured => Some(fetched.trace.sustained_rate(params, size)),
+        match fetched.status {
+            ProbeStatus::ProberLimited => None,
+            ProbeStatus::Measured => Some(fetched.trace.sustained_rate(params, size)),
             _ => Some(Rate::ZERO),
         }
     }
@@ -232,11 +237,11 @@ impl<'a> Party<'a> {
         });
         let legs = join_all(fetches).await;
         let trace = Trace::sum(legs.iter().map(|leg| &leg.trace));
-        round.seat.status.fetched(round.epoch(), trace.bytes());
-        let finding = legs.iter().map(|leg| leg.finding).max().unwrap_or(Finding::SeatLimited);
-        tracing::trace!(target: "traces", relay = %self.relay.id, size = size.0, ?finding, ?trace);
+        round.prober.status.fetched(round.epoch(), trace.bytes());
+        let status = legs.iter().map(|leg| leg.status).max().unwrap_or(ProbeStatus::ProberLimited);
+        tracing::trace!(target: "traces", relay = %self.relay.id, size = size.0, ?status, ?trace);
         let is_whole = !legs.is_empty() && legs.iter().all(|leg| leg.is_whole);
-        Fetched { trace, finding, is_whole }
+        Fetched { trace, status, is_whole }
     }
 
     /// Ends the fetching, and notes how far its channels are used.
@@ -248,9 +253,9 @@ impl<'a> Party<'a> {
     pub fn name_channels(&self, round: &Round) {
         for paid in &self.legs {
             for channel in &paid.channels {
-                channel.name(&round.seat.unnamed);
+                channel.name(&round.prober.undisclosed);
             }
-            paid.hop_channel.inspect(|&id| round.seat.wallet.give_back(id, Change::Notes));
+            paid.hop_channel.inspect(|&id| round.prober.wallet.give_back(id, Change::Notes));
         }
     }
 
@@ -268,12 +273,12 @@ impl PaidLeg<'_> {
     }
 
     async fn fetch(&mut self, limits: Limits) -> Fetched {
-        if let Err(finding) = self.round_trip {
-            return Fetched::nothing(finding);
+        if let Err(status) = self.round_trip {
+            return Fetched::nothing(status);
         }
         self.leg.fetch(limits).await.unwrap_or_else(|Lost| {
             self.round_trip = Err(self.lose());
-            Fetched::nothing(Finding::SeatLimited)
+            Fetched::nothing(ProbeStatus::ProberLimited)
         })
     }
 
@@ -281,14 +286,14 @@ impl PaidLeg<'_> {
         for (known, now) in
             self.channels.iter_mut().zip(self.leg.finish().await.unwrap_or_default())
         {
-            round.seat.wallet.resume(now.key.id(), now.total());
+            round.prober.wallet.resume(now.key.id(), now.total());
             *known = now;
         }
     }
 
-    fn lose(&self) -> Finding {
+    fn lose(&self) -> ProbeStatus {
         self.machine.note_lost();
-        Finding::SeatLimited
+        ProbeStatus::ProberLimited
     }
 }
 

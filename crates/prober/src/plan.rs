@@ -1,11 +1,11 @@
 //! A prober's timetable for one epoch. It has no sockets or clocks.
 //!
-//! Each visit is booked at a secret time, drawn from all those at which the link of the prober has
+//! Each probe is booked at a secret time, drawn from all those at which the link of the prober has
 //! room. Long pulls are booked first, and then short probes, each in order of priority. What fits
 //! nowhere is left out. Every prober uses the same order, so when all run short they leave out the same
 //! relays, and the rest keep their quorums.
 //!
-//! Two visits that overlap at one relay would each read half of its link. That is rare, except in an
+//! Two probes that overlap at one relay would each read half of its link. That is rare, except in an
 //! epoch for which the ledger has ordered pulls. Such an epoch is cut into equal parts: one for each pull,
 //! and one for everyone else's short probes.
 
@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use tollgate_protocol::{
-    AddressTag, Digest, Draw, Group, Lottery, Params, Rate, RosterRelay, SecretKey,
+    AddressTag, Digest, Draw, Lottery, Params, PrefixGroup, Rate, RosterRelay, SecretKey,
 };
 
 use crate::trace::pull_window;
@@ -22,14 +22,14 @@ use crate::trace::pull_window;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Plan {
     /// In order of time.
-    pub visits: Vec<Visit>,
+    pub probes: Vec<PlannedProbe>,
     /// How many relays there was no room for.
     pub left_out: usize,
 }
 
-/// A visit to all the relays in one IP prefix, at once. Times count from the epoch's start.
+/// A probe to all the relays in one IP prefix, at once. Times count from the epoch's start.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Visit {
+pub struct PlannedProbe {
     /// Whom to measure.
     pub relays: Vec<RosterRelay>,
     /// When to open channels and connect.
@@ -54,7 +54,7 @@ pub enum PullKind {
 }
 
 impl Plan {
-    /// Plans a prober's visits from `now_ms` on, to those of its relays that are `wanted`.
+    /// Plans a prober's probes from `now_ms` on, to those of its relays that are `wanted`.
     pub fn new(
         params: &Params,
         draw: &Draw,
@@ -63,7 +63,7 @@ impl Plan {
         wanted: impl Fn(&RosterRelay) -> bool,
     ) -> Self {
         let roster = draw.roster();
-        let Some(link) = roster.seat_place(prober.id()).map(|place| roster.seats[place].link)
+        let Some(link) = roster.prober_place(prober.id()).map(|place| roster.probers[place].link)
         else {
             return Self::default();
         };
@@ -95,7 +95,7 @@ impl Plan {
                 .then(|| diary.book(duty, times.pull_ms, part, kind == PullKind::Ordered));
             let Some(start_ms) = start_ms.flatten() else { return true };
             pull_budget -= cost;
-            plan.visits.push(duty.visit(params, &times, start_ms, Some(kind)));
+            plan.probes.push(duty.probe(params, &times, start_ms, Some(kind)));
             false
         });
         for duty in duties {
@@ -103,11 +103,11 @@ impl Plan {
             let start_ms = diary.book(&duty, times.probe_ms, part, false);
             match start_ms.or_else(|| diary.book(&duty, times.probe_ms, times.span.clone(), false))
             {
-                Some(start_ms) => plan.visits.push(duty.visit(params, &times, start_ms, None)),
+                Some(start_ms) => plan.probes.push(duty.probe(params, &times, start_ms, None)),
                 None => plan.left_out += duty.relays.len(),
             }
         }
-        plan.visits.sort_by_key(|visit| visit.start_ms);
+        plan.probes.sort_by_key(|probe| probe.start_ms);
         plan
     }
 }
@@ -163,7 +163,7 @@ impl Times {
 
 /// A group that the prober is drawn for.
 struct Duty<'a> {
-    group: &'a Group,
+    group: &'a PrefixGroup,
     /// The prober's place in its committee.
     place: usize,
     relays: Vec<RosterRelay>,
@@ -221,16 +221,16 @@ impl Duty<'_> {
         start_ms..start_ms + length_ms
     }
 
-    fn visit(
+    fn probe(
         &self,
         params: &Params,
         times: &Times,
         start_ms: u64,
         pull: Option<PullKind>,
-    ) -> Visit {
+    ) -> PlannedProbe {
         // Some users fetch as soon as they arrive, and most have been there a while.
         let spare_ms = start_ms - times.span.start;
-        Visit {
+        PlannedProbe {
             relays: self.relays.clone(),
             connect_ms: times.connect_ms + self.dice[1] % (spare_ms + 1),
             open_ms: start_ms - pause_ms(params) - times.latency_ms,
@@ -261,7 +261,7 @@ impl Diary {
         u128::from(self.link.0) * u128::from(Self::SLOT_MS) * self.booked.len() as u128
     }
 
-    /// Books a visit within a part of the epoch, and returns when it starts. `aligned` visits start at
+    /// Books a probe within a part of the epoch, and returns when it starts. `aligned` probes start at
     /// multiples of their length, so that a crowd of them leaves no gaps.
     fn book(
         &mut self,
@@ -294,7 +294,7 @@ impl Diary {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{Amount, Epoch, RelayId, Roster, RosterSeat};
+    use tollgate_protocol::{Amount, Epoch, RelayId, Roster, RosterProber};
 
     use super::*;
 
@@ -311,10 +311,10 @@ mod tests {
             priority: u32::from(id % 2),
             ..RosterRelay::new(RelayId([id; 32]), Rate::mbps(20), AddressTag([id; 16]))
         };
-        let seat = |id| RosterSeat::new(key(id).id(), Amount(1), Rate::mbps(prober_mbps));
-        let mut seats: Vec<_> = (0..9).map(seat).collect();
-        seats.sort_by_key(|seat| seat.id);
-        let roster = Roster { epoch: Epoch(1), relays: (0..relays).map(relay).collect(), seats };
+        let prober = |id| RosterProber::new(key(id).id(), Amount(1), Rate::mbps(prober_mbps));
+        let mut probers: Vec<_> = (0..9).map(prober).collect();
+        probers.sort_by_key(|prober| prober.id);
+        let roster = Roster { epoch: Epoch(1), relays: (0..relays).map(relay).collect(), probers };
         Draw::new(&PARAMS(), roster, Digest([3; 32]))
     }
 
@@ -322,57 +322,58 @@ mod tests {
         Plan::new(&PARAMS(), draw, &key(prober), 1_000, |_| true)
     }
 
-    fn all_visits(draw: &Draw) -> Vec<Visit> {
-        (0..9).flat_map(|prober| plan(draw, prober).visits).collect()
+    fn all_probes(draw: &Draw) -> Vec<PlannedProbe> {
+        (0..9).flat_map(|prober| plan(draw, prober).probes).collect()
     }
 
-    fn busy(visit: &Visit) -> Range<u64> {
+    fn busy(probe: &PlannedProbe) -> Range<u64> {
         let times = Times::new(&PARAMS(), 0);
-        let length_ms = if visit.pull.is_some() { times.pull_ms } else { times.probe_ms };
-        visit.start_ms..visit.start_ms + length_ms - Diary::SLOT_MS
+        let length_ms = if probe.pull.is_some() { times.pull_ms } else { times.probe_ms };
+        probe.start_ms..probe.start_ms + length_ms - Diary::SLOT_MS
     }
 
     #[test]
-    fn a_prober_never_overbooks_its_link_and_pauses_before_each_visit() {
+    fn a_prober_never_overbooks_its_link_and_pauses_before_each_probe() {
         let plan = plan(&draw(30, 3, 50), 0);
-        for visit in &plan.visits {
-            let during = plan.visits.iter().filter(|other| busy(other).contains(&visit.start_ms));
+        for probe in &plan.probes {
+            let during = plan.probes.iter().filter(|other| busy(other).contains(&probe.start_ms));
             assert!(during.map(|other| room(&other.relays)).sum::<Rate>() <= Rate::mbps(50));
-            assert!(visit.connect_ms < visit.open_ms && visit.open_ms + 2_500 < visit.start_ms);
-            assert!(busy(visit).end < 60_000);
+            assert!(probe.connect_ms < probe.open_ms && probe.open_ms + 2_500 < probe.start_ms);
+            assert!(busy(probe).end < 60_000);
         }
     }
 
     #[test]
     fn a_prober_that_runs_short_leaves_out_the_lowest_priority() {
         let plan = plan(&draw(120, 0, 50), 0);
-        assert!(plan.left_out > 0 && plan.left_out + plan.visits.len() == 120);
-        assert_eq!(plan.visits.iter().filter(|visit| visit.relays[0].priority == 1).count(), 60);
+        assert!(plan.left_out > 0 && plan.left_out + plan.probes.len() == 120);
+        assert_eq!(plan.probes.iter().filter(|probe| probe.relays[0].priority == 1).count(), 60);
     }
 
     #[test]
     fn ordered_pulls_overlap_neither_each_other_nor_any_short_probe() {
-        let visits = all_visits(&draw(50, 3, 10_000));
-        let pulls: Vec<_> = visits.iter().filter(|visit| visit.pull.is_some()).collect();
+        let probes = all_probes(&draw(50, 3, 10_000));
+        let pulls: Vec<_> = probes.iter().filter(|probe| probe.pull.is_some()).collect();
         assert_eq!(pulls.len(), 3 * 50);
         for pull in pulls {
             let inside = pull.start_ms + 2 * Diary::SLOT_MS..busy(pull).end - 2 * Diary::SLOT_MS;
-            let overlaps =
-                |visit: &&Visit| busy(visit).start < inside.end && inside.start < busy(visit).end;
-            let same_relay = visits.iter().filter(|visit| visit.relays == pull.relays);
+            let overlaps = |probe: &&PlannedProbe| {
+                busy(probe).start < inside.end && inside.start < busy(probe).end
+            };
+            let same_relay = probes.iter().filter(|probe| probe.relays == pull.relays);
             assert_eq!(same_relay.filter(overlaps).count(), 1);
         }
     }
 
     #[test]
-    fn otherwise_visits_fall_evenly_over_the_epoch_and_few_are_pulls() {
-        let visits = all_visits(&draw(250, 0, 10_000));
+    fn otherwise_probes_fall_evenly_over_the_epoch_and_few_are_pulls() {
+        let probes = all_probes(&draw(250, 0, 10_000));
         let mut fifths = [0; 5];
-        for visit in &visits {
-            fifths[(visit.start_ms as usize - 7_600) / 10_000] += 1;
+        for probe in &probes {
+            fifths[(probe.start_ms as usize - 7_600) / 10_000] += 1;
         }
         assert!(fifths.iter().all(|count| (380..520).contains(count)), "{fifths:?}");
-        let pulls = visits.iter().filter(|visit| visit.pull == Some(PullKind::Routine)).count();
+        let pulls = probes.iter().filter(|probe| probe.pull == Some(PullKind::Routine)).count();
         assert!((4..20).contains(&pulls), "{pulls} of 250, where a 24th is due");
     }
 
@@ -389,14 +390,14 @@ mod tests {
         };
         let key = |index: u64| SecretKey::from_seed(Digest::of("prober", &index).0);
         let link = |index: u64| Rate::mbps([300, 1000][index as usize % 2]);
-        let seat = |index| RosterSeat::new(key(index).id(), Amount(1), link(index));
-        let mut seats: Vec<_> = (0..400).map(seat).collect();
-        seats.sort_by_key(|seat| seat.id);
-        let roster = Roster { epoch: Epoch(1), relays: (0..40_000).map(relay).collect(), seats };
+        let prober = |index| RosterProber::new(key(index).id(), Amount(1), link(index));
+        let mut probers: Vec<_> = (0..400).map(prober).collect();
+        probers.sort_by_key(|prober| prober.id);
+        let roster = Roster { epoch: Epoch(1), relays: (0..40_000).map(relay).collect(), probers };
         let draw = Draw::new(&params, roster, Digest([3; 32]));
         for index in 0..8 {
             let plan = Plan::new(&params, &draw, &key(index), 2_000, |_| true);
-            assert!(20 * plan.left_out < plan.visits.len(), "{}", plan.left_out);
+            assert!(20 * plan.left_out < plan.probes.len(), "{}", plan.left_out);
         }
     }
 

@@ -1,122 +1,142 @@
-//! The short probe: how much to fetch, and when to stop. It has no sockets or clocks.
+//! Carrying out one planned probe.
 //!
-//! A short probe can only confirm a score or lower it, so it stops as soon as it has confirmed one.
-//! The first try is as small as the path allows. If it reads low, the cause may be the connection's slow
-//! start, or a busy relay's queue, so a second follows on the warm connection, and the better reading stands.
+//! A prober reports what a relay did, and keeps silent about what it could not find out through a
+//! fault of its own: no channel, no measurer, no time, or a partition that cuts it from the ledger too.
 
 use std::time::Duration;
 
-use tollgate_protocol::{ByteCount, Params, Rate, RosterRelay};
+use futures::future::join_all;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tollgate_protocol::{Descriptor, ProbeStatus, Rate, Report, RosterRelay, RoutedPrefix};
 
-/// Slow start delivers 1.5 bandwidth-delay products before it fills the link, and one more is timed.
-const ROUND_TRIPS: f64 = 2.5;
-/// Two, and one more if the second was much faster than the first.
-const MAX_TRIES: u8 = 3;
-/// A newcomer's claim may be far over its link, so its first try is sized for no more than this.
-const NEWCOMER_START: Rate = Rate::mbps(10);
+use crate::party::Party;
+use crate::round::Round;
+use crate::trace::pull_window;
+use crate::{PlannedProbe, PullKind, plan};
 
-/// One short probe of one relay.
-#[derive(Clone, Debug)]
-pub struct ShortProbe {
-    expected: Rate,
-    /// What the first try is sized for.
-    start: Rate,
-    /// The first try's size, in time at that rate.
-    length_ms: u64,
-    /// A later try's. On a short path it is longer, to let a busy relay's queue drain.
-    retry_ms: u64,
-    budget: ByteCount,
-    tries: u8,
-    /// Whether the last try read a quarter more than any before it.
-    is_rising: bool,
-    best: Rate,
+/// Makes a probe, hands its reports to `deliver`, and then lingers like any user.
+pub async fn make(round: &Round, probe: &PlannedProbe, deliver: impl FnOnce(Vec<Report>)) {
+    sleep_until(round.at(probe.connect_ms)).await;
+    let mut parties = Vec::new();
+    let measuring = measure(round, probe, &mut parties);
+    let measured = timeout_at(round.ends + Duration::from_secs(1), measuring).await;
+    let mut reports = measured.unwrap_or_default();
+    join_all(parties.iter_mut().map(|party| party.finish(round))).await;
+    let got_nothing = |report: &Report| report.bps == Rate::ZERO;
+    let any_failed = reports.iter().any(|it| got_nothing(it) || it.pull_bps == Some(Rate::ZERO));
+    if any_failed && !round.is_in_touch().await {
+        reports.retain(|report| !got_nothing(report));
+        for report in &mut reports {
+            report.pull_bps.take_if(|rate| *rate == Rate::ZERO);
+        }
+    }
+    if probe.pull == Some(PullKind::Routine) {
+        round.finish_routine_pull().await;
+    }
+    for party in &parties {
+        party.name_channels(round);
+    }
+    deliver(reports);
+
+    sleep(Duration::from_millis(probe.linger_ms)).await;
+    join_all(parties.iter_mut().map(Party::leave)).await;
 }
 
-impl ShortProbe {
-    /// Begins a probe by a prober that can take in `link`, over a path with this round trip.
-    pub fn new(params: &Params, relay: &RosterRelay, link: Rate, round_trip: Duration) -> Self {
-        // Packet headers take about a twentieth of the prober's link.
-        let expected = relay.expected.min(Rate(link.0 / 20 * 19));
-        let length_ms = params.probe_ms.max(round_trip.mul_f64(ROUND_TRIPS).as_millis() as u64);
-        Self {
-            expected,
-            start: if relay.newcomer { expected.min(NEWCOMER_START) } else { expected },
-            length_ms: length_ms.min(RosterRelay::LONGEST_PROBE_MS),
-            retry_ms: length_ms.max(3 * params.probe_ms).min(RosterRelay::LONGEST_PROBE_MS),
-            budget: relay.probe_bytes(),
-            tries: 0,
-            is_rising: false,
-            best: Rate::ZERO,
+async fn measure<'a>(
+    round: &'a Round,
+    probe: &PlannedProbe,
+    parties: &mut Vec<Party<'a>>,
+) -> Vec<Report> {
+    let mut reports = Vec::new();
+    let mut found = Vec::new();
+    for (relay, located) in probe.relays.iter().zip(round.locate(&probe.relays).await) {
+        match located.map(|descriptor| check(round, relay, descriptor)) {
+            Some(Ok(descriptor)) => found.push((*relay, descriptor)),
+            Some(Err(status)) => {
+                let pull_bps = probe.pull.map(|_| Rate::ZERO);
+                reports.push(Report { pull_bps, ..Report::failed(relay.id, status) });
+            }
+            None => {}
         }
     }
+    // Anyone can register under another's tag. Such a relay is not in this prefix, and takes no room.
+    let relays: Vec<_> = found.iter().map(|(relay, _)| *relay).collect();
+    let crew = round.prober.fleet.crew(plan::room(&relays));
+    let open = |(relay, descriptor)| Party::open(round, probe, &crew, relay, descriptor);
+    parties.extend(join_all(found.into_iter().map(open)).await);
+    join_all(parties.iter_mut().map(Party::connect)).await;
+    if probe.pull.is_some() {
+        join_all(parties.iter_mut().map(|party| party.fund_pull(round))).await;
+    }
+    sleep_until(round.at(probe.open_ms)).await;
 
-    /// The size of the next try, if there is to be one.
-    pub fn next_size(&self) -> Option<ByteCount> {
-        if self.tries == 0 {
-            return Some(self.start.over_ms(self.length_ms).max(ByteCount(1)));
+    // Anyone can also copy another's address. Those that did not answer there take no room either, and
+    // are not waited for again while others did.
+    let nobody = !parties.iter().any(Party::is_connected);
+    let worth_trying = parties.iter_mut().filter(|party| nobody || party.is_connected());
+    join_all(worth_trying.map(Party::connect)).await;
+    join_all(parties.iter_mut().map(Party::open_stream)).await;
+    if parties.iter().any(Party::is_connected) {
+        let pause = Duration::from_millis(plan::pause_ms(round.params()));
+        sleep_until(round.at(probe.start_ms).max(Instant::now() + pause)).await;
+    }
+    let connected = parties.iter().filter(|party| party.is_connected());
+    let present: Vec<_> = connected.map(|party| party.relay).collect();
+    let Ok(room) = timeout_at(round.ends, crew.room(plan::room(&present))).await else {
+        return reports;
+    };
+
+    let probing = watch::Sender::new(parties.len());
+    let probes = parties.iter_mut().map(async |party| {
+        let report = party.probe(round).await;
+        probing.send_modify(|left| *left -= 1);
+        if probe.pull.is_some() {
+            party.keep_busy_until(round, probing.subscribe().wait_for(|left| *left == 0)).await;
         }
-        let is_confirmed = self.best.0 >= self.expected.0 / 10 * 9;
-        if is_confirmed || !self.is_rising || self.tries == MAX_TRIES {
-            return None;
+        report
+    });
+    let probed = join_all(probes).await;
+    let window = pull_window(round.params());
+    let mut pulled = vec![None; parties.len()];
+    if probe.pull.is_some() && Instant::now() + window <= round.ends {
+        // One moment and one length for all, so that relays on one link cannot take turns with it.
+        pulled = join_all(parties.iter_mut().map(|party| party.pull(round))).await;
+    }
+    let was_full = fills(probed.iter().flatten().map(|report| report.bps).sum(), room.ceiling);
+    if fills(pulled.iter().flatten().copied().sum(), crew.link()) {
+        // A low figure is then the prober's own rate. It would only outvote pulls by faster ones.
+        for (Party { relay, .. }, pull_bps) in parties.iter().zip(&mut pulled) {
+            pull_bps.take_if(|rate| !relay.newcomer && *rate < relay.expected);
         }
-        let rate = Rate(self.best.0.saturating_mul(2)).min(self.expected);
-        let size = rate.over_ms(self.retry_ms).max(self.start.over_ms(self.length_ms));
-        Some(size.min(self.budget)).filter(|size| size.0 > 0)
     }
-
-    /// Notes what a try of this size read.
-    pub fn record(&mut self, size: ByteCount, reading: Rate) {
-        self.tries += 1;
-        self.is_rising = reading.0 / 5 * 4 > self.best.0;
-        self.budget = self.budget.saturating_sub(size);
-        self.best = self.best.max(reading);
+    for (report, pull_bps) in probed.into_iter().zip(pulled) {
+        let Some(mut report) = report else { continue };
+        if was_full && report.status == ProbeStatus::Measured {
+            report.status = ProbeStatus::ProberLimited;
+        }
+        reports.push(Report { pull_bps, ..report });
     }
-
-    /// The best reading so far.
-    pub fn reading(&self) -> Rate {
-        self.best
-    }
+    reports
 }
 
-#[cfg(test)]
-mod tests {
-    use tollgate_protocol::{AddressTag, RelayId};
+/// Whether a reading is so near what the prober could take in that it is only a floor.
+fn fills(reading: Rate, link: Rate) -> bool {
+    reading.0 > link.0 / 5 * 4
+}
 
-    use super::*;
-
-    /// The kilobytes of each try at a relay expected at 40 Mbps, when the tries read these Mbps.
-    fn tries(newcomer: bool, round_trip_ms: u64, readings: [u64; 3]) -> Vec<u64> {
-        let relay = RosterRelay::new(RelayId([0; 32]), Rate::mbps(40), AddressTag([0; 16]));
-        let relay = RosterRelay { newcomer, ..relay };
-        let params = Params::for_epoch_ms(600_000);
-        let round_trip = Duration::from_millis(round_trip_ms);
-        let mut probe = ShortProbe::new(&params, &relay, Rate::mbps(100), round_trip);
-        let mut sizes = Vec::new();
-        while let Some(size) = probe.next_size() {
-            probe.record(size, Rate::mbps(readings[sizes.len()]));
-            sizes.push(size.0 / 1000);
-        }
-        assert!(1000 * sizes.iter().sum::<u64>() <= relay.probe_bytes().0);
-        sizes
-    }
-
-    #[test]
-    fn a_probe_that_confirms_the_rate_stops_and_is_longer_from_far_away() {
-        assert_eq!(tries(false, 10, [39; 3]), [1000]);
-        assert_eq!(tries(false, 200, [39; 3]), [2500]);
-        assert_eq!(tries(false, 5000, [39; 3]), [4000]);
-    }
-
-    #[test]
-    fn a_low_reading_gets_one_more_try() {
-        assert_eq!(tries(false, 10, [30; 3]), [1000, 3000]);
-        assert_eq!(tries(false, 10, [1; 3]), [1000, 1000]);
-        assert_eq!(tries(false, 5000, [1; 3]), [4000, 4000]);
-    }
-
-    #[test]
-    fn a_newcomers_tries_start_small_and_grow_with_what_they_read() {
-        assert_eq!(tries(true, 200, [2; 3]), [625, 625]);
-        assert_eq!(tries(true, 200, [12, 30, 40]), [625, 1800, 3000]);
+/// Whether a relay is where its tag says. Otherwise identities could pass for strangers.
+fn check(
+    round: &Round,
+    relay: &RosterRelay,
+    found: Option<Descriptor>,
+) -> Result<Descriptor, ProbeStatus> {
+    let descriptor = found.ok_or(ProbeStatus::NotListed)?;
+    let prefix = descriptor.prefix.verify(round.prober.uplink.network()).ok();
+    let is_there = prefix == Some(&RoutedPrefix::of(descriptor.contact.address.ip()));
+    if is_there && descriptor.prefix.tag() == relay.tag {
+        Ok(descriptor)
+    } else {
+        Err(ProbeStatus::WrongAddress)
     }
 }

@@ -1,4 +1,4 @@
-//! One epoch's work: plan, visit, report.
+//! One epoch's work: plan, probe, report.
 //!
 //! Reports are held back until the epoch is nearly over. A relay that could count them in would know
 //! when nobody is left to measure it.
@@ -11,19 +11,19 @@ use parking_lot::Mutex;
 use tokio::sync::{Barrier, OnceCell, mpsc};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tollgate_protocol::{
-    Checkpoint, Descriptor, Draw, Epoch, Locate, Lottery, Params, Rate, RelayId, Report, Reports,
-    RosterRelay, Signed, Ticket, Timestamp, Transaction, TxResult,
+    Checkpoint, Descriptor, Draw, Epoch, Locate, Lottery, LotteryTicket, Params, Rate, RelayId,
+    Report, Reports, RosterRelay, Signed, Timestamp, Transaction, TxResult,
 };
 use tollgate_transport::Funding;
 use tollgate_uplink::{Backoff, CallError};
 use tollgate_wallet::{Change, ChannelSize, WalletError};
 
-use crate::seat::Seat;
-use crate::{Names, Plan, PullKind, visit};
+use crate::prober::ProberState;
+use crate::{Disclosures, Plan, PullKind, probe};
 
-/// One pass over a seat's duties. An epoch that an outage stretches gets another, for what is left.
+/// One pass over a prober's duties. An epoch that an outage stretches gets another, for what is left.
 pub struct Round {
-    pub seat: Arc<Seat>,
+    pub prober: Arc<ProberState>,
     /// After this no byte may be fetched.
     pub ends: Instant,
     draw: Arc<Draw>,
@@ -34,45 +34,50 @@ pub struct Round {
     listed: OnceCell<BTreeMap<RelayId, Descriptor>>,
     routine_pulls: Barrier,
     /// The prober's lottery ticket, once it has made all the routine pulls that it gives away.
-    ticket: OnceLock<Ticket>,
+    ticket: OnceLock<LotteryTicket>,
 }
 
-/// Does a seat's part in the epoch of this draw.
-pub async fn work(seat: Arc<Seat>, draw: Arc<Draw>) {
+/// Does a prober's part in the epoch of this draw.
+pub async fn work(prober: Arc<ProberState>, draw: Arc<Draw>) {
     let epoch = draw.roster().epoch;
-    let first_hops = seat.first_hops.iter().map(|it| it.relay);
-    seat.unnamed.adopt(&seat.wallet, epoch, &first_hops.collect());
-    seat.send(epoch, None, &[]);
+    let first_hops = prober.first_hops.iter().map(|it| it.relay);
+    prober.undisclosed.adopt(&prober.wallet, epoch, &first_hops.collect());
+    prober.send(epoch, None, &[]);
     let mut done = BTreeSet::new();
     let mut planned_for = Timestamp(0);
     // Overtime is short, and all of it is needed.
-    let pause = Duration::from_millis((seat.uplink.network().params().epoch_ms / 80).min(1_000));
+    let pause = Duration::from_millis((prober.uplink.network().params().epoch_ms / 80).min(1_000));
     loop {
-        match seat.uplink.tip().await {
+        match prober.uplink.tip().await {
             Ok(tip) if tip.epoch > draw.roster().epoch => return,
             Ok(tip) if tip.epoch == draw.roster().epoch && tip.epoch_ends > planned_for => {
                 planned_for = tip.epoch_ends;
-                pass(&seat, &draw, tip, &mut done).await;
+                pass(&prober, &draw, tip, &mut done).await;
             }
             _ => sleep(pause).await,
         }
     }
 }
 
-async fn pass(seat: &Arc<Seat>, draw: &Arc<Draw>, tip: Checkpoint, done: &mut BTreeSet<RelayId>) {
-    let network = seat.uplink.network();
+async fn pass(
+    prober: &Arc<ProberState>,
+    draw: &Arc<Draw>,
+    tip: Checkpoint,
+    done: &mut BTreeSet<RelayId>,
+) {
+    let network = prober.uplink.network();
     let epoch = Duration::from_millis(network.params().epoch_ms);
-    let left_ms = tip.epoch_ends.ms_since(seat.uplink.now().unwrap_or(tip.time));
+    let left_ms = tip.epoch_ends.ms_since(prober.uplink.now().unwrap_or(tip.time));
     let ends = Instant::now() + Duration::from_millis(left_ms);
     let start = ends.checked_sub(epoch).unwrap_or_else(Instant::now);
     let now_ms = start.elapsed().as_millis() as u64;
     let wanted = |relay: &RosterRelay| !done.contains(&relay.id);
-    let plan = Plan::new(network.params(), draw, &seat.key, now_ms, wanted);
-    seat.status.planned(tip.epoch, network.params().epoch_ms, &plan);
-    let relays = plan.visits.iter().flat_map(|visit| &visit.relays).map(|relay| relay.id).collect();
-    let routine = plan.visits.iter().filter(|visit| visit.pull == Some(PullKind::Routine));
+    let plan = Plan::new(network.params(), draw, &prober.key, now_ms, wanted);
+    prober.status.planned(tip.epoch, network.params().epoch_ms, &plan);
+    let relays = plan.probes.iter().flat_map(|probe| &probe.relays).map(|relay| relay.id).collect();
+    let routine = plan.probes.iter().filter(|probe| probe.pull == Some(PullKind::Routine));
     let round = Arc::new(Round {
-        seat: seat.clone(),
+        prober: prober.clone(),
         ends,
         draw: draw.clone(),
         start,
@@ -81,42 +86,42 @@ async fn pass(seat: &Arc<Seat>, draw: &Arc<Draw>, tip: Checkpoint, done: &mut BT
         routine_pulls: Barrier::new(routine.count()),
         ticket: OnceLock::new(),
     });
-    round.seat.wallet.expect(ChannelSize::FIRST, round.relays.len());
+    round.prober.wallet.expect(ChannelSize::FIRST, round.relays.len());
 
-    let (deliver, mut delivered) = mpsc::channel(plan.visits.len().max(1));
+    let (deliver, mut delivered) = mpsc::channel(plan.probes.len().max(1));
     let gathered = Arc::new(Mutex::new(Gathered::default()));
-    for planned in plan.visits {
+    for planned in plan.probes {
         let this = round.clone();
         let deliver = deliver.clone();
         let gathered = gathered.clone();
-        round.seat.spawn(async move {
+        round.prober.spawn(async move {
             let report = |reports: Vec<Report>| {
                 // Bonds with no relay behind them are cheap, and must not make the prober doubt itself.
                 if planned.relays.iter().any(|relay| !relay.newcomer) {
                     gathered.lock().count(&reports);
                 }
-                this.seat.status.visited(this.epoch(), &planned, &reports);
+                this.prober.status.probed(this.epoch(), &planned, &reports);
                 let _ = { deliver }.try_send(reports);
             };
-            visit::make(&this, &planned, report).await;
+            probe::make(&this, &planned, report).await;
         });
     }
     drop(deliver);
 
     sleep_until(ends - epoch / 5).await;
-    let mut visits = Vec::new();
-    while delivered.recv_many(&mut visits, usize::MAX).await > 0 {
+    let mut probes = Vec::new();
+    while delivered.recv_many(&mut probes, usize::MAX).await > 0 {
         let trusted = gathered.lock().is_believable();
-        let reports = visits.drain(..).flatten().filter(|it| trusted || it.bps > Rate::ZERO);
+        let reports = probes.drain(..).flatten().filter(|it| trusted || it.bps > Rate::ZERO);
         let reports: Vec<_> =
-            reports.filter_map(|it| round.seat.conduct.report(tip.epoch, it)).collect();
+            reports.filter_map(|it| round.prober.conduct.report(tip.epoch, it)).collect();
         done.extend(reports.iter().map(|report| report.relay));
-        round.seat.send(tip.epoch, round.ticket.get().copied(), &reports);
+        round.prober.send(tip.epoch, round.ticket.get().copied(), &reports);
         sleep_until((Instant::now() + epoch / 40).min(ends)).await;
     }
 }
 
-/// How many of a round's visits got anything through.
+/// How many of a round's probes got anything through.
 #[derive(Default)]
 struct Gathered {
     good: usize,
@@ -132,7 +137,7 @@ impl Gathered {
         }
     }
 
-    /// When most addresses seem to have failed, it is far likelier that the seat or its origin has.
+    /// When most addresses seem to have failed, it is far likelier that the prober or its origin has.
     fn is_believable(&self) -> bool {
         self.failed <= self.good.max(3)
     }
@@ -144,14 +149,15 @@ impl Round {
     }
 
     pub fn params(&self) -> &Params {
-        self.seat.uplink.network().params()
+        self.prober.uplink.network().params()
     }
 
     /// Waits for the round's other routine pulls, since the ticket that goes with a report of one would
     /// tell a colluding validator of the rest.
     pub async fn finish_routine_pull(&self) {
         self.routine_pulls.wait().await;
-        self.ticket.get_or_init(|| Lottery::enter(&self.seat.key, self.draw.randomness()).ticket());
+        self.ticket
+            .get_or_init(|| Lottery::enter(&self.prober.key, self.draw.randomness()).ticket());
     }
 
     /// When a time in the plan comes.
@@ -177,7 +183,7 @@ impl Round {
     /// Whether the ledger answers now. If it does not, a relay that failed may just be across a partition.
     pub async fn is_in_touch(&self) -> bool {
         const PATIENCE: Duration = Duration::from_secs(3);
-        let account = self.seat.uplink.account(self.seat.id.account());
+        let account = self.prober.uplink.account(self.prober.id.account());
         timeout(PATIENCE, account).await.is_ok_and(|it| it.is_ok())
     }
 
@@ -186,8 +192,8 @@ impl Round {
         let mut backoff = Backoff::default();
         loop {
             let opened =
-                timeout_at(self.ends, self.seat.wallet.open_channel(relay, size)).await.ok()?;
-            self.seat.status.set_problem(opened.as_ref().err().map(ToString::to_string));
+                timeout_at(self.ends, self.prober.wallet.open_channel(relay, size)).await.ok()?;
+            self.prober.status.set_problem(opened.as_ref().err().map(ToString::to_string));
             match opened {
                 Err(WalletError::Ledger(CallError::Refused(_))) => return None,
                 Err(_) => backoff.pause().await,
@@ -203,22 +209,27 @@ impl Round {
         let mut found = BTreeMap::new();
         for relays in relays.chunks(Transaction::MAX_ITEMS) {
             let locate = Locate { epoch: self.epoch(), relays: relays.to_vec() };
-            let locate = Signed::new(self.seat.uplink.network().id(), &self.seat.key, locate);
+            let locate = Signed::new(self.prober.uplink.network().id(), &self.prober.key, locate);
             found.extend(
-                self.seat.uplink.locate(locate).await?.into_iter().map(|it| (it.contact.relay, it)),
+                self.prober
+                    .uplink
+                    .locate(locate)
+                    .await?
+                    .into_iter()
+                    .map(|it| (it.contact.relay, it)),
             );
         }
         Ok(found)
     }
 }
 
-impl Seat {
+impl ProberState {
     /// Sends these reports, and the names of all the channels that are waiting.
-    fn send(self: &Arc<Self>, epoch: Epoch, ticket: Option<Ticket>, reports: &[Report]) {
+    fn send(self: &Arc<Self>, epoch: Epoch, ticket: Option<LotteryTicket>, reports: &[Report]) {
         let mut batches = reports.chunks(Transaction::MAX_ITEMS);
         loop {
             let may_name = Some(epoch) > self.interrupted;
-            let names = if may_name { self.unnamed.take() } else { Names::default() };
+            let names = if may_name { self.undisclosed.take() } else { Disclosures::default() };
             let reports = batches.next().unwrap_or_default();
             if reports.is_empty() && names.is_empty() {
                 return;
@@ -231,9 +242,9 @@ impl Seat {
     async fn submit(
         self: Arc<Self>,
         epoch: Epoch,
-        ticket: Option<Ticket>,
+        ticket: Option<LotteryTicket>,
         reports: Vec<Report>,
-        names: Names,
+        names: Disclosures,
     ) {
         let Self { uplink, key, status, wallet, .. } = &*self;
         let network = uplink.network().id();
@@ -245,7 +256,7 @@ impl Seat {
         while uplink.latest().is_none_or(|tip| tip.settled < Some(epoch)) {
             match uplink.submit(signed.clone()).await.map(|answer| answer.result) {
                 Ok(TxResult::Saved { refused, .. }) => {
-                    // They are linked to the seat now anyway, so their change needs no blinding.
+                    // They are linked to the prober now anyway, so their change needs no blinding.
                     names.ids().for_each(|id| wallet.give_back(id, Change::Account));
                     return status.acknowledged(epoch, count.saturating_sub(refused.len()));
                 }
@@ -253,7 +264,7 @@ impl Seat {
                 Err(_) => backoff.pause().await,
             }
         }
-        self.unnamed.put_back(names);
+        self.undisclosed.put_back(names);
         tracing::warn!(%epoch, count, "reports did not reach the ledger in time");
     }
 }

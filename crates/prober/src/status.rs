@@ -1,4 +1,4 @@
-//! What a seat shows its operator.
+//! What a prober shows its operator.
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
@@ -9,11 +9,11 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
-use tollgate_protocol::{AccountState, ByteCount, Epoch, Finding, Rate, RelayId, Report};
+use tollgate_protocol::{AccountState, ByteCount, Epoch, ProbeStatus, Rate, RelayId, Report};
 
-use crate::{Plan, Visit};
+use crate::{Plan, PlannedProbe};
 
-/// A seat's recent work. None of it is saved, and none of it is an address.
+/// A prober's recent work. None of it is saved, and none of it is an address.
 #[derive(Default)]
 pub struct Status {
     view: Mutex<View>,
@@ -29,7 +29,7 @@ pub struct Status {
 /// The status at one moment, as `/v1/status` gives it.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct View {
-    /// What stops the seat from working, if anything does.
+    /// What stops the prober from working, if anything does.
     pub problem: Option<String>,
     /// As of the last draw.
     pub account: Option<AccountState>,
@@ -37,7 +37,7 @@ pub struct View {
     pub epochs: VecDeque<EpochView>,
     /// Newest first.
     pub reports: VecDeque<ReportView>,
-    /// How many visits fall in each twelfth of the epoch. Whom they are for stays secret.
+    /// How many probes fall in each twelfth of the epoch. Whom they are for stays secret.
     pub schedule: [u64; 12],
 }
 
@@ -54,14 +54,14 @@ pub struct EpochView {
     pub fetched_bytes: ByteCount,
 }
 
-/// One finished visit to one relay.
+/// One finished probe to one relay.
 #[derive(Clone, Debug, Serialize)]
 pub struct ReportView {
     pub epoch: Epoch,
     pub relay: RelayId,
     pub expected_bps: Rate,
     pub bps: Rate,
-    pub finding: Finding,
+    pub status: ProbeStatus,
     pub pull_bps: Option<Rate>,
 }
 
@@ -75,7 +75,7 @@ impl Status {
 
     pub fn metrics(&self) -> Registry {
         let mut registry = Registry::with_prefix("tollgate_prober");
-        registry.register("reports", "Visits finished, by finding", self.reports.clone());
+        registry.register("reports", "Probes finished, by status", self.reports.clone());
         registry.register(
             "acknowledged",
             "Reports that the ledger took",
@@ -87,7 +87,7 @@ impl Status {
             self.left_out.clone(),
         );
         registry.register("fetched_bytes", "Downloaded through relays", self.bytes.clone());
-        registry.register("planned", "Visits planned", self.planned.clone());
+        registry.register("planned", "Probes planned", self.planned.clone());
         registry.register("epoch", "The newest epoch that it has a plan for", self.epoch.clone());
         registry.register("balance", "Left in its account to buy notes", self.balance.clone());
         registry
@@ -108,18 +108,18 @@ impl Status {
 
     pub fn planned(&self, epoch: Epoch, epoch_ms: u64, plan: &Plan) {
         self.epoch.set(epoch.0);
-        self.planned.inc_by(plan.visits.iter().map(|visit| visit.relays.len() as u64).sum());
+        self.planned.inc_by(plan.probes.iter().map(|probe| probe.relays.len() as u64).sum());
         self.left_out.inc_by(plan.left_out as u64);
         let mut view = self.view.lock();
         view.schedule = [0; _];
         let mut counts = view.epochs.pop_back_if(|it| it.epoch == epoch).unwrap_or_default();
         (counts.epoch, counts.left_out) = (epoch, plan.left_out);
         counts.planned = counts.measured + counts.failed;
-        for visit in &plan.visits {
-            view.schedule[(12 * visit.start_ms / epoch_ms).min(11) as usize] +=
-                visit.relays.len() as u64;
-            counts.planned += visit.relays.len();
-            counts.pulls += usize::from(visit.pull.is_some()) * visit.relays.len();
+        for probe in &plan.probes {
+            view.schedule[(12 * probe.start_ms / epoch_ms).min(11) as usize] +=
+                probe.relays.len() as u64;
+            counts.planned += probe.relays.len();
+            counts.pulls += usize::from(probe.pull.is_some()) * probe.relays.len();
         }
         view.epochs.push_back(counts);
         if view.epochs.len() > Self::EPOCHS {
@@ -132,16 +132,16 @@ impl Status {
         self.count(epoch, |counts| counts.fetched_bytes += bytes);
     }
 
-    pub fn visited(&self, epoch: Epoch, visit: &Visit, reports: &[Report]) {
-        for &Report { relay, bps, finding, pull_bps } in reports {
-            self.reports.get_or_create(&[("finding", format!("{finding:?}"))]).inc();
+    pub fn probed(&self, epoch: Epoch, probe: &PlannedProbe, reports: &[Report]) {
+        for &Report { relay, bps, status, pull_bps } in reports {
+            self.reports.get_or_create(&[("status", format!("{status:?}"))]).inc();
             self.count(epoch, |it| {
                 *(if bps.0 > 0 { &mut it.measured } else { &mut it.failed }) += 1
             });
-            let expected = visit.relays.iter().find(|it| it.id == relay).map(|it| it.expected);
+            let expected = probe.relays.iter().find(|it| it.id == relay).map(|it| it.expected);
             let expected_bps = expected.unwrap_or_default();
             let recent = &mut self.view.lock().reports;
-            recent.push_front(ReportView { epoch, relay, expected_bps, bps, finding, pull_bps });
+            recent.push_front(ReportView { epoch, relay, expected_bps, bps, status, pull_bps });
             recent.truncate(Self::REPORTS);
         }
     }

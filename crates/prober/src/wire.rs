@@ -1,7 +1,7 @@
-//! What a seat's machines say to each other.
+//! What a prober's machines say to each other.
 //!
-//! All of a seat's hosts share one key, from which their TLS identity and a password follow. It is
-//! derived from the seat's key and cannot spend or sign for it. A connection begins with the password
+//! All of a prober's hosts share one key, from which their TLS identity and a password follow. It is
+//! derived from the prober's key and cannot spend or sign for it. A connection begins with the password
 //! and what it is for; without the password it gets nothing.
 
 use std::io;
@@ -15,7 +15,7 @@ use tollgate_transport::{Transport, tcp};
 
 const VERSION: u8 = 4;
 
-/// What a seat's hosts know each other by.
+/// What a prober's hosts know each other by.
 #[derive(Clone)]
 pub(crate) struct Badge {
     pub identity: Identity,

@@ -83,7 +83,7 @@ message! {
     /// bonded relay may ask, and it always gets the same few.
     pub struct FindRendezvous;
 
-    /// Asks for relays that the signer may know: those that its seat is drawn for.
+    /// Asks for relays that the signer may know: those that its prober is drawn for.
     pub struct Locate {
         /// The epoch of the draw.
         pub epoch: Epoch,

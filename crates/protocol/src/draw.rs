@@ -1,7 +1,7 @@
 //! Who measures whom. The roster is frozen first and the beacon signed afterwards, so anyone can
 //! replay a draw and nobody can steer it.
 //!
-//! The relays in one IP prefix form a [`Group`], and each group gets one committee: distinct probers,
+//! The relays in one IP prefix form a [`PrefixGroup`], and each group gets one committee: distinct probers,
 //! drawn by stake. The first few of them make any long pulls that the ledger has ordered. Probers too
 //! slow to fill the group's link are passed over, but never more than a third of the stake, so a tenth
 //! of the stake gets at most 15% of any draw by declaring huge links.
@@ -17,14 +17,14 @@ use crate::{
 };
 
 document! {
-    /// The relays and seats of one epoch.
+    /// The relays and probers of one epoch.
     pub struct Roster {
         /// Which epoch.
         pub epoch: Epoch,
         /// In order of id.
         pub relays: Vec<RosterRelay>,
         /// In order of id.
-        pub seats: Vec<RosterSeat>,
+        pub probers: Vec<RosterProber>,
     }
 
     /// A relay to measure.
@@ -42,15 +42,15 @@ document! {
         pub newcomer: bool,
         /// How many long pulls the ledger orders of it in this epoch.
         pub pulls: u8,
-        /// A seat that cannot fit in all its turns leaves out the lowest.
+        /// A prober that cannot fit in all its turns leaves out the lowest.
         pub priority: u32,
-        /// It has kept seats' channels open for too long, so no seat visits it.
+        /// It has kept probers' channels open for too long, so no prober probes it.
         pub barred: bool,
     }
 
-    /// A seat that can be drawn.
+    /// A prober that can be drawn.
     #[derive(Copy)]
-    pub struct RosterSeat {
+    pub struct RosterProber {
         /// Who.
         pub id: ProberId,
         /// Its weight.
@@ -83,16 +83,16 @@ message! {
         roster: Roster,
         randomness: Digest,
         /// In order of tag.
-        groups: Vec<Group>,
+        groups: Vec<PrefixGroup>,
     }
 
-    /// The relays in one IP prefix, which are measured at the same moments by the same seats.
-    pub struct Group {
+    /// The relays in one IP prefix, which are measured at the same moments by the same probers.
+    pub struct PrefixGroup {
         /// Their prefix.
         pub tag: AddressTag,
         /// Places in the roster's relays, in order.
         pub members: Vec<u32>,
-        /// Places in the roster's seats, as drawn. It is empty if there are too few seats for a
+        /// Places in the roster's probers, as drawn. It is empty if there are too few probers for a
         /// majority of a whole committee.
         pub committee: Vec<u32>,
         /// How many of the committee, from its first, are ordered to make a long pull.
@@ -119,9 +119,9 @@ impl Roster {
         self.relays.binary_search_by_key(&relay, |entry| entry.id).ok()
     }
 
-    /// A seat's place in the list.
-    pub fn seat_place(&self, seat: ProberId) -> Option<usize> {
-        self.seats.binary_search_by_key(&seat, |entry| entry.id).ok()
+    /// A prober's place in the list.
+    pub fn prober_place(&self, prober: ProberId) -> Option<usize> {
+        self.probers.binary_search_by_key(&prober, |entry| entry.id).ok()
     }
 }
 
@@ -153,7 +153,7 @@ impl RosterRelay {
         self.ceiling().min(self.claim).over_ms(params.pull_ms)
     }
 
-    /// The most that one prober's visit may carry and have refunded.
+    /// The most that one prober's probe may carry and have refunded.
     pub fn allowance(&self, params: &Params, with_pull: bool) -> ByteCount {
         /// For the origin's TLS handshake. Its record headers take well under a 64th.
         const HANDSHAKE: ByteCount = ByteCount(16 << 10);
@@ -162,7 +162,7 @@ impl RosterRelay {
         payload.saturating_add(ByteCount(payload.0 / 64)).saturating_add(HANDSHAKE)
     }
 
-    /// A visit is paid for only if it downloaded more than this: at the relay's score, half of the
+    /// A probe is paid for only if it downloaded more than this: at the relay's score, half of the
     /// smallest short probe, and a quarter of any pull. A delivery statement lags by up to a fifth, and a
     /// slow prober fetches less.
     pub fn least_probe(&self, params: &Params, score: Rate, with_pull: bool) -> ByteCount {
@@ -171,7 +171,7 @@ impl RosterRelay {
     }
 }
 
-impl RosterSeat {
+impl RosterProber {
     /// An entry for a roster.
     pub fn new(id: ProberId, stake: Amount, link: Rate) -> Self {
         Self { id, stake, link }
@@ -188,27 +188,27 @@ impl DrawProof {
     }
 }
 
-impl Group {
-    /// Whether the seat in this place of the committee is ordered to make a long pull.
+impl PrefixGroup {
+    /// Whether the prober in this place of the committee is ordered to make a long pull.
     pub fn orders_pull(&self, place: usize) -> bool {
         place < self.pulls.into()
     }
 }
 
 impl Draw {
-    /// Draws every committee. It takes about a microsecond for each seat drawn.
+    /// Draws every committee. It takes about a microsecond for each prober drawn.
     pub fn new(params: &Params, roster: Roster, randomness: Digest) -> Self {
         let mut lines = BTreeMap::<_, Vec<u32>>::new();
         for (place, relay) in (0..).zip(&roster.relays) {
             lines.entry(relay.tag).or_default().push(place);
         }
-        let urn = Urn::new(&roster.seats, params.committee_size as usize, randomness);
+        let urn = Urn::new(&roster.probers, params.committee_size as usize, randomness);
         let group = |(tag, members): (AddressTag, Vec<u32>)| {
             let relays = || members.iter().map(|&place| &roster.relays[place as usize]);
             let speed = relays().map(|relay| relay.expected).fold(Rate::ZERO, Rate::saturating_add);
             let pulls = relays().map(|relay| relay.pulls).max().unwrap_or(0);
             let committee = urn.draw(Digest::of("tollgate/committee/1", &(randomness, tag)), speed);
-            Group { tag, members, committee, pulls }
+            PrefixGroup { tag, members, committee, pulls }
         };
         let groups = lines.into_iter().map(group).collect();
         Self { roster, randomness, groups }
@@ -225,50 +225,50 @@ impl Draw {
     }
 
     /// Every group, in order of tag.
-    pub fn groups(&self) -> &[Group] {
+    pub fn groups(&self) -> &[PrefixGroup] {
         &self.groups
     }
 
     /// A relay's group, if it is on the roster.
-    pub fn group_of(&self, relay: RelayId) -> Option<&Group> {
+    pub fn group_of(&self, relay: RelayId) -> Option<&PrefixGroup> {
         let tag = self.roster.relays[self.roster.relay_place(relay)?].tag;
         self.groups.get(self.groups.binary_search_by_key(&tag, |group| group.tag).ok()?)
     }
 
     /// A group's relays.
-    pub fn members<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = &'a RosterRelay> {
+    pub fn members<'a>(&'a self, group: &'a PrefixGroup) -> impl Iterator<Item = &'a RosterRelay> {
         group.members.iter().map(|&place| &self.roster.relays[place as usize])
     }
 
-    /// A group's seats, as drawn.
-    pub fn committee<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = ProberId> {
-        group.committee.iter().map(|&place| self.roster.seats[place as usize].id)
+    /// A group's probers, as drawn.
+    pub fn committee<'a>(&'a self, group: &'a PrefixGroup) -> impl Iterator<Item = ProberId> {
+        group.committee.iter().map(|&place| self.roster.probers[place as usize].id)
     }
 
-    /// A seat's place in a relay's committee. Only such a seat may locate the relay or report on it.
-    pub fn place(&self, seat: ProberId, relay: RelayId) -> Option<usize> {
-        self.committee(self.group_of(relay)?).position(|drawn| drawn == seat)
+    /// A prober's place in a relay's committee. Only such a prober may locate the relay or report on it.
+    pub fn place(&self, prober: ProberId, relay: RelayId) -> Option<usize> {
+        self.committee(self.group_of(relay)?).position(|drawn| drawn == prober)
     }
 
-    /// The groups that a seat is drawn for, each with its place in the committee.
-    pub fn duties(&self, seat: ProberId) -> impl Iterator<Item = (&Group, usize)> {
-        let seat = self.roster.seat_place(seat);
+    /// The groups that a prober is drawn for, each with its place in the committee.
+    pub fn duties(&self, prober: ProberId) -> impl Iterator<Item = (&PrefixGroup, usize)> {
+        let prober = self.roster.prober_place(prober);
         self.groups.iter().filter_map(move |group| {
-            let place = group.committee.iter().position(|&drawn| Some(drawn as usize) == seat)?;
+            let place = group.committee.iter().position(|&drawn| Some(drawn as usize) == prober)?;
             Some((group, place))
         })
     }
 }
 
-/// The seats' stakes laid end to end, fastest link first, so that those eligible are a prefix.
+/// The probers' stakes laid end to end, fastest link first, so that those eligible are a prefix.
 struct Urn {
-    tickets: Vec<Ticket>,
+    tickets: Vec<StakeRange>,
     committee: usize,
     /// How many of the fastest are eligible whatever their links.
     always: usize,
 }
 
-struct Ticket {
+struct StakeRange {
     place: u32,
     link: Rate,
     start: u128,
@@ -276,16 +276,18 @@ struct Ticket {
 }
 
 impl Urn {
-    fn new(seats: &[RosterSeat], committee: usize, randomness: Digest) -> Self {
-        let mut staked: Vec<_> = (0..).zip(seats).filter(|(_, seat)| seat.stake.0 > 0).collect();
+    fn new(probers: &[RosterProber], committee: usize, randomness: Digest) -> Self {
+        let mut staked: Vec<_> =
+            (0..).zip(probers).filter(|(_, prober)| prober.stake.0 > 0).collect();
         // The beacon breaks ties, so that a key's place in the order buys nothing.
-        let lot = |seat: &RosterSeat| Digest::of("tollgate/seat-order/1", &(randomness, seat.id));
-        staked.sort_by_cached_key(|(_, seat)| (std::cmp::Reverse(seat.link), lot(seat)));
+        let lot =
+            |prober: &RosterProber| Digest::of("tollgate/seat-order/1", &(randomness, prober.id));
+        staked.sort_by_cached_key(|(_, prober)| (std::cmp::Reverse(prober.link), lot(prober)));
         let mut total = 0;
-        let ticket = |(place, seat): (u32, &RosterSeat)| {
+        let ticket = |(place, prober): (u32, &RosterProber)| {
             let start = total;
-            total += u128::from(seat.stake.0);
-            Ticket { place, link: seat.link, start, end: total }
+            total += u128::from(prober.stake.0);
+            StakeRange { place, link: prober.link, start, end: total }
         };
         let tickets: Vec<_> = staked.into_iter().map(ticket).collect();
         // A small network has small committees, but never one that a minority of a whole one makes.
@@ -302,7 +304,7 @@ impl Urn {
         let eligible = &self.tickets[..fast_enough.max(self.always)];
         let mut left = eligible.last().map_or(0, |ticket| ticket.end);
         let mut dice = blake3::Hasher::new_keyed(&seed.0).finalize_xof();
-        let mut taken = Vec::<&Ticket>::with_capacity(self.committee);
+        let mut taken = Vec::<&StakeRange>::with_capacity(self.committee);
         let pick = |_| {
             let mut roll = [0; 16];
             dice.fill(&mut roll);
@@ -329,32 +331,32 @@ mod tests {
     use super::*;
     use crate::testing::Authority;
 
-    /// Relays of 100 Mbps at addresses of their own, and seats with these stakes and links in Mbps.
-    fn roster(relays: u16, seats: impl IntoIterator<Item = (u64, u64)>) -> Roster {
+    /// Relays of 100 Mbps at addresses of their own, and probers with these stakes and links in Mbps.
+    fn roster(relays: u16, probers: impl IntoIterator<Item = (u64, u64)>) -> Roster {
         fn name<const N: usize>(index: u16) -> [u8; N] {
             std::array::from_fn(|place| index.to_be_bytes()[place % 2])
         }
         let relay = |it| RosterRelay::new(RelayId(name(it)), Rate::mbps(100), AddressTag(name(it)));
-        let seat = |(it, (stake, mbps))| {
-            RosterSeat::new(ProberId(name(it)), Amount(stake), Rate::mbps(mbps))
+        let prober = |(it, (stake, mbps))| {
+            RosterProber::new(ProberId(name(it)), Amount(stake), Rate::mbps(mbps))
         };
         let relays = (0..relays).map(relay);
-        let seats = (0..).zip(seats).map(seat);
-        Roster { epoch: Epoch(3), relays: relays.collect(), seats: seats.collect() }
+        let probers = (0..).zip(probers).map(prober);
+        Roster { epoch: Epoch(3), relays: relays.collect(), probers: probers.collect() }
     }
 
     fn draw(roster: Roster) -> Draw {
         Draw::new(&Params::for_epoch_ms(60_000), roster, Digest([7; 32]))
     }
 
-    /// The share of all places, in thousandths, that went to the first so many seats.
-    fn share_of_first(seats: u32, draw: &Draw) -> usize {
+    /// The share of all places, in thousandths, that went to the first so many probers.
+    fn share_of_first(probers: u32, draw: &Draw) -> usize {
         let places = || draw.groups().iter().flat_map(|group| &group.committee);
-        1000 * places().filter(|&&place| place < seats).count() / places().count()
+        1000 * places().filter(|&&place| place < probers).count() / places().count()
     }
 
     #[test]
-    fn a_committee_is_nine_distinct_seats_even_when_one_holds_nearly_all_the_stake() {
+    fn a_committee_is_nine_distinct_probers_even_when_one_holds_nearly_all_the_stake() {
         let draw = draw(roster(200, [(u64::MAX, 500)].into_iter().chain([(1, 500); 9])));
         for group in draw.groups() {
             assert_eq!(draw.committee(group).collect::<BTreeSet<_>>().len(), 9);
@@ -363,21 +365,21 @@ mod tests {
 
     #[test]
     fn a_tenth_of_the_stake_gets_a_tenth_of_the_places_however_it_is_split() {
-        for (seats, stake) in [(100, 10), (1000, 1)] {
-            let ring = std::iter::repeat_n((stake, 500), seats);
+        for (probers, stake) in [(100, 10), (1000, 1)] {
+            let ring = std::iter::repeat_n((stake, 500), probers);
             let draw = draw(roster(5000, ring.chain([(10, 500); 900])));
-            assert!((95..=105).contains(&share_of_first(seats as u32, &draw)));
+            assert!((95..=105).contains(&share_of_first(probers as u32, &draw)));
         }
     }
 
     #[test]
-    fn slow_seats_are_passed_over_for_fast_relays() {
+    fn slow_probers_are_passed_over_for_fast_relays() {
         let draw = draw(roster(500, [(10, 25); 30].into_iter().chain([(10, 120); 70])));
         assert_eq!(share_of_first(30, &draw), 0);
     }
 
     #[test]
-    fn of_too_many_equally_slow_seats_a_third_of_the_stake_is_still_passed_over() {
+    fn of_too_many_equally_slow_probers_a_third_of_the_stake_is_still_passed_over() {
         let draw = draw(roster(2000, [(10, 25); 40].into_iter().chain([(10, 120); 60])));
         assert!((95..=115).contains(&share_of_first(40, &draw)));
     }
@@ -390,23 +392,23 @@ mod tests {
     }
 
     #[test]
-    fn four_seats_make_no_committee_and_five_make_a_small_one() {
-        for (seats, size) in [(0, 0), (4, 0), (5, 5)] {
-            let draw = draw(roster(1, vec![(10, 500); seats]));
+    fn four_probers_make_no_committee_and_five_make_a_small_one() {
+        for (probers, size) in [(0, 0), (4, 0), (5, 5)] {
+            let draw = draw(roster(1, vec![(10, 500); probers]));
             assert_eq!(draw.groups()[0].committee.len(), size);
         }
     }
 
     #[test]
-    fn relays_at_one_address_share_a_committee_and_only_its_seats_have_the_duty() {
+    fn relays_at_one_address_share_a_committee_and_only_its_probers_have_the_duty() {
         let mut roster = roster(3, [(10, 500); 40]);
         roster.relays[2].tag = roster.relays[0].tag;
         let draw = draw(roster.clone());
         let group = draw.group_of(roster.relays[2].id).unwrap();
         assert_eq!(group.members, [0, 2]);
-        for seat in &roster.seats {
-            let on_duty = draw.duties(seat.id).any(|(duty, _)| duty == group);
-            assert_eq!(draw.place(seat.id, roster.relays[0].id).is_some(), on_duty);
+        for prober in &roster.probers {
+            let on_duty = draw.duties(prober.id).any(|(duty, _)| duty == group);
+            assert_eq!(draw.place(prober.id, roster.relays[0].id).is_some(), on_duty);
         }
     }
 
@@ -416,7 +418,7 @@ mod tests {
         let roster = roster(2, [(10, 500); 12]);
         let mut proof = DrawProof { beacon: authority.certify(roster.beacon()), roster };
         assert!(proof.clone().verify(authority.network()).is_ok());
-        proof.roster.seats[0].stake = Amount(11);
+        proof.roster.probers[0].stake = Amount(11);
         assert_eq!(proof.verify(authority.network()), Err(BadCertificate::NotCovered));
     }
 }

@@ -35,7 +35,7 @@ document! {
         pub relay: RelayId,
         /// Newly saved for this epoch.
         pub signed_bytes: ByteCount,
-        /// The part that reports named as probes, which goes back to the seats.
+        /// The part that reports named as probes, which goes back to the probers.
         pub probe_bytes: ByteCount,
         /// Counted in earlier epochs, and named as probes since. What they earned has now been taken
         /// from the relay's account.
@@ -71,7 +71,7 @@ document! {
         pub held: Amount,
         /// Bonds.
         pub staked: Amount,
-        /// Fees not yet paid out to seats.
+        /// Fees not yet paid out to probers.
         pub fees: Amount,
         /// Held too long.
         pub burned: Amount,

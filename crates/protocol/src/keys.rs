@@ -119,7 +119,7 @@ impl SecretKey {
         PublicKey(self.0.public.to_bytes())
     }
 
-    /// The public half, as the name of an account, relay, seat, validator or channel.
+    /// The public half, as the name of an account, relay, prober, validator or channel.
     pub fn id<Id: From<PublicKey>>(&self) -> Id {
         self.public().into()
     }

@@ -15,13 +15,13 @@ use crate::{AddressTag, Digest, Params, ProberId, SecretKey};
 
 byte_string! {
     /// A prober's VRF proof for one epoch. Whoever sees it can tell all of that prober's routine pulls.
-    Ticket, 80
+    LotteryTicket, 80
 }
 
-/// One prober's VRF output for one epoch, from a [`Ticket`] that has been checked.
+/// One prober's VRF output for one epoch, from a [`LotteryTicket`] that has been checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Lottery {
-    ticket: Ticket,
+    ticket: LotteryTicket,
     output: Digest,
 }
 
@@ -31,12 +31,12 @@ impl Lottery {
         let key = EdVrfEdwards25519TaiSecretKey::from_slice(&prober.seed());
         let proof = key.and_then(|key| key.prove(&input(randomness)));
         let proof = proof.expect("hashing to the curve fails with probability 2^-256");
-        let ticket = Ticket(proof.encode_to_pi().try_into().expect("a proof is 80 bytes"));
+        let ticket = LotteryTicket(proof.encode_to_pi().try_into().expect("a proof is 80 bytes"));
         Self::verify(prober.id(), randomness, ticket).expect("the VRF key is the signing key")
     }
 
     /// The lottery that a ticket proves, if it is this prober's for this draw.
-    pub fn verify(prober: ProberId, randomness: Digest, ticket: Ticket) -> Option<Self> {
+    pub fn verify(prober: ProberId, randomness: Digest, ticket: LotteryTicket) -> Option<Self> {
         let key = EdVrfEdwards25519TaiPublicKey::from_slice(&prober.0).ok()?;
         let proof = EdVrfProof::decode_pi(&ticket.0).ok()?;
         let output = key.verify(&input(randomness), proof).ok()?;
@@ -44,7 +44,7 @@ impl Lottery {
     }
 
     /// What proves it to others.
-    pub fn ticket(&self) -> Ticket {
+    pub fn ticket(&self) -> LotteryTicket {
         self.ticket
     }
 
@@ -74,7 +74,7 @@ mod tests {
         assert_eq!(Lottery::verify(prober.id(), Digest([1; 32]), ticket), Some(lottery));
         assert_eq!(Lottery::verify(other.id(), Digest([1; 32]), ticket), None);
         assert_eq!(Lottery::verify(prober.id(), Digest([2; 32]), ticket), None);
-        assert_eq!(Lottery::verify(prober.id(), Digest([1; 32]), Ticket([0xff; 80])), None);
+        assert_eq!(Lottery::verify(prober.id(), Digest([1; 32]), LotteryTicket([0xff; 80])), None);
     }
 
     #[test]

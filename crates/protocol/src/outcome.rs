@@ -134,7 +134,7 @@ document! {
         NotBonded,
         #[error("that epoch is over, or has not begun")]
         WrongEpoch,
-        #[error("the seat was not drawn for that relay")]
+        #[error("the prober was not drawn for that relay")]
         NotDrawn,
         #[error("the lottery ticket is not this prober's for this epoch")]
         FalseTicket,

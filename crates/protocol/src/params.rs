@@ -30,7 +30,7 @@ document! {
         pub pass_fee: Amount,
         /// The least that a relay bonds.
         pub relay_stake: Amount,
-        /// The least that a seat bonds.
+        /// The least that a prober bonds.
         #[serde(rename = "seat_stake", alias = "prober_stake")]
         pub prober_stake: Amount,
         /// The least that a validator bonds.
@@ -133,7 +133,7 @@ impl Params {
             (self.max_grace_ms < self.epoch_ms, "max_grace_ms must be less than epoch_ms"),
             (!lives.contains(&0), "every span of epochs must be at least 1"),
             (self.fee_ppm <= 1_000_000, "fee_ppm must be at most 1000000"),
-            ((1..=255).contains(&self.committee_size), "committee_seats must be from 1 to 255"),
+            ((1..=255).contains(&self.committee_size), "committee_size must be from 1 to 255"),
             ((1..=self.pull_ms).contains(&self.probe_ms), "probe_ms must be from 1 to pull_ms"),
             (self.pull_ms <= self.epoch_ms / 8, "pull_ms must be at most an eighth of epoch_ms"),
             (self.pull_ms <= 50_000, "pull_ms must be at most 50000"),

@@ -1,24 +1,24 @@
-//! What seats measured, and what the ledger made of it.
+//! What probers measured, and what the ledger made of it.
 
 use crate::{
-    ByteCount, ChannelId, Epoch, ProberId, Rate, Receipt, RelayId, Signature, SignatureBatch,
-    Signed, Statement, Ticket,
+    ByteCount, ChannelId, Epoch, LotteryTicket, ProberId, Rate, Receipt, RelayId, Signature,
+    SignatureBatch, Signed, Statement,
 };
 
 message! {
-    /// Some of one seat's reports for one epoch.
+    /// Some of one prober's reports for one epoch.
     pub struct Reports {
         /// Which epoch.
         pub epoch: Epoch,
         /// Shows that it was the lottery's choice to make the routine pulls among them, if any.
-        pub ticket: Option<Ticket>,
+        pub ticket: Option<LotteryTicket>,
         /// At most one for each relay.
         pub reports: Vec<Report>,
         /// Channels that it has finished with, in this epoch or a recent one.
         pub channels: Vec<ProbeChannel>,
     }
 
-    /// One prober's visit to one relay.
+    /// One prober's probe to one relay.
     #[derive(Copy)]
     pub struct Report {
         /// Who was measured.
@@ -26,7 +26,7 @@ message! {
         /// What its short probe read.
         pub bps: Rate,
         /// How the short probe went.
-        pub finding: Finding,
+        pub status: ProbeStatus,
         /// What its long pull read, if it made one. It counts only if the draw or the lottery chose it.
         pub pull_bps: Option<Rate>,
     }
@@ -35,7 +35,7 @@ message! {
     pub struct ProbeChannel {
         /// Its last receipt.
         pub receipt: Receipt,
-        /// The channel key's signature over a [`Probe`].
+        /// The channel key's signature over a [`ProbeDisclosure`].
         pub signature: Signature,
         /// The relay's last word on what it sent. The prober is paid for this.
         pub delivery: Option<Signed<Delivery>>,
@@ -53,9 +53,9 @@ message! {
     }
 
     /// A channel's word that it was a probe.
-    pub struct Probe {
+    pub struct ProbeDisclosure {
         /// Whose.
-        pub seat: ProberId,
+        pub prober: ProberId,
         /// The epoch of the reports that name it.
         pub epoch: Epoch,
     }
@@ -66,12 +66,12 @@ document! {
     pub struct Measurement {
         /// Whose it is.
         pub relay: RelayId,
-        /// The seats drawn.
+        /// The probers drawn.
         pub committee: Vec<ProberId>,
         /// What those that reported said, in the committee's order.
-        pub reports: Vec<Vote>,
+        pub reports: Vec<ProberReport>,
         /// The lottery tickets of those that made routine pulls.
-        pub tickets: Vec<(ProberId, Ticket)>,
+        pub tickets: Vec<(ProberId, LotteryTicket)>,
         /// What most of its last five long pulls sustained, this epoch's included. Zero is none.
         pub sustained_bps: Rate,
         /// The score, unless it was withheld.
@@ -81,27 +81,28 @@ document! {
         /// The speed that it said it had.
         pub claim_bps: Rate,
         /// What earlier epochs had found.
-        pub before: Track,
-        /// Channels that seats named in earlier epochs, and that the relay has still to close.
-        pub unclosed: Vec<ChannelId>,
+        pub before: ScoreHistory,
+        /// Channels that probers named in earlier epochs, and that the relay has still to close.
+        pub open_probe_channels: Vec<ChannelId>,
     }
 
-    /// One seat's figure.
+    /// One prober's figure.
     #[derive(Copy)]
-    pub struct Vote {
+    pub struct ProberReport {
         /// Who.
-        pub seat: ProberId,
+        #[serde(rename = "seat")]
+        pub prober: ProberId,
         /// What its short probe read.
         pub bps: Rate,
         /// How the short probe went.
-        pub finding: Finding,
+        pub status: ProbeStatus,
         /// What its long pull read, if it was chosen to make one.
         pub pull_bps: Option<Rate>,
     }
 
     /// What the ledger remembers of a relay from one epoch to the next.
     #[derive(Default)]
-    pub struct Track {
+    pub struct ScoreHistory {
         /// Its last five long pulls, newest first.
         pub pulls: Vec<Pull>,
         /// What a majority of the last committee's short probes reached. Zero is none.
@@ -126,11 +127,12 @@ document! {
     /// How a short probe went.
     #[derive(Copy, PartialOrd, Ord)]
     #[serde(rename_all = "snake_case")]
-    pub enum Finding {
+    pub enum ProbeStatus {
         /// The bytes came, and were right.
         Measured,
-        /// They came as fast as the seat could take them, so the figure is only a floor.
-        SeatLimited,
+        /// They came as fast as the prober could take them, so the figure is only a floor.
+        #[serde(alias = "seat_limited")]
+        ProberLimited,
         /// The relay had told no validator where it is.
         NotListed,
         /// Its address is not the one that its tag stands for.
@@ -163,32 +165,33 @@ document! {
         SharedLink,
         /// Withheld: too few long pulls have got anything through it.
         NoPulls,
-        /// Withheld: the network has too few seats.
+        /// Withheld: the network has too few probers.
         NoCommittee,
-        /// Withheld: too few seats reported.
+        /// Withheld: too few probers reported.
         NoQuorum,
         /// Withheld: too many short probes failed. The votes say how.
         Failed,
-        /// Withheld: it is not measured while it keeps seats' channels open.
-        Unclosed,
+        /// Withheld: it is not measured while it keeps probers' channels open.
+        #[serde(alias = "unclosed")]
+        OpenProbeChannels,
     }
 }
 
-impl Track {
+impl ScoreHistory {
     /// How many long pulls are remembered.
     pub const PULLS: usize = 5;
 }
 
-impl Finding {
+impl ProbeStatus {
     /// What it means, for the relay's operator.
     pub fn explanation(self) -> &'static str {
         match self {
             Self::Measured => "measured",
-            Self::SeatLimited => "at least this: the seat's own link was full",
+            Self::ProberLimited => "at least this: the prober's own link was full",
             Self::NotListed => "no validator had your address",
             Self::WrongAddress => "your address is not the one that you registered from",
             Self::Unreachable => "no answer at your address",
-            Self::Refused => "your relay turned the seat away",
+            Self::Refused => "your relay turned the prober away",
             Self::Stalled => "your relay stopped sending",
             Self::Corrupt => "the bytes arrived changed",
         }
@@ -201,7 +204,7 @@ impl Finding {
             Self::Unreachable => "Check that the relay's port is open in your firewall and router.",
             Self::Refused => "Check the relay's hours, quota and exit policy.",
             Self::Corrupt => "Look for a filter or proxy that rewrites the relay's traffic.",
-            Self::Measured | Self::SeatLimited | Self::Stalled => {
+            Self::Measured | Self::ProberLimited | Self::Stalled => {
                 "Check that the connection is steady, and that nothing else fills it."
             }
         }
@@ -230,9 +233,11 @@ impl Measurement {
                 "A score needs long downloads by two probers, and there are too few."
             }
             Reason::NoCommittee => "The network has too few probers to draw a committee.",
-            Reason::NoQuorum => "Too few of the committee's seats reported.",
-            Reason::Failed => "Too many of the committee's seats got nothing through the relay.",
-            Reason::Unclosed => "Seats stay away until the relay has closed their old channels.",
+            Reason::NoQuorum => "Too few of the committee's probers reported.",
+            Reason::Failed => "Too many of the committee's probers got nothing through the relay.",
+            Reason::OpenProbeChannels => {
+                "Probers stay away until the relay has closed their old channels."
+            }
         }
     }
 
@@ -241,7 +246,7 @@ impl Measurement {
         let new = self.reports.iter().rev().filter_map(|vote| vote.pull_bps);
         let old = self.before.pulls.iter().map(|pull| pull.bps);
         let rates: Vec<_> =
-            new.chain(old).take(Track::PULLS).map(|rate| rate.to_string()).collect();
+            new.chain(old).take(ScoreHistory::PULLS).map(|rate| rate.to_string()).collect();
         if rates.is_empty() {
             return "No prober has made a long download yet.".to_owned();
         }
@@ -258,18 +263,19 @@ impl Measurement {
                 "Nothing: many providers allow bursts. If the link has been upgraded, the score follows."
             }
             Reason::Claim => "If your link is faster, raise your claim, or your monthly quota.",
-            Reason::Majority | Reason::Unreliable => Finding::Stalled.remedy(),
+            Reason::Majority | Reason::Unreliable => ProbeStatus::Stalled.remedy(),
             Reason::SharedLink => "Run one relay on each link: more of them earn no more.",
             Reason::NoCommittee | Reason::NoQuorum | Reason::NoPulls => {
                 "Nothing: your pay is held, not lost, until the next score."
             }
-            Reason::Unclosed => {
+            Reason::OpenProbeChannels => {
                 "Let the relay run and reach the validators: it closes them itself."
             }
             Reason::Failed => {
                 let failed = || self.reports.iter().filter(|vote| vote.bps == Rate::ZERO);
-                let count = |vote: &&Vote| failed().filter(|it| it.finding == vote.finding).count();
-                failed().max_by_key(count).map_or(Finding::Stalled, |vote| vote.finding).remedy()
+                let count =
+                    |vote: &&ProberReport| failed().filter(|it| it.status == vote.status).count();
+                failed().max_by_key(count).map_or(ProbeStatus::Stalled, |vote| vote.status).remedy()
             }
         }
     }
@@ -279,7 +285,7 @@ impl Statement for Reports {
     const DOMAIN: &'static str = "tollgate/reports/4";
 }
 
-impl Statement for Probe {
+impl Statement for ProbeDisclosure {
     const DOMAIN: &'static str = "tollgate/probe/2";
 }
 
@@ -288,13 +294,17 @@ impl Statement for Delivery {
 }
 
 impl Reports {
-    /// The most channels that one visit may use at one relay.
-    pub const CHANNELS_A_VISIT: usize = 4;
+    /// The most channels that one probe may use at one relay.
+    pub const CHANNELS_PER_PROBE: usize = 4;
 
-    pub(crate) fn gather(&self, seat: ProberId, batch: &mut SignatureBatch) {
+    pub(crate) fn gather(&self, prober: ProberId, batch: &mut SignatureBatch) {
         for ProbeChannel { receipt, signature, delivery } in &self.channels {
             receipt.verify_in(batch);
-            batch.push(receipt.channel.key(), &Probe { seat, epoch: self.epoch }, signature);
+            batch.push(
+                receipt.channel.key(),
+                &ProbeDisclosure { prober, epoch: self.epoch },
+                signature,
+            );
             if let Some(delivery) = delivery {
                 delivery.verify_in(batch);
             }
@@ -309,7 +319,7 @@ impl Reports {
 
 impl Report {
     /// A short probe that got nowhere.
-    pub fn failed(relay: RelayId, finding: Finding) -> Self {
-        Self { relay, bps: Rate::ZERO, finding, pull_bps: None }
+    pub fn failed(relay: RelayId, status: ProbeStatus) -> Self {
+        Self { relay, bps: Rate::ZERO, status, pull_bps: None }
     }
 }

@@ -56,7 +56,7 @@ message! {
         Announce(Signed<Descriptor>),
         /// The relays that a pass reveals.
         Discover(Signed<Discover>),
-        /// The relays that a seat is drawn for.
+        /// The relays that a prober is drawn for.
         Locate(Signed<Locate>),
         /// Meeting points for a relay.
         FindRendezvous(Signed<FindRendezvous>),

@@ -32,7 +32,7 @@ impl<T: Statement> Signed<T> {
 }
 
 impl<T> Signed<T> {
-    /// Who is said to have signed, as an account, relay, seat or plain key.
+    /// Who is said to have signed, as an account, relay, prober or plain key.
     pub fn signer<Id: From<PublicKey>>(&self) -> Id {
         self.signer.into()
     }

@@ -21,7 +21,7 @@ message! {
         Spend(Spend),
         /// Acts for the account that signed.
         Account(Signed<AccountTx>),
-        /// A seat's measurements.
+        /// A prober's measurements.
         Reports(Signed<Reports>),
         /// The randomness that draws an epoch's committees.
         Beacon(Certified<Beacon>),
@@ -96,7 +96,7 @@ message! {
             /// Shared by all relays at one address.
             tag: AddressTag,
         },
-        /// Becomes a seat, or changes its entry.
+        /// Becomes a prober, or changes its entry.
         Prober {
             /// The whole bond, which is its weight in draws.
             stake: Amount,
@@ -351,9 +351,9 @@ impl Transaction {
                 (signed(1), Body::Account { account, order })
             }
             Self::Reports(reports) => {
-                let seat = reports.signer();
+                let prober = reports.signer();
                 let reports = reports.unverified().clone();
-                (signed(1 + reports.signature_count()), Body::Reports { prober: seat, reports })
+                (signed(1 + reports.signature_count()), Body::Reports { prober, reports })
             }
             Self::Beacon(beacon) => (beacon.verify(network).is_ok(), Body::Beacon(beacon)),
             Self::Query { query, .. } => (true, Body::Query(query)),

@@ -284,9 +284,9 @@ impl Validators {
                 })?
             }
             Request::Locate(request) => self.list(|state| {
-                let is_drawn = |seat, epoch, relay| {
+                let is_drawn = |prober, epoch, relay| {
                     let draw = state.ledger.draw().filter(|draw| draw.roster().epoch == epoch);
-                    draw.is_some_and(|draw| draw.place(seat, relay).is_some())
+                    draw.is_some_and(|draw| draw.place(prober, relay).is_some())
                 };
                 state.directory.locate(&request, is_drawn)
             })?,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 use tollgate_wallet::Wallet;
 
-/// How long to wait for a ledger that takes nothing in. A seat's large stock takes many deposits.
+/// How long to wait for a ledger that takes nothing in. A prober's large stock takes many deposits.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 /// Parks the notes, or says what is at stake if the ledger does not answer.

@@ -1,4 +1,4 @@
-//! `tollgate prober`: a seat, and its other machines.
+//! `tollgate prober`: a prober, and its other machines.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -27,7 +27,7 @@ pub struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Make a seat's key and configuration, and the key for its other machines.
+    /// Make a prober's key and configuration, and the key for its other machines.
     Init {
         /// The network file.
         #[arg(long, value_name = "FILE")]
@@ -42,7 +42,7 @@ enum Command {
         #[arg(long, default_value = "prober.toml", value_name = "FILE")]
         config: PathBuf,
     },
-    /// Run a seat. It bonds its stake if it has not yet.
+    /// Run a prober. It bonds its stake if it has not yet.
     Run {
         /// Its configuration.
         #[arg(long, default_value = "prober.toml", value_name = "FILE")]
@@ -54,7 +54,7 @@ enum Command {
         #[arg(long, value_name = "MBPS")]
         link_mbps: Option<f64>,
     },
-    /// Run one of a seat's other machines, as a measurer and an origin.
+    /// Run one of a prober's other machines, as a measurer and an origin.
     Host {
         /// Its configuration.
         #[arg(long, default_value = "host.toml", value_name = "FILE")]
@@ -76,7 +76,7 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
             let stop = process::stop_signal()?;
             let prober = tollgate_prober::start(&config, key, uplink, Hooks::default())?;
             let page = prober.api().map(|api| format!("http://{api}/"));
-            tracing::info!(seat = %prober.id(), page, "the seat is running");
+            tracing::info!(prober = %prober.id(), page, "the prober is running");
             stop.await;
             let wallet = prober.wallet().clone();
             prober.stop().await?;
@@ -115,13 +115,13 @@ fn init(
     let key = files::read_or_create_key(&path.with_file_name(&config.key))?;
     files::write_key(&path.with_file_name("host.key"), &host_key(&key))?;
     tollgate_config::save_changes(&path, &config)?;
-    let (seat, path): (ProberId, _) = (key.id(), path.display());
+    let (prober, path): (ProberId, _) = (key.id(), path.display());
     output.show(
-        &json!({ "seat": seat, "least_stake": stake }),
+        &json!({ "prober": prober, "least_stake": stake }),
         format_args!(
-            "Made seat {seat:.8}. Its account is {}.\nSend it {stake} to bond, and as much again for \
+            "Made prober {prober:.8}. Its account is {}.\nSend it {stake} to bond, and as much again for \
              its channels. Then: tollgate prober run --config {path}",
-            seat.account().to_bech32m()
+            prober.account().to_bech32m()
         ),
     )
 }

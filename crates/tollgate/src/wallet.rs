@@ -118,8 +118,9 @@ enum Stake {
         #[arg(long)]
         claim_mbps: u64,
     },
-    /// As a prober's seat, which is drawn in proportion to its stake.
-    Seat {
+    /// As a prober, which is drawn in proportion to its stake.
+    #[command(alias = "seat")]
+    Prober {
         #[command(flatten)]
         bond: Bond,
         /// What its measurers can pull together.
@@ -149,7 +150,8 @@ struct Bond {
 #[derive(Clone, Copy, ValueEnum)]
 enum RoleName {
     Relay,
-    Seat,
+    #[value(alias = "seat")]
+    Prober,
     Validator,
 }
 
@@ -293,7 +295,7 @@ impl Owner {
                 let stake = bond.stake.unwrap_or(params.relay_stake);
                 Action::Relay { stake, claim: Rate::mbps(claim_mbps), tag: prefix.tag() }
             }
-            Stake::Seat { bond, link_mbps } => Action::Prober {
+            Stake::Prober { bond, link_mbps } => Action::Prober {
                 stake: bond.stake.unwrap_or(params.prober_stake),
                 link: Rate::mbps(link_mbps),
             },
@@ -324,7 +326,7 @@ impl Owner {
     async fn unstake(&self, role: RoleName) -> anyhow::Result<()> {
         let role = match role {
             RoleName::Relay => Role::Relay,
-            RoleName::Seat => Role::Prober,
+            RoleName::Prober => Role::Prober,
             RoleName::Validator => Role::Validator,
         };
         self.show_bonds(&order::place(self.uplink(), &self.key, Action::Unbond(role)).await?)

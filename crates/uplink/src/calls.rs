@@ -227,7 +227,7 @@ impl Uplink {
         .await
     }
 
-    /// The newest descriptors of the relays that a seat asks for, each checked. Every route is
+    /// The newest descriptors of the relays that a prober asks for, each checked. Every route is
     /// asked, since a relay that one validator hid would lose its score.
     pub async fn locate(&self, locate: Signed<Locate>) -> Result<Vec<Descriptor>, CallError> {
         let mut found = Vec::<Descriptor>::new();

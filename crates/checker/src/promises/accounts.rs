@@ -48,12 +48,12 @@ pub(super) fn check(history: &History, params: &Params, findings: &mut Findings)
 }
 
 /// A row's pay less what it takes back for probes, and how much less may really have been taken,
-/// since each seat's part is rounded in the relay's favour.
+/// since each prober's part is rounded in the relay's favour.
 fn net_pay(row: &Payout, params: &Params) -> (i128, i128) {
-    const MAX_SEATS: i128 = 256;
+    const MAX_PROBERS: i128 = 256;
     let price = i128::from(row.returned_bytes.price().0);
     let taken = price * i128::from(1_000_000 - params.fee_ppm) / 1_000_000;
-    (i128::from(row.amount.0) - taken, taken.min(MAX_SEATS))
+    (i128::from(row.amount.0) - taken, taken.min(MAX_PROBERS))
 }
 
 /// The first epoch that was not settled at a read in this block. A block that may itself have

@@ -3,7 +3,7 @@
 //! By the end of each epoch, a relay's rows must have counted at least what was acknowledged for
 //! that epoch or before. They may have counted no more than any later read shows to be saved, and
 //! may never have paid for more than clients signed. Nor may they have taken more from it, as probes,
-//! than was signed on the channels that seats named.
+//! than was signed on the channels that probers named.
 
 use std::collections::HashMap;
 

@@ -1,5 +1,5 @@
 //! Promise 4: a published score was reached by a majority of a whole committee, in figures that
-//! those seats really signed, and is within the claim. Most of the relay's last five
+//! those probers really signed, and is within the claim. Most of the relay's last five
 //! long pulls, and at least two, must have reached it too.
 
 use std::collections::{BTreeSet, HashMap};
@@ -45,19 +45,20 @@ fn check_majority(
 ) {
     let Some(score) = row.capacity_bps else { return };
     let committee: BTreeSet<_> = row.committee.iter().collect();
-    let signed = |seat| record.reported.get(&(row.relay, seat)).is_some_and(|&bps| bps >= score);
+    let signed =
+        |prober| record.reported.get(&(row.relay, prober)).is_some_and(|&bps| bps >= score);
     let agree: BTreeSet<_> = (row.reports.iter())
-        .filter(|vote| vote.bps >= score && committee.contains(&vote.seat) && signed(vote.seat))
-        .map(|vote| vote.seat)
+        .filter(|vote| vote.bps >= score && committee.contains(&vote.prober) && signed(vote.prober))
+        .map(|vote| vote.prober)
         .collect();
     // A small network has small committees, but never one that is a minority of a whole one.
     let is_whole = 2 * committee.len() > params.committee_size as usize;
     if 2 * agree.len() <= row.committee.len() || !is_whole {
         let relay = row.relay;
         let agree = agree.len();
-        let seats = row.committee.len();
+        let probers = row.committee.len();
         let detail = format_args!(
-            "epoch {epoch}: {agree} of {seats} seats signed for {relay:.12}'s score of {score}"
+            "epoch {epoch}: {agree} of {probers} probers signed for {relay:.12}'s score of {score}"
         );
         findings.add(Breach::ScoreWithoutMajority, detail);
     }

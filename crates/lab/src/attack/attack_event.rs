@@ -185,7 +185,7 @@ fn measure_of(lie: Lie) -> &'static str {
 }
 
 /// What the ring's relays were paid for that no user had signed, less what the ring spent on it. It
-/// counts every probe that no report named as the ring's gain, and gives the ring its seats' share of
+/// counts every probe that no report named as the ring's gain, and gives the ring its probers' share of
 /// the fees that it paid.
 fn ring_net_gain(
     all: &Population,

@@ -32,8 +32,8 @@ pub struct Attacker {
     pub key: SecretKey,
     /// The last moment of the scenario, after which it leaves everyone in peace.
     pub until: f64,
-    /// The ring's seats.
-    pub ring_seats: BTreeSet<ProberId>,
+    /// The ring's probers.
+    pub ring_probers: BTreeSet<ProberId>,
     /// The address that it connects from.
     pub source: Option<std::net::IpAddr>,
     /// The network.

@@ -11,7 +11,7 @@ use crate::measures;
 use crate::population::{Member, Population};
 use crate::scenario::{Attack, Scenario};
 
-/// How one seat bends its reports.
+/// How one prober bends its reports.
 #[derive(Clone, Debug, Default)]
 pub struct Bias {
     from: f64,
@@ -24,13 +24,13 @@ pub struct Bias {
 }
 
 impl Bias {
-    /// The bias of the seat at this place in the population. An honest seat has none.
-    pub fn of(scenario: &Scenario, all: &Population, seat: usize) -> Self {
+    /// The bias of the prober at this place in the population. An honest prober has none.
+    pub fn of(scenario: &Scenario, all: &Population, prober: usize) -> Self {
         let mut bias = Self::default();
         for (adversary, group) in scenario.adversaries.iter().zip(&all.groups) {
             match adversary.kind {
                 Attack::BiasedReports { friend_factor, victim_factor, .. }
-                    if group.contains(&Member::Prober(seat)) =>
+                    if group.contains(&Member::Prober(prober)) =>
                 {
                     bias.from = adversary.from;
                     bias.friend_factor = friend_factor.unwrap_or(10.0);
@@ -39,7 +39,7 @@ impl Bias {
                     bias.friends.retain(|&relay| !all.relays[relay].traits.honest());
                     bias.victims = measures::victims(scenario, all).into_iter().collect();
                 }
-                Attack::WaitForCommittee { .. } if all.probers[seat].traits.ring => {
+                Attack::WaitForCommittee { .. } if all.probers[prober].traits.ring => {
                     bias.waiting.extend(group.iter().filter_map(|member| match member {
                         Member::Relay(relay) => Some((*relay, adversary.from)),
                         _ => None,
@@ -52,18 +52,19 @@ impl Bias {
     }
 
     /// What it reports of a relay for which it measured `bps`, or `None` if it keeps silent.
-    /// `ring_seats` is how many of that relay's `committee` are the ring's.
+    /// `ring_probers` is how many of that relay's `committee` are the ring's.
     pub fn report(
         &self,
         epoch: u64,
         relay: usize,
         bps: f64,
         claim_bps: f64,
-        (ring_seats, committee): (usize, usize),
+        (ring_probers, committee): (usize, usize),
     ) -> Option<f64> {
         let waits =
             self.waiting.iter().any(|&(waiting, from)| waiting == relay && from <= epoch as f64);
-        let capture = wait_for_committee::vote(claim_bps, ring_seats, committee).filter(|_| waits);
+        let capture =
+            wait_for_committee::vote(claim_bps, ring_probers, committee).filter(|_| waits);
         if capture.is_some() || (epoch as f64) < self.from {
             capture.or(Some(bps))
         } else if self.friends.contains(&relay) {

@@ -1,6 +1,6 @@
 //! A censor who wants the list of relays, against the directory's real dealing and the real draw.
 //!
-//! It has two ways in. Its clients buy passes, and its one seat locates each relay that it is drawn
+//! It has two ways in. Its clients buy passes, and its one prober locates each relay that it is drawn
 //! for. No validators run, and nothing is signed, which changes nothing that it learns.
 
 use std::collections::HashSet;
@@ -22,9 +22,9 @@ pub struct Censor {
     /// How many relays there are.
     #[arg(long, default_value_t = 40_000)]
     relays: usize,
-    /// How many seats there are, of equal stake, one of them the censor's.
+    /// How many probers there are, of equal stake, one of them the censor's.
     #[arg(long, default_value_t = 400)]
-    seats: usize,
+    probers: usize,
     /// How many clients the censor runs.
     #[arg(long, default_value_t = 1_000)]
     clients: usize,
@@ -92,24 +92,24 @@ impl Censor {
     }
 
     fn sit(&self, params: &Params, scores: &[Rate]) {
-        let seat =
-            |_| RosterSeat::new(ProberId(rand::random()), params.prober_stake, Rate::mbps(1_000));
-        let mut seats: Vec<_> = (0..self.seats).map(seat).collect();
-        seats.sort_by_key(|seat| seat.id);
+        let prober =
+            |_| RosterProber::new(ProberId(rand::random()), params.prober_stake, Rate::mbps(1_000));
+        let mut probers: Vec<_> = (0..self.probers).map(prober).collect();
+        probers.sort_by_key(|prober| prober.id);
         let newcomer =
             |claim| RosterRelay::new(RelayId(rand::random()), claim, AddressTag(rand::random()));
         let mut relays: Vec<_> = scores.iter().copied().map(newcomer).collect();
         let mut known = HashSet::new();
-        println!("\nhours with one seat  relays known, of those there now");
+        println!("\nhours with one prober  relays known, of those there now");
         for epoch in 1..=24 * EPOCHS_AN_HOUR {
             let leaves = || rand::rng().random_bool(self.churn_per_hour / EPOCHS_AN_HOUR as f64);
             relays.iter_mut().filter(|_| leaves()).for_each(|relay| *relay = newcomer(relay.claim));
             relays.sort_by_key(|relay| relay.id);
             let roster =
-                Roster { epoch: Epoch(epoch), relays: relays.clone(), seats: seats.clone() };
+                Roster { epoch: Epoch(epoch), relays: relays.clone(), probers: probers.clone() };
             let draw = Draw::new(params, roster, Digest(rand::random()));
             known.extend(
-                draw.duties(seats[0].id)
+                draw.duties(probers[0].id)
                     .flat_map(|(group, _)| draw.members(group))
                     .map(|member| member.id),
             );

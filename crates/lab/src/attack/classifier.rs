@@ -24,7 +24,7 @@ pub struct FlowSample {
     pub flow: u64,
     /// When, in epochs.
     pub epoch: f64,
-    /// Whether it was a seat's. The relay may look only after the epoch.
+    /// Whether it was a prober's. The relay may look only after the epoch.
     pub probe: bool,
     /// Where it came from.
     pub address: IpAddr,

@@ -7,9 +7,9 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use tollgate_prober::Unnamed;
+use tollgate_prober::UndisclosedChannels;
 use tollgate_protocol::{
-    Action, Amount, ByteCount, Delivery, Draw, Finding, Rate, RelayId, Report, Reports, Role,
+    Action, Amount, ByteCount, Delivery, Draw, ProbeStatus, Rate, RelayId, Report, Reports, Role,
     Signed, Transaction,
 };
 
@@ -58,14 +58,14 @@ async fn report(attacker: &Attacker, draw: &Draw) -> anyhow::Result<usize> {
     }
     let uplink = attacker.uplink();
     for batch in assigned.chunks(Transaction::MAX_ITEMS / 4) {
-        let unnamed = Unnamed::default();
+        let undisclosed = UndisclosedChannels::default();
         let mut reports = Vec::new();
         for &(relay, with_pull) in batch {
             let bps = relay.expected.min(relay.claim);
             reports.push(Report {
                 bps,
                 pull_bps: with_pull.then_some(bps),
-                ..Report::failed(relay.id, Finding::Measured)
+                ..Report::failed(relay.id, ProbeStatus::Measured)
             });
             let friends = &attacker.attack_target.friends;
             if let Some(friend) = friends.iter().find(|key| key.id::<RelayId>() == relay.id) {
@@ -75,10 +75,10 @@ async fn report(attacker: &Attacker, draw: &Draw) -> anyhow::Result<usize> {
                 let channel = attacker.open(relay.id, bytes.0).await?;
                 attacker.recorder.signed(channel.terms.id, bytes);
                 let delivery = Delivery { channel: channel.terms.id, bytes };
-                unnamed.add(channel.key, bytes, Some(Signed::new(network, friend, delivery)));
+                undisclosed.add(channel.key, bytes, Some(Signed::new(network, friend, delivery)));
             }
         }
-        let channels = unnamed.take().sign(network, attacker.key.id(), epoch);
+        let channels = undisclosed.take().sign(network, attacker.key.id(), epoch);
         let reports = Reports { epoch, ticket: None, reports, channels };
         let signed = Signed::new(network, &attacker.key, reports);
         uplink.submit(Transaction::Reports(signed)).await.context("its reports were not taken")?;

@@ -4,11 +4,11 @@
 //! seams. There are four sorts of seam:
 //!
 //! - a relay's [`Operator`] sets its claim, and slows or spoils streams at its exit;
-//! - a seat's [`conduct`] tips off its friends and bends its reports;
+//! - a prober's [`conduct`] tips off its friends and bends its reports;
 //! - an [`Attacker`], who may be anyone, speaks to relays and validators by hand;
 //! - a [`Liar`] rewrites what a validator says.
 //!
-//! What a relay or a seat decides is kept apart from how it acts, so that the full form's link model
+//! What a relay or a prober decides is kept apart from how it acts, so that the full form's link model
 //! meets the same [`Strategy`] and [`Bias`] as real links do. Attackers tell the lab their [`AttackEvent`]s.
 //!
 //! `docs/threat-model.md` has each attack's defence and its measured gain.

@@ -1,30 +1,30 @@
-//! Fits a real seat out to tip off the ring and to bend its reports.
+//! Fits a real prober out to tip off the ring and to bend its reports.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tollgate_prober::{Conduct, Notice};
-use tollgate_protocol::{Draw, Epoch, Finding, ProberId, Rate, RelayId, Report};
+use tollgate_prober::{Conduct, ProbeNotice};
+use tollgate_protocol::{Draw, Epoch, ProbeStatus, ProberId, Rate, RelayId, Report};
 
 use super::{Bias, Ring};
 use crate::live::member::MemberContext;
 
-/// The conduct of the seat in this place. An honest one's changes nothing.
-pub fn conduct(context: &MemberContext, seat: usize) -> anyhow::Result<Arc<dyn Conduct>> {
+/// The conduct of the prober in this place. An honest one's changes nothing.
+pub fn conduct(context: &MemberContext, prober: usize) -> anyhow::Result<Arc<dyn Conduct>> {
     let setup = &context.setup;
-    let seat = Arc::new(CheatingProber {
+    let prober = Arc::new(CheatingProber {
         ring: Ring::under(&setup.memory())?,
-        cheats: !setup.all.probers[seat].traits.honest(),
-        bias: Bias::of(&setup.scenario, &setup.all, seat),
+        cheats: !setup.all.probers[prober].traits.honest(),
+        bias: Bias::of(&setup.scenario, &setup.all, prober),
         relays: setup.relays_by_id(),
-        friends: super::recruit::ring_seats(setup),
+        friends: super::recruit::ring_probers(setup),
         draw: Mutex::default(),
     });
-    if seat.cheats {
-        tokio::spawn(seat.clone().follow_draws(context.clone()));
+    if prober.cheats {
+        tokio::spawn(prober.clone().follow_draws(context.clone()));
     }
-    Ok(seat)
+    Ok(prober)
 }
 
 struct CheatingProber {
@@ -57,31 +57,31 @@ impl CheatingProber {
         let draw = draw.as_ref()?;
         let group = draw.group_of(relay)?;
         let roster = draw.roster();
-        let friends = draw.committee(group).filter(|seat| self.friends.contains(seat)).count();
+        let friends = draw.committee(group).filter(|prober| self.friends.contains(prober)).count();
         Some((roster.relays[roster.relay_place(relay)?].claim, (friends, group.committee.len())))
     }
 }
 
 impl Conduct for CheatingProber {
-    fn before_visit(&self, notice: &Notice) {
+    fn before_probe(&self, notice: &ProbeNotice) {
         self.ring.announce_probe(notice.channel, self.cheats).ok();
     }
 
     fn report(&self, epoch: Epoch, report: Report) -> Option<Report> {
-        let (Some(&relay), Some((claim, seats))) =
+        let (Some(&relay), Some((claim, probers))) =
             (self.relays.get(&report.relay), self.standing(report.relay))
         else {
             return Some(report);
         };
         let bend =
-            |bps: Rate| self.bias.report(epoch.0, relay, bps.0 as f64, claim.0 as f64, seats);
+            |bps: Rate| self.bias.report(epoch.0, relay, bps.0 as f64, claim.0 as f64, probers);
         let bps = Rate(bend(report.bps)? as u64);
         let pull_bps = report.pull_bps.and_then(bend).map(|bps| Rate(bps as u64));
-        let finding = match bps {
-            same if same == report.bps => report.finding,
-            Rate::ZERO => Finding::Corrupt,
-            _ => Finding::Measured,
+        let status = match bps {
+            same if same == report.bps => report.status,
+            Rate::ZERO => ProbeStatus::Corrupt,
+            _ => ProbeStatus::Measured,
         };
-        Some(Report { bps, finding, pull_bps, ..report })
+        Some(Report { bps, status, pull_bps, ..report })
     }
 }

@@ -24,7 +24,7 @@ impl Attacker {
         Self::of(&context.setup, context.member, timetable, recorder, context.routes(), tell)
     }
 
-    /// Acts out the scheme of a seat or validator, if it has one, beside its usual work.
+    /// Acts out the scheme of a prober or validator, if it has one, beside its usual work.
     pub async fn run_alongside(context: MemberContext) {
         if let Some(attacker) = Self::of_process(&context).await {
             attacker.scheme(&WithheldReceipts::default()).await;
@@ -92,7 +92,7 @@ impl Attacker {
             adversary,
             key: setup.key(member),
             until: scenario.epochs as f64,
-            ring_seats: ring_seats(setup),
+            ring_probers: ring_probers(setup),
             source: None,
             network: setup.network.clone(),
             routes,
@@ -107,7 +107,7 @@ impl Attacker {
 }
 
 /// What the ring as a whole is to do falls to its members that have no scheme of their own, one each,
-/// seats and relays first.
+/// probers and relays first.
 fn ring_task(setup: &Setup, member: Member) -> Option<usize> {
     let Setup { scenario, all, .. } = setup;
     let is_free = |candidate: &Member| {
@@ -123,7 +123,7 @@ fn ring_task(setup: &Setup, member: Member) -> Option<usize> {
         .nth(turn)
 }
 
-pub(super) fn ring_seats(setup: &Setup) -> BTreeSet<ProberId> {
-    let seats = setup.all.pool(Target::RingProbers).into_iter();
-    seats.map(|seat| setup.key(seat).id()).collect()
+pub(super) fn ring_probers(setup: &Setup) -> BTreeSet<ProberId> {
+    let probers = setup.all.pool(Target::RingProbers).into_iter();
+    probers.map(|prober| setup.key(prober).id()).collect()
 }

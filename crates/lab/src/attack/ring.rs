@@ -1,6 +1,6 @@
 //! What the ring's members on one host tell each other, as files in a folder.
 //!
-//! Honest seats leave word of their channels here too. A cheater may use that only once the epoch is
+//! Honest probers leave word of their channels here too. A cheater may use that only once the epoch is
 //! over, when their reports have told it anyway; the lab uses it to know who was really served.
 
 use std::fs::{self, File};
@@ -29,7 +29,7 @@ impl Ring {
         fs::write(self.0.join(format!("visits/{channel}")), [u8::from(tip_off)])
     }
 
-    /// If a channel is a seat's, whether that seat has tipped the ring off.
+    /// If a channel is a prober's, whether that prober has tipped the ring off.
     pub(super) fn visit(&self, channel: ChannelId) -> Option<bool> {
         fs::read(self.0.join(format!("visits/{channel}"))).ok().map(|word| word == [1])
     }

@@ -2,7 +2,7 @@
 //!
 //! Identities whose addresses are apart are measured apart, and need do nothing more. The others are
 //! measured together, so they take turns. Each fetch has the whole link while the other identities hold theirs, so every
-//! identity looks as fast as the link even to a seat that fetches from all of them at once. If their
+//! identity looks as fast as the link even to a prober that fetches from all of them at once. If their
 //! scores show that this is seen through, they stop. And the last of them registers under a tag that
 //! is not its address's, to be measured apart.
 
@@ -71,7 +71,7 @@ impl LinkLock {
     }
 
     /// A stream has sent `bytes` in all, on a channel that has had so many seconds of the link. Returns
-    /// whether it could be a seat's fetch. Making others take turns would only keep the seats waiting.
+    /// whether it could be a prober's fetch. Making others take turns would only keep the probers waiting.
     pub fn used(&mut self, now: Instant, bytes: u64, link_seconds: f64) -> bool {
         let could_be_a_fetch = bytes > 16 << 10 && link_seconds < 2.0;
         self.held.iter_mut().filter(|_| could_be_a_fetch).for_each(|(_, used)| *used = now);

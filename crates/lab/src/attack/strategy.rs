@@ -29,9 +29,9 @@ pub struct Strategy {
     pub probe_pace: f64,
     /// The share of channels, picked at random, on which it sends junk.
     pub junk: f64,
-    /// Whether it hears from the ring's seats which channels are theirs.
+    /// Whether it hears from the ring's probers which channels are theirs.
     pub tipped: bool,
-    /// Whether it tries to tell other seats' channels by how they look.
+    /// Whether it tries to tell other probers' channels by how they look.
     pub watchful: bool,
     /// Whether it slows an answer by making it wait, and not by trickling it.
     pub holds_back: bool,
@@ -47,7 +47,7 @@ pub struct Strategy {
 pub enum PeerKind {
     User,
     Probe,
-    RingSeat,
+    RingProber,
 }
 
 impl Strategy {
@@ -86,7 +86,7 @@ impl Strategy {
     pub fn pace(&self, peer: PeerKind) -> f64 {
         match peer {
             PeerKind::Probe if self.watchful => self.probe_pace,
-            PeerKind::RingSeat if self.tipped => self.probe_pace,
+            PeerKind::RingProber if self.tipped => self.probe_pace,
             _ => self.user_pace,
         }
     }

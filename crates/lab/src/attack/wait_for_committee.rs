@@ -1,10 +1,10 @@
 //! Inflates only when the ring holds its committee.
 //!
 //! A claim is frozen before the draw, so raising it on seeing the committee would be too late. The
-//! relay keeps a high claim standing instead, and the ring's seats do the waiting: they vote the
+//! relay keeps a high claim standing instead, and the ring's probers do the waiting: they vote the
 //! whole claim when they are a majority, and the truth otherwise.
 
-/// What a ring seat reports for such a relay, if not what it measured.
-pub(super) fn vote(claim_bps: f64, ring_seats: usize, committee: usize) -> Option<f64> {
-    (2 * ring_seats > committee).then_some(claim_bps)
+/// What a ring prober reports for such a relay, if not what it measured.
+pub(super) fn vote(claim_bps: f64, ring_probers: usize, committee: usize) -> Option<f64> {
+    (2 * ring_probers > committee).then_some(claim_bps)
 }

@@ -12,7 +12,7 @@ use crate::population::Member;
 use crate::scenario::Target;
 
 /// Starts them all, once the founding relays have their keys.
-pub fn start(world: &Arc<World>, ring_seats: &BTreeSet<ProberId>) {
+pub fn start(world: &Arc<World>, ring_probers: &BTreeSet<ProberId>) {
     let Setup { scenario, all, .. } = &world.setup;
     for (member, place) in world.setup.schemers() {
         let guide = world.clone();
@@ -33,7 +33,7 @@ pub fn start(world: &Arc<World>, ring_seats: &BTreeSet<ProberId>) {
             adversary,
             key: world.setup.key(member),
             until: world.closing_time(),
-            ring_seats: ring_seats.clone(),
+            ring_probers: ring_probers.clone(),
             source: None,
             network: world.network.clone(),
             routes: world.routes(member),

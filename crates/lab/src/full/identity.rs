@@ -236,7 +236,7 @@ impl Identity {
         self.receipt_state.lock().paid_at.insert(epoch, world.recorder.now());
         sleep(PayoutPolling::new(&world.setup.params).measurement_delay()).await;
         let measured = timeout(Duration::from_secs(5), uplink.measurement(epoch, self.id)).await;
-        for channel in measured.into_iter().flatten().flat_map(|(row, _)| row.unclosed) {
+        for channel in measured.into_iter().flatten().flat_map(|(row, _)| row.open_probe_channels) {
             self.receipt_state.lock().book.handle_close(channel, world.ledger_time());
         }
     }

@@ -1,8 +1,8 @@
 //! The full form: real validators, under the load of a world too large to run for real.
 //!
-//! Every user, relay and seat is a task that sends really signed messages. The real [`Payer`] signs
+//! Every user, relay and prober is a task that sends really signed messages. The real [`Payer`] signs
 //! each receipt and the real [`ChannelCredit`] takes it; the real [`PendingClaims`] decides what is submitted when;
-//! seats keep the real [`Plan`]; every channel is bought with real blind notes; and every answer is
+//! probers keep the real [`Plan`]; every channel is bought with real blind notes; and every answer is
 //! verified by the real uplink and put on the checker's record.
 //!
 //! What is modelled is the bytes. No socket carries any, so a probe finds what [`link`] says, and

@@ -142,20 +142,20 @@ fn populate(world: &Arc<World>, founders: Vec<Vec<GenesisChannel>>) {
     for index in 0..all.relays.len() {
         world.spawn(Member::Relay(index), relay::live(world.clone(), index));
     }
-    let seats: Vec<_> =
+    let probers: Vec<_> =
         (0..all.probers.len()).map(|index| Arc::new(ModelProber::new(world, index))).collect();
-    for (seat, prober) in seats.iter().zip(&all.probers) {
-        if prober.traits.arrives > 0.0 {
-            tokio::spawn(seat.clone().join(world.clone()));
+    for (prober, member) in probers.iter().zip(&all.probers) {
+        if member.traits.arrives > 0.0 {
+            tokio::spawn(prober.clone().join(world.clone()));
         }
-        if !prober.traits.honest() {
-            world.recorder.record(Entry::Dishonest(seat.id.key()));
+        if !member.traits.honest() {
+            world.recorder.record(Entry::Dishonest(prober.id.key()));
         }
     }
-    let in_ring = seats.iter().zip(&all.probers).filter(|(_, prober)| prober.traits.ring);
-    let ring = Arc::new(in_ring.map(|(seat, _)| seat.id).collect());
+    let in_ring = probers.iter().zip(&all.probers).filter(|(_, member)| member.traits.ring);
+    let ring = Arc::new(in_ring.map(|(prober, _)| prober.id).collect());
     attackers::start(world, &ring);
-    tokio::spawn(follow_draws(world.clone(), seats, ring));
+    tokio::spawn(follow_draws(world.clone(), probers, ring));
     let genesis_channels = founders.into_iter().chain(std::iter::repeat_with(Vec::new));
     for (index, genesis_channels) in (0..all.users.len()).zip(genesis_channels) {
         world.spawn(Member::User(index), user::live(world.clone(), index, genesis_channels));
@@ -198,10 +198,10 @@ async fn keep_time(world: Arc<World>) {
     tokio::join!(listen, announce);
 }
 
-/// Sets the seats to work on each draw. They share one copy of it, where real ones each fetch theirs.
+/// Sets the probers to work on each draw. They share one copy of it, where real ones each fetch theirs.
 async fn follow_draws(
     world: Arc<World>,
-    seats: Vec<Arc<ModelProber>>,
+    probers: Vec<Arc<ModelProber>>,
     ring: Arc<BTreeSet<ProberId>>,
 ) {
     let mut ended = world.ended.subscribe();
@@ -221,15 +221,15 @@ async fn follow_draws(
         };
         let left = Duration::from_millis(tip.epoch_ends.ms_since(world.ledger_time().now));
         let start = Instant::now() + left - Duration::from_millis(params.epoch_ms);
-        // Real seats work on machines of their own, and would not hold up the relays' payouts.
+        // Real probers work on machines of their own, and would not hold up the relays' payouts.
         sleep(world.epochs(0.002)).await;
         let draw = || Draw::new(params, proof.roster, proof.beacon.signature().randomness());
         let draw = Arc::new(tokio::task::block_in_place(draw));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let planners = Arc::new(Semaphore::new(cores.div_ceil(4)));
         let round = Arc::new(EpochDraw { draw, start, ring: ring.clone(), planners });
-        for (index, seat) in seats.iter().enumerate() {
-            world.spawn(Member::Prober(index), seat.clone().work(world.clone(), round.clone()));
+        for (index, prober) in probers.iter().enumerate() {
+            world.spawn(Member::Prober(index), prober.clone().work(world.clone(), round.clone()));
         }
     }
 }

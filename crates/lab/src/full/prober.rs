@@ -1,4 +1,4 @@
-//! A seat: the real timetable, channels and reports, with the link model for a stopwatch.
+//! A prober: the real timetable, channels and reports, with the link model for a stopwatch.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,10 +8,10 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
-use tollgate_prober::{Names, Plan, Unnamed, Visit};
+use tollgate_prober::{Disclosures, Plan, PlannedProbe, UndisclosedChannels};
 use tollgate_protocol::{
-    Action, ByteCount, Delivery, Draw, Epoch, Finding, Lottery, ProberId, Rate, RelayId, Report,
-    Reports, RosterRelay, SecretKey, Signed, Ticket, Transaction,
+    Action, ByteCount, Delivery, Draw, Epoch, Lottery, LotteryTicket, ProbeStatus, ProberId, Rate,
+    RelayId, Report, Reports, RosterRelay, SecretKey, Signed, Transaction,
 };
 use tollgate_uplink::Uplink;
 use tollgate_wallet::ChannelSize;
@@ -30,17 +30,17 @@ pub struct ModelProber {
     key: SecretKey,
     uplink: Uplink,
     bias: Bias,
-    unnamed: Unnamed,
+    undisclosed: UndisclosedChannels,
 }
 
-/// What all seats know of an epoch.
+/// What all probers know of an epoch.
 #[derive(Clone)]
 pub struct EpochDraw {
     pub draw: Arc<Draw>,
     /// When it began, or would have if it had not been stretched.
     pub start: Instant,
     pub ring: Arc<BTreeSet<ProberId>>,
-    /// Real seats plan on machines of their own. Hundreds at once here would hold up everyone else.
+    /// Real probers plan on machines of their own. Hundreds at once here would hold up everyone else.
     pub planners: Arc<Semaphore>,
 }
 
@@ -49,21 +49,21 @@ impl ModelProber {
         let key = world.setup.key(Member::Prober(index));
         let bias = Bias::of(&world.setup.scenario, &world.setup.all, index);
         let uplink = world.uplink(Member::Prober(index));
-        let unnamed = Unnamed::default();
-        Self { index, id: key.id(), key, uplink, bias, unnamed }
+        let undisclosed = UndisclosedChannels::default();
+        Self { index, id: key.id(), key, uplink, bias, undisclosed }
     }
 
-    /// Bonds a seat that is not a founder, when its time comes.
+    /// Bonds a prober that is not a founder, when its time comes.
     pub async fn join(self: Arc<Self>, world: Arc<World>) {
         world.until(world.setup.all.probers[self.index].traits.arrives).await;
-        let (stake, link) = world.setup.seat_entry(self.index);
+        let (stake, link) = world.setup.prober_entry(self.index);
         let sign = || self.uplink.sign_order(&self.key, Action::Prober { stake, link });
         if let Ok(order) = retry(sign).await {
             retry(|| self.uplink.submit(order.clone())).await.ok();
         }
     }
 
-    /// Does one epoch's work. Like the real seat, it uses any overtime for the visits that are left.
+    /// Does one epoch's work. Like the real prober, it uses any overtime for the probes that are left.
     pub async fn work(self: Arc<Self>, world: Arc<World>, mut round: Arc<EpochDraw>) {
         if let Some(adversary) = world.setup.adversary(Member::Prober(self.index))
             && matches!(adversary.kind, Attack::IdleProber)
@@ -91,7 +91,7 @@ impl ModelProber {
         }
     }
 
-    /// Visits the relays that are not `done`, and holds its reports until the last fifth.
+    /// Probes the relays that are not `done`, and holds its reports until the last fifth.
     async fn pass(
         self: &Arc<Self>,
         world: &Arc<World>,
@@ -106,15 +106,15 @@ impl ModelProber {
         let plan = tokio::task::block_in_place(plan);
         drop(turn);
         let gathered = Arc::new(Mutex::new(Vec::new()));
-        for visit in plan.visits {
+        for probe in plan.probes {
             let this = self.clone();
             let world = world.clone();
             let round = round.clone();
             let gathered = gathered.clone();
             tokio::spawn(async move {
-                world.sleep_until(round.at(visit.connect_ms)).await;
-                let meet = |relay| this.meet(&world, &round, &visit, relay, &gathered);
-                join_all(visit.relays.iter().map(meet)).await;
+                world.sleep_until(round.at(probe.connect_ms)).await;
+                let meet = |relay| this.meet(&world, &round, &probe, relay, &gathered);
+                join_all(probe.relays.iter().map(meet)).await;
             });
         }
         let ends = round.at(params.epoch_ms);
@@ -131,12 +131,12 @@ impl ModelProber {
         }
     }
 
-    /// Visits one of the relays at an address.
+    /// Probes one of the relays at an address.
     async fn meet(
         &self,
         world: &World,
         round: &EpochDraw,
-        visit: &Visit,
+        probe: &PlannedProbe,
         listed: &RosterRelay,
         gathered: &Mutex<Vec<Report>>,
     ) -> Option<()> {
@@ -145,33 +145,33 @@ impl ModelProber {
         let identity = world.identities.read().get(&listed.id).cloned()?;
         let index = identity.index;
         let relay = &world.relays[identity.index];
-        let pull_ms = if visit.pull.is_some() { params.pull_ms } else { 0 };
+        let pull_ms = if probe.pull.is_some() { params.pull_ms } else { 0 };
         let bytes = listed.expected.over_ms(params.probe_ms + pull_ms);
         let size = ChannelSize::covering(bytes + params.open_fee.buys()).max(ChannelSize::FIRST);
         let opening = Channel::open(world, &self.uplink, identity.clone(), size, false);
         let channel = timeout_at(round.at(params.epoch_ms), Box::pin(opening)).await.ok()?;
-        world.sleep_until(round.at(visit.start_ms + params.probe_ms + pull_ms)).await;
+        world.sleep_until(round.at(probe.start_ms + params.probe_ms + pull_ms)).await;
         if world.member_faults.is_down(Member::Prober(self.index), world.now()) {
-            self.unnamed.add(channel?.key, ByteCount::ZERO, None);
+            self.undisclosed.add(channel?.key, ByteCount::ZERO, None);
             return None;
         }
 
-        let mut report = Report::failed(listed.id, Finding::Unreachable);
-        report.pull_bps = visit.pull.map(|_| Rate::ZERO);
+        let mut report = Report::failed(listed.id, ProbeStatus::Unreachable);
+        report.pull_bps = probe.pull.map(|_| Rate::ZERO);
         let mut delivery = None;
         let mut channel = channel.filter(|_| relay.is_running(world));
         if listed.tag != world.setup.tag(index) {
-            report.finding = Finding::WrongAddress;
+            report.status = ProbeStatus::WrongAddress;
         } else if let Some(channel) = &mut channel {
             if f64::from(channel.account.terms.id.0[0]) < relay.strategy(world).junk * 256.0 {
-                report.finding = Finding::Corrupt;
+                report.status = ProbeStatus::Corrupt;
             } else {
                 let time = |fetch_ms| {
-                    let (bps, finding) = self.time(world, index, fetch_ms, visit.relays.len());
-                    (bps.min(listed.ceiling()), finding)
+                    let (bps, status) = self.time(world, index, fetch_ms, probe.relays.len());
+                    (bps.min(listed.ceiling()), status)
                 };
-                (report.bps, report.finding) = time(params.probe_ms);
-                report.pull_bps = visit.pull.map(|_| time(pull_ms).0.min(listed.claim));
+                (report.bps, report.status) = time(params.probe_ms);
+                report.pull_bps = probe.pull.map(|_| time(pull_ms).0.min(listed.claim));
                 channel.pay(world, bytes);
                 let sent = Delivery { channel: channel.account.terms.id, bytes };
                 delivery = Some(Signed::new(world.network.id(), &identity.key, sent));
@@ -182,29 +182,35 @@ impl ModelProber {
         }
         channel
             .as_ref()
-            .inspect(|used| self.unnamed.add(used.key.clone(), used.account.paid, delivery));
+            .inspect(|used| self.undisclosed.add(used.key.clone(), used.account.paid, delivery));
         let report = self.bend(round, index, listed, report);
         gathered.lock().extend(report);
-        world.sleep_until(Instant::now() + Duration::from_millis(visit.linger_ms)).await;
+        world.sleep_until(Instant::now() + Duration::from_millis(probe.linger_ms)).await;
         channel?.release(world);
         Some(())
     }
 
-    /// What it finds at a relay that shares the seat's attention, and its own link, with others.
-    fn time(&self, world: &World, relay: usize, fetch_ms: u64, together: usize) -> (Rate, Finding) {
-        let seat = &world.setup.all.probers[self.index];
+    /// What it finds at a relay that shares the prober's attention, and its own link, with others.
+    fn time(
+        &self,
+        world: &World,
+        relay: usize,
+        fetch_ms: u64,
+        together: usize,
+    ) -> (Rate, ProbeStatus) {
+        let prober = &world.setup.all.probers[self.index];
         let now = world.now();
         let strategy = world.relays[relay].strategy(world);
-        let tipped = if seat.traits.ring { strategy.pace(PeerKind::RingSeat) } else { 0.0 };
+        let tipped = if prober.traits.ring { strategy.pace(PeerKind::RingProber) } else { 0.0 };
         let allowed =
             world.relays[relay].link_bps(world, now) * strategy.pace(PeerKind::Probe).max(tipped);
         let traits = &world.setup.all.relays[relay];
         let link = world.links[traits.link].lock();
         let peak = strategy.claim_mbps * 1e6;
         let found = link.read_bps(allowed, peak, traits.burst_s, fetch_ms as f64 / 1e3);
-        let own = seat.mbps * 1e6 * world.member_faults.throttle(Member::Prober(self.index), now);
-        let finding = if found > own { Finding::SeatLimited } else { Finding::Measured };
-        (rate(found.min(own) / together as f64), finding)
+        let own = prober.mbps * 1e6 * world.member_faults.throttle(Member::Prober(self.index), now);
+        let status = if found > own { ProbeStatus::ProberLimited } else { ProbeStatus::Measured };
+        (rate(found.min(own) / together as f64), status)
     }
 
     /// What it says, given what it found.
@@ -216,21 +222,21 @@ impl ModelProber {
         found: Report,
     ) -> Option<Report> {
         let committee = round.draw.committee(round.draw.group_of(listed.id)?);
-        let seats = committee.fold((0, 0), |(ring, all), entry| {
+        let probers = committee.fold((0, 0), |(ring, all), entry| {
             (ring + usize::from(round.ring.contains(&entry)), all + 1)
         });
         let say = |bps: Rate| {
             let bps = bps.0 as f64;
             let claim_bps = listed.claim.0 as f64;
-            self.bias.report(round.epoch().0, relay, bps, claim_bps, seats).map(rate)
+            self.bias.report(round.epoch().0, relay, bps, claim_bps, probers).map(rate)
         };
         let bps = say(found.bps)?;
-        let finding = match bps {
-            same if same == found.bps => found.finding,
-            Rate::ZERO => Finding::Stalled,
-            _ => Finding::Measured,
+        let status = match bps {
+            same if same == found.bps => found.status,
+            Rate::ZERO => ProbeStatus::Stalled,
+            _ => ProbeStatus::Measured,
         };
-        Some(Report { bps, finding, pull_bps: found.pull_bps.and_then(say), ..found })
+        Some(Report { bps, status, pull_bps: found.pull_bps.and_then(say), ..found })
     }
 
     /// Sends these reports, and the names of all the channels that are waiting.
@@ -239,7 +245,7 @@ impl ModelProber {
         let mut batches = reports.chunks(Transaction::MAX_ITEMS);
         loop {
             let reports = batches.next().unwrap_or_default();
-            let names = self.unnamed.take();
+            let names = self.undisclosed.take();
             if reports.is_empty() && names.is_empty() {
                 return;
             }
@@ -257,9 +263,9 @@ impl ModelProber {
         self: Arc<Self>,
         world: Arc<World>,
         epoch: Epoch,
-        ticket: Ticket,
+        ticket: LotteryTicket,
         reports: Vec<Report>,
-        names: Names,
+        names: Disclosures,
     ) {
         let network = world.network.id();
         let count = reports.len() as u64;
@@ -271,7 +277,7 @@ impl ModelProber {
         );
         match retry(|| self.uplink.submit(Transaction::Reports(signed.clone()))).await {
             Ok(_) => world.counters.reports.add(count),
-            Err(_) => self.unnamed.put_back(names),
+            Err(_) => self.undisclosed.put_back(names),
         }
     }
 }

@@ -88,7 +88,7 @@ impl Setup {
         for index in
             (0..self.all.probers.len()).filter(|&index| self.is_late(Member::Prober(index)))
         {
-            fund(self.key(Member::Prober(index)), self.seat_entry(index).0);
+            fund(self.key(Member::Prober(index)), self.prober_entry(index).0);
         }
         for (member, _) in self.schemers() {
             fund(self.key(member), Amount(10_000_000_000_000));
@@ -114,7 +114,7 @@ impl Setup {
             ids.push(id);
         }
         for index in 0..self.scenario.size.probers {
-            let (stake, link) = self.seat_entry(index);
+            let (stake, link) = self.prober_entry(index);
             preload.prober(self.key(Member::Prober(index)).id(), stake, link);
         }
         for (index, &relay) in (0..self.scenario.size.idle_channels as u64).zip(ids.iter().cycle())
@@ -126,13 +126,13 @@ impl Setup {
         }
     }
 
-    /// The stake and the link that a seat declares.
-    pub fn seat_entry(&self, seat: usize) -> (Amount, Rate) {
-        let seat = &self.all.probers[seat];
-        let link = rate(seat.mbps * 1e6);
+    /// The stake and the link that a prober declares.
+    pub fn prober_entry(&self, prober: usize) -> (Amount, Rate) {
+        let prober = &self.all.probers[prober];
+        let link = rate(prober.mbps * 1e6);
         let declared =
-            if seat.traits.ring { attack::declared_link(&self.scenario, link) } else { link };
-        (Amount((self.params.prober_stake.0 as f64 * seat.stake) as u64), declared)
+            if prober.traits.ring { attack::declared_link(&self.scenario, link) } else { link };
+        (Amount((self.params.prober_stake.0 as f64 * prober.stake) as u64), declared)
     }
 
     /// Everyone who schemes, each with its adversary's place in the scenario. What the ring as a whole

@@ -26,7 +26,7 @@ const INTERNET: u32 = 11 << 24;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Owner {
     /// A member, and which of its addresses this is. A relay has a second for when it returns, a
-    /// user has 16, and a seat has 256.
+    /// user has 16, and a prober has 256.
     Member(Member, u8),
     /// One of the destinations.
     Origin(u8),

@@ -1,6 +1,6 @@
 //! The live form: real nodes and real bytes, over links that the kernel shapes.
 //!
-//! Each validator, relay and seat is a process in a network namespace of its own. Each user is a
+//! Each validator, relay and prober is a process in a network namespace of its own. Each user is a
 //! thread with the real client and its own address. The lab is their internet, their disks and their
 //! clocks, and learns the truth from there and from bytes checked at both ends.
 //!

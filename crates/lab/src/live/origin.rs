@@ -68,7 +68,7 @@ pub fn address(which: u8) -> SocketAddr {
     (Owner::Origin(which.clamp(1, 254)).address(), PORT).into()
 }
 
-/// The origins that a seat's operator would choose to fetch from: those that are faster than its own
+/// The origins that a prober's operator would choose to fetch from: those that are faster than its own
 /// link, or failing any, the fastest.
 pub fn fast(origins: &[Origin], link_mbps: f64) -> Vec<SocketAddr> {
     let enough = origins.iter().map(|origin| origin.mbps).fold(0.0, f64::max).min(link_mbps);

@@ -1,4 +1,4 @@
-//! A validator, relay or seat as its host sees it: a process of this same program, on its own line.
+//! A validator, relay or prober as its host sees it: a process of this same program, on its own line.
 //!
 //! It reads its [`Environment`] from its input and writes [`Observation`]s to its output, a line of JSON
 //! each. What it logs goes to a file.

@@ -10,12 +10,12 @@ use super::observation::Observations;
 use crate::population::Member;
 
 const HEADINGS: &str = "epoch,relay,cheat,link_mbps,queue_ms,claim_mbps,paid_bytes,score_mbps,reason,\
-                        seat_mbps,seat_is_ring,vote_mbps,finding,pull_mbps\n";
+                        prober_mbps,prober_is_ring,vote_mbps,status,pull_mbps\n";
 
 /// The content of `reports.csv`.
 pub fn table(setup: &Setup, seen: &Observations) -> anyhow::Result<String> {
-    let seat = |(index, seat)| (setup.key(Member::Prober(index)).id(), seat);
-    let seats: HashMap<ProberId, _> = setup.all.probers.iter().enumerate().map(seat).collect();
+    let prober = |(index, prober)| (setup.key(Member::Prober(index)).id(), prober);
+    let probers: HashMap<ProberId, _> = setup.all.probers.iter().enumerate().map(prober).collect();
     let mbps = |rate: Option<Rate>| {
         rate.map(|rate| format!("{:.2}", rate.0 as f64 / 1e6)).unwrap_or_default()
     };
@@ -38,7 +38,7 @@ pub fn table(setup: &Setup, seen: &Observations) -> anyhow::Result<String> {
             let queue = relay.queue_ms;
             let reason = row.reason;
             for vote in &row.reports {
-                let Some(seat) = seats.get(&vote.seat) else { continue };
+                let Some(prober) = probers.get(&vote.prober) else { continue };
                 let [found, pull] = [Some(vote.bps), vote.pull_bps].map(mbps);
                 write!(
                     table,
@@ -47,7 +47,7 @@ pub fn table(setup: &Setup, seen: &Observations) -> anyhow::Result<String> {
                 writeln!(
                     table,
                     "{},{},{found},{:?},{pull}",
-                    seat.mbps, seat.traits.ring, vote.finding
+                    prober.mbps, prober.traits.ring, vote.status
                 )?;
             }
         }

@@ -32,7 +32,7 @@ pub struct RelayHistory {
     pub honest_saved_bytes: u64,
     /// All that its payouts added to its account.
     pub credited: u64,
-    /// What seats signed for, and no report named as a probe's.
+    /// What probers signed for, and no report named as a probe's.
     pub unnamed_probe_bytes: u64,
     /// Whether a lying validator picked on it.
     pub is_ignored: bool,
@@ -80,7 +80,7 @@ pub fn of_relays(scenario: &Scenario, all: &Population, seen: &Histories, report
     }
 }
 
-/// The honest relays that smearing seats go after: the best, by their true links.
+/// The honest relays that smearing probers go after: the best, by their true links.
 pub fn victims(scenario: &Scenario, all: &Population) -> Vec<usize> {
     let shares = scenario.adversaries.iter().filter_map(|adversary| match adversary.kind {
         Attack::BiasedReports { victim_share, .. } => victim_share,

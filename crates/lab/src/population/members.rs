@@ -80,14 +80,14 @@ pub struct Departure {
     pub returns: Option<f64>,
 }
 
-/// A seat.
+/// A prober.
 #[derive(Clone, Debug)]
 pub struct Prober {
     /// As for any member.
     pub traits: Traits,
     /// Its true link, each way.
     pub mbps: f64,
-    /// Its stake, in multiples of the least that any seat has.
+    /// Its stake, in multiples of the least that any prober has.
     pub stake: f64,
 }
 

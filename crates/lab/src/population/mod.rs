@@ -21,7 +21,7 @@ pub struct Population {
     pub validators: Vec<Traits>,
     /// Relays, those that come later included.
     pub relays: Vec<Relay>,
-    /// Seats.
+    /// Probers.
     pub probers: Vec<Prober>,
     /// Users.
     pub users: Vec<User>,
@@ -169,10 +169,10 @@ impl Population {
 
     fn form_ring(&mut self, scenario: &Scenario) {
         let ring = &scenario.ring;
-        let seats = portion(ring.probers.or(ring.stake).unwrap_or(0.0), self.probers.len());
+        let probers = portion(ring.probers.or(ring.stake).unwrap_or(0.0), self.probers.len());
         let counts = [
             (Target::Relays, portion(ring.relays, self.relays.len())),
-            (Target::Probers, seats),
+            (Target::Probers, probers),
             (Target::Users, portion(ring.users, self.users.len())),
             (Target::AllValidators, ring.settlement_nodes),
         ];
@@ -181,11 +181,11 @@ impl Population {
                 self.traits_mut(member).ring = true;
             }
         }
-        let others = self.probers.len().saturating_sub(seats);
+        let others = self.probers.len().saturating_sub(probers);
         if let Some(stake) =
-            ring.stake.filter(|&share| share > 0.0 && share < 1.0 && seats * others > 0)
+            ring.stake.filter(|&share| share > 0.0 && share < 1.0 && probers * others > 0)
         {
-            let ratio = (stake / seats as f64) / ((1.0 - stake) / others as f64);
+            let ratio = (stake / probers as f64) / ((1.0 - stake) / others as f64);
             for prober in &mut self.probers {
                 prober.stake = if prober.traits.ring { ratio } else { ratio.recip() }.max(1.0);
             }
@@ -356,7 +356,7 @@ mod tests {
     }
 
     #[test]
-    fn the_ring_holds_its_share_of_stake_however_few_its_seats() {
+    fn the_ring_holds_its_share_of_stake_however_few_its_probers() {
         let all = Population::of(&live("probers = 20\n[ring]\nprobers = 0.05\nstake = 0.3"));
         let stake = |ring| {
             all.probers

@@ -150,7 +150,7 @@ struct File {
 }
 
 impl Scenario {
-    /// Scaling keeps at least a committee's worth of seats, or no score could be given.
+    /// Scaling keeps at least a committee's worth of probers, or no score could be given.
     const FEWEST_PROBERS: usize = 9;
 
     /// Reads one form of a scenario file.

@@ -17,7 +17,7 @@ pub struct Size {
     pub users: usize,
     /// Relays at the start.
     pub relays: usize,
-    /// Seats at the start.
+    /// Probers at the start.
     pub probers: usize,
     /// Validators.
     pub settlement_nodes: usize,
@@ -25,7 +25,7 @@ pub struct Size {
     pub offered_mbps: f64,
     /// Relays' true links, upwards.
     pub relay_up_mbps: Distribution,
-    /// Seats' true links.
+    /// Probers' true links.
     pub prober_mbps: Distribution,
     /// Channels that are open and never used.
     pub idle_channels: usize,
@@ -165,9 +165,9 @@ pub struct Sessions {
 pub struct Ring {
     /// Of relays.
     pub relays: f64,
-    /// Of seats. By default, its share of stake.
+    /// Of probers. By default, its share of stake.
     pub probers: Option<f64>,
-    /// Of seats' stake. By default, its share of seats.
+    /// Of probers' stake. By default, its share of probers.
     pub stake: Option<f64>,
     /// Of users.
     pub users: f64,

@@ -200,12 +200,12 @@ impl Span {
         Self { epoch, start, end: start.plus_ms(params.epoch_ms), lost_ms: 0, overtime: None }
     }
 
-    /// How long relays and seats get to find the ledger again.
+    /// How long relays and probers get to find the ledger again.
     fn return_ms(params: &Params) -> u64 {
         (params.epoch_ms / 4).min(Self::LONGEST_RETURN_MS)
     }
 
-    /// The least in which seats can make all their visits.
+    /// The least in which probers can make all their visits.
     fn measuring_ms(params: &Params) -> u64 {
         Self::SHORTEST_MEASURING_MS.clamp(params.epoch_ms / 8 * 3, params.epoch_ms / 2)
     }

@@ -1,4 +1,4 @@
-//! Measurement: from a roster, through a draw and the seats' reports, to scores.
+//! Measurement: from a roster, through a draw and the probers' reports, to scores.
 //!
 //! Each epoch passes through [`Scorer::freeze`], [`Scorer::draw`], any number of
 //! [`Scorer::report`]s, and [`Scorer::settle`]. The rule that turns votes into a score is in
@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Finding, Lottery, Measurement, Params,
-    ProberId, Rate, Reason, Refusal, RelayId, Report, Roster, Ticket, Vote,
+    Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Lottery, LotteryTicket, Measurement,
+    Params, ProbeStatus, ProberId, ProberReport, Rate, Reason, Refusal, RelayId, Report, Roster,
 };
 
 use self::pulls::Budgets;
@@ -51,11 +51,11 @@ enum Round {
     Drawn(Arc<Draw>, Vec<Option<Ballot>>),
 }
 
-/// A [`Vote`] whose seat is known from where it is kept.
+/// A [`ProberReport`] whose prober is known from where it is kept.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 struct Ballot {
     bps: Rate,
-    finding: Finding,
+    status: ProbeStatus,
     pull_bps: Option<Rate>,
 }
 
@@ -112,50 +112,50 @@ impl Scorer {
     /// false, or if the prober has no part in this epoch.
     pub fn admit(
         &mut self,
-        seat: ProberId,
+        prober: ProberId,
         epoch: Epoch,
-        ticket: Option<Ticket>,
+        ticket: Option<LotteryTicket>,
     ) -> Result<(), Refusal> {
         let draw = self.committees().filter(|draw| draw.roster().epoch == epoch);
         let draw = draw.ok_or(Refusal::WrongEpoch)?;
-        draw.roster().seat_place(seat).ok_or(Refusal::NotDrawn)?;
-        if let Some(ticket) = ticket.filter(|_| !self.lotteries.contains_key(&seat)) {
-            let lottery = Lottery::verify(seat, draw.randomness(), ticket);
-            self.lotteries.insert(seat, lottery.ok_or(Refusal::FalseTicket)?);
+        draw.roster().prober_place(prober).ok_or(Refusal::NotDrawn)?;
+        if let Some(ticket) = ticket.filter(|_| !self.lotteries.contains_key(&prober)) {
+            let lottery = Lottery::verify(prober, draw.randomness(), ticket);
+            self.lotteries.insert(prober, lottery.ok_or(Refusal::FalseTicket)?);
         }
         Ok(())
     }
 
     /// Whether the draw, or a ticket that it has shown, sends a prober on a long pull of this relay.
-    pub fn is_puller(&self, params: &Params, seat: ProberId, relay: RelayId) -> bool {
+    pub fn is_puller(&self, params: &Params, prober: ProberId, relay: RelayId) -> bool {
         let Some(draw) = self.committees() else { return false };
-        let Some((group, place)) = draw.group_of(relay).zip(draw.place(seat, relay)) else {
+        let Some((group, place)) = draw.group_of(relay).zip(draw.place(prober, relay)) else {
             return false;
         };
         let picks = |lottery: &Lottery| lottery.picks(params, group.tag);
-        group.orders_pull(place) || self.lotteries.get(&seat).is_some_and(picks)
+        group.orders_pull(place) || self.lotteries.get(&prober).is_some_and(picks)
     }
 
-    /// Counts a report. A seat's first word on a relay stands.
+    /// Counts a report. A prober's first word on a relay stands.
     pub fn report(
         &mut self,
         params: &Params,
-        seat: ProberId,
+        prober: ProberId,
         epoch: Epoch,
         report: &Report,
     ) -> Result<(), Refusal> {
-        let pull_bps = report.pull_bps.filter(|_| self.is_puller(params, seat, report.relay));
+        let pull_bps = report.pull_bps.filter(|_| self.is_puller(params, prober, report.relay));
         let Round::Drawn(draw, ballots) = &mut self.round else { return Err(Refusal::WrongEpoch) };
         if draw.roster().epoch != epoch {
             return Err(Refusal::WrongEpoch);
         }
         let relay = draw.roster().relay_place(report.relay).ok_or(Refusal::NotDrawn)?;
-        let place = draw.place(seat, report.relay).ok_or(Refusal::NotDrawn)?;
+        let place = draw.place(prober, report.relay).ok_or(Refusal::NotDrawn)?;
         let ballot = &mut ballots[relay * params.committee_size as usize + place];
         if ballot.is_some() {
             return Ok(());
         }
-        *ballot = Some(Ballot { bps: report.bps, finding: report.finding, pull_bps });
+        *ballot = Some(Ballot { bps: report.bps, status: report.status, pull_bps });
         Ok(())
     }
 
@@ -175,15 +175,15 @@ impl Scorer {
                     let ballots = &ballots[relay * params.committee_size as usize..];
                     let before = track(draw.roster().relays[relay].id);
                     let mut evidence = Evidence { before, ..Evidence::default() };
-                    for (place, seat) in draw.committee(group).enumerate() {
+                    for (place, prober) in draw.committee(group).enumerate() {
                         let Some(ballot) = ballots[place] else { continue };
-                        evidence.votes.push(ballot.by(seat));
+                        evidence.votes.push(ballot.by(prober));
                         // A pull that got nothing cost nothing.
                         if ballot.pull_bps > Some(Rate::ZERO) {
                             pulled.insert((group.tag, place));
                         }
                         if ballot.pull_bps.is_some() && !group.orders_pull(place) {
-                            evidence.tickets.push((seat, lotteries[&seat].ticket()));
+                            evidence.tickets.push((prober, lotteries[&prober].ticket()));
                         }
                     }
                     evidence
@@ -216,7 +216,7 @@ impl Scorer {
         Arc::make_mut(&mut self.standings).insert(relay, Standing::settled_at(level));
     }
 
-    /// Notes what a relay was paid for the epoch just settled. When seats run short, those that
+    /// Notes what a relay was paid for the epoch just settled. When probers run short, those that
     /// earn most are measured first; it touches neither their scores nor their draws.
     pub fn earned(&mut self, relay: RelayId, paid: ByteCount) {
         if let Some(standing) = Arc::make_mut(&mut self.standings).get_mut(&relay) {
@@ -226,9 +226,9 @@ impl Scorer {
 }
 
 impl Ballot {
-    fn by(self, seat: ProberId) -> Vote {
-        let Self { bps, finding, pull_bps } = self;
-        Vote { seat, bps, finding, pull_bps }
+    fn by(self, prober: ProberId) -> ProberReport {
+        let Self { bps, status, pull_bps } = self;
+        ProberReport { prober, bps, status, pull_bps }
     }
 }
 

@@ -8,12 +8,12 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{AddressTag, Params, Pull, Rate, Track};
+use tollgate_protocol::{AddressTag, Params, Pull, Rate, ScoreHistory};
 
 use super::score::majority;
 
 /// A majority of those kept.
-pub(super) const QUORUM: u8 = Track::PULLS as u8 / 2 + 1;
+pub(super) const QUORUM: u8 = ScoreHistory::PULLS as u8 / 2 + 1;
 /// Only a prober knows when it has skipped a routine pull, so one is ordered after this many mean
 /// intervals without any. By chance that is 1 interval in 55.
 const OVERDUE: u64 = 4;
@@ -70,33 +70,33 @@ impl Budgets {
 }
 
 /// Adds one epoch's pulls.
-pub(super) fn record(track: &mut Track, pulls: impl Iterator<Item = Pull>) {
+pub(super) fn record(track: &mut ScoreHistory, pulls: impl Iterator<Item = Pull>) {
     track.epochs_unpulled = track.epochs_unpulled.saturating_add(1);
     for pull in pulls {
         track.epochs_unpulled = 0;
         track.pulls.insert(0, pull);
     }
-    track.pulls.truncate(Track::PULLS);
+    track.pulls.truncate(ScoreHistory::PULLS);
 }
 
 /// A history in which this rate is settled.
-pub(super) fn settled_at(rate: Rate) -> Track {
+pub(super) fn settled_at(rate: Rate) -> ScoreHistory {
     let pull = Pull { bps: rate, prefix_bps: rate, probe_bps: rate };
-    Track { pulls: vec![pull; QUORUM.into()], majority_bps: rate, ..Track::default() }
+    ScoreHistory { pulls: vec![pull; QUORUM.into()], majority_bps: rate, ..ScoreHistory::default() }
 }
 
 /// The rate that the relay sustains, or zero.
-pub(super) fn sustained(track: &Track) -> Rate {
+pub(super) fn sustained(track: &ScoreHistory) -> Rate {
     median(track, |pull| pull.bps)
 }
 
 /// The highest figure that a majority of the pulls reached, and at least two of them.
-pub(super) fn median(track: &Track, figure: impl Fn(&Pull) -> Rate) -> Rate {
+pub(super) fn median(track: &ScoreHistory, figure: impl Fn(&Pull) -> Rate) -> Rate {
     majority(track.pulls.iter().map(figure), track.pulls.len().max(2))
 }
 
 /// The pulls that a relay with this history and this claim needs.
-pub(super) fn wanted(params: &Params, track: &Track, claim: Rate) -> Wanted {
+pub(super) fn wanted(params: &Params, track: &ScoreHistory, claim: Rate) -> Wanted {
     let sustained = sustained(track);
     // Comparing probes with probes keeps a burst allowance from passing for a rise in every epoch.
     let then = median(track, |pull| pull.probe_bps);

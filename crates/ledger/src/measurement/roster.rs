@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AddressTag, ByteCount, Measurement, Params, Rate, Reason, RelayId, RosterRelay, Track,
+    AddressTag, ByteCount, Measurement, Params, Rate, Reason, RelayId, RosterRelay, ScoreHistory,
 };
 
 use super::pulls::{self, Budgets, Wanted};
@@ -21,7 +21,7 @@ const FASTEST: Rate = Rate::mbps(10_000);
 /// A relay between two epochs.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Standing {
-    pub track: Track,
+    pub track: ScoreHistory,
     pub earned: ByteCount,
     /// For how many epochs running too few probers have reported on it.
     left_out: u8,
@@ -36,14 +36,19 @@ impl Standing {
         Self { track: pulls::settled_at(rate), answered: Some(true), ..Self::default() }
     }
 
-    pub fn after(row: &Measurement, tag: AddressTag, track: Track, before: Option<&Self>) -> Self {
+    pub fn after(
+        row: &Measurement,
+        tag: AddressTag,
+        track: ScoreHistory,
+        before: Option<&Self>,
+    ) -> Self {
         let left_out = match row.reason {
             Reason::NoQuorum => before.map_or(0, |standing| standing.left_out).saturating_add(1),
             _ => 0,
         };
         let answered = match row.reason {
             Reason::NoQuorum | Reason::NoCommittee => before.and_then(|standing| standing.answered),
-            Reason::Failed | Reason::Unclosed => Some(false),
+            Reason::Failed | Reason::OpenProbeChannels => Some(false),
             _ => Some(true),
         };
         let was_pulled = row.reports.iter().any(|vote| vote.pull_bps.is_some());

@@ -10,8 +10,8 @@
 //! `journal/sustained-scores.md` has the reasons.
 
 use tollgate_protocol::{
-    Draw, Finding, Group, Lottery, Measurement, Params, ProberId, Pull, Rate, Reason, RelayId,
-    Roster, RosterRelay, Ticket, Track, Vote,
+    Draw, Lottery, LotteryTicket, Measurement, Params, PrefixGroup, ProbeStatus, ProberId,
+    ProberReport, Pull, Rate, Reason, RelayId, Roster, RosterRelay, ScoreHistory,
 };
 
 use super::pulls;
@@ -23,9 +23,9 @@ const FORGIVEN_FAILURES: u64 = 2;
 #[derive(Default)]
 pub(super) struct Evidence {
     /// In the committee's order, with no pulls but those that the draw or the lottery chose.
-    pub votes: Vec<Vote>,
-    pub tickets: Vec<(ProberId, Ticket)>,
-    pub before: Track,
+    pub votes: Vec<ProberReport>,
+    pub tickets: Vec<(ProberId, LotteryTicket)>,
+    pub before: ScoreHistory,
 }
 
 /// Published rows are not what the rules give.
@@ -48,13 +48,13 @@ pub fn replay_scores(
     params: &Params,
     draw: &Draw,
     rows: &[Measurement],
-) -> Result<Vec<Track>, Discrepancy> {
+) -> Result<Vec<ScoreHistory>, Discrepancy> {
     if !rows.iter().map(|row| row.relay).eq(draw.roster().relays.iter().map(|relay| relay.id)) {
         return Err(Discrepancy::Roster);
     }
     let verdicts = epoch(draw, |place, group| {
         let Measurement { reports, tickets, before, .. } = &rows[place];
-        let vote = |seat: ProberId| reports.iter().find(|vote| vote.seat == seat).copied();
+        let vote = |prober: ProberId| reports.iter().find(|vote| vote.prober == prober).copied();
         let votes = draw.committee(group).filter_map(vote).collect();
         Evidence { votes, tickets: tickets.clone(), before: before.clone() }
     });
@@ -64,11 +64,11 @@ pub fn replay_scores(
             return Err(Discrepancy::Committee(row.relay));
         }
         // Which channels are open is no part of the score.
-        if (Measurement { unclosed: row.unclosed.clone(), ..due }) != *row {
+        if (Measurement { open_probe_channels: row.open_probe_channels.clone(), ..due }) != *row {
             return Err(Discrepancy::Score(row.relay));
         }
         let mut pullers = row.reports.iter().filter(|vote| vote.pull_bps.is_some());
-        if !pullers.all(|vote| was_chosen(params, draw, row, vote.seat)) {
+        if !pullers.all(|vote| was_chosen(params, draw, row, vote.prober)) {
             return Err(Discrepancy::Pull(row.relay));
         }
         tracks.push(track);
@@ -76,12 +76,13 @@ pub fn replay_scores(
     Ok(tracks)
 }
 
-fn was_chosen(params: &Params, draw: &Draw, row: &Measurement, seat: ProberId) -> bool {
-    let Some((group, place)) = draw.group_of(row.relay).zip(draw.place(seat, row.relay)) else {
+fn was_chosen(params: &Params, draw: &Draw, row: &Measurement, prober: ProberId) -> bool {
+    let Some((group, place)) = draw.group_of(row.relay).zip(draw.place(prober, row.relay)) else {
         return false;
     };
-    let ticket = row.tickets.iter().find(|(owner, _)| *owner == seat);
-    let lottery = ticket.and_then(|&(_, ticket)| Lottery::verify(seat, draw.randomness(), ticket));
+    let ticket = row.tickets.iter().find(|(owner, _)| *owner == prober);
+    let lottery =
+        ticket.and_then(|&(_, ticket)| Lottery::verify(prober, draw.randomness(), ticket));
     group.orders_pull(place) || lottery.is_some_and(|lottery| lottery.picks(params, group.tag))
 }
 
@@ -89,8 +90,8 @@ fn was_chosen(params: &Params, draw: &Draw, row: &Measurement, seat: ProberId) -
 /// the roster, and its group.
 pub(super) fn epoch(
     draw: &Draw,
-    mut evidence: impl FnMut(usize, &Group) -> Evidence,
-) -> Vec<(Measurement, Track)> {
+    mut evidence: impl FnMut(usize, &PrefixGroup) -> Evidence,
+) -> Vec<(Measurement, ScoreHistory)> {
     let mut verdicts = Vec::with_capacity(draw.roster().relays.len());
     for group in draw.groups() {
         let committee: Vec<_> = draw.committee(group).collect();
@@ -112,8 +113,8 @@ pub(super) fn epoch(
 /// The rows of an epoch that ended before its beacon came.
 pub(super) fn undrawn(
     roster: &Roster,
-    track: impl Fn(RelayId) -> Track,
-) -> Vec<(Measurement, Track)> {
+    track: impl Fn(RelayId) -> ScoreHistory,
+) -> Vec<(Measurement, ScoreHistory)> {
     let verdict = |relay: &RosterRelay| {
         let evidence = Evidence { before: track(relay.id), ..Evidence::default() };
         (unscored(relay, Vec::new(), evidence), track(relay.id))
@@ -129,20 +130,20 @@ fn unscored(relay: &RosterRelay, committee: Vec<ProberId>, evidence: Evidence) -
         tickets: evidence.tickets,
         sustained_bps: pulls::sustained(&evidence.before),
         capacity_bps: None,
-        reason: if relay.barred { Reason::Unclosed } else { Reason::NoCommittee },
+        reason: if relay.barred { Reason::OpenProbeChannels } else { Reason::NoCommittee },
         claim_bps: relay.claim,
         before: evidence.before,
-        unclosed: Vec::new(),
+        open_probe_channels: Vec::new(),
     }
 }
 
 /// What each prober pulled from all the relays of a group together.
 fn prefix_pulls(committee: &[ProberId], rows: &[Measurement]) -> Vec<(ProberId, Rate)> {
-    let total = |seat: ProberId| {
-        let votes = rows.iter().flat_map(|row| &row.reports).filter(|vote| vote.seat == seat);
+    let total = |prober: ProberId| {
+        let votes = rows.iter().flat_map(|row| &row.reports).filter(|vote| vote.prober == prober);
         votes.filter_map(|vote| vote.pull_bps).reduce(Rate::saturating_add)
     };
-    committee.iter().filter_map(|&seat| Some((seat, total(seat)?))).collect()
+    committee.iter().filter_map(|&prober| Some((prober, total(prober)?))).collect()
 }
 
 /// Steps 1 to 3. No honest prober reports a figure over the `ceiling`.
@@ -150,14 +151,14 @@ fn score(
     mut row: Measurement,
     ceiling: Rate,
     prefix_pulls: &[(ProberId, Rate)],
-) -> (Measurement, Track) {
+) -> (Measurement, ScoreHistory) {
     let mut track = row.before.clone();
     let probers = row.committee.len();
-    if probers == 0 || row.reason == Reason::Unclosed {
+    if probers == 0 || row.reason == Reason::OpenProbeChannels {
         return (row, track);
     }
-    let new_pulls = prefix_pulls.iter().filter_map(|&(seat, prefix_bps)| {
-        let vote = row.reports.iter().find(|vote| vote.seat == seat)?;
+    let new_pulls = prefix_pulls.iter().filter_map(|&(prober, prefix_bps)| {
+        let vote = row.reports.iter().find(|vote| vote.prober == prober)?;
         let bps = vote.pull_bps?.min(ceiling);
         let mut probe_bps = vote.bps.min(ceiling);
         // A rise that this pull refutes must not be tried again, even if its own probe read less. But
@@ -185,7 +186,9 @@ fn score(
     lower(&mut row, figure, Reason::Majority);
 
     // A prober whose own link was full saw nothing wrong.
-    let failed = |vote: &&Vote| vote.bps.0 < figure.0 / 2 && vote.finding != Finding::SeatLimited;
+    let failed = |vote: &&ProberReport| {
+        vote.bps.0 < figure.0 / 2 && vote.status != ProbeStatus::ProberLimited
+    };
     let failures = u8::try_from(row.reports.iter().filter(failed).count()).unwrap_or(u8::MAX);
     let [last, earlier] = track.failures;
     track.failures = [failures, last];
@@ -196,7 +199,7 @@ fn score(
     (row, track)
 }
 
-fn why_withheld(row: &Measurement, track: &Track) -> Reason {
+fn why_withheld(row: &Measurement, track: &ScoreHistory) -> Reason {
     if row.reports.len() <= row.committee.len() / 2 {
         Reason::NoQuorum
     } else if track.majority_bps == Rate::ZERO {
@@ -215,7 +218,7 @@ pub(super) fn majority(figures: impl Iterator<Item = Rate>, voters: usize) -> Ra
 
 /// Step 4. Without it, identities on one link could each be fast in different pulls, or take turns to
 /// be offline for them.
-fn share_link(group: &mut [(Measurement, Track)]) {
+fn share_link(group: &mut [(Measurement, ScoreHistory)]) {
     let scored = group.iter().filter(|(row, _)| row.capacity_bps.is_some());
     let link = scored.map(|(_, track)| pulls::median(track, |pull| pull.prefix_bps)).max();
     let link = u128::from(link.unwrap_or_default().0);

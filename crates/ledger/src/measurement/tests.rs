@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use tollgate_protocol::testing::Authority;
-use tollgate_protocol::{AddressTag, Amount, Reason, RosterRelay, RosterSeat, SecretKey};
+use tollgate_protocol::{AddressTag, Amount, Reason, RosterProber, RosterRelay, SecretKey};
 
 use super::*;
 
@@ -24,9 +24,9 @@ impl World {
         };
         let keys = (0..12).map(|seed| SecretKey::from_seed([seed; 32]));
         let keys: BTreeMap<ProberId, _> = keys.map(|key| (key.id(), key)).collect();
-        let seat = |&id| RosterSeat::new(id, Amount(1), Rate::mbps(10_000));
+        let prober = |&id| RosterProber::new(id, Amount(1), Rate::mbps(10_000));
         let relays = (0..).zip(tags).map(relay).collect();
-        let roster = Roster { epoch: Epoch(0), relays, seats: keys.keys().map(seat).collect() };
+        let roster = Roster { epoch: Epoch(0), relays, probers: keys.keys().map(prober).collect() };
         let (authority, scorer) = Default::default();
         Self { authority, scorer, roster, keys, has_lottery: false }
     }
@@ -54,15 +54,15 @@ impl World {
     fn epoch(&mut self, say: impl Fn(usize, usize) -> Option<Report>) -> Scored {
         let draw = self.begin();
         let params = self.params();
-        for (&seat, key) in self.keys.iter().filter(|_| self.has_lottery) {
+        for (&prober, key) in self.keys.iter().filter(|_| self.has_lottery) {
             let ticket = Lottery::enter(key, draw.randomness()).ticket();
-            self.scorer.admit(seat, self.roster.epoch, Some(ticket)).unwrap();
+            self.scorer.admit(prober, self.roster.epoch, Some(ticket)).unwrap();
         }
         for (index, relay) in draw.roster().relays.iter().enumerate() {
-            for (place, seat) in draw.committee(draw.group_of(relay.id).unwrap()).enumerate() {
+            for (place, prober) in draw.committee(draw.group_of(relay.id).unwrap()).enumerate() {
                 let Some(report) = say(index, place) else { continue };
                 let report = Report { relay: relay.id, ..report };
-                self.scorer.report(&params, seat, self.roster.epoch, &report).unwrap();
+                self.scorer.report(&params, prober, self.roster.epoch, &report).unwrap();
             }
         }
         let scored = self.scorer.settle(&params);
@@ -91,7 +91,7 @@ fn report(probe_mbps: u64, pull_mbps: u64) -> Report {
     Report {
         relay: RelayId([0; 32]),
         bps: Rate::mbps(probe_mbps),
-        finding: if probe_mbps == 0 { Finding::Unreachable } else { Finding::Measured },
+        status: if probe_mbps == 0 { ProbeStatus::Unreachable } else { ProbeStatus::Measured },
         pull_bps: Some(Rate::mbps(pull_mbps)),
     }
 }
@@ -254,7 +254,7 @@ fn failing_two_probes_in_nine_is_forgiven_once_and_not_as_a_habit() {
 
 #[test]
 fn two_liars_and_two_slow_probers_cost_an_honest_relay_nothing() {
-    let slow = Report { finding: Finding::SeatLimited, ..report(25, 25) };
+    let slow = Report { status: ProbeStatus::ProberLimited, ..report(25, 25) };
     let scored = World::established().epoch(|_, place| match place {
         0..=1 => Some(report(0, 0)),
         2..=3 => Some(slow),
@@ -332,14 +332,14 @@ fn big_earners_come_before_the_rest_and_bonds_that_answer_nobody_last() {
 }
 
 #[test]
-fn only_a_drawn_seat_s_first_word_in_the_right_epoch_counts() {
+fn only_a_drawn_prober_s_first_word_in_the_right_epoch_counts() {
     let mut world = World::new(&[0]);
     let draw = world.begin();
     let params = world.params();
-    let drawn = |seat: &&RosterSeat| draw.place(seat.id, RelayId([0; 32])).is_some();
-    let (inside, outside): (Vec<_>, Vec<_>) = draw.roster().seats.iter().partition(drawn);
-    let mut say = |seat: &RosterSeat, epoch, mbps| {
-        world.scorer.report(&params, seat.id, Epoch(epoch), &report(mbps, mbps))
+    let drawn = |prober: &&RosterProber| draw.place(prober.id, RelayId([0; 32])).is_some();
+    let (inside, outside): (Vec<_>, Vec<_>) = draw.roster().probers.iter().partition(drawn);
+    let mut say = |prober: &RosterProber, epoch, mbps| {
+        world.scorer.report(&params, prober.id, Epoch(epoch), &report(mbps, mbps))
     };
     assert_eq!(say(outside[0], 1, 5), Err(Refusal::NotDrawn));
     assert_eq!(say(inside[0], 2, 5), Err(Refusal::WrongEpoch));
@@ -364,8 +364,8 @@ fn a_replay_catches_a_pull_that_nobody_was_chosen_for() {
     let mut world = World::established();
     let draw = world.begin();
     let params = world.params();
-    for seat in draw.committee(&draw.groups()[0]) {
-        world.scorer.report(&params, seat, Epoch(2), &report(100, 100)).unwrap();
+    for prober in draw.committee(&draw.groups()[0]) {
+        world.scorer.report(&params, prober, Epoch(2), &report(100, 100)).unwrap();
     }
     let mut rows = world.scorer.settle(&params).measurements;
     rows[0].reports[0].pull_bps = Some(Rate::mbps(100));
@@ -373,7 +373,7 @@ fn a_replay_catches_a_pull_that_nobody_was_chosen_for() {
 }
 
 #[test]
-fn a_replay_catches_a_raised_score_and_a_swapped_seat() {
+fn a_replay_catches_a_raised_score_and_a_swapped_prober() {
     let mut world = World::new(&[0]);
     let draw = world.begin();
     let params = world.params();
@@ -392,7 +392,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
     #[test]
-    fn whatever_seats_say_no_score_exceeds_what_a_majority_measured(
+    fn whatever_probers_say_no_score_exceeds_what_a_majority_measured(
         claim in prop_oneof![Just(u64::MAX), 0..300u64],
         epochs in prop::collection::vec(prop::collection::vec(
             prop::option::weighted(0.9, prop_oneof![Just(u64::MAX), 0..200u64]), 27), 1..5),

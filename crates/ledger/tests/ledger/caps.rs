@@ -115,7 +115,7 @@ fn after_an_outage() -> World {
 }
 
 #[test]
-fn an_outages_hours_go_to_the_next_epoch_if_the_seats_were_down_too() {
+fn an_outages_hours_go_to_the_next_epoch_if_the_probers_were_down_too() {
     let mut world = after_an_outage();
     assert_eq!(paid_held_burned(world.row(false)), [0, 4 * CAP, 0]);
     assert_eq!(paid_held_burned(world.row(true)), [4 * CAP, 0, 0]);

@@ -135,7 +135,7 @@ fn wherever_an_outage_begins_its_backlog_is_paid_in_full_within_an_epoch_of_its_
             let healed = world.time;
             let before = world.settled.len();
             world.block(Vec::new());
-            // Relays and seats take a while to find the ledger again.
+            // Relays and probers take a while to find the ledger again.
             world.idle(EPOCH_MS / 3);
             let backlog = SPEED.over_ms(lasts_ms);
             world.claim(&key, backlog.0).unwrap();

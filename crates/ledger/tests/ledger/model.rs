@@ -9,7 +9,7 @@ use tollgate_protocol::*;
 pub struct Model {
     pub channels: BTreeMap<ChannelId, Channel>,
     relays: BTreeMap<RelayId, Relay>,
-    /// The highest figure that each seat has sent in the epoch that is not settled.
+    /// The highest figure that each prober has sent in the epoch that is not settled.
     votes: BTreeMap<(RelayId, ProberId), Rate>,
     last: Option<EpochSummary>,
 }
@@ -65,8 +65,8 @@ impl Model {
         }
     }
 
-    pub fn vote(&mut self, relay: RelayId, seat: ProberId, bps: Rate) {
-        let vote = self.votes.entry((relay, seat)).or_default();
+    pub fn vote(&mut self, relay: RelayId, prober: ProberId, bps: Rate) {
+        let vote = self.votes.entry((relay, prober)).or_default();
         *vote = bps.max(*vote);
     }
 

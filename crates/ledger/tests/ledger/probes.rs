@@ -4,28 +4,28 @@ use tollgate_protocol::*;
 
 use crate::world::*;
 
-/// A channel on which so much was saved in an epoch that has settled, and no seat reported in.
+/// A channel on which so much was saved in an epoch that has settled, and no prober reported in.
 fn unnamed(world: &mut World, bytes: u64) -> SecretKey {
     let (key, _) = world.open();
     world.draw();
     world.claim(&key, bytes).unwrap();
-    let others = (1..SEATS).map(|index| world.report(index, 0, SPEED, &[])).collect();
+    let others = (1..PROBERS).map(|index| world.report(index, 0, SPEED, &[])).collect();
     world.block(others);
     assert_eq!(world.row(false).unwrap().paid_bytes, ByteCount(bytes));
     key
 }
 
 #[test]
-fn a_probe_that_is_named_twice_and_by_two_seats_goes_back_once() {
+fn a_probe_that_is_named_twice_and_by_two_probers_goes_back_once() {
     let mut world = World::new();
     let (key, _) = world.open();
     world.draw();
     world.claim(&key, 3_000).unwrap();
     let report = world.report(0, 0, SPEED, &[(&key, 5_000), (&key, 5_000)]);
     let rival = world.report(1, 0, SPEED, &[(&key, 5_000)]);
-    let before = [0, 1].map(|index| world.balance(&seat(index)));
+    let before = [0, 1].map(|index| world.balance(&prober(index)));
     world.block(vec![report.clone(), report, rival]);
-    let after = [0, 1].map(|index| world.balance(&seat(index)));
+    let after = [0, 1].map(|index| world.balance(&prober(index)));
     assert_eq!(after, [before[0] + Amount(5_000) + params().open_fee, before[1]]);
     let row = world.row(false).unwrap();
     let figures = [row.signed_bytes, row.probe_bytes, row.held_bytes, row.returned_bytes];
@@ -33,7 +33,7 @@ fn a_probe_that_is_named_twice_and_by_two_seats_goes_back_once() {
 }
 
 #[test]
-fn a_seat_gets_back_no_more_than_its_allowance() {
+fn a_prober_gets_back_no_more_than_its_allowance() {
     let mut world = World::new();
     let (key, ChannelTerms { deposit, .. }) = world.open();
     world.draw();
@@ -58,7 +58,7 @@ fn a_probe_that_is_named_late_is_taken_back_once_at_the_price_that_was_paid() {
 }
 
 #[test]
-fn a_receipt_that_a_relay_held_back_from_a_killed_seat_earns_it_nothing() {
+fn a_receipt_that_a_relay_held_back_from_a_killed_prober_earns_it_nothing() {
     let mut world = World::new();
     let before = world.balance(&relay(0));
     let key = unnamed(&mut world, 100_000);
@@ -111,7 +111,7 @@ fn a_relay_that_keeps_a_named_channel_open_is_told_and_then_barred_until_it_clos
         let mut rows = world.settle().measurements.into_iter();
         let row = rows.find(|row| row.relay == relay(0).id()).unwrap();
         world.draw();
-        (row.unclosed, row.reason == Reason::Unclosed)
+        (row.open_probe_channels, row.reason == Reason::OpenProbeChannels)
     };
     assert_eq!(epoch(&mut world), (vec![], false));
     for _ in 0..6 {
@@ -158,7 +158,7 @@ fn a_relay_that_goes_dark_between_two_colluding_committees_starts_again() {
     let epoch = |world: &mut World, liars: u32| {
         world.draw();
         let found = |by| if by < liars { forged } else { Rate::ZERO };
-        world.block((0..SEATS).map(|by| world.report(by, 0, found(by), &[])).collect());
+        world.block((0..PROBERS).map(|by| world.report(by, 0, found(by), &[])).collect());
         let mut rows = world.settle().measurements.into_iter();
         rows.find(|row| row.relay == relay(0).id()).unwrap().capacity_bps
     };

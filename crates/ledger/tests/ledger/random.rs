@@ -26,7 +26,7 @@ enum Step {
         receipts: Vec<(Index, Total, bool)>,
         close: Option<Index>,
     },
-    /// The first so many seats report, and the first of them names a channel.
+    /// The first so many probers report, and the first of them names a channel.
     Measure {
         relay: u32,
         mbps: Vec<u64>,
@@ -132,11 +132,11 @@ impl Trial {
             }
             Step::Measure { relay, mbps, probe } => {
                 world.draw();
-                for (seat, mbps) in (0..).zip(mbps) {
+                for (prober, mbps) in (0..).zip(mbps) {
                     self.catch_up();
                     let named = [self.total(probe.0, probe.1)];
-                    let named = &named[..usize::from(seat == 0)];
-                    self.send(self.world.report(seat, relay, Rate::mbps(mbps), named));
+                    let named = &named[..usize::from(prober == 0)];
+                    self.send(self.world.report(prober, relay, Rate::mbps(mbps), named));
                 }
             }
             Step::Transfer { from, to, amount } => {

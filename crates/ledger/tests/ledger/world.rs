@@ -1,4 +1,4 @@
-//! A ledger with a few relays and seats, on a clock that the test turns.
+//! A ledger with a few relays and probers, on a clock that the test turns.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ pub const RICH: Amount = Amount(10_000_000_000_000);
 pub const SPEED: Rate = Rate::mbps(8);
 /// What one epoch at [`SPEED`] allows.
 pub const CAP: u64 = 12_000_000;
-pub const SEATS: u32 = 9;
+pub const PROBERS: u32 = 9;
 pub const RELAYS: u32 = 3;
 
 pub fn key(kind: &str, index: u32) -> SecretKey {
@@ -23,7 +23,7 @@ pub fn relay(index: u32) -> SecretKey {
     key("relay", index)
 }
 
-pub fn seat(index: u32) -> SecretKey {
+pub fn prober(index: u32) -> SecretKey {
     key("seat", index)
 }
 
@@ -71,9 +71,9 @@ impl World {
         Self::with(params())
     }
 
-    /// The relays and seats bond in the first block, so they are on the roster of epoch 0.
+    /// The relays and probers bond in the first block, so they are on the roster of epoch 0.
     pub fn with(params: Params) -> Self {
-        let owners = (0..RELAYS).map(relay).chain((0..SEATS).map(seat)).chain((0..3).map(user));
+        let owners = (0..RELAYS).map(relay).chain((0..PROBERS).map(prober)).chain((0..3).map(user));
         let accounts = owners.map(|key| Allocation { account: key.id(), amount: RICH }).collect();
         let authority = Authority::new(params.clone(), accounts);
         let mut world = Self {
@@ -90,8 +90,8 @@ impl World {
         };
         let relays = (0..RELAYS).map(|index| world.order(&relay(index), world.relay_entry(index)));
         let entry = Action::Prober { stake: params.prober_stake, link: Rate::mbps(1000) };
-        let seats = (0..SEATS).map(|index| world.order(&seat(index), entry.clone()));
-        let bonds = relays.chain(seats).collect();
+        let probers = (0..PROBERS).map(|index| world.order(&prober(index), entry.clone()));
+        let bonds = relays.chain(probers).collect();
         world.block(bonds);
         world
     }
@@ -214,24 +214,25 @@ impl World {
         self.measure_at(SPEED);
     }
 
-    /// Every seat finds this speed at the first relay, and nothing at the others.
+    /// Every prober finds this speed at the first relay, and nothing at the others.
     pub fn measure_at(&mut self, speed: Rate) {
         self.draw();
         let found = |on| if on == 0 { speed } else { Rate::ZERO };
-        let visits = (0..SEATS).flat_map(|by| (0..RELAYS).map(move |on| (by, on)));
+        let visits = (0..PROBERS).flat_map(|by| (0..RELAYS).map(move |on| (by, on)));
         self.block(visits.map(|(by, on)| self.report(by, on, found(on), &[])).collect());
     }
 
-    /// A seat's report on a relay, naming these channels and their totals as its probes. The relay has
+    /// A prober's report on a relay, naming these channels and their totals as its probes. The relay has
     /// stated that it sent as much.
     pub fn report(&self, by: u32, on: u32, bps: Rate, paid: &[(&SecretKey, u64)]) -> Transaction {
         let name = |&(key, total): &(&SecretKey, u64)| self.name(by, key, total, on);
         self.report_naming(by, on, bps, paid.iter().map(name).collect())
     }
 
-    /// A seat's claim that a channel was its probe, with the relay `witness`'s statement of delivery.
+    /// A prober's claim that a channel was its probe, with the relay `witness`'s statement of delivery.
     pub fn name(&self, by: u32, channel: &SecretKey, total: u64, witness: u32) -> ProbeChannel {
-        let probe = Probe { seat: seat(by).id(), epoch: Epoch(self.settled.len() as u64) };
+        let probe =
+            ProbeDisclosure { prober: prober(by).id(), epoch: Epoch(self.settled.len() as u64) };
         let delivery = Delivery { channel: channel.id(), bytes: ByteCount(total) };
         ProbeChannel {
             receipt: self.receipt(channel, total),
@@ -249,10 +250,10 @@ impl World {
     ) -> Transaction {
         let epoch = Epoch(self.settled.len() as u64);
         let relay = relay(on).id();
-        let finding = Finding::Measured;
-        let report = Report { relay, bps, finding, pull_bps: Some(bps) };
+        let status = ProbeStatus::Measured;
+        let report = Report { relay, bps, status, pull_bps: Some(bps) };
         let reports = Reports { epoch, ticket: None, reports: vec![report], channels };
-        Transaction::Reports(Signed::new(self.id(), &seat(by), reports))
+        Transaction::Reports(Signed::new(self.id(), &prober(by), reports))
     }
 
     pub fn order(&self, by: &SecretKey, action: Action) -> Transaction {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout};
-use tollgate_protocol::{ByteCount, Contact, Finding, Network, SecretKey};
+use tollgate_protocol::{ByteCount, Contact, Network, ProbeStatus, SecretKey};
 use tollgate_transport::{Funding, Observer, Options, Target, Tunnel, TunnelError};
 
 use super::{Errand, Fare, Fetched, Leg, Limits, Lost, Measurer, Spent};
@@ -22,7 +22,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
 pub struct Local {
     network: Network,
     sources: Vec<IpAddr>,
-    visits: AtomicUsize,
+    probes: AtomicUsize,
     through_exits: Arc<dyn Origin>,
     through_others: Arc<dyn Origin>,
     observer: Option<Observer>,
@@ -30,7 +30,7 @@ pub struct Local {
 
 impl Local {
     /// `listening` is where this machine is an origin itself. `origin` takes the place of the
-    /// seat's hosts, for relays that are exits.
+    /// prober's hosts, for relays that are exits.
     pub fn new(
         network: Network,
         host_key: &SecretKey,
@@ -57,7 +57,7 @@ impl Local {
         Ok(Self {
             network,
             sources,
-            visits: AtomicUsize::new(0),
+            probes: AtomicUsize::new(0),
             through_others: Arc::new(hosts.as_relays()),
             through_exits,
             observer,
@@ -69,7 +69,7 @@ impl Local {
 impl Measurer for Local {
     async fn begin(&self, errand: Errand) -> Result<Box<dyn Leg>, Lost> {
         let Errand { relay, exit, first_hop } = errand;
-        let turn = self.visits.fetch_add(1, Ordering::Relaxed).checked_rem(self.sources.len());
+        let turn = self.probes.fetch_add(1, Ordering::Relaxed).checked_rem(self.sources.len());
         let source = turn.map(|turn| self.sources[turn]);
         Ok(Box::new(LocalLeg {
             network: self.network.clone(),
@@ -153,7 +153,10 @@ impl Hop {
 
 #[async_trait]
 impl Leg for LocalLeg {
-    async fn connect(&mut self, top_up: Option<Fare>) -> Result<Result<Duration, Finding>, Lost> {
+    async fn connect(
+        &mut self,
+        top_up: Option<Fare>,
+    ) -> Result<Result<Duration, ProbeStatus>, Lost> {
         let Self { network, options, relay, first_hop, .. } = self;
         if let Some(fare) = top_up {
             relay.add(fare);
@@ -166,14 +169,14 @@ impl Leg for LocalLeg {
         let through = first_hop.as_ref().and_then(Hop::tunnel);
         Ok(match timeout(CONNECT_TIMEOUT, relay.ping(network, options, through)).await {
             Ok(Ok(round_trip)) => Ok(round_trip),
-            Ok(Err(TunnelError::Rejected(_) | TunnelError::Ended(_))) => Err(Finding::Refused),
-            _ => Err(Finding::Unreachable),
+            Ok(Err(TunnelError::Rejected(_) | TunnelError::Ended(_))) => Err(ProbeStatus::Refused),
+            _ => Err(ProbeStatus::Unreachable),
         })
     }
 
     async fn fetch(&mut self, limits: Limits) -> Result<Fetched, Lost> {
         let Some(tunnel) = self.relay.tunnel() else {
-            return Ok(Fetched::nothing(Finding::Unreachable));
+            return Ok(Fetched::nothing(ProbeStatus::Unreachable));
         };
         let began = Instant::now();
         let mut trace = Trace::default();
@@ -190,12 +193,12 @@ impl Leg for LocalLeg {
             self.download = Some(download);
             Ok(())
         };
-        let finding = match timeout(Duration::from_millis(limits.timeout_ms), fetching).await {
-            Ok(Err(finding)) => finding,
-            Err(_) if trace.bytes() == ByteCount::ZERO => Finding::Stalled,
-            Ok(Ok(())) | Err(_) => Finding::Measured,
+        let status = match timeout(Duration::from_millis(limits.timeout_ms), fetching).await {
+            Ok(Err(status)) => status,
+            Err(_) if trace.bytes() == ByteCount::ZERO => ProbeStatus::Stalled,
+            Ok(Ok(())) | Err(_) => ProbeStatus::Measured,
         };
-        Ok(Fetched { trace, finding, is_whole: self.download.is_some() })
+        Ok(Fetched { trace, status, is_whole: self.download.is_some() })
     }
 
     async fn finish(&mut self) -> Result<Vec<Spent>, Lost> {

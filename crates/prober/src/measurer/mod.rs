@@ -1,4 +1,4 @@
-//! One machine's part in a visit to one relay: a *leg*, with a channel of its own.
+//! One machine's part in a probe to one relay: a *leg*, with a channel of its own.
 
 mod local;
 pub mod remote;
@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{ByteCount, Contact, Delivery, Finding, Proof, SecretKey, Signed};
+use tollgate_protocol::{ByteCount, Contact, Delivery, ProbeStatus, Proof, SecretKey, Signed};
 
 pub use self::local::Local;
-use crate::{Trace, Unnamed};
+use crate::{Trace, UndisclosedChannels};
 
 /// A machine that can be sent to a relay.
 #[async_trait]
@@ -23,7 +23,10 @@ pub trait Measurer: Send + Sync {
 #[async_trait]
 pub trait Leg: Send {
     /// Connects, unless it is connected, attaches a further channel if given one, and times a round trip.
-    async fn connect(&mut self, top_up: Option<Fare>) -> Result<Result<Duration, Finding>, Lost>;
+    async fn connect(
+        &mut self,
+        top_up: Option<Fare>,
+    ) -> Result<Result<Duration, ProbeStatus>, Lost>;
 
     /// Downloads, on the same stream as the last time if that fetch came whole.
     async fn fetch(&mut self, limits: Limits) -> Result<Fetched, Lost>;
@@ -35,11 +38,11 @@ pub trait Leg: Send {
     async fn leave(&mut self);
 }
 
-/// The seat lost touch with its own measurer, which says nothing about the relay.
+/// The prober lost touch with its own measurer, which says nothing about the relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Lost;
 
-/// Whom to visit, and by what way.
+/// Whom to probe, and by what way.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Errand {
     pub relay: Fare,
@@ -69,8 +72,8 @@ pub struct Limits {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Fetched {
     pub trace: Trace,
-    /// [`Finding::Measured`] if the bytes were right, however few.
-    pub finding: Finding,
+    /// [`ProbeStatus::Measured`] if the bytes were right, however few.
+    pub status: ProbeStatus,
     /// Whether all came in time.
     pub is_whole: bool,
 }
@@ -86,8 +89,8 @@ pub struct Spent {
 
 impl Fetched {
     /// A fetch that could not begin.
-    pub fn nothing(finding: Finding) -> Self {
-        Self { trace: Trace::default(), finding, is_whole: false }
+    pub fn nothing(status: ProbeStatus) -> Self {
+        Self { trace: Trace::default(), status, is_whole: false }
     }
 }
 
@@ -103,7 +106,7 @@ impl Spent {
     }
 
     /// Hands it over to be named as a probe's.
-    pub fn name(&self, unnamed: &Unnamed) {
-        unnamed.add(self.key.clone(), self.signed, self.delivery.clone());
+    pub fn name(&self, undisclosed: &UndisclosedChannels) {
+        undisclosed.add(self.key.clone(), self.signed, self.delivery.clone());
     }
 }

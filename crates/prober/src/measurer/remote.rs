@@ -1,6 +1,6 @@
 //! A measurer on another machine: both ends of the connection that carries one leg's orders.
 //!
-//! The two clocks are never compared. A trace counts from when its order arrived, and the seat adds
+//! The two clocks are never compared. A trace counts from when its order arrived, and the prober adds
 //! half the time that the order and its answer spent on the way.
 
 use std::io;
@@ -10,39 +10,39 @@ use std::time::Duration;
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::{Instant, timeout};
-use tollgate_protocol::Finding;
+use tollgate_protocol::ProbeStatus;
 use tollgate_runtime::net::TcpStream;
 use tollgate_transport::{Transport, tls};
 
 use super::{Errand, Fare, Fetched, Leg, Limits, Local, Lost, Measurer, Spent};
 use crate::wire::{Badge, Purpose, greet, receive, send};
 
-/// Another of the seat's hosts.
+/// Another of the prober's hosts.
 pub struct Remote {
     pub address: SocketAddr,
     pub source: Option<IpAddr>,
     pub badge: Badge,
 }
 
-/// Carries out one errand for the seat at the other end.
-pub async fn obey(mut seat: impl Transport, local: &Local) -> io::Result<()> {
-    /// A seat that has said nothing for longer than any epoch is gone.
+/// Carries out one errand for the prober at the other end.
+pub async fn obey(mut prober: impl Transport, local: &Local) -> io::Result<()> {
+    /// A prober that has said nothing for longer than any epoch is gone.
     const ABANDONED: Duration = Duration::from_secs(3_600);
     let lost = |Lost| io::Error::other("the leg was lost");
-    let errand = timeout(ABANDONED, receive(&mut seat, MAX_BYTES)).await??;
+    let errand = timeout(ABANDONED, receive(&mut prober, MAX_BYTES)).await??;
     let mut leg = local.begin(errand).await.map_err(lost)?;
     loop {
-        match timeout(ABANDONED, receive(&mut seat, MAX_BYTES)).await {
+        match timeout(ABANDONED, receive(&mut prober, MAX_BYTES)).await {
             Ok(Ok(Order::Connect(top_up))) => {
                 let round_trip = leg.connect(top_up.map(|fare| *fare)).await.map_err(lost)?;
-                send(&mut seat, &round_trip.map(|time| time.as_micros() as u64)).await?;
+                send(&mut prober, &round_trip.map(|time| time.as_micros() as u64)).await?;
             }
             Ok(Ok(Order::Fetch(limits))) => {
                 let began = Instant::now();
                 let fetched = leg.fetch(limits).await.map_err(lost)?;
-                send(&mut seat, &(fetched, began.elapsed().as_micros() as u64)).await?;
+                send(&mut prober, &(fetched, began.elapsed().as_micros() as u64)).await?;
             }
-            Ok(Ok(Order::Finish)) => send(&mut seat, &leg.finish().await.map_err(lost)?).await?,
+            Ok(Ok(Order::Finish)) => send(&mut prober, &leg.finish().await.map_err(lost)?).await?,
             Ok(Err(_)) | Err(_) => {
                 leg.leave().await;
                 return Ok(());
@@ -100,8 +100,11 @@ impl<T: Transport> RemoteLeg<T> {
 
 #[async_trait]
 impl<T: Transport> Leg for RemoteLeg<T> {
-    async fn connect(&mut self, top_up: Option<Fare>) -> Result<Result<Duration, Finding>, Lost> {
-        let round_trip: Result<u64, Finding> =
+    async fn connect(
+        &mut self,
+        top_up: Option<Fare>,
+    ) -> Result<Result<Duration, ProbeStatus>, Lost> {
+        let round_trip: Result<u64, ProbeStatus> =
             self.ask(Order::Connect(top_up.map(Box::new)), PATIENCE).await?;
         Ok(round_trip.map(Duration::from_micros))
     }

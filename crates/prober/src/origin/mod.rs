@@ -1,10 +1,10 @@
 //! Where a measurer's bytes come from.
 //!
-//! A seat's own hosts serve them inside TLS. To the relay they are then as fresh, incompressible
+//! A prober's own hosts serve them inside TLS. To the relay they are then as fresh, incompressible
 //! and unforgeable as any user's HTTPS, so it cannot send them without really forwarding them.
 //!
 //! A host shakes hands exactly as a relay does, so a relay that is not an exit will forward to it
-//! too. Such a relay's second hop is therefore the seat's own, and nobody else can slow it down.
+//! too. Such a relay's second hop is therefore the prober's own, and nobody else can slow it down.
 
 mod web;
 
@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use async_trait::async_trait;
 use rand::seq::IndexedRandom;
 use tokio::io::AsyncReadExt;
-use tollgate_protocol::{ByteCount, Contact, Finding, SecretKey};
+use tollgate_protocol::{ByteCount, Contact, ProbeStatus, SecretKey};
 use tollgate_transport::tls::{self, Identity};
 use tollgate_transport::{Stream, Target, Transport, Tunnel};
 
@@ -29,7 +29,7 @@ pub trait Origin: Send + Sync + 'static {
         &self,
         tunnel: &Tunnel,
         largest: ByteCount,
-    ) -> Result<Box<dyn Download>, Finding>;
+    ) -> Result<Box<dyn Download>, ProbeStatus>;
 }
 
 /// An open stream to an origin, for one fetch after another.
@@ -41,10 +41,10 @@ pub trait Download: Send {
         &mut self,
         size: ByteCount,
         arrived: &mut (dyn FnMut(usize) + Send),
-    ) -> Result<(), Finding>;
+    ) -> Result<(), ProbeStatus>;
 }
 
-/// A seat's own hosts, as an origin.
+/// A prober's own hosts, as an origin.
 #[derive(Clone)]
 pub(crate) struct OwnHosts {
     key: SecretKey,
@@ -77,18 +77,18 @@ impl Origin for OwnHosts {
         &self,
         tunnel: &Tunnel,
         largest: ByteCount,
-    ) -> Result<Box<dyn Download>, Finding> {
-        let target = self.target().ok_or(Finding::Refused)?;
+    ) -> Result<Box<dyn Download>, ProbeStatus> {
+        let target = self.target().ok_or(ProbeStatus::Refused)?;
         let stream = match open(tunnel, &target).await {
             // An exit whose policy forbids this host still forwards to it as a second hop.
             Err(_) if !self.as_relay => return self.as_relays().connect(tunnel, largest).await,
             opened => opened?,
         };
         let (mut stream, _) =
-            tls::connect(stream, self.badge.identity.pin).await.or(Err(Finding::Corrupt))?;
+            tls::connect(stream, self.badge.identity.pin).await.or(Err(ProbeStatus::Corrupt))?;
         greet(&mut stream, self.badge.password, Purpose::Download)
             .await
-            .or(Err(Finding::Stalled))?;
+            .or(Err(ProbeStatus::Stalled))?;
         Ok(Box::new(HostDownload(stream)))
     }
 }
@@ -101,16 +101,16 @@ impl<T: Transport> Download for HostDownload<T> {
         &mut self,
         size: ByteCount,
         arrived: &mut (dyn FnMut(usize) + Send),
-    ) -> Result<(), Finding> {
-        send(&mut self.0, &size).await.or(Err(Finding::Stalled))?;
+    ) -> Result<(), ProbeStatus> {
+        send(&mut self.0, &size).await.or(Err(ProbeStatus::Stalled))?;
         download(&mut self.0, size, arrived).await
     }
 }
 
-async fn open(tunnel: &Tunnel, target: &Target) -> Result<Stream, Finding> {
+async fn open(tunnel: &Tunnel, target: &Target) -> Result<Stream, ProbeStatus> {
     tunnel.open(target).await.map_err(|error| {
         tracing::debug!(%error, "no stream to the origin");
-        Finding::Refused
+        ProbeStatus::Refused
     })
 }
 
@@ -119,12 +119,14 @@ async fn download(
     body: &mut impl Transport,
     ByteCount(mut left): ByteCount,
     arrived: &mut (dyn FnMut(usize) + Send),
-) -> Result<(), Finding> {
+) -> Result<(), ProbeStatus> {
     let mut piece = vec![0; 64 << 10];
     while left > 0 {
         let count = match body.read(&mut piece).await {
-            Err(error) if error.kind() == ErrorKind::InvalidData => return Err(Finding::Corrupt),
-            Ok(0) | Err(_) => return Err(Finding::Stalled),
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                return Err(ProbeStatus::Corrupt);
+            }
+            Ok(0) | Err(_) => return Err(ProbeStatus::Stalled),
             Ok(count) => count,
         };
         arrived(count);

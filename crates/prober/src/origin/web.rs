@@ -16,13 +16,13 @@ use rustls::{ClientConfig, RootCertStore};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
-use tollgate_protocol::{ByteCount, Finding};
+use tollgate_protocol::{ByteCount, ProbeStatus};
 use tollgate_transport::{Target, Transport, Tunnel};
 
 use super::{Download, Origin, OwnHosts, download, open};
 use crate::StartError;
 
-/// Files on the web, with the seat's own hosts behind them for relays that will not go there.
+/// Files on the web, with the prober's own hosts behind them for relays that will not go there.
 pub(crate) struct WebFiles {
     files: Vec<File>,
     connector: TlsConnector,
@@ -57,7 +57,7 @@ impl Origin for WebFiles {
         &self,
         tunnel: &Tunnel,
         largest: ByteCount,
-    ) -> Result<Box<dyn Download>, Finding> {
+    ) -> Result<Box<dyn Download>, ProbeStatus> {
         // An exit may forbid a site, and a site may be down or shun the exit. Neither is slowness.
         match self.reach(tunnel, largest).await {
             Some(download) => Ok(Box::new(download)),
@@ -119,8 +119,8 @@ impl<T: Transport> Download for FileDownload<T> {
         &mut self,
         size: ByteCount,
         arrived: &mut (dyn FnMut(usize) + Send),
-    ) -> Result<(), Finding> {
-        self.request(0..size.0).await.ok_or(Finding::Stalled)?;
+    ) -> Result<(), ProbeStatus> {
+        self.request(0..size.0).await.ok_or(ProbeStatus::Stalled)?;
         download(&mut self.stream, size, arrived).await
     }
 }

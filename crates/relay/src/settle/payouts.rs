@@ -92,9 +92,13 @@ impl Payouts {
             let measurement =
                 timeout(Duration::from_secs(5), uplink.measurement(epoch, self.id)).await;
             let measurement = measurement.ok().and_then(Result::ok).map(|(row, _)| row);
-            if let Some(row) = measurement.as_ref().filter(|row| !row.unclosed.is_empty()) {
+            if let Some(row) =
+                measurement.as_ref().filter(|row| !row.open_probe_channels.is_empty())
+            {
                 // If this fails, the next row lists them again.
-                timeout(Duration::from_secs(5), self.close_named(row.unclosed.clone())).await.ok();
+                timeout(Duration::from_secs(5), self.close_named(row.open_probe_channels.clone()))
+                    .await
+                    .ok();
             }
             let record = EpochRecord { epoch, end_ms: summary.end_ms, payout, measurement };
             self.earnings.accounts.lock().handle_settled(record);

@@ -1,7 +1,7 @@
 //! The relay's page.
 
 use axum::response::Html;
-use tollgate_protocol::{Amount, ByteCount, Finding, Measurement, Payout, Rate};
+use tollgate_protocol::{Amount, ByteCount, Measurement, Payout, ProbeStatus, Rate};
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, html};
 
@@ -102,18 +102,20 @@ fn labels(epochs: &[EpochRecord]) -> Vec<String> {
 }
 
 fn votes(measurement: &Measurement) -> Markup {
-    let rows = measurement.committee.iter().map(|seat| {
-        let Some(vote) = measurement.reports.iter().find(|vote| vote.seat == *seat) else {
-            return [page::id(seat), html! {}, html! {}, page::text("no report")];
+    let rows = measurement.committee.iter().map(|prober| {
+        let Some(vote) = measurement.reports.iter().find(|vote| vote.prober == *prober) else {
+            return [page::id(prober), html! {}, html! {}, page::text("no report")];
         };
-        let finding = match vote.finding {
-            Finding::Measured | Finding::SeatLimited => page::text(vote.finding.explanation()),
+        let status = match vote.status {
+            ProbeStatus::Measured | ProbeStatus::ProberLimited => {
+                page::text(vote.status.explanation())
+            }
             failure => page::badge(Tone::Bad, failure.explanation()),
         };
         let pull = html! { @if let Some(pull) = vote.pull_bps { (pull) } };
-        [page::id(seat), page::figure("vote_bps", vote.bps, vote.bps.0), pull, finding]
+        [page::id(prober), page::figure("vote_bps", vote.bps, vote.bps.0), pull, status]
     });
-    page::table(["Prober", "Short probe", "Long pull", "Finding"], rows, "No committee was drawn.")
+    page::table(["Prober", "Short probe", "Long pull", "Status"], rows, "No committee was drawn.")
 }
 
 fn statement(statement: &Statement) -> Markup {

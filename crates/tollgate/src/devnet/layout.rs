@@ -18,8 +18,8 @@ use super::ports::Ports;
 use crate::found::Plan;
 
 const CLIENT_CREDIT: Amount = Amount(100_000_000_000);
-/// For a seat's channels. Most of it comes back with each report.
-const SEAT_FLOAT: Amount = Amount(10_000_000_000_000);
+/// For a prober's channels. Most of it comes back with each report.
+const PROBER_FLOAT: Amount = Amount(10_000_000_000_000);
 /// Each node's folder is one below the devnet's.
 const NETWORK_FILE: &str = "../network.toml";
 
@@ -129,7 +129,7 @@ impl Layout {
         rules: &Params,
         ports: &mut Ports,
     ) -> anyhow::Result<()> {
-        // The relays share an address, so a seat measures them all at once, and needs room to spare.
+        // The relays share an address, so a prober measures them all at once, and needs room to spare.
         let link_mbps = 4.0 * wanted.relay_mbps * f64::from(wanted.relays);
         let api = ports.next()?;
         let config = tollgate_prober::Config {
@@ -139,7 +139,7 @@ impl Layout {
             measurer: MeasurerConfig { link_mbps, ..Default::default() },
             ..Default::default()
         };
-        self.add("prober", &config, &config.key, api, rules.prober_stake + SEAT_FLOAT).map(drop)
+        self.add("prober", &config, &config.key, api, rules.prober_stake + PROBER_FLOAT).map(drop)
     }
 
     fn client(&mut self, ports: &mut Ports) -> anyhow::Result<()> {

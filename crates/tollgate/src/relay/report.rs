@@ -90,15 +90,15 @@ pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> any
         measurement.claim_bps,
     );
     writeln!(text, "{}", measurement.pull_summary())?;
-    for seat in &measurement.committee {
-        match measurement.reports.iter().find(|vote| vote.seat == *seat) {
-            None => write!(text, "\n  prober {seat:.8} {:>12}  no report", "")?,
+    for prober in &measurement.committee {
+        match measurement.reports.iter().find(|vote| vote.prober == *prober) {
+            None => write!(text, "\n  prober {prober:.8} {:>12}  no report", "")?,
             Some(vote) => {
                 write!(
                     text,
-                    "\n  prober {seat:.8} {:>12}  {}",
+                    "\n  prober {prober:.8} {:>12}  {}",
                     vote.bps,
-                    vote.finding.explanation()
+                    vote.status.explanation()
                 )?;
                 if let Some(pull) = vote.pull_bps {
                     write!(text, "; {pull} in its long download")?;

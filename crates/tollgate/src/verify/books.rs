@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tollgate_ledger::{Discrepancy, replay_scores};
 use tollgate_protocol::{
     Amount, ByteCount, Digest, Draw, Epoch, EpochSummary, Measurement, Network, Payout, Rate,
-    RelayId, Track,
+    RelayId, ScoreHistory,
 };
 
 /// What an auditor carries from one epoch to the next.
@@ -15,7 +15,7 @@ pub struct Books {
     last: Option<EpochSummary>,
     relays: BTreeMap<RelayId, Standing>,
     /// What each relay's next measurement must start from.
-    tracks: BTreeMap<RelayId, Track>,
+    tracks: BTreeMap<RelayId, ScoreHistory>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -41,7 +41,7 @@ pub enum Breach {
     #[error(transparent)]
     Replay(#[from] Discrepancy),
     #[error("relay {0}'s score rests on a past that it did not have")]
-    Track(RelayId),
+    ScoreHistory(RelayId),
     #[error("relay {0} has a score that no majority of its committee measured")]
     Score(RelayId),
     #[error("relay {0}'s row does not add up to what was signed")]
@@ -106,7 +106,7 @@ impl Books {
         let inherited = self.last.is_none() && self.network.genesis().snapshot.is_some();
         for row in rows.iter().filter(|_| !inherited) {
             let before = self.tracks.remove(&row.relay).unwrap_or_default();
-            require(row.before == before, Breach::Track(row.relay))?;
+            require(row.before == before, Breach::ScoreHistory(row.relay))?;
         }
         let tracks = match draw {
             Some(draw) => replay_scores(self.network.params(), draw, rows)?,
@@ -122,8 +122,8 @@ impl Books {
     fn enter_score(&mut self, epoch: Epoch, measurement: &Measurement) -> Result<(), Breach> {
         let Measurement { relay, committee, reports, capacity_bps, .. } = measurement;
         if let Some(score) = capacity_bps {
-            let enough = reports.iter().filter(|vote| vote.bps >= *score).map(|vote| vote.seat);
-            let enough: BTreeSet<_> = enough.filter(|seat| committee.contains(seat)).collect();
+            let enough = reports.iter().filter(|vote| vote.bps >= *score).map(|vote| vote.prober);
+            let enough: BTreeSet<_> = enough.filter(|prober| committee.contains(prober)).collect();
             require(2 * enough.len() > committee.len(), Breach::Score(*relay))?;
         }
         self.relays.entry(*relay).or_default().score = capacity_bps.map(|score| (score, epoch));

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use tempfile::TempDir;
 
-/// Short, to keep the tests short, and still room for nine seats' turns.
+/// Short, to keep the tests short, and still room for nine probers' turns.
 pub const EPOCH_S: u64 = 15;
 
 #[derive(Clone, Debug, Deserialize)]

@@ -104,7 +104,7 @@ fn stake_is_bonded_and_set_to_return() {
     );
     assert!(wallet(&owner, &["unstake", "relay"])["bonds"][0]["returns"].is_u64());
     assert!(
-        failure(&["wallet", "unstake", "seat", &owner[0], &owner[1]])
+        failure(&["wallet", "unstake", "prober", &owner[0], &owner[1]])
             .contains("does not have that role")
     );
 }

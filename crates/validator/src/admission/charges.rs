@@ -202,7 +202,7 @@ impl Charges {
             let Ok(body) = &checked.body else { continue };
             let (sender, role) = match body {
                 Body::Claims { sender, .. } => (sender.key(), Role::Relay),
-                Body::Reports { prober: seat, .. } => (seat.key(), Role::Prober),
+                Body::Reports { prober, .. } => (prober.key(), Role::Prober),
                 _ => continue,
             };
             let (Some(stake), Some(cost_us)) = (ledger.stake(sender, role), body.bonded_cost_us())

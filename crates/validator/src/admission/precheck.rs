@@ -17,10 +17,10 @@ pub fn screen(ledger: &Ledger, transaction: &Transaction) -> Result<(), Refusal>
             if known { Ok(()) } else { Err(Refusal::UnknownChannel) }
         }
         Transaction::Reports(reports) => {
-            // A seat that is leaving still has this epoch's duties.
+            // A prober that is leaving still has this epoch's duties.
             let roster = ledger.draw().map(|draw| draw.roster());
-            let seated = roster.and_then(|roster| roster.seat_place(reports.signer()));
-            seated.map(drop).ok_or(Refusal::NotDrawn)
+            let place = roster.and_then(|roster| roster.prober_place(reports.signer()));
+            place.map(drop).ok_or(Refusal::NotDrawn)
         }
         Transaction::Account(order) => {
             let unused = ledger.account(order.signer::<AccountId>()) == AccountState::default();

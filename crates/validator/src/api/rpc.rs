@@ -119,7 +119,7 @@ impl Validator {
             }
             Request::Draw(epoch) => {
                 let draw = self.draw(epoch).await?;
-                self.charge_rows(from, draw.roster.relays.len() + draw.roster.seats.len())?;
+                self.charge_rows(from, draw.roster.relays.len() + draw.roster.probers.len())?;
                 Response::Draw(DrawProof::clone(&draw))
             }
             Request::IpPrefix => {

@@ -101,9 +101,9 @@ impl Addresses {
 
     pub async fn locate(&self, request: Signed<Locate>) -> Result<Vec<Listing>, RpcError> {
         let draw = self.context.ledger.read().await.draw().cloned();
-        let is_drawn = move |seat, epoch, relay| {
+        let is_drawn = move |prober, epoch, relay| {
             let draw = draw.as_ref().filter(|draw| draw.roster().epoch == epoch);
-            draw.is_some_and(|draw| draw.place(seat, relay).is_some())
+            draw.is_some_and(|draw| draw.place(prober, relay).is_some())
         };
         self.list(move |directory| directory.locate(&request, is_drawn)).await
     }
@@ -132,7 +132,7 @@ impl Addresses {
     }
 
     /// Relays announce only once an epoch. Without this file, restarting every validator in turn
-    /// would leave seats with nobody to visit and new users with no way in.
+    /// would leave probers with nobody to visit and new users with no way in.
     async fn save(self: Arc<Self>) {
         let gap = Duration::from_millis(self.context.network.params().epoch_ms / SAVES_PER_EPOCH);
         loop {

@@ -16,7 +16,7 @@ use tollgate_protocol::{
 
 const VERSION: u8 = 3;
 const CHECKSUM_BYTES: usize = 32;
-/// Committees name the same seats over and over, which the fastest level already finds.
+/// Committees name the same probers over and over, which the fastest level already finds.
 const ZSTD_LEVEL: i32 = 1;
 
 /// A settled epoch with all its rows.

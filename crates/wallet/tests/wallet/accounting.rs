@@ -152,7 +152,7 @@ async fn with_notes_in_stock_an_opening_is_the_only_thing_that_the_ledger_sees()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_seat_opens_a_hundred_at_once_and_takes_the_change_into_its_account() {
+async fn a_prober_opens_a_hundred_at_once_and_takes_the_change_into_its_account() {
     let world = World::new(FUNDS).await;
     let wallet = world.wallet().await;
     let opened =

@@ -1,4 +1,4 @@
-//! The inside of a validator's, relay's or seat's process.
+//! The inside of a validator's, relay's or prober's process.
 //!
 //! It starts the role's library as `tollgate` would, with the checker's recorder on every route to
 //! the validators. If the scenario says that the member cheats, an attacker starts it instead.
@@ -91,7 +91,7 @@ impl MemberContext {
         self.environment.borrow().twin.map_or(usual, |event| 31_000 + event as u16)
     }
 
-    /// One of its addresses. A seat has 1 to 254.
+    /// One of its addresses. A prober has 1 to 254.
     pub fn address(&self, which: u8) -> IpAddr {
         Owner::Member(self.member, which).address().into()
     }

@@ -1,5 +1,5 @@
-//! A seat's process. It has one line with a /24 of addresses. Through exits it fetches from where users
-//! do, as a real seat does when it is given `files`; for other relays it is its own second hop.
+//! A prober's process. It has one line with a /24 of addresses. Through exits it fetches from where users
+//! do, as a real prober does when it is given `files`; for other relays it is its own second hop.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tollgate_prober::{Config, Download, Hooks, MeasurerConfig, Origin};
-use tollgate_protocol::{Amount, ByteCount, ChannelTerms, Finding, Rate};
+use tollgate_protocol::{Amount, ByteCount, ChannelTerms, ProbeStatus, Rate};
 use tollgate_transport::{Observer, Stream, Tunnel};
 
 use super::MemberContext;
@@ -20,10 +20,10 @@ use crate::live::origin::{self, Transfer};
 use crate::live::workload::SMALL_BYTES;
 use crate::scenario::Attack;
 
-/// Stands for the users' origins. With `--tune prober.measurer.files=[]` a seat has only its own hosts.
+/// Stands for the users' origins. With `--tune prober.measurer.files=[]` a prober has only its own hosts.
 const FILES: &str = "https://origins.invalid/";
 
-/// Runs the seat in this place until `stop`.
+/// Runs the prober in this place until `stop`.
 pub async fn run(
     context: &MemberContext,
     index: usize,
@@ -62,9 +62,13 @@ struct UsersOrigins(Vec<SocketAddr>);
 
 #[async_trait::async_trait]
 impl Origin for UsersOrigins {
-    async fn connect(&self, tunnel: &Tunnel, _: ByteCount) -> Result<Box<dyn Download>, Finding> {
+    async fn connect(
+        &self,
+        tunnel: &Tunnel,
+        _: ByteCount,
+    ) -> Result<Box<dyn Download>, ProbeStatus> {
         let target = self.0[rand::random_range(0..self.0.len())].into();
-        Ok(Box::new(OriginStream(tunnel.open(&target).await.or(Err(Finding::Refused))?)))
+        Ok(Box::new(OriginStream(tunnel.open(&target).await.or(Err(ProbeStatus::Refused))?)))
     }
 }
 
@@ -76,28 +80,31 @@ impl Download for OriginStream {
         &mut self,
         size: ByteCount,
         arrived: &mut (dyn FnMut(usize) + Send),
-    ) -> Result<(), Finding> {
+    ) -> Result<(), ProbeStatus> {
         let down = size.0.try_into().unwrap_or(u32::MAX);
         let transfer = Transfer { seed: rand::random(), up: SMALL_BYTES, down, route: None };
         transfer.ask(&mut self.0, arrived).await.map_err(|error| match error {
-            error if origin::is_wrong_bytes(&error) => Finding::Corrupt,
-            _ => Finding::Stalled,
+            error if origin::is_wrong_bytes(&error) => ProbeStatus::Corrupt,
+            _ => ProbeStatus::Stalled,
         })
     }
 }
 
 fn config(context: &MemberContext, index: usize) -> anyhow::Result<Config> {
-    let seat = &context.setup.all.probers[index];
+    let prober = &context.setup.all.probers[index];
     let mut sources: Vec<_> = (2..=254).map(|which| context.address(which)).collect();
     sources.shuffle(&mut rand::rng());
-    let link = Rate((seat.mbps * 1e6) as u64);
-    let link =
-        if seat.traits.ring { attack::declared_link(&context.setup.scenario, link) } else { link };
+    let link = Rate((prober.mbps * 1e6) as u64);
+    let link = if prober.traits.ring {
+        attack::declared_link(&context.setup.scenario, link)
+    } else {
+        link
+    };
     let link_mbps = link.0 as f64 / 1e6;
     let config = Config {
         data: context.data(),
         stake: Some(Amount(
-            (context.setup.network.params().prober_stake.0 as f64 * seat.stake) as u64,
+            (context.setup.network.params().prober_stake.0 as f64 * prober.stake) as u64,
         )),
         listen: Some(SocketAddr::new(context.address(1), context.port(443))),
         measurer: MeasurerConfig {

@@ -1,7 +1,7 @@
 //! The lab's internet: it takes each packet off one wire, loses or delays it, and puts it on another.
 //!
 //! Many kernels lack netem, and none could give thousands of users a round trip each without thousands
-//! of queues. The kernel shapes each relay's and seat's [`Link`](super::Link), and only users' and
+//! of queues. The kernel shapes each relay's and prober's [`Link`](super::Link), and only users' and
 //! validators' [`Shaper`] are kept here. It notes how long it was too busy to keep time, since a run
 //! in which it set the limits is void.
 //!
@@ -60,7 +60,7 @@ pub struct Internet {
 /// Names a wire on this host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Wire {
-    /// A validator's or a seat's, or the first or second of a relay.
+    /// A validator's or a prober's, or the first or second of a relay.
     Own(Member, u8),
     /// All users'.
     Users,
@@ -135,7 +135,7 @@ impl Internet {
         self.user_addresses[user].store(which, Relaxed);
     }
 
-    /// The payload that a relay's line has sent to seats so far.
+    /// The payload that a relay's line has sent to probers so far.
     pub fn probed_bytes(&self, link: usize) -> u64 {
         self.probed_bytes[link].load(Relaxed)
     }

@@ -3,7 +3,7 @@
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Epoch, Finding, Measurement, Payout, ProberId, Rate, RelayId};
+use tollgate_protocol::{Epoch, Measurement, Payout, ProbeStatus, ProberId, Rate, RelayId};
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, exact, html, section, table, text, tiles};
 
@@ -142,19 +142,22 @@ fn statement(it: &Payout) -> Markup {
 }
 
 fn committee(it: &Measurement) -> Markup {
-    let vote = |seat: &ProberId| it.reports.iter().find(|vote| vote.seat == *seat);
-    let labels: Vec<_> = it.committee.iter().map(|seat| format!("seat {seat:.8}")).collect();
+    let vote = |prober: &ProberId| it.reports.iter().find(|vote| vote.prober == *prober);
+    let labels: Vec<_> = it.committee.iter().map(|prober| format!("prober {prober:.8}")).collect();
     let series = [
-        Series::bars("vote", it.committee.iter().map(|seat| vote(seat).map_or(0, |it| it.bps.0))),
+        Series::bars(
+            "vote",
+            it.committee.iter().map(|prober| vote(prober).map_or(0, |it| it.bps.0)),
+        ),
         Series::line("score", it.committee.iter().map(|_| it.capacity_bps.map(|it| it.0))),
     ];
-    let row = |seat: &ProberId| match vote(seat) {
-        None => [page::id(seat), text(""), text(""), text("no report")],
+    let row = |prober: &ProberId| match vote(prober) {
+        None => [page::id(prober), text(""), text(""), text("no report")],
         Some(vote) => [
-            page::id(seat),
+            page::id(prober),
             speed("bps", vote.bps),
             html! { @if let Some(pull) = vote.pull_bps { (speed("pull_bps", pull)) } },
-            text(if vote.finding == Finding::Measured { "" } else { vote.finding.explanation() }),
+            text(if vote.status == ProbeStatus::Measured { "" } else { vote.status.explanation() }),
         ],
     };
     let tone = if it.capacity_bps.is_some() { Tone::Good } else { Tone::Warning };
@@ -163,7 +166,7 @@ fn committee(it: &Measurement) -> Markup {
         p { "Its last long pulls sustained " (speed("sustained_bps", it.sustained_bps)) "." }
         (page::notice(tone, it.explanation(), it.remedy()))
         (chart(&labels, &series, |rate| Rate(rate).to_string()))
-        (table(["Prober", "Short probe", "Long pull", "Remark"], it.committee.iter().map(row), "No seat was drawn."))
+        (table(["Prober", "Short probe", "Long pull", "Remark"], it.committee.iter().map(row), "No prober was drawn."))
     };
     section("Committee", "Each prober measured the whole link, at a time that only it knew.", body)
 }

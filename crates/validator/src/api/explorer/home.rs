@@ -100,7 +100,7 @@ fn supply(issued: Amount, supply: Supply) -> Markup {
         ("escrow", "In channels", escrow),
         ("held", "Owed to relays", held),
         ("staked", "At stake", staked),
-        ("fees", "Fees, for seats", fees),
+        ("fees", "Fees, for probers", fees),
         ("burned", "Burned", burned),
         ("issued", "Issued", issued),
     ];

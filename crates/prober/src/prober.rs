@@ -1,4 +1,4 @@
-//! A running seat: its bond, its wallet, and a round of work for every draw.
+//! A running prober: its bond, its wallet, and a round of work for every draw.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -18,9 +18,9 @@ use crate::measurer::Local;
 use crate::measurer::remote::Remote;
 use crate::status::Status;
 use crate::wire::Badge;
-use crate::{Config, Host, Origin, StartError, Unnamed, host_key, page, round};
+use crate::{Config, Host, Origin, StartError, UndisclosedChannels, host_key, page, round};
 
-/// Starts a seat on the current runtime. It bonds itself if it has to.
+/// Starts a prober on the current runtime. It bonds itself if it has to.
 pub fn start(
     config: &Config,
     key: SecretKey,
@@ -38,7 +38,7 @@ pub fn start(
         let Hooks { origin, signed, .. } = hooks;
         if origin.is_none() && config.measurer.files.is_empty() {
             tracing::warn!(
-                "relays can tell this seat by where it fetches from: set measurer.files"
+                "relays can tell this prober by where it fetches from: set measurer.files"
             );
         }
         let local =
@@ -59,20 +59,20 @@ pub fn start(
     let first_hops: Vec<_> =
         config.first_hops.iter().flat_map(|it| &it.relays).map(|it| it.contact.clone()).collect();
     let wallet = Wallet::open(key.clone(), &config.data, uplink.clone())?;
-    // A channel serves one visit. Any that a crash left open is of no more use.
+    // A channel serves one probe. Any that a crash left open is of no more use.
     let open = wallet.channels().into_iter().filter(|channel| channel.open);
     let interrupted = open.map(|channel| wallet.network().params().opening(channel.expires)).max();
-    let unnamed = Unnamed::default();
-    unnamed.adopt(&wallet, Epoch(u64::MAX), &first_hops.iter().map(|it| it.relay).collect());
+    let undisclosed = UndisclosedChannels::default();
+    undisclosed.adopt(&wallet, Epoch(u64::MAX), &first_hops.iter().map(|it| it.relay).collect());
     let stop = CancellationToken::new();
     let status = Status::default();
     let conduct = hooks.conduct.unwrap_or(Arc::new(Plain));
-    let seat = Arc::new(Seat {
+    let state = Arc::new(ProberState {
         id: key.id(),
         key,
         uplink,
         wallet,
-        unnamed,
+        undisclosed,
         interrupted,
         fleet,
         first_hops,
@@ -82,35 +82,35 @@ pub fn start(
     });
     let api_address = api.as_ref().map(address_of).transpose()?;
     if let Some(api) = api {
-        tokio::spawn(tollgate_web::serve(api, page::routes(seat.clone()), seat.stop.clone()));
+        tokio::spawn(tollgate_web::serve(api, page::routes(state.clone()), state.stop.clone()));
     }
-    seat.spawn(seat.clone().run(config.stake.unwrap_or_default()));
-    Ok(Prober { _running: seat.stop.clone().drop_guard(), seat, api: api_address, _host: host })
+    state.spawn(state.clone().run(config.stake.unwrap_or_default()));
+    Ok(Prober { _running: state.stop.clone().drop_guard(), state, api: api_address, _host: host })
 }
 
-/// A running seat. It stops when dropped.
+/// A running prober. It stops when dropped.
 pub struct Prober {
-    seat: Arc<Seat>,
+    state: Arc<ProberState>,
     api: Option<SocketAddr>,
     _host: Option<Host>,
     _running: DropGuard,
 }
 
-/// What a program that embeds a seat can add to it.
+/// What a program that embeds a prober can add to it.
 #[derive(Clone, Default)]
 pub struct Hooks {
-    /// What to fetch through exits, in place of the seat's own hosts.
+    /// What to fetch through exits, in place of the prober's own hosts.
     pub origin: Option<Arc<dyn Origin>>,
     /// Told of each total that this process signs.
     pub signed: Option<Observer>,
-    /// Sees visits and reports.
+    /// Sees probes and reports.
     pub conduct: Option<Arc<dyn Conduct>>,
 }
 
-/// Sees what a seat is about to do.
+/// Sees what a prober is about to do.
 pub trait Conduct: Send + Sync + 'static {
-    /// A channel has been opened for a visit, and the relay has not seen it yet.
-    fn before_visit(&self, _notice: &Notice) {}
+    /// A channel has been opened for a probe, and the relay has not seen it yet.
+    fn before_probe(&self, _notice: &ProbeNotice) {}
 
     /// What to sign for a report, if anything.
     fn report(&self, _epoch: Epoch, report: Report) -> Option<Report> {
@@ -118,9 +118,9 @@ pub trait Conduct: Send + Sync + 'static {
     }
 }
 
-/// A visit that is about to be made.
+/// A probe that is about to be made.
 #[derive(Clone, Copy, Debug)]
-pub struct Notice {
+pub struct ProbeNotice {
     /// In which epoch.
     pub epoch: Epoch,
     /// To whom.
@@ -132,7 +132,7 @@ pub struct Notice {
 impl Prober {
     /// Its name in the draw.
     pub fn id(&self) -> ProberId {
-        self.seat.id
+        self.state.id
     }
 
     /// Where its page is served.
@@ -142,24 +142,24 @@ impl Prober {
 
     /// What pays for its channels.
     pub fn wallet(&self) -> &Wallet {
-        &self.seat.wallet
+        &self.state.wallet
     }
 
     /// Stops, and saves the wallet. It stays bonded.
     pub async fn stop(self) -> Result<(), WalletError> {
-        self.seat.stop.cancel();
-        self.seat.wallet.stop().await
+        self.state.stop.cancel();
+        self.state.wallet.stop().await
     }
 }
 
-/// What all of a seat's tasks share.
-pub(crate) struct Seat {
+/// What all of a prober's tasks share.
+pub(crate) struct ProberState {
     pub id: ProberId,
     pub key: SecretKey,
     pub uplink: Uplink,
     pub wallet: Wallet,
-    pub unnamed: Unnamed,
-    /// The last epoch in which an earlier run left a visit unnamed. Its last total may not have reached
+    pub undisclosed: UndisclosedChannels,
+    /// The last epoch in which an earlier run left a probe undisclosed. Its last total may not have reached
     /// the disk, so nothing is named until that epoch has settled and the ledger has the relay's.
     pub interrupted: Option<Epoch>,
     pub fleet: Fleet,
@@ -173,8 +173,8 @@ struct Plain;
 
 impl Conduct for Plain {}
 
-impl Seat {
-    /// Runs a task until the seat stops.
+impl ProberState {
+    /// Runs a task until the prober stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
     }
@@ -200,7 +200,7 @@ impl Seat {
         }
     }
 
-    /// Bonds, and declares the link. A seat that its owner is unbonding is left to leave.
+    /// Bonds, and declares the link. A prober that its owner is unbonding is left to leave.
     async fn bond(&self, stake: Amount) -> Result<(), CallError> {
         let account = self.uplink.account(self.id.account()).await?;
         let bond = account.bonds.iter().find(|bond| bond.role == Role::Prober);

@@ -1,4 +1,4 @@
-//! Seats at work among real validators and relays, all in this process. How close their figures
+//! Probers at work among real validators and relays, all in this process. How close their figures
 //! come to the truth is the lab's to say: nothing here depends on the machine's speed.
 
 #![allow(clippy::unwrap_used, reason = "helpers of tests")]
@@ -17,8 +17,8 @@ use tollgate_engine::Founding;
 use tollgate_platform::files;
 use tollgate_platform::testing::spare_address;
 use tollgate_prober::{
-    Conduct, Config, Download, Hooks, Host, HostConfig, MeasurerConfig, Notice, Origin, Prober,
-    RemoteMeasurer, StartError, host_key,
+    Conduct, Config, Download, Hooks, Host, HostConfig, MeasurerConfig, Origin, ProbeNotice,
+    Prober, RemoteMeasurer, StartError, host_key,
 };
 use tollgate_protocol::*;
 use tollgate_relay::{ExitConfig, Relay, RelayHooks};
@@ -40,7 +40,8 @@ async fn an_exit_and_a_non_exit_are_scored_earn_nothing_from_it_and_an_impostor_
         .submit(world.uplink().sign_order(&key(12), impostor).await.unwrap())
         .await
         .unwrap();
-    let _seats = [20, 21, 22].map(|seat| world.seat(seat, alone(), Hooks::default()).unwrap());
+    let _probers =
+        [20, 21, 22].map(|prober| world.prober(prober, alone(), Hooks::default()).unwrap());
 
     let (rows, payouts) = world
         .epoch_when(|rows, payouts| {
@@ -55,14 +56,14 @@ async fn an_exit_and_a_non_exit_are_scored_earn_nothing_from_it_and_an_impostor_
     }
     let row = rows.iter().find(|row| row.relay == key(12).id()).unwrap();
     assert_eq!((row.capacity_bps, row.reason), (None, Reason::Failed));
-    assert!(row.reports.iter().all(|vote| vote.finding == Finding::NotListed));
+    assert!(row.reports.iter().all(|vote| vote.status == ProbeStatus::NotListed));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_real_probe_is_proved_by_the_relay_s_statement_and_paid_from_the_fees() {
     let world = World::new();
     let _relay = world.relay(10, true).await;
-    let probers = [20, 21].map(|seat| world.seat(seat, alone(), Hooks::default()).unwrap());
+    let probers = [20, 21].map(|prober| world.prober(prober, alone(), Hooks::default()).unwrap());
     // Probes' own fees go back whole, so there is nothing to earn but the price of passes.
     let has_earned = async |prober: &Prober| {
         let account = world.uplink().account(prober.id().account()).await.unwrap();
@@ -84,7 +85,7 @@ async fn an_exit_whose_policy_forbids_the_probers_origin_is_scored() {
     let allow_hosts = vec!["example.org".parse().unwrap()];
     let _relay =
         world.relay_with(10, ExitConfig { allow_ports: vec![443], allow_hosts, ..open }).await;
-    let _seats = [20, 21].map(|seat| world.seat(seat, alone(), Hooks::default()).unwrap());
+    let _probers = [20, 21].map(|prober| world.prober(prober, alone(), Hooks::default()).unwrap());
     world.epoch_when(|rows, _| rows.iter().any(|row| row.capacity_bps.is_some())).await;
 }
 
@@ -97,7 +98,7 @@ async fn two_slow_hosts_pull_together_and_one_carries_on_when_the_other_dies() {
     let config = Config { hosts: hosts.iter().map(remote).collect(), ..Config::default() };
     let said = Arc::new(Said::default());
     let hooks = Hooks { conduct: Some(said.clone()), ..Hooks::default() };
-    let _seats = [world.seat(20, config, hooks), world.seat(21, alone(), Hooks::default())];
+    let _probers = [world.prober(20, config, hooks), world.prober(21, alone(), Hooks::default())];
 
     for legs in [2, 1] {
         said.0.lock().clear();
@@ -109,14 +110,15 @@ async fn two_slow_hosts_pull_together_and_one_carries_on_when_the_other_dies() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_visit_by_way_of_a_first_hop_is_measured_and_pays_the_hop() {
+async fn a_probe_by_way_of_a_first_hop_is_measured_and_pays_the_hop() {
     let world = World::new();
     let far = world.relay(10, true).await;
     let hop = world.relay(11, false).await;
     let relays = vec![Introduction { contact: hop.contact(), exit: false }];
     let first_hops = Some(Invitation { network: world.network.id(), relays, gift: None });
     let config = Config { first_hops, ..alone() };
-    let _seats = [20, 21].map(|seat| world.seat(seat, config.clone(), Hooks::default()).unwrap());
+    let _probers =
+        [20, 21].map(|prober| world.prober(prober, config.clone(), Hooks::default()).unwrap());
 
     world
         .epoch_when(|_, payouts| {
@@ -129,22 +131,22 @@ async fn a_visit_by_way_of_a_first_hop_is_measured_and_pays_the_hop() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_seat_that_is_killed_before_it_reports_gets_its_probes_back_when_it_returns() {
+async fn a_prober_that_is_killed_before_it_reports_gets_its_probes_back_when_it_returns() {
     let world = World::new();
     let _relay = world.relay(10, true).await;
-    let _others = [21, 22].map(|seat| world.seat(seat, alone(), Hooks::default()).unwrap());
+    let _others = [21, 22].map(|prober| world.prober(prober, alone(), Hooks::default()).unwrap());
     world.epoch_when(|rows, _| rows.iter().any(|row| row.capacity_bps.is_some())).await;
     let (paid, mut paying) = tokio::sync::watch::channel(());
     let signed: Observer = Arc::new(move |_, total| {
         paid.send_if_modified(|()| total > ByteCount(50_000));
     });
     let hooks = Hooks { signed: Some(signed), ..Hooks::default() };
-    let seat = world.seat(20, alone(), hooks).unwrap();
+    let prober = world.prober(20, alone(), hooks).unwrap();
     paying.changed().await.unwrap();
-    let channels = seat.wallet().channels().iter().map(|it| it.id).collect::<Vec<_>>();
-    drop(seat);
+    let channels = prober.wallet().channels().iter().map(|it| it.id).collect::<Vec<_>>();
+    drop(prober);
 
-    // The relay has no users, so whatever it is paid is the lost visit's.
+    // The relay has no users, so whatever it is paid is the lost probe's.
     let balance = Mutex::new((ByteCount::ZERO, ByteCount::ZERO));
     let tally = |payouts: &[Payout]| {
         let (paid, returned) = &mut *balance.lock();
@@ -153,7 +155,7 @@ async fn a_seat_that_is_killed_before_it_reports_gets_its_probes_back_when_it_re
         (*paid, *returned)
     };
     world.epoch_when(|_, payouts| tally(payouts).0 > ByteCount::ZERO).await;
-    let _seat = world.seat(20, alone(), Hooks::default()).unwrap();
+    let _prober = world.prober(20, alone(), Hooks::default()).unwrap();
     let even = |(paid, returned)| paid == returned;
     world.epoch_when(|_, payouts| even(tally(payouts))).await;
 
@@ -168,13 +170,17 @@ async fn a_seat_that_is_killed_before_it_reports_gets_its_probes_back_when_it_re
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_relay_is_not_blamed_for_a_visit_that_failed_while_the_seat_was_cut_off() {
-    /// A seat's way to the ledger and its origin. Its first fetch cuts both off for a while.
+async fn a_relay_is_not_blamed_for_a_probe_that_failed_while_the_prober_was_cut_off() {
+    /// A prober's way to the ledger and its origin. Its first fetch cuts both off for a while.
     struct Partition(Direct, OnceLock<Instant>);
     #[async_trait]
     impl Origin for Partition {
-        async fn connect(&self, _: &Tunnel, _: ByteCount) -> Result<Box<dyn Download>, Finding> {
-            Err(self.1.set(Instant::now()).map_or(Finding::Corrupt, |()| Finding::Stalled))
+        async fn connect(
+            &self,
+            _: &Tunnel,
+            _: ByteCount,
+        ) -> Result<Box<dyn Download>, ProbeStatus> {
+            Err(self.1.set(Instant::now()).map_or(ProbeStatus::Corrupt, |()| ProbeStatus::Stalled))
         }
     }
     #[async_trait]
@@ -189,7 +195,7 @@ async fn a_relay_is_not_blamed_for_a_visit_that_failed_while_the_seat_was_cut_of
 
     let world = World::new();
     let _relay = world.relay(10, true).await;
-    let _others = [21, 22].map(|seat| world.seat(seat, alone(), Hooks::default()).unwrap());
+    let _others = [21, 22].map(|prober| world.prober(prober, alone(), Hooks::default()).unwrap());
     let way = Arc::new(Partition(
         Direct::new(world.network.id(), &world.endpoints[0], None),
         OnceLock::new(),
@@ -198,17 +204,17 @@ async fn a_relay_is_not_blamed_for_a_visit_that_failed_while_the_seat_was_cut_of
     let uplink = Uplink::new(world.network.clone(), vec![way.clone()]);
     let hooks = Hooks { origin: Some(way), conduct: Some(said.clone()), signed: None };
     let config = Config { data: world.folder.path().join("20"), ..alone() };
-    let _seat = tollgate_prober::start(&config, key(20), uplink, hooks).unwrap();
+    let _prober = tollgate_prober::start(&config, key(20), uplink, hooks).unwrap();
 
-    let has_said = |finding| said.0.lock().iter().any(|(_, it)| it.finding == finding);
-    world.epoch_when(|_, _| has_said(Finding::Corrupt)).await;
-    assert!(!has_said(Finding::Stalled));
+    let has_said = |status| said.0.lock().iter().any(|(_, it)| it.status == status);
+    world.epoch_when(|_, _| has_said(ProbeStatus::Corrupt)).await;
+    assert!(!has_said(ProbeStatus::Stalled));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_seat_with_no_link_or_no_origin_says_so() {
+async fn a_prober_with_no_link_or_no_origin_says_so() {
     let world = World::new();
-    let start = |config| world.seat(20, config, Hooks::default()).err().unwrap();
+    let start = |config| world.prober(20, config, Hooks::default()).err().unwrap();
     assert!(matches!(start(Config::default()), StartError::NoLink));
     assert!(matches!(start(Config { listen: None, ..alone() }), StartError::NoOrigin));
 }
@@ -218,7 +224,7 @@ async fn a_seat_with_no_link_or_no_origin_says_so() {
 struct Said(Mutex<Vec<(usize, Report)>>, Mutex<Vec<Epoch>>);
 
 impl Conduct for Said {
-    fn before_visit(&self, notice: &Notice) {
+    fn before_probe(&self, notice: &ProbeNotice) {
         self.1.lock().push(notice.epoch);
     }
 
@@ -300,16 +306,16 @@ impl World {
         relay
     }
 
-    fn seat(&self, id: u8, config: Config, hooks: Hooks) -> Result<Prober, StartError> {
+    fn prober(&self, id: u8, config: Config, hooks: Hooks) -> Result<Prober, StartError> {
         let config = Config { data: self.folder.path().join(id.to_string()), ..config };
         tollgate_prober::start(&config, key(id), self.uplink(), hooks)
     }
 
-    fn host(&self, seat: u8) -> Host {
+    fn host(&self, prober: u8) -> Host {
         let Config { network, key: file, .. } = Config::default();
         let MeasurerConfig { sources, origins, files, .. } = MeasurerConfig::default();
         let config = HostConfig { network, key: file, listen: loopback(), sources, origins, files };
-        Host::start(&config, &host_key(&key(seat)), self.network.clone()).unwrap()
+        Host::start(&config, &host_key(&key(prober)), self.network.clone()).unwrap()
     }
 
     /// The rows of the first epoch to settle from now on that is as wanted.
@@ -339,7 +345,7 @@ impl World {
     }
 }
 
-/// A seat that is its own measurer and origin.
+/// A prober that is its own measurer and origin.
 fn alone() -> Config {
     let measurer = MeasurerConfig { link_mbps: 100.0, ..MeasurerConfig::default() };
     Config { listen: Some(loopback()), measurer, ..Config::default() }

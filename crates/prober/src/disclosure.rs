@@ -1,25 +1,25 @@
-//! Channels that a seat has finished with, until the ledger has taken their names.
+//! Channels that a prober has finished with, until the ledger has taken their names.
 //!
-//! A channel that is never named pays its relay like a user's. So a seat's wallet keeps a channel open
+//! A channel that is never named pays its relay like a user's. So a prober's wallet keeps a channel open
 //! until its name is acknowledged, which makes the wallet the record that outlasts a crash: whatever is
-//! open there and belongs to no visit is still to be named.
+//! open there and belongs to no probe is still to be named.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use tollgate_protocol::{
-    ByteCount, ChannelId, Delivery, Epoch, NetworkId, Probe, ProbeChannel, ProberId, Receipt,
-    RelayId, SecretKey, Signed, Transaction,
+    ByteCount, ChannelId, Delivery, Epoch, NetworkId, ProbeChannel, ProbeDisclosure, ProberId,
+    Receipt, RelayId, SecretKey, Signed, Transaction,
 };
 use tollgate_wallet::{Change, Wallet};
 
 /// The channels that are waiting to be named.
 #[derive(Default)]
-pub struct Unnamed(Mutex<BTreeMap<ChannelId, Finished>>);
+pub struct UndisclosedChannels(Mutex<BTreeMap<ChannelId, Finished>>);
 
 /// Some of them, on their way to the ledger.
 #[derive(Default)]
-pub struct Names(Vec<Finished>);
+pub struct Disclosures(Vec<Finished>);
 
 struct Finished {
     key: SecretKey,
@@ -27,7 +27,7 @@ struct Finished {
     delivery: Option<Signed<Delivery>>,
 }
 
-impl Unnamed {
+impl UndisclosedChannels {
     /// Adds a channel on which nothing beyond `total` will be signed, with the relay's statement of
     /// what it sent. The signature must have been checked: a bad one sinks the whole transaction.
     pub fn add(&self, key: SecretKey, total: ByteCount, delivery: Option<Signed<Delivery>>) {
@@ -38,14 +38,14 @@ impl Unnamed {
     }
 
     /// Takes as many as fit in one transaction.
-    pub fn take(&self) -> Names {
+    pub fn take(&self) -> Disclosures {
         let mut waiting = self.0.lock();
         let all = std::iter::from_fn(|| waiting.pop_first()).map(|(_, channel)| channel);
-        Names(all.take(Transaction::MAX_ITEMS).collect())
+        Disclosures(all.take(Transaction::MAX_ITEMS).collect())
     }
 
     /// Keeps for another epoch those that the ledger has not acknowledged.
-    pub fn put_back(&self, names: Names) {
+    pub fn put_back(&self, names: Disclosures) {
         for Finished { key, total, delivery } in names.0 {
             self.add(key, total, delivery);
         }
@@ -67,7 +67,7 @@ impl Unnamed {
     }
 }
 
-impl Names {
+impl Disclosures {
     /// Which channels they are.
     pub fn ids(&self) -> impl Iterator<Item = ChannelId> {
         self.0.iter().map(|finished| finished.key.id())
@@ -78,11 +78,11 @@ impl Names {
         self.0.is_empty()
     }
 
-    /// Each one's word that it is this seat's.
-    pub fn sign(&self, network: NetworkId, seat: ProberId, epoch: Epoch) -> Vec<ProbeChannel> {
+    /// Each one's word that it is this prober's.
+    pub fn sign(&self, network: NetworkId, prober: ProberId, epoch: Epoch) -> Vec<ProbeChannel> {
         let name = |Finished { key, total, delivery }: &Finished| ProbeChannel {
             receipt: *Receipt::sign(network, key, *total),
-            signature: key.sign(network, &Probe { seat, epoch }),
+            signature: key.sign(network, &ProbeDisclosure { prober, epoch }),
             delivery: delivery.clone(),
         };
         self.0.iter().map(name).collect()
