@@ -1,7 +1,7 @@
-//! Room for so many strangers, which none of them can keep from another.
+//! A fair cap on the connections of unauthenticated peers.
 //!
-//! When it is full, the line that has the most in it loses its oldest. So a newcomer always gets in,
-//! and a flood from one place pushes out only itself.
+//! When the cap is reached, the IP prefix with the most connections loses its oldest. So a newcomer
+//! always gets in, and a flood from one prefix pushes out only itself.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,64 +12,64 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tollgate_protocol::IpPrefix;
 
-/// Those who are in. Clones share them.
+/// The open connections. Clones share them.
 #[derive(Clone, Debug)]
 pub struct ConnectionCap {
     capacity: usize,
-    room: Arc<Mutex<Room>>,
+    table: Arc<Mutex<Table>>,
 }
 
-/// One stranger's share of the room, until it is dropped.
+/// One connection's place under the cap, until the permit is dropped.
 #[derive(Debug)]
 pub struct Permit {
-    room: Arc<Mutex<Room>>,
-    line: IpPrefix,
+    table: Arc<Mutex<Table>>,
+    prefix: IpPrefix,
     number: u64,
-    /// Cancelled when it has to make room.
+    /// Cancelled when the connection must close to admit another.
     pub evicted: CancellationToken,
 }
 
 #[derive(Debug, Default)]
-struct Room {
+struct Table {
     arrivals: u64,
     present: usize,
-    lines: BTreeMap<IpPrefix, Spots>,
-    /// The last is the next to go.
+    prefixes: BTreeMap<IpPrefix, Permits>,
+    /// Prefixes by their count, then by the age of their oldest connection. The last is evicted next.
     ranks: BTreeSet<(usize, Reverse<u64>, IpPrefix)>,
 }
 
-type Spots = BTreeMap<u64, CancellationToken>;
+type Permits = BTreeMap<u64, CancellationToken>;
 
 impl ConnectionCap {
-    /// An empty room for so many.
+    /// A cap of `capacity` connections.
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, room: Arc::default() }
+        Self { capacity, table: Arc::default() }
     }
 
-    /// Lets one more in.
+    /// Admits a connection, evicting another if the cap is reached.
     pub fn enter(&self, address: IpAddr) -> Permit {
-        let mut room = self.room.lock();
-        if room.present >= self.capacity
-            && let Some(&(_, Reverse(oldest), line)) = room.ranks.last()
+        let mut table = self.table.lock();
+        if table.present >= self.capacity
+            && let Some(&(_, Reverse(oldest), prefix)) = table.ranks.last()
         {
-            room.change(line, |spots| spots.remove(&oldest).inspect(|it| it.cancel()));
+            table.change(prefix, |permits| permits.remove(&oldest).inspect(|token| token.cancel()));
         }
-        room.arrivals += 1;
-        let line = IpPrefix::of(address);
-        let number = room.arrivals;
+        table.arrivals += 1;
+        let prefix = IpPrefix::of(address);
+        let number = table.arrivals;
         let evicted = CancellationToken::new();
-        room.change(line, |spots| spots.insert(number, evicted.clone()));
-        Permit { room: self.room.clone(), line, number, evicted }
+        table.change(prefix, |permits| permits.insert(number, evicted.clone()));
+        Permit { table: self.table.clone(), prefix, number, evicted }
     }
 
-    /// How many are in.
+    /// How many connections hold a permit.
     pub fn present(&self) -> usize {
-        self.room.lock().present
+        self.table.lock().present
     }
 }
 
 impl Permit {
-    /// Keeps the spot for as long as some work takes. If it is evicted first, the work is dropped.
+    /// Keeps the permit for as long as some work takes. If it is evicted first, the work is dropped.
     pub async fn during<T>(self, work: impl Future<Output = T>) -> Option<T> {
         self.evicted.run_until_cancelled(work).await
     }
@@ -77,23 +77,25 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        self.room.lock().change(self.line, |spots| spots.remove(&self.number));
+        self.table.lock().change(self.prefix, |permits| permits.remove(&self.number));
     }
 }
 
-impl Room {
-    fn change<T>(&mut self, line: IpPrefix, change: impl FnOnce(&mut Spots) -> T) {
-        let rank = |spots: &Spots| Some((spots.len(), Reverse(*spots.first_key_value()?.0), line));
-        let mut spots = self.lines.remove(&line).unwrap_or_default();
-        if let Some(before) = rank(&spots) {
+impl Table {
+    fn change<T>(&mut self, prefix: IpPrefix, change: impl FnOnce(&mut Permits) -> T) {
+        let rank = |permits: &Permits| {
+            Some((permits.len(), Reverse(*permits.first_key_value()?.0), prefix))
+        };
+        let mut permits = self.prefixes.remove(&prefix).unwrap_or_default();
+        if let Some(before) = rank(&permits) {
             self.ranks.remove(&before);
         }
-        self.present -= spots.len();
-        change(&mut spots);
-        self.present += spots.len();
-        if let Some(after) = rank(&spots) {
+        self.present -= permits.len();
+        change(&mut permits);
+        self.present += permits.len();
+        if let Some(after) = rank(&permits) {
             self.ranks.insert(after);
-            self.lines.insert(line, spots);
+            self.prefixes.insert(prefix, permits);
         }
     }
 }
@@ -103,15 +105,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_flood_from_one_line_pushes_out_only_itself_and_leaves_nothing_behind() {
-        let crowd = ConnectionCap::new(100);
-        let user = crowd.enter([192, 0, 2, 1].into());
-        let flood: Vec<_> = (0..200).map(|_| crowd.enter([192, 0, 2, 66].into())).collect();
-        let gone: Vec<_> = flood.iter().map(|spot| spot.evicted.is_cancelled()).collect();
+    fn a_flood_from_one_prefix_pushes_out_only_itself_and_leaves_nothing_behind() {
+        let cap = ConnectionCap::new(100);
+        let user = cap.enter([192, 0, 2, 1].into());
+        let flood: Vec<_> = (0..200).map(|_| cap.enter([192, 0, 2, 66].into())).collect();
+        let gone: Vec<_> = flood.iter().map(|permit| permit.evicted.is_cancelled()).collect();
         assert_eq!(gone, [vec![true; 101], vec![false; 99]].concat());
-        assert!(crowd.present() == 100 && !user.evicted.is_cancelled());
+        assert!(cap.present() == 100 && !user.evicted.is_cancelled());
         drop((user, flood));
-        let room = crowd.room.lock();
-        assert_eq!((room.present, room.lines.len(), room.ranks.len()), (0, 0, 0));
+        let table = cap.table.lock();
+        assert_eq!((table.present, table.prefixes.len(), table.ranks.len()), (0, 0, 0));
     }
 }

@@ -1,8 +1,8 @@
-//! Holds strangers' connections to an allowance of the processor's time.
+//! Limits the CPU time of unauthenticated peers' connections, by IP prefix.
 //!
 //! Refusing a request costs nearly as much as answering it, and pings, handshakes and pages are never
 //! refused at all. So nothing here knows what a connection says. It is charged the time that its
-//! tasks really take, and is dropped once its line has had its [allowance](Limit).
+//! tasks really take, and is dropped once its prefix has had its [allowance](Limit).
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -20,7 +20,7 @@ use tollgate_protocol::IpPrefix;
 
 use crate::rate::Limit;
 
-/// What a connection draws from its line at once, in nanoseconds. Accepting it costs as much.
+/// What a connection draws from its prefix at once, in nanoseconds. Accepting it costs as much.
 const ADVANCE_NS: i64 = 100_000;
 
 thread_local! {
@@ -28,7 +28,7 @@ thread_local! {
     static CHARGED_NS: Cell<i64> = const { Cell::new(0) };
 }
 
-/// Every line's allowance, in microseconds of one core.
+/// Every prefix's allowance, in microseconds of one core.
 pub struct CpuLimit {
     limit: Limit<IpPrefix>,
     opened: Instant,
@@ -40,48 +40,48 @@ pub struct CpuAccount(Arc<Account>);
 
 struct Account {
     cpu_limit: Arc<CpuLimit>,
-    line: IpPrefix,
+    prefix: IpPrefix,
     balance_ns: AtomicI64,
     over: CancellationToken,
 }
 
-/// A reader that fails once its visit is over. One turn of a task may read megabytes, so it is
+/// A reader that fails once its account is closed. One poll of a task may read megabytes, so it is
 /// charged as it goes. It must be read only within [`CpuAccount::run`].
 pub struct ChargedReader<R>(pub CpuAccount, pub R);
 
 impl CpuLimit {
-    /// With so many microseconds a second for each line, and for all together.
+    /// With so many microseconds a second for each prefix, and for all together.
     pub fn new(each_us_per_s: u32, all_us_per_s: u32) -> Arc<Self> {
         Arc::new(Self { limit: Limit::new(each_us_per_s, all_us_per_s), opened: Instant::now() })
     }
 
-    /// Lets a connection in on its line's allowance, if any is left.
-    pub fn enter(self: &Arc<Self>, line: IpPrefix) -> Option<CpuAccount> {
+    /// Lets a connection in on its prefix's allowance, if any is left.
+    pub fn enter(self: &Arc<Self>, prefix: IpPrefix) -> Option<CpuAccount> {
         let advance_us = ADVANCE_NS as usize / 1000;
-        let allowed = self.limit.allows(line, advance_us, self.opened.elapsed());
-        allowed.then(|| self.enter_prepaid(line, Duration::ZERO))
+        let allowed = self.limit.allows(prefix, advance_us, self.opened.elapsed());
+        allowed.then(|| self.enter_prepaid(prefix, Duration::ZERO))
     }
 
     /// Lets in a connection that has paid for so much time of its own.
-    pub fn enter_prepaid(self: &Arc<Self>, line: IpPrefix, time: Duration) -> CpuAccount {
+    pub fn enter_prepaid(self: &Arc<Self>, prefix: IpPrefix, time: Duration) -> CpuAccount {
         let cpu_limit = self.clone();
         let balance_ns = nanoseconds(time).into();
         CpuAccount(Arc::new(Account {
             cpu_limit,
-            line,
+            prefix,
             balance_ns,
             over: CancellationToken::new(),
         }))
     }
 
-    /// Whether a line has used most of its allowance, so that a connection on it might not last.
-    pub fn is_strained(&self, line: IpPrefix) -> bool {
-        self.limit.is_strained(line, self.opened.elapsed())
+    /// Whether a prefix has used most of its allowance, so that a connection on it might not last.
+    pub fn is_strained(&self, prefix: IpPrefix) -> bool {
+        self.limit.is_strained(prefix, self.opened.elapsed())
     }
 }
 
 impl CpuAccount {
-    /// Runs one of the connection's tasks, and charges for it, until it ends or the visit is over.
+    /// Runs one of the connection's tasks, and charges for it, until it ends or the account is closed.
     pub async fn run<T>(&self, task: impl Future<Output = T>) -> Option<T> {
         self.run_while(|| true, task).await
     }
@@ -107,17 +107,17 @@ impl CpuAccount {
         self.0.over.run_until_cancelled(timed).await
     }
 
-    /// Charges for work that is done on another thread. False if that ends the visit.
+    /// Charges for work that is done on another thread. False if that closes the account.
     pub fn charge(&self, work: Duration) -> bool {
         self.charge_ns(nanoseconds(work))
     }
 
-    /// Ends it, and all its tasks.
+    /// Closes the account, and ends all its tasks.
     pub fn end(&self) {
         self.0.over.cancel();
     }
 
-    /// Whether it ran out of time, or was ended.
+    /// Whether the account ran out of time, or was closed.
     pub fn is_over(&self) -> bool {
         self.0.over.is_cancelled()
     }
@@ -128,16 +128,16 @@ impl CpuAccount {
     }
 
     fn charge_ns(&self, work_ns: i64) -> bool {
-        let Account { cpu_limit, line, balance_ns, over } = &*self.0;
+        let Account { cpu_limit, prefix, balance_ns, over } = &*self.0;
         if balance_ns.fetch_sub(work_ns, Relaxed) < work_ns {
             let drawn_ns = ADVANCE_NS - balance_ns.swap(ADVANCE_NS, Relaxed);
             let limit = &cpu_limit.limit;
             let now = cpu_limit.opened.elapsed();
-            if !limit.is_open(*line, now) {
+            if !limit.is_open(*prefix, now) {
                 over.cancel();
             }
-            // Even what it cannot pay is owed, or one long turn on each new connection would be free.
-            limit.charge(*line, drawn_ns.max(0) as usize / 1000, now);
+            // Even what it cannot pay is owed, or one long poll on each new connection would be free.
+            limit.charge(*prefix, drawn_ns.max(0) as usize / 1000, now);
         }
         !over.is_cancelled()
     }
@@ -150,7 +150,10 @@ impl<R: AsyncRead + Unpin> AsyncRead for ChargedReader<R> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         ready!(Pin::new(&mut self.1).poll_read(cx, buffer))?;
-        Poll::Ready(self.0.charge_thread().then_some(()).ok_or(io::ErrorKind::QuotaExceeded.into()))
+        if !self.0.charge_thread() {
+            return Poll::Ready(Err(io::ErrorKind::QuotaExceeded.into()));
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -178,7 +181,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_line_that_has_had_its_time_gets_only_what_it_pays_for_and_others_lose_nothing() {
+    async fn a_prefix_that_has_had_its_time_gets_only_what_it_pays_for_and_others_lose_nothing() {
         let cpu_limit = CpuLimit::new(1, 1_000_000);
         let [greedy, other] = [1, 2].map(|last| IpPrefix::of([192, 0, 2, last].into()));
         let mut free_ms = 0;

@@ -9,5 +9,7 @@ use tollgate_protocol::SecretKey;
 pub fn spare_address() -> SocketAddr {
     let [a, b, c, ..] = SecretKey::generate().seed();
     let any = SocketAddr::from(([127, a | 1, b, c % 250 + 1], 0));
-    TcpListener::bind(any).and_then(|it| it.local_addr()).expect("loopback has a free port")
+    TcpListener::bind(any)
+        .and_then(|listener| listener.local_addr())
+        .expect("loopback has a free port")
 }

@@ -27,15 +27,18 @@ const USAGE: &str = "usage: freeload NETWORK_FILE SECONDS ADDRESSES ITEMS blurt|
 #[tokio::main(worker_threads = 2)]
 async fn main() {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
-    let number = |place: usize| arguments.get(place).and_then(|it| it.parse().ok()).expect(USAGE);
+    let number = |place: usize| {
+        arguments.get(place).and_then(|argument| argument.parse().ok()).expect(USAGE)
+    };
     let [seconds, addresses, items]: [u32; 3] = [1, 2, 3].map(number);
     let manner = arguments.get(4).expect(USAGE).as_str();
     let items = items as usize;
     let (network, endpoints) =
         tollgate_config::load_network(Path::new(&arguments[0])).expect(USAGE);
-    let source = |line| Ipv4Addr::from_bits(Ipv4Addr::new(127, 9, 0, 1).to_bits() + line).into();
+    let source =
+        |prefix| Ipv4Addr::from_bits(Ipv4Addr::new(127, 9, 0, 1).to_bits() + prefix).into();
     let pairs: Vec<(Endpoint, IpAddr)> = (0..addresses)
-        .flat_map(|line| endpoints.iter().map(move |it| (it.clone(), source(line))))
+        .flat_map(|prefix| endpoints.iter().map(move |endpoint| (endpoint.clone(), source(prefix))))
         .collect();
     let ends = Instant::now() + Duration::from_secs(seconds.into());
     let mut flooders = JoinSet::new();

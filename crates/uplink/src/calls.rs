@@ -134,7 +134,7 @@ impl Uplink {
     pub async fn epoch(&self, epoch: Epoch) -> Result<EpochSummary, CallError> {
         self.ask(&Request::Epoch(epoch), |response| {
             let Response::Epoch(summary) = response else { return None };
-            summary.verify(self.network()).ok().filter(|it| it.epoch == epoch).cloned()
+            summary.verify(self.network()).ok().filter(|summary| summary.epoch == epoch).cloned()
         })
         .await
     }
@@ -203,7 +203,7 @@ impl Uplink {
         expected: Option<RoutedPrefix>,
     ) -> Result<Certified<RoutedPrefix>, CallError> {
         // Each validator signs only what it sees for itself, so they are all asked at once.
-        self.with_patience(std::time::Duration::ZERO)
+        self.with_hedge_delay(std::time::Duration::ZERO)
             .ask(&Request::IpPrefix, |response| {
                 let Response::IpPrefix(_, prefix) = response else { return None };
                 let named = *prefix.verify(self.network()).ok()?;
@@ -233,11 +233,11 @@ impl Uplink {
         let mut found = Vec::<Descriptor>::new();
         for response in self.ask_all(&Request::Locate(locate)).await? {
             let Response::Listings(listings) = response else { continue };
-            let checked = listings.iter().filter_map(|it| it.verify(self.network()).ok());
+            let checked = listings.iter().filter_map(|listing| listing.verify(self.network()).ok());
             found.extend(checked.map(|(descriptor, _)| descriptor.clone()));
         }
-        found.sort_by_key(|it| (it.contact.relay, std::cmp::Reverse(it.serial)));
-        found.dedup_by_key(|it| it.contact.relay);
+        found.sort_by_key(|listing| (listing.contact.relay, std::cmp::Reverse(listing.serial)));
+        found.dedup_by_key(|listing| listing.contact.relay);
         Ok(found)
     }
 

@@ -1,6 +1,6 @@
 //! The route straight to one validator, over [TLS](crate::tls).
 //!
-//! A validator hangs up on a line that takes too much of its time, and this node may share one with
+//! A validator hangs up on an IP prefix that takes too much of its time, and this node may share one with
 //! a flooder. So when a connection breaks, the request is sent once more, on a connection that
 //! offers to solve a [`Challenge`]. Every request may be repeated. Claims then get a connection of their
 //! own, in case the flooder is one of this relay's users.
@@ -37,7 +37,7 @@ use crate::{Route, tls, work};
 pub struct Direct {
     url: String,
     client: Client<Connector, Full<Bytes>>,
-    aside: Client<Connector, Full<Bytes>>,
+    claims_client: Client<Connector, Full<Bytes>>,
     broken: Broken,
 }
 
@@ -60,7 +60,7 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 impl Direct {
     /// After a partition, TCP alone would wait out a retransmission timer that has grown to minutes.
-    const SILENCE: Duration = Duration::from_secs(5);
+    const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
     /// The route to a validator's API, from `source` if this machine has several addresses.
     pub fn new(network: NetworkId, validator: &Endpoint, source: Option<IpAddr>) -> Self {
@@ -73,21 +73,21 @@ impl Direct {
                 .timer(TokioTimer::new())
                 .pool_timer(TokioTimer::new())
                 .http2_only(true)
-                .http2_keep_alive_interval(Self::SILENCE)
-                .http2_keep_alive_timeout(Self::SILENCE)
+                .http2_keep_alive_interval(Self::IDLE_TIMEOUT)
+                .http2_keep_alive_timeout(Self::IDLE_TIMEOUT)
                 .build(connector.clone())
         };
         Self {
             url: format!("https://{}{}", validator.api, rpc::PATH),
             client: client(),
-            aside: client(),
+            claims_client: client(),
             broken,
         }
     }
 
     async fn post(&self, body: Bytes) -> Result<Bytes, Failure> {
-        let is_aside = rpc::is_claims(&body) && self.broken.lately();
-        let client = if is_aside { &self.aside } else { &self.client };
+        let is_separate = rpc::is_claims(&body) && self.broken.lately();
+        let client = if is_separate { &self.claims_client } else { &self.client };
         let request = hyper::Request::post(&self.url).body(Full::new(body))?;
         let body = client.request(request).await?.into_body();
         Ok(Limited::new(body, rpc::MAX_RESPONSE_BYTES).collect().await?.to_bytes())
@@ -104,7 +104,7 @@ impl Route for Direct {
                 self.broken.record();
             }
             // A validator that kept silent is not waited for twice.
-            if self.broken.is_since(began) && began.elapsed() < Self::SILENCE {
+            if self.broken.is_since(began) && began.elapsed() < Self::IDLE_TIMEOUT {
                 reply = self.post(request).await;
             }
         }
@@ -117,7 +117,7 @@ impl Route for Direct {
 
 impl Broken {
     /// An offer costs a round trip, and a second connection costs the validator a file.
-    const WARY_FOR: Duration = Duration::from_secs(60);
+    const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
     fn record(&self) {
         *self.0.lock() = Some(Instant::now());
@@ -128,7 +128,7 @@ impl Broken {
     }
 
     fn lately(&self) -> bool {
-        self.0.lock().is_some_and(|at| at.elapsed() < Self::WARY_FOR)
+        self.0.lock().is_some_and(|at| at.elapsed() < Self::REMEMBERED_FOR)
     }
 }
 
@@ -144,7 +144,8 @@ impl Service<Uri> for Connector {
     fn call(&mut self, _: Uri) -> Self::Future {
         let Self { api, source, tls, broken } = self.clone();
         Box::pin(async move {
-            let mut stream = timeout(Direct::SILENCE, net::connect_to_host(&api, source)).await??;
+            let mut stream =
+                timeout(Direct::IDLE_TIMEOUT, net::connect_to_host(&api, source)).await??;
             // On an overloaded relay this shares the link with users' connections, which use BBR and
             // ignore loss. Under CUBIC it would get a few packets a second, for claims and all users'
             // requests together.
@@ -152,7 +153,7 @@ impl Service<Uri> for Connector {
             if broken.lately() {
                 offer_work(&mut stream).await?;
             }
-            let handshake = timeout(Direct::SILENCE, tls.connect(tls::server_name(), stream));
+            let handshake = timeout(Direct::IDLE_TIMEOUT, tls.connect(tls::server_name(), stream));
             let stream = handshake.await?.inspect_err(|_| broken.record())?;
             Ok(TokioIo::new(Encrypted(stream)))
         })
@@ -197,7 +198,7 @@ impl AsyncWrite for Encrypted {
 async fn offer_work(stream: &mut TcpStream) -> Result<(), Failure> {
     let mut challenge = [0; Challenge::BYTES];
     stream.write_u8(Challenge::ASK).await?;
-    timeout(Direct::SILENCE, stream.read_exact(&mut challenge)).await??;
+    timeout(Direct::IDLE_TIMEOUT, stream.read_exact(&mut challenge)).await??;
     let challenge: Challenge = borsh::from_slice(&challenge)?;
     if challenge.hashes > Challenge::CONNECTION_HASHES {
         return Err(RpcError::WorkRequired(challenge).into());

@@ -2,9 +2,9 @@
 //!
 //! An [`Uplink`] asks over any number of [`Route`]s: straight to validators, or through relays.
 //! It trusts none of them. Every answer is checked against the network's key and against the
-//! question, and a route that lies, fails or dawdles only costs the time to try the next.
+//! question, and a route that lies, fails or is slow only costs the time to try the next.
 //!
-//! One call ends when each route has had its say, or soon after nearly all have said no. Every request
+//! One call ends when each route has answered, or soon after nearly all have said no. Every request
 //! is safe to repeat, so callers that must get through call again, pausing with [`Backoff`].
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]

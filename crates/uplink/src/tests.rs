@@ -76,7 +76,8 @@ impl Validator {
                     |(_, blinded)| authority.mint(NoteRequest { denomination: sizes[0], blinded });
                 let mut signed: Vec<_> = notes.into_iter().map(mint).map(Some).collect();
                 if let Self::Evasive = self {
-                    signed[0] = signed[0].map(|it| BlindSignature { denomination: sizes[1], ..it });
+                    signed[0] = signed[0]
+                        .map(|signature| BlindSignature { denomination: sizes[1], ..signature });
                     signed.pop();
                 }
                 Response::Minted(signed)

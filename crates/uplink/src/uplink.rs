@@ -1,4 +1,5 @@
-//! Asking until someone gives an answer that checks out.
+//! Hedged requests (Dean and Barroso, "The Tail at Scale", 2013): one route is asked, and each time
+//! the hedge delay passes another is asked as well, until an answer verifies.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -27,33 +28,33 @@ pub trait Route: Send + Sync + 'static {
 /// Verified access to the ledger. Clones share their routes and what they have learnt.
 #[derive(Clone)]
 pub struct Uplink {
-    shared: Arc<Shared>,
-    patience: Duration,
+    inner: Arc<Inner>,
+    hedge_delay: Duration,
 }
 
-struct Shared {
+struct Inner {
     network: Network,
     routes: Mutex<Arc<[Arc<dyn Route>]>>,
     /// Where the next call starts: the route that last answered, wrapping around.
-    favourite: AtomicUsize,
+    preferred: AtomicUsize,
     clock: Mutex<Option<LedgerClock>>,
 }
 
 impl Uplink {
     /// A few round trips and a block or two.
-    const PATIENCE: Duration = Duration::from_millis(1500);
+    const HEDGE_DELAY: Duration = Duration::from_millis(1500);
     /// A validator's longest wait, and time for a large answer.
-    const GIVE_UP: Duration = Duration::from_millis(rpc::WAIT_MS + 20_000);
+    const TIMEOUT: Duration = Duration::from_millis(rpc::WAIT_MS + 20_000);
 
     /// For routes that were not ready, while another keeps silent.
-    const ASK_AGAIN: Duration = Duration::from_secs(1);
+    const RETRY_DELAY: Duration = Duration::from_secs(1);
 
     /// An uplink over these routes. It starts with one at random, to spread the load.
     pub fn new(network: Network, routes: Vec<Arc<dyn Route>>) -> Self {
-        let favourite = AtomicUsize::new(tollgate_runtime::random::<u16>().into());
+        let preferred = AtomicUsize::new(tollgate_runtime::random::<u16>().into());
         let routes = Mutex::new(routes.into());
-        let shared = Shared { network, routes, favourite, clock: Mutex::new(None) };
-        Self { shared: Arc::new(shared), patience: Self::PATIENCE }
+        let inner = Inner { network, routes, preferred, clock: Mutex::new(None) };
+        Self { inner: Arc::new(inner), hedge_delay: Self::HEDGE_DELAY }
     }
 
     /// An uplink straight to these validators, from `source` if this machine has several addresses.
@@ -64,38 +65,38 @@ impl Uplink {
     }
 
     /// The same uplink, giving each route this long before it asks the next as well.
-    pub fn with_patience(&self, patience: Duration) -> Self {
-        Self { shared: self.shared.clone(), patience }
+    pub fn with_hedge_delay(&self, hedge_delay: Duration) -> Self {
+        Self { inner: self.inner.clone(), hedge_delay }
     }
 
     /// Replaces the routes. Calls under way keep the old ones.
     pub fn set_routes(&self, routes: Vec<Arc<dyn Route>>) {
-        *self.shared.routes.lock() = routes.into();
+        *self.inner.routes.lock() = routes.into();
     }
 
     /// Replaces the routes with some that are listed best first.
     pub fn set_ranked_routes(&self, routes: Vec<Arc<dyn Route>>) {
         self.set_routes(routes);
-        self.shared.favourite.store(0, Relaxed);
+        self.inner.preferred.store(0, Relaxed);
     }
 
     /// The network that answers are checked against.
     pub fn network(&self) -> &Network {
-        &self.shared.network
+        &self.inner.network
     }
 
     /// The newest checkpoint that any call has seen.
     pub fn latest(&self) -> Option<Checkpoint> {
-        self.shared.clock.lock().map(|clock| clock.latest)
+        self.inner.clock.lock().map(|clock| clock.latest)
     }
 
     /// The ledger's time now, a little behind if anything, once any call has seen a checkpoint.
     pub fn now(&self) -> Option<Timestamp> {
-        self.shared.clock.lock().map(|clock| clock.now())
+        self.inner.clock.lock().map(|clock| clock.now())
     }
 
     /// Asks one route after another until `accept` takes a response. A slow route is not dropped
-    /// when the next is asked, so impatience never makes a call slower. It does any proof of
+    /// when the next is asked, so hedging never makes a call slower. It does any proof of
     /// work that a validator asks for.
     pub async fn ask<T>(
         &self,
@@ -116,7 +117,7 @@ impl Uplink {
             .await
     }
 
-    /// Like [`Self::ask`], but it begins `skip` routes after the favourite.
+    /// Like [`Self::ask`], but it begins `skip` routes after the preferred one.
     async fn ask_after<T>(
         &self,
         skip: usize,
@@ -126,58 +127,58 @@ impl Uplink {
         // Claims are large, and when two validators are slow with them it is because all are busy.
         let is_claims = matches!(request.transaction(), Some(Transaction::Claims(_)));
         let growth = if is_claims { 2 } else { 1 };
-        let mut patience = self.patience;
+        let mut hedge_delay = self.hedge_delay;
         let request = Bytes::from(rpc::encode(request));
         let routes = self.routes();
-        let first = self.shared.favourite.load(Relaxed) + skip;
-        let mut untried = (first..first + routes.len()).map(|place| place % routes.len());
-        let ask = |place: usize| {
-            let reply = exchange(&*routes[place], request.clone());
-            async move { (place, reply.await) }
+        let first = self.inner.preferred.load(Relaxed) + skip;
+        let mut untried = (first..first + routes.len()).map(|index| index % routes.len());
+        let ask = |index: usize| {
+            let reply = exchange(&*routes[index], request.clone());
+            async move { (index, reply.await) }
         };
         let mut asked = FuturesUnordered::new();
         let mut asked_again = FuturesUnordered::new();
         let mut failure = CallError::Unanswered(RpcError::Unreachable);
         let mut unready = Vec::new();
         let mut denials = 0;
-        let mut last_call = None;
+        let mut deadline = None;
         loop {
             asked.extend(untried.next().map(ask));
-            let (place, reply) = tokio::select! {
+            let (index, reply) = tokio::select! {
                 biased;
                 Some(next) = asked_again.next() => next,
                 next = asked.next() => match next {
                     Some(next) => next,
                     None => return Err(failure),
                 },
-                () = tokio::time::sleep(patience), if untried.len() > 0 => {
-                    patience = patience.saturating_mul(growth);
+                () = tokio::time::sleep(hedge_delay), if untried.len() > 0 => {
+                    hedge_delay = hedge_delay.saturating_mul(growth);
                     continue;
                 }
-                () = tokio::time::sleep_until(last_call.unwrap_or_else(Instant::now)), if last_call.is_some() && untried.len() == 0 => {
+                () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() && untried.len() == 0 => {
                     return Err(failure);
                 }
                 // One silent route must not decide how late the others' recovery is noticed.
-                () = tokio::time::sleep(Self::ASK_AGAIN), if untried.len() == 0 && !unready.is_empty() => {
+                () = tokio::time::sleep(Self::RETRY_DELAY), if untried.len() == 0 && !unready.is_empty() => {
                     asked_again.extend(unready.drain(..).map(ask));
                     continue;
                 }
             };
-            if reply.as_ref().is_err_and(may_pass) {
-                unready.push(place);
+            if reply.as_ref().is_err_and(is_transient) {
+                unready.push(index);
             }
             if reply.as_ref().is_err_and(is_denial) {
                 denials += 1;
                 // When nearly all say no, a route that keeps silent is not worth its full time.
                 if 3 * denials > 2 * routes.len() {
-                    last_call = Some(Instant::now() + self.patience.max(Self::ASK_AGAIN));
+                    deadline = Some(Instant::now() + self.hedge_delay.max(Self::RETRY_DELAY));
                 }
             }
             match reply.and_then(|response| accept(response).ok_or(CallError::Forged)) {
                 Ok(answer) => {
                     // A user who skips must not get to choose where this node's own calls go.
                     if skip == 0 {
-                        self.shared.favourite.store(place, Relaxed);
+                        self.inner.preferred.store(index, Relaxed);
                     }
                     return Ok(answer);
                 }
@@ -190,7 +191,7 @@ impl Uplink {
     }
 
     /// Asks every route at once, for when one honest answer must not be hidden by a faster lie.
-    /// Once one has responded, the others get twice the usual patience.
+    /// Once one has responded, the others get twice the hedge delay.
     pub async fn ask_all(&self, request: &Request) -> Result<Vec<Response>, CallError> {
         let request = Bytes::from(rpc::encode(request));
         let routes = self.routes();
@@ -205,7 +206,7 @@ impl Uplink {
                 None => return Err(failure),
             }
         };
-        let deadline = Instant::now() + 2 * self.patience;
+        let deadline = Instant::now() + 2 * self.hedge_delay;
         while let Ok(Some(reply)) = tokio::time::timeout_at(deadline, asked.next()).await {
             responses.extend(reply);
         }
@@ -214,26 +215,26 @@ impl Uplink {
 
     /// Takes note of a checkpoint that the caller has verified.
     pub fn observe(&self, checkpoint: Checkpoint) {
-        let mut clock = self.shared.clock.lock();
+        let mut clock = self.inner.clock.lock();
         clock.get_or_insert_with(|| LedgerClock::new(checkpoint)).observe(checkpoint);
     }
 
     /// Whether every other clone is gone.
     pub(crate) fn is_last(&self) -> bool {
-        Arc::strong_count(&self.shared) == 1
+        Arc::strong_count(&self.inner) == 1
     }
 
     pub(crate) fn prefer_another_route(&self) {
-        self.shared.favourite.fetch_add(1, Relaxed);
+        self.inner.preferred.fetch_add(1, Relaxed);
     }
 
     fn routes(&self) -> Arc<[Arc<dyn Route>]> {
-        self.shared.routes.lock().clone()
+        self.inner.routes.lock().clone()
     }
 }
 
 /// Whether the same route may well answer a moment later.
-fn may_pass(error: &CallError) -> bool {
+fn is_transient(error: &CallError) -> bool {
     use RpcError::{CatchingUp, NotYet, Unreachable};
     matches!(error, CallError::Unanswered(Unreachable | CatchingUp | NotYet))
 }
@@ -246,7 +247,7 @@ fn is_denial(error: &CallError) -> bool {
 
 pub(crate) async fn exchange(route: &dyn Route, request: Bytes) -> Result<Response, CallError> {
     let send = |request| async {
-        let reply = tokio::time::timeout(Uplink::GIVE_UP, route.exchange(request)).await;
+        let reply = tokio::time::timeout(Uplink::TIMEOUT, route.exchange(request)).await;
         reply.unwrap_or(Err(RpcError::Unreachable))
     };
     let reply = work::send_and_pay(request, send).await?;

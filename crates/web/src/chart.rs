@@ -58,7 +58,7 @@ pub fn chart(labels: &[String], series: &[Series], unit: impl Fn(u64) -> String)
                                 @let tip = html! { title { (label) ": " (one.name) " " (unit(value)) } };
                                 @if one.is_line {
                                     @let (x, y) = (left(column), 100.0 - height(value));
-                                    @let from = column.checked_sub(1).and_then(|it| one.at(it));
+                                    @let from = column.checked_sub(1).and_then(|previous| one.at(previous));
                                     @let from = from.map_or(y, |value| 100.0 - height(value));
                                     path d=(format!("M{x} {from:.2}V{y:.2}h1")) { (tip) }
                                 } @else {

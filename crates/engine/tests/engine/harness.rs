@@ -99,7 +99,7 @@ impl Harness {
         identities: impl IntoIterator<Item = usize>,
     ) -> Vec<ValidatorId> {
         let mut validators: Vec<_> =
-            identities.into_iter().map(|it| self.identities[it].id()).collect();
+            identities.into_iter().map(|index| self.identities[index].id()).collect();
         validators.sort();
         let order = Order::Nominate { serial, validators: validators.clone() };
         self.world.record.lock().waiting.insert(order);
@@ -132,7 +132,10 @@ impl Harness {
 
     fn honest(&self) -> impl Iterator<Item = &Actor> {
         let is_on = |actor: &&Actor| actor.machine.status().is_some();
-        self.actors.iter().filter(is_on).filter(|it| self.simulation.is_honest(it.machine.id()))
+        self.actors
+            .iter()
+            .filter(is_on)
+            .filter(|actor| self.simulation.is_honest(actor.machine.id()))
     }
 }
 

@@ -27,7 +27,7 @@ fn network_faults(seed: u64) -> (Tale, String) {
         let mut harness = Harness::new(&simulation, founders);
         let liar = || Some(Arc::new(Liar(simulation.clone())) as _).filter(|_| has_liar);
         harness.enter(0, liar());
-        (1..founders + usize::from(changes_committee)).for_each(|it| harness.enter(it, None));
+        (1..founders + usize::from(changes_committee)).for_each(|index| harness.enter(index, None));
         if has_liar {
             harness.enter(0, liar());
         }

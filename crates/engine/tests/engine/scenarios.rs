@@ -40,8 +40,10 @@ async fn mints(harness: &Harness, asker: usize) {
     let minted = engine.mint(Denomination::all().map(request).collect(), PAID.into());
     let signed =
         harness.simulation.host().within(seconds(10), minted).await.expect("notes in time");
-    let notes =
-        signed.expect("points").into_iter().map(|it| blinded_note(it.denomination).unblind(&it));
+    let notes = signed
+        .expect("points")
+        .into_iter()
+        .map(|signed| blinded_note(signed.denomination).unblind(&signed));
     let notes: Vec<_> = notes.collect::<Result<_, _>>().expect("points");
     assert_eq!(Note::verify_all(network, &notes), [true; Denomination::COUNT]);
 }
@@ -282,7 +284,8 @@ fn a_nominee_is_given_no_confidential_signature_and_not_even_its_parts() {
         }
 
         fn incoming(&self, topic: Topic, _: ValidatorId, body: &Bytes) -> bool {
-            let names_it = topic == Topic::Signing && body.windows(32).any(|it| it == self.0.0);
+            let names_it =
+                topic == Topic::Signing && body.windows(32).any(|window| window == self.0.0);
             self.1.fetch_add(usize::from(names_it), Relaxed);
             true
         }
@@ -343,7 +346,7 @@ fn the_log_slows_down_instead_of_stopping_when_every_disk_and_link_is_slow() {
         harness
             .machines(0..4)
             .iter()
-            .for_each(|it| it.disk().set_sync_time(Duration::from_millis(400)));
+            .for_each(|machine| machine.disk().set_sync_time(Duration::from_millis(400)));
         simulation.wait(seconds(60)).await;
         let blocks: usize = harness.blocks_in(seconds(120)).await.values().sum();
         assert!(blocks >= 15, "{blocks} blocks in two minutes");
@@ -356,7 +359,7 @@ fn disks_that_all_turn_very_slow_stop_the_log_for_under_twenty_seconds() {
         simulation.set_network_faults(far_apart(140));
         simulation.wait(seconds(10)).await;
         let slow = Duration::from_millis(600);
-        harness.machines(0..4).iter().for_each(|it| it.disk().set_sync_time(slow));
+        harness.machines(0..4).iter().for_each(|machine| machine.disk().set_sync_time(slow));
         simulation.wait(seconds(5)).await;
         let blocks: usize = harness.blocks_in(seconds(20)).await.values().sum();
         assert!(blocks > 0);

@@ -156,14 +156,15 @@ async fn besiege(port: SocketAddr, calls: Arc<AtomicUsize>) {
             held.extend(socket.connect(port).await);
             calls.fetch_add(1, Relaxed);
         }
-        held.retain(|call| call.try_read(&mut [0]).is_err_and(|it| it.kind() == WouldBlock));
+        held.retain(|call| call.try_read(&mut [0]).is_err_and(|error| error.kind() == WouldBlock));
         held.truncate(SIEGE_CALLS);
         tokio::time::sleep(Duration::from_millis(2)).await;
     }
 }
 
 fn files(folder: &Path) -> Vec<PathBuf> {
-    let entries = std::fs::read_dir(folder).expect("a folder").map(|it| it.expect("a file").path());
+    let entries =
+        std::fs::read_dir(folder).expect("a folder").map(|entry| entry.expect("a file").path());
     let mut all: Vec<_> =
         entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect();
     all.sort();

@@ -166,7 +166,7 @@ async fn relay(
     // A relay has a connection to its validator long before an epoch ends.
     retry(|| uplink.tip()).await?;
     tokio::time::sleep_until(release).await;
-    let impatient = uplink.with_patience(tollgate_relay::CLAIM_HEDGE_DELAY);
+    let impatient = uplink.with_hedge_delay(tollgate_relay::CLAIM_HEDGE_DELAY);
     let mut id = None;
     let mut last = Epoch(0);
     let mut refusals = 0;
@@ -182,7 +182,7 @@ async fn relay(
     let id = id.context("claims were answered as something else")?;
     let acknowledged = Instant::now();
     let patient =
-        uplink.with_patience(Duration::from_millis(uplink.network().params().grace_ms + 700));
+        uplink.with_hedge_delay(Duration::from_millis(uplink.network().params().grace_ms + 700));
     retry(|| patient.payout(last, id)).await?;
     Ok(RelayOutcome { acknowledged, paid: Instant::now(), epoch: last, refused: refusals })
 }

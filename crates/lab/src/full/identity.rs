@@ -176,7 +176,7 @@ impl Identity {
     async fn submit(self: &Arc<Self>, world: &Arc<World>, claims: &Claims) {
         let signed =
             Transaction::Claims(Signed::new(world.network.id(), &self.key, claims.clone()));
-        let uplink = self.uplink.with_patience(CLAIM_HEDGE_DELAY);
+        let uplink = self.uplink.with_hedge_delay(CLAIM_HEDGE_DELAY);
         let answer = timeout(CLAIM_TIMEOUT, uplink.submit(signed)).await;
         let Ok(Ok(Answer { result: TxResult::Saved { epoch, refused, .. }, .. })) = answer else {
             sleep(Duration::from_millis(rand::random_range(200..600))).await;
@@ -203,7 +203,7 @@ impl Identity {
     async fn collect(self: Arc<Self>, world: Arc<World>) {
         let PayoutPolling { first_delay: pause, hedge_delay: timeout, .. } =
             PayoutPolling::new(&world.setup.params);
-        let uplink = self.uplink.with_patience(timeout);
+        let uplink = self.uplink.with_hedge_delay(timeout);
         let mut ended = world.ended.subscribe();
         for epoch in (world.ledger_time().epoch.0..).map(Epoch) {
             ended.wait_for(|&ended| ended > epoch.0).await.map(drop).ok();

@@ -53,7 +53,7 @@ impl Claimer {
 
     async fn submit(&self, claims: Claims) {
         let signed = Signed::new(self.uplink.network().id(), &self.key, claims.clone());
-        let uplink = self.uplink.with_patience(CLAIM_HEDGE_DELAY);
+        let uplink = self.uplink.with_hedge_delay(CLAIM_HEDGE_DELAY);
         let answer = timeout(CLAIM_TIMEOUT, uplink.submit(Transaction::Claims(signed))).await;
         let Ok(Ok(Answer { result: TxResult::Saved { epoch, refused, total }, .. })) = answer
         else {

@@ -71,7 +71,7 @@ impl Payouts {
     pub async fn run(self) {
         self.update_limits();
         let polling = PayoutPolling::new(self.uplink.network().params());
-        let uplink = self.uplink.with_patience(polling.hedge_delay);
+        let uplink = self.uplink.with_hedge_delay(polling.hedge_delay);
         loop {
             let epoch = self.next_ended(polling.first_delay).await;
             let (payout, summary) = self.fetch(&uplink, epoch).await;
