@@ -46,7 +46,7 @@ pub struct Config {
     pub unpaid_cpu_ms_per_s: u16,
     /// How long open streams may take to finish when the relay is stopped.
     pub drain_seconds: u64,
-    /// A file to show strangers as the home page of an ordinary web server.
+    /// A file to show unauthenticated peers as the home page of an ordinary web server.
     pub decoy_page: Option<PathBuf>,
     /// Where it will connect.
     pub exit: ExitConfig,
@@ -93,8 +93,8 @@ impl Config {
         let probe_bits = u128::from(quota_gb) * 8_000_000_000 / 10;
         let probed_ms =
             MONTH_MS * u128::from(params.probe_budget_ms()) / u128::from(params.epoch_ms);
-        let most = u64::try_from(probe_bits * 1_000 / probed_ms.max(1)).unwrap_or(u64::MAX);
-        self.claim().min(Rate(most))
+        let highest = u64::try_from(probe_bits * 1_000 / probed_ms.max(1)).unwrap_or(u64::MAX);
+        self.claim().min(Rate(highest))
     }
 
     /// The speed that its operator says it has.
@@ -108,7 +108,7 @@ impl Config {
     }
 
     /// The first setting that makes no sense, if there is one.
-    pub fn flaw(&self) -> Option<&'static str> {
+    pub fn validation_error(&self) -> Option<&'static str> {
         const SLOWEST: Rate = Rate(100_000);
         let rules = [
             (

@@ -22,9 +22,10 @@ pub struct BadHours;
 impl Hours {
     /// Whether this time of day is inside the span.
     pub fn contains(&self, time: Time) -> bool {
-        match self.from < self.until {
-            true => self.from <= time && time < self.until,
-            false => self.from <= time || time < self.until,
+        if self.from < self.until {
+            self.from <= time && time < self.until
+        } else {
+            self.from <= time || time < self.until
         }
     }
 }
@@ -37,7 +38,7 @@ impl FromStr for Hours {
         let (from, until) = text.split_once('-').ok_or(BadHours)?;
         let from = time(from)?;
         let until = time(until)?;
-        (from != until).then_some(Self { from, until }).ok_or(BadHours)
+        if from == until { Err(BadHours) } else { Ok(Self { from, until }) }
     }
 }
 

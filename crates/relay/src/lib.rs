@@ -4,7 +4,8 @@
 //! - `sessions` holds the state machine of `tollgate_session::relay`, which meters them and checks channels.
 //! - `schedule` shares the link among them, so that a busy relay is still measured fairly.
 //! - `settle` keeps receipts until they are acknowledged, and verifies payouts.
-//! - `reachability` finds a way in through NAT, `registration` registers and announces it, and `maintenance` is its routine.
+//! - `reachability` gets users through NAT, `registration` bonds the stake and announces the address,
+//!   and `maintenance` has the periodic jobs.
 //!
 //! `docs/relay.md` describes the whole. Nothing here logs or stores a user's address or destination.
 

@@ -1,4 +1,4 @@
-//! A relay's routine: counting traffic, keeping its hours, writing its disk, and hearing the ledger.
+//! A relay's periodic jobs: counting traffic, keeping its hours, writing its disk, and following the ledger.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -41,7 +41,7 @@ const ARCHIVE_EVERY: Duration = Duration::from_secs(60);
 /// The relay's speed in each of the last few seconds.
 pub(crate) type Traffic = Arc<Mutex<VecDeque<Rate>>>;
 
-/// Counts each second's traffic, and starts or ends a rest.
+/// Counts each second's traffic, and drains the relay outside its hours or over its quota.
 pub(crate) async fn enforce_hours_and_quota(
     config: Arc<Config>,
     earnings: Arc<Earnings>,
@@ -50,7 +50,7 @@ pub(crate) async fn enforce_hours_and_quota(
 ) {
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut resting_since = None;
+    let mut draining_since = None;
     let mut carried = earnings.count_carried();
     loop {
         ticks.tick().await;
@@ -62,13 +62,13 @@ pub(crate) async fn enforce_hours_and_quota(
         traffic.push_back(Rate((carried - before).0.saturating_mul(8)));
         drop(traffic);
 
-        let rest = due_rest(&config, earnings.accounts.lock().carried_this_month());
-        resting_since = rest.map(|_| resting_since.unwrap_or_else(Instant::now));
+        let reason = drain_reason(&config, earnings.accounts.lock().carried_this_month());
+        draining_since = reason.map(|_| draining_since.unwrap_or_else(Instant::now));
         let drain = Duration::from_secs(config.drain_seconds);
-        let is_shut = resting_since.is_some_and(|since| since.elapsed() >= drain);
+        let is_shut = draining_since.is_some_and(|since| since.elapsed() >= drain);
         status::change(&status, |status| {
             if status.drain_reason != Some(DrainReason::Stopping) {
-                status.drain_reason = rest;
+                status.drain_reason = reason;
                 status.is_shut = is_shut;
             }
         });
@@ -160,7 +160,7 @@ pub(crate) async fn follow_ledger(
     }
 }
 
-fn due_rest(config: &Config, used: ByteCount) -> Option<DrainReason> {
+fn drain_reason(config: &Config, used: ByteCount) -> Option<DrainReason> {
     let quota = config.monthly_quota_gb.map(|gb| ByteCount(gb.saturating_mul(1_000_000_000)));
     if quota.is_some_and(|quota| used >= quota) {
         return Some(DrainReason::QuotaUsed);

@@ -26,7 +26,8 @@ pub struct Overview {
     /// Whether users can find it.
     pub listed: bool,
     /// How they get to it, once that is known.
-    pub reach: Option<Reachability>,
+    #[serde(rename = "reach")]
+    pub reachability: Option<Reachability>,
     /// Whether it is an exit.
     pub exit: bool,
     /// What its operator should know, gravest first.
@@ -42,7 +43,8 @@ pub struct Overview {
     /// Connections that have shown a channel.
     pub clients: usize,
     /// Connections that have not.
-    pub guests: usize,
+    #[serde(alias = "guests")]
+    pub unpaid_connections: usize,
     /// Open streams.
     pub streams: usize,
     /// Channels with receipts that the ledger has yet to acknowledge.
@@ -91,7 +93,8 @@ impl Overview {
         let status = *relay.status.borrow();
         let (statement, latest, month_bytes, unsaved_channels) = relay.sessions.with(|sessions| {
             let accounts = relay.earnings.accounts.lock();
-            let statement = accounts.statement(sessions.claims.unsaved().map(|it| it.bytes).sum());
+            let statement =
+                accounts.statement(sessions.claims.unsaved().map(|claim| claim.bytes).sum());
             let latest = accounts.epochs().back().cloned();
             (statement, latest, accounts.carried_this_month(), sessions.claims.unsaved().len())
         });
@@ -100,7 +103,7 @@ impl Overview {
             id: relay.id,
             epoch: status.has_heard_ledger.then(|| ledger_time(&relay.uplink).epoch),
             listed: registration.is_listed,
-            reach: registration.reach,
+            reachability: registration.reachability,
             exit: relay.is_exit,
             notices: Vec::new(),
             claim_bps: *relay.claim.borrow(),
@@ -108,7 +111,7 @@ impl Overview {
             score_bps: latest.as_ref().and_then(|record| record.payout?.capacity_bps),
             traffic_bps: relay.traffic.lock().iter().copied().collect(),
             clients: relay.admission.clients(),
-            guests: relay.admission.guests(),
+            unpaid_connections: relay.admission.unpaid(),
             streams: relay.pipes.open_streams(),
             unsaved_channels,
             month_bytes,
@@ -118,21 +121,23 @@ impl Overview {
         };
         if status.has_heard_ledger && !status.is_ledger_reachable {
             let advice = "Users are still served, and their receipts are kept until it is back.";
-            overview.note(true, "The ledger is not answering.", advice);
-        } else if let Some(obstacle) = &registration.obstacle {
-            overview.note(true, obstacle, obstacle.remedy());
+            overview.add_notice(true, "The ledger is not answering.", advice);
+        } else if let Some(error) = &registration.error {
+            overview.add_notice(true, error, error.remedy());
         }
-        if let Some(rest) = status.drain_reason {
-            overview.note(
+        if let Some(reason) = status.drain_reason {
+            overview.add_notice(
                 false,
-                format!("The relay is resting: {rest}."),
+                format!("The relay is resting: {reason}."),
                 "It takes no new users.",
             );
         }
-        if let Some((reach, advice)) = registration.reach.and_then(|it| Some((it, it.advice()?))) {
-            overview.note(false, format!("Users reach the relay {reach}."), advice);
+        if let Some(reachability) = registration.reachability
+            && let Some(advice) = reachability.advice()
+        {
+            overview.add_notice(false, format!("Users reach the relay {reachability}."), advice);
         }
-        overview.note_score();
+        overview.add_score_notice();
         overview
     }
 
@@ -145,8 +150,9 @@ impl Overview {
         }
     }
 
-    fn note_score(&mut self) {
-        let Some(measured) = self.latest.as_ref().and_then(|it| it.measurement.clone()) else {
+    fn add_score_notice(&mut self) {
+        let Some(measured) = self.latest.as_ref().and_then(|record| record.measurement.clone())
+        else {
             return;
         };
         let what = match measured.capacity_bps {
@@ -156,10 +162,10 @@ impl Overview {
             }
             Some(_) => return,
         };
-        self.note(false, what, format!("{} {}", measured.explanation(), measured.remedy()));
+        self.add_notice(false, what, format!("{} {}", measured.explanation(), measured.remedy()));
     }
 
-    fn note(&mut self, is_fault: bool, what: impl ToString, advice: impl ToString) {
+    fn add_notice(&mut self, is_fault: bool, what: impl ToString, advice: impl ToString) {
         self.notices.push(Notice { is_fault, what: what.to_string(), advice: advice.to_string() });
     }
 }

@@ -22,16 +22,16 @@ use crate::{Config, Reachability};
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Registration {
     pub contact: Option<Contact>,
-    pub reach: Option<Reachability>,
+    pub reachability: Option<Reachability>,
     pub account: Option<AccountState>,
-    pub obstacle: Option<Obstacle>,
+    pub error: Option<RegistrationError>,
     /// Validators have its address.
     pub is_listed: bool,
 }
 
-/// What keeps a relay from being found by users.
+/// What keeps a relay from being listed, and so from being found by users.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum Obstacle {
+pub(crate) enum RegistrationError {
     #[error("No validator has answered: {0}.")]
     NoLedger(String),
     #[error("The relay's stake is {needed}, and its account has {available}.")]
@@ -40,16 +40,16 @@ pub(crate) enum Obstacle {
     Refused(Refusal),
     #[error("`public_address` is not {0}, where the validators see this machine.")]
     WrongAddress(IpAddr),
-    #[error("Nobody can connect to port {0}, and no other relay would pass calls on.")]
-    NoWayIn(u16),
+    #[error("Nobody can connect to port {0}, and no other relay would be a rendezvous.")]
+    Unreachable(u16),
 }
 
-impl Obstacle {
+impl RegistrationError {
     /// What the operator can do about it.
     pub fn remedy(&self) -> &'static str {
         match self {
             Self::WrongAddress(_) => "Correct it, or remove it and let the relay find its address.",
-            Self::NoWayIn(_) => {
+            Self::Unreachable(_) => {
                 "Turn on UPnP in your router; or forward that TCP port to this machine, open it in \
                  the firewall, and set `public_address`."
             }
@@ -64,7 +64,7 @@ impl Obstacle {
     }
 }
 
-impl From<CallError> for Obstacle {
+impl From<CallError> for RegistrationError {
     fn from(error: CallError) -> Self {
         match error {
             CallError::Refused(Refusal::InsufficientFunds { needed, available }) => {
@@ -87,28 +87,34 @@ pub(crate) async fn run(
     // A validator that has lost the directory gets it back within this time.
     let epoch = Duration::from_millis(host.uplink.network().params().epoch_ms);
     let pause = (epoch / 4).min(Duration::from_secs(120));
-    let mut registrar =
-        Registrar { host, registration, listening, registered: None, recorded: None, door: None };
+    let mut registrar = Registrar {
+        host,
+        registration,
+        listening,
+        registered: None,
+        recorded: None,
+        ingress: None,
+    };
     let mut backoff = Backoff::default();
     loop {
         let _ = status.wait_for(|status| status.drain_reason.is_none()).await;
         let claimed = *claim.borrow();
-        let obstacle = registrar.renew(claimed).await.err();
-        let is_done = obstacle.is_none();
+        let error = registrar.renew(claimed).await.err();
+        let is_done = error.is_none();
         registrar.registration.send_modify(|registration| {
-            if let Some(new) = obstacle.as_ref().filter(|_| registration.obstacle != obstacle) {
+            if let Some(new) = error.as_ref().filter(|_| registration.error != error) {
                 tracing::warn!("{new} {}", new.remedy());
             }
-            (registration.obstacle, registration.is_listed) =
-                (obstacle, registration.is_listed || is_done);
+            registration.error = error;
+            registration.is_listed |= is_done;
         });
-        match &mut registrar.door {
-            Some(door) if is_done => {
+        match &mut registrar.ingress {
+            Some(ingress) if is_done => {
                 backoff = Backoff::default();
                 tokio::select! {
                     () = sleep(pause.mul_f32(tollgate_runtime::random_range(0.7..1.0))) => {}
                     _ = claim.changed() => {}
-                    () = door.closed() => {}
+                    () = ingress.closed() => {}
                 }
             }
             _ => backoff.pause().await,
@@ -116,21 +122,23 @@ pub(crate) async fn run(
     }
 }
 
-/// The line that most validators see this machine on. One alone could name any.
-pub(crate) async fn line(
+/// The IP prefix that most validators see this machine on. One alone could name any.
+pub(crate) async fn observed_prefix(
     uplink: &Uplink,
     config: &Config,
 ) -> Result<(IpPrefix, Certified<RoutedPrefix>), CallError> {
-    let mut votes = HashMap::new();
+    let mut counts = HashMap::new();
     for response in uplink.ask_all(&Request::IpPrefix).await? {
-        let Response::IpPrefix(line, certificate) = response else { continue };
-        if certificate.verify(uplink.network()) == Ok(&line.routed()) {
-            votes.entry(line).or_insert((0, certificate)).0 += 1;
+        let Response::IpPrefix(ip_prefix, certificate) = response else { continue };
+        if certificate.verify(uplink.network()) == Ok(&ip_prefix.routed()) {
+            counts.entry(ip_prefix).or_insert((0, certificate)).0 += 1;
         }
     }
     let stated = config.public_address.map(|address| IpPrefix::of(address.ip()));
-    let best = votes.into_iter().max_by_key(|(line, (votes, _))| (Some(*line) == stated, *votes));
-    best.map(|(line, (_, certificate))| (line, certificate)).ok_or(CallError::Forged)
+    let best = counts
+        .into_iter()
+        .max_by_key(|(ip_prefix, (count, _))| (Some(*ip_prefix) == stated, *count));
+    best.map(|(ip_prefix, (_, certificate))| (ip_prefix, certificate)).ok_or(CallError::Forged)
 }
 
 struct Registrar {
@@ -140,16 +148,16 @@ struct Registrar {
     registered: Option<(Rate, AddressTag)>,
     /// The public address that is on disk.
     recorded: Option<IpPrefix>,
-    door: Option<Ingress>,
+    ingress: Option<Ingress>,
 }
 
 impl Registrar {
-    async fn renew(&mut self, claim: Rate) -> Result<(), Obstacle> {
+    async fn renew(&mut self, claim: Rate) -> Result<(), RegistrationError> {
         let Host { uplink, config, key, .. } = &self.host;
-        let (line, certificate) = line(uplink, config).await?;
-        if self.recorded != Some(line) {
-            match crate::carry::record_public_address(&config.data, line) {
-                Ok(()) => self.recorded = Some(line),
+        let (ip_prefix, certificate) = observed_prefix(uplink, config).await?;
+        if self.recorded != Some(ip_prefix) {
+            match crate::carry::record_public_address(&config.data, ip_prefix) {
+                Ok(()) => self.recorded = Some(ip_prefix),
                 Err(error) => tracing::warn!(%error, "the relay's public address was not saved"),
             }
         }
@@ -158,15 +166,15 @@ impl Registrar {
             self.register(entry.0, entry.1).await?;
             self.registered = Some(entry);
         }
-        let door = match &mut self.door {
-            Some(door) if door.still_serves(line) => door,
-            old => old.insert(Ingress::open(&self.host, self.listening, line).await?),
+        let ingress = match &mut self.ingress {
+            Some(ingress) if ingress.still_serves(ip_prefix) => ingress,
+            old => old.insert(Ingress::open(&self.host, self.listening, ip_prefix).await?),
         };
-        let contact = door.contact.clone();
-        let reach = door.reach;
+        let contact = ingress.contact.clone();
+        let reachability = ingress.reachability;
         self.registration.send_modify(|registration| {
-            if registration.reach.replace(reach) != Some(reach) {
-                tracing::info!("users reach the relay {reach}");
+            if registration.reachability.replace(reachability) != Some(reachability) {
+                tracing::info!("users reach the relay {reachability}");
             }
             registration.contact = Some(contact.clone());
         });
@@ -177,7 +185,7 @@ impl Registrar {
         Ok(())
     }
 
-    /// Repeating this does no harm: the order names the whole bond, not an addition to it.
+    /// Repeating this does no harm: the transaction names the whole bond, not an addition to it.
     async fn register(&self, claim: Rate, tag: AddressTag) -> Result<(), CallError> {
         let Host { uplink, key, .. } = &self.host;
         let account = uplink.account(key.id()).await?;
@@ -189,8 +197,8 @@ impl Registrar {
         if available < stake {
             return Err(Refusal::InsufficientFunds { needed: stake, available }.into());
         }
-        let order = uplink.sign_order(key, Action::Relay { stake, claim, tag }).await?;
-        if let TxResult::Accounts(mut accounts) = uplink.submit(order).await?.result {
+        let transaction = uplink.sign_order(key, Action::Relay { stake, claim, tag }).await?;
+        if let TxResult::Accounts(mut accounts) = uplink.submit(transaction).await?.result {
             self.registration.send_modify(|registration| registration.account = accounts.pop());
         }
         tracing::info!(%claim, %stake, "registered");

@@ -41,7 +41,7 @@ pub type PayoutObserver = Arc<dyn Fn(&SettledEpoch) + Send + Sync>;
 /// Told of each receipt. It must be quick.
 pub type ReceiptObserver = Arc<dyn Fn(&Receipt) + Send + Sync>;
 
-/// Replacements for a relay's usual hooks, for programs that embed it.
+/// Replacements for a relay's usual parts, for programs that embed it.
 #[derive(Clone, Default)]
 pub struct RelayHooks {
     /// While this is set, it tells clients that its link is congested, whatever the link does.
@@ -80,12 +80,13 @@ pub fn start_with(
     uplink: Uplink,
     hooks: RelayHooks,
 ) -> Result<Relay, StartError> {
-    if let Some(flaw) = config.flaw() {
-        return Err(StartError::Config(flaw));
+    if let Some(error) = config.validation_error() {
+        return Err(StartError::Config(error));
     }
     let listener = tollgate_web::listen(config.listen)?;
     let api = config.api.map(tollgate_web::listen).transpose()?;
-    let address = listener.local_addr().map_err(|it| ListenError::Other(config.listen, it))?;
+    let address =
+        listener.local_addr().map_err(|error| ListenError::Other(config.listen, error))?;
     let api_address = api.as_ref().and_then(|api| api.local_addr().ok());
     let (store, unsaved, archive) = Store::open(&config.data)?;
     if let Some(checkpoint) = archive.checkpoint {
@@ -224,7 +225,8 @@ impl Relay {
 
     /// Waits until it is registered, and validators have its contact.
     pub async fn listed(&self) -> Contact {
-        let _ = self.sources.registration.clone().wait_for(|it| it.is_listed).await;
+        let _ =
+            self.sources.registration.clone().wait_for(|registration| registration.is_listed).await;
         self.contact()
     }
 
@@ -253,7 +255,7 @@ impl Relay {
     pub async fn stop(self) -> Result<(), FileError> {
         let Sources { sessions, admission, earnings, .. } = &*self.sources;
         status::change(&self.status, |status| status.drain_reason = Some(DrainReason::Stopping));
-        // Claimed at once as well, in case whoever is stopping the relay loses patience.
+        // Claimed at once as well, in case whoever is stopping the relay does not wait.
         sessions.with(|sessions| sessions.claims.flush());
         let _ = timeout(self.drain, self.drained()).await;
         status::change(&self.status, |status| status.is_shut = true);
@@ -321,7 +323,7 @@ fn assemble_server(
         decoy: Decoy::new(key, home),
         control,
         pipes: Arc::new(Pipes::new(dial, status.subscribe(), earnings.carried.clone())),
-        meeting: Rendezvous::new(
+        rendezvous: Rendezvous::new(
             config.clone(),
             uplink.clone(),
             ledger.clone(),
@@ -344,11 +346,11 @@ fn assemble_server(
     }))
 }
 
-async fn wait_until(patience: Duration, is_done: impl Fn() -> bool) -> bool {
+async fn wait_until(longest: Duration, is_done: impl Fn() -> bool) -> bool {
     let wait = async {
         while !is_done() {
             sleep(Duration::from_millis(20)).await;
         }
     };
-    timeout(patience, wait).await.is_ok()
+    timeout(longest, wait).await.is_ok()
 }

@@ -56,7 +56,7 @@ impl SessionTable {
     }
 }
 
-/// A connection's streams that are waiting for credit or a turn, in the order in which they began to.
+/// A connection's streams that are waiting for credit or a quantum, in the order in which they began to.
 #[derive(Default)]
 pub(crate) struct WaitList(Mutex<Vec<Waker>>);
 

@@ -1,6 +1,6 @@
-//! Who is connected, and who makes room when there are too many.
+//! Admission control: counts connections, and evicts one when there are too many.
 //!
-//! Guests have not shown a channel. They are a [`ConnectionCap`], in which a flood from one place pushes out
+//! Unpaid connections have not shown a channel. They are a [`ConnectionCap`], in which a flood from one IP prefix pushes out
 //! only itself. Clients have paid an opening fee. When they fill the relay, the one that has been
 //! idle longest gives way.
 
@@ -17,24 +17,24 @@ use tollgate_limit::connections::{ConnectionCap, Permit};
 #[derive(Debug)]
 pub(crate) struct Admission {
     max_clients: usize,
-    guests: ConnectionCap,
-    rooms: Mutex<Rooms>,
+    unpaid: ConnectionCap,
+    table: Mutex<Table>,
 }
 
 #[derive(Debug, Default)]
-struct Rooms {
+struct Table {
     arrivals: u64,
-    /// When each last paid.
+    /// When each client last paid, by the number of its slot.
     clients: HashMap<u64, (Instant, CancellationToken)>,
 }
 
-/// One connection's place, until it is dropped.
+/// One connection's slot, until it is dropped.
 #[derive(Debug)]
 pub(crate) struct Slot {
     admission: Arc<Admission>,
     number: u64,
-    /// Until it is a client.
-    spot: Mutex<Option<Permit>>,
+    /// Held until the connection has attached a channel.
+    unpaid_permit: Mutex<Option<Permit>>,
     /// Cancelled when it has to make room.
     pub evicted: CancellationToken,
 }
@@ -45,55 +45,63 @@ impl Admission {
     const IDLE: Duration = Duration::from_secs(30);
 
     pub fn new(max_clients: usize) -> Self {
-        Self { max_clients, guests: ConnectionCap::new(Self::MAX_UNPAID), rooms: Mutex::default() }
+        Self { max_clients, unpaid: ConnectionCap::new(Self::MAX_UNPAID), table: Mutex::default() }
     }
 
     pub fn enter(self: &Arc<Self>, address: IpAddr) -> Slot {
-        let spot = self.guests.enter(address);
-        let mut rooms = self.rooms.lock();
-        rooms.arrivals += 1;
-        let number = rooms.arrivals;
-        let evicted = spot.evicted.clone();
-        Slot { admission: self.clone(), number, spot: Mutex::new(Some(spot)), evicted }
+        let unpaid_permit = self.unpaid.enter(address);
+        let mut table = self.table.lock();
+        table.arrivals += 1;
+        let number = table.arrivals;
+        let evicted = unpaid_permit.evicted.clone();
+        Slot {
+            admission: self.clone(),
+            number,
+            unpaid_permit: Mutex::new(Some(unpaid_permit)),
+            evicted,
+        }
     }
 
     pub fn clients(&self) -> usize {
-        self.rooms.lock().clients.len()
+        self.table.lock().clients.len()
     }
 
-    pub fn guests(&self) -> usize {
-        self.guests.present()
+    pub fn unpaid(&self) -> usize {
+        self.unpaid.present()
     }
 }
 
 impl Slot {
-    /// Whether this is, or could become, a client's place. An idle one may be evicted for it.
+    /// Whether this is, or could become, a client's slot. An idle one may be evicted for it.
     pub fn make_room(&self, now: Instant) -> bool {
-        let clients = &mut self.admission.rooms.lock().clients;
+        let clients = &mut self.admission.table.lock().clients;
         if clients.len() < self.admission.max_clients || clients.contains_key(&self.number) {
             return true;
         }
         let idlest = clients.iter().map(|(number, (paid, _))| (*paid, *number)).min();
         let idlest = idlest.filter(|(paid, _)| now >= *paid + Admission::IDLE);
-        let evicted = idlest.and_then(|(_, number)| clients.remove(&number));
-        evicted.inspect(|(_, evicted)| evicted.cancel()).is_some()
+        let Some((_, evicted)) = idlest.and_then(|(_, number)| clients.remove(&number)) else {
+            return false;
+        };
+        evicted.cancel();
+        true
     }
 
     pub fn is_unpaid(&self) -> bool {
-        self.spot.lock().is_some()
+        self.unpaid_permit.lock().is_some()
     }
 
     /// It has attached a channel, or paid.
     pub fn mark_paying(&self, now: Instant) {
-        self.spot.lock().take();
-        let mut rooms = self.admission.rooms.lock();
-        rooms.clients.entry(self.number).or_insert_with(|| (now, self.evicted.clone())).0 = now;
+        self.unpaid_permit.lock().take();
+        let mut table = self.admission.table.lock();
+        table.clients.entry(self.number).or_insert_with(|| (now, self.evicted.clone())).0 = now;
     }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        self.admission.rooms.lock().clients.remove(&self.number);
+        self.admission.table.lock().clients.remove(&self.number);
     }
 }
 

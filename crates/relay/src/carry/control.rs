@@ -31,13 +31,13 @@ use crate::{PayingClient, ReceiptObserver};
 /// How long a client waits while its channel is looked up. The answer is still used if it is later.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(1500);
 /// What a client's messages may cost the relay, in signature checks.
-const CHECKS_A_SECOND: f64 = 50.0;
-const CHECKS_AT_ONCE: f64 = 400.0;
-const CHECKS_A_PAIRING: f64 = 25.0;
-/// What a bad offer costs a guest's IP prefix.
-const PAIRING: Duration = Duration::from_micros(1200);
+const CHECKS_PER_SECOND: f64 = 50.0;
+const CHECKS_BURST: f64 = 400.0;
+const CHECKS_PER_PAIRING: f64 = 25.0;
+/// What a bad offer costs the IP prefix of an unpaid connection.
+const PAIRING_CPU_TIME: Duration = Duration::from_micros(1200);
 /// Each of these that a client pays for earns it another check.
-const BYTES_A_CHECK: f64 = 2048.0;
+const BYTES_PER_CHECK: f64 = 2048.0;
 
 /// Serves control streams.
 pub(crate) struct Control {
@@ -55,8 +55,8 @@ pub(crate) struct Control {
 impl Control {
     /// Serves one stream until its session is over.
     pub(super) async fn serve(&self, peer: &Peer, receive: RecvStream, send: SendStream<Bytes>) {
-        let checks = Bucket::full(CHECKS_A_SECOND, CHECKS_AT_ONCE, peer.age());
-        let mut driver = Driver { control: self, peer, send, checks, has_waited_in_vain: false };
+        let checks = Bucket::full(CHECKS_PER_SECOND, CHECKS_BURST, peer.age());
+        let mut driver = Driver { control: self, peer, send, checks, has_lookup_timed_out: false };
         driver.run(receive).await;
     }
 
@@ -76,7 +76,7 @@ struct Driver<'a> {
     send: SendStream<Bytes>,
     checks: Bucket,
     /// A lookup has timed out. Receipts and pings wait behind each, so no other is waited for.
-    has_waited_in_vain: bool,
+    has_lookup_timed_out: bool,
 }
 
 impl Driver<'_> {
@@ -100,7 +100,7 @@ impl Driver<'_> {
             let chunk = tokio::select! {
                 biased;
                 chunk = receive.data() => chunk?.ok()?,
-                () = meter.news() => continue,
+                () = meter.has_output() => continue,
                 Ok(()) = status.changed() => continue,
                 () = &mut alarm => continue,
             };
@@ -166,15 +166,15 @@ impl Driver<'_> {
     }
 
     async fn attach(&mut self, offer: Box<Attach>) {
-        self.checks.charge(CHECKS_A_PAIRING);
+        self.checks.charge(CHECKS_PER_PAIRING);
         let checked = self.check(offer).await;
-        let Peer { meter, place, address, .. } = self.peer;
+        let Peer { meter, slot, address, .. } = self.peer;
         let time = ledger_time(&self.control.uplink);
         let now = Instant::now();
         let offer = checked.as_ref().map_err(|rejection| *rejection);
         let attached = meter.with(|sessions, id| sessions.handle_attach(id, offer, time, now));
         if let (Ok(credentials), Some(is_new)) = (offer, attached) {
-            place.mark_paying(now);
+            slot.mark_paying(now);
             let client = PayingClient {
                 channel: credentials.terms().id,
                 deposit: credentials.terms().deposit,
@@ -198,11 +198,11 @@ impl Driver<'_> {
         }
         if self.peer.meter.with(|sessions, _| sessions.is_in_doubt(&credentials)) {
             let lookup = lookups.tasks.spawn(lookups.clone().look_up(credentials.terms()));
-            if status.borrow().is_ledger_reachable && !self.has_waited_in_vain {
-                self.has_waited_in_vain = timeout(LOOKUP_TIMEOUT, lookup).await.is_err();
+            if status.borrow().is_ledger_reachable && !self.has_lookup_timed_out {
+                self.has_lookup_timed_out = timeout(LOOKUP_TIMEOUT, lookup).await.is_err();
             }
         }
-        if self.peer.place.make_room(Instant::now()) {
+        if self.peer.slot.make_room(Instant::now()) {
             Ok(credentials)
         } else {
             Err(Rejection::Full)
@@ -213,13 +213,13 @@ impl Driver<'_> {
         let network = self.control.uplink.network().clone();
         let relay = self.control.key.id();
         let binding = self.peer.binding;
-        let guest = self.peer.place.is_unpaid().then(|| self.peer.visit.clone());
+        let unpaid = self.peer.slot.is_unpaid().then(|| self.peer.visit.clone());
         let permit = self.control.pairings.clone().acquire_owned().await.ok()?;
         let check = move || {
             let checked = Credentials::check(&offer, &network, relay, binding);
             // Charged on this thread, since hanging up early must not make it free.
-            if let Some(guest) = guest.filter(|_| checked.is_err()) {
-                guest.charge(PAIRING);
+            if let Some(unpaid) = unpaid.filter(|_| checked.is_err()) {
+                unpaid.charge(PAIRING_CPU_TIME);
             }
             drop(permit);
             checked
@@ -228,7 +228,7 @@ impl Driver<'_> {
     }
 
     fn pay(&mut self, Payment { receipts, taken }: Payment) {
-        let Peer { meter, place, .. } = self.peer;
+        let Peer { meter, slot, .. } = self.peer;
         let time = ledger_time(&self.control.uplink);
         for receipt in receipts {
             let Ok(receipt) = receipt.verify(self.control.uplink.network().id()) else {
@@ -240,8 +240,8 @@ impl Driver<'_> {
                     if let Some(observe) = &self.control.on_receipt {
                         observe(&receipt);
                     }
-                    self.checks.charge(-(more.0 as f64) / BYTES_A_CHECK);
-                    place.mark_paying(Instant::now());
+                    self.checks.charge(-(more.0 as f64) / BYTES_PER_CHECK);
+                    slot.mark_paying(Instant::now());
                 }
                 Ok(None) => {}
                 Err(_) => return,

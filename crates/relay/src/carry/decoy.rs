@@ -1,4 +1,4 @@
-//! What a stranger finds: a web server with one dull page.
+//! What an unauthenticated peer finds: a web server with one dull page.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -55,7 +55,7 @@ impl Decoy {
         let _ = server.serve_connection(TokioIo::new(stream), service).await;
     }
 
-    /// Answers an HTTP/2 request that did not knock.
+    /// Answers an HTTP/2 request that lacks the relay's secret.
     pub fn serve_http2<Body>(&self, request: &Request<Body>, respond: &mut SendResponse<Bytes>) {
         let (head, body) = self.answer(request).into_parts();
         let is_bare = request.method() == Method::HEAD;

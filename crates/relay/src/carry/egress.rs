@@ -98,23 +98,26 @@ impl Internet {
         if let Ok(address) = host.parse() {
             return Ok(vec![SocketAddr::new(address, port)]);
         }
-        let turn = self.lookups.clone().try_acquire_owned().map_err(|_| Denial::Busy)?;
+        let permit = self.lookups.clone().try_acquire_owned().map_err(|_| Denial::Busy)?;
         let name = host.to_owned();
-        let found =
-            tollgate_runtime::spawn_blocking(move || (net::resolve(&name, port), turn).0).await;
+        let lookup = move || {
+            let _permit = permit;
+            net::resolve(&name, port)
+        };
+        let found = tollgate_runtime::spawn_blocking(lookup).await;
         found.ok().and_then(Result::ok).ok_or(Denial::NoSuchHost)
     }
 
     /// The relay shakes hands with the next hop itself, before it passes on a byte of the client's.
     /// Otherwise calling any server a relay would make this one an exit.
     async fn forward(&self, next: &Contact) -> Result<Box<dyn Transport>, Denial> {
-        let first_stop = next.via.map_or(next.address, |meeting| meeting.address);
-        if ![first_stop, next.address].iter().all(|it| self.policy.may_contact(it.ip())) {
+        let first_stop = next.via.map_or(next.address, |rendezvous| rendezvous.address);
+        if ![first_stop, next.address].iter().all(|hop| self.policy.may_contact(hop.ip())) {
             return Err(Denial::Forbidden);
         }
         let known = self.relays.lock().get(&(first_stop, next.pin)).copied();
         if known.is_none_or(|seen| seen.elapsed() > Self::RELAY_TRUSTED_FOR) {
-            let greeting = async {
+            let handshake = async {
                 tls::connect_to_relay(
                     Link::dial(next, self.source).await?,
                     next.pin,
@@ -122,7 +125,7 @@ impl Internet {
                 )
                 .await
             };
-            let (stream, _) = tokio::try_join!(Link::dial(next, self.source), greeting)
+            let (stream, _) = tokio::try_join!(Link::dial(next, self.source), handshake)
                 .map_err(|_| Denial::Refused)?;
             let mut relays = self.relays.lock();
             if relays.len() >= Self::MAX_RELAYS {

@@ -1,7 +1,7 @@
 //! Ledger requests from users who can reach nothing but relays.
 //!
-//! They are free, since a user needs the ledger before it can have a channel. So they are rationed,
-//! for each connection, each line and the whole relay. All but a newcomer's first few, which ask for
+//! They are free, since a user needs the ledger before it can have a channel. So they are rate-limited,
+//! for each connection, each IP prefix and the whole relay. All but a newcomer's first few, which ask for
 //! public facts, are sealed: the relay sees only their padded size. Validators decide what may be
 //! asked that way, and a demand for proof of work goes back to the user.
 
@@ -16,26 +16,26 @@ use tollgate_uplink::{CallError, Uplink};
 
 use super::server::{Peer, read_body};
 
-/// This many bytes cost as much of a ration as one more request.
+/// This many bytes cost as much of a rate limit as one more request.
 const BYTES_A_REQUEST: f64 = 4096.0;
 /// Requests a second.
-const LINES_RATION: f64 = 200.0;
-const WHOLE_RATION: f64 = 400.0;
+const PREFIX_RATE: f64 = 200.0;
+const TOTAL_RATE: f64 = 400.0;
 
-/// Forwards ledger requests. Guests and clients have separate rate limits, so that guests cannot keep
-/// clients from topping up.
+/// Forwards ledger requests. Unpaid connections and clients have separate rate limits, so that the
+/// former cannot keep clients from topping up.
 pub(crate) struct LedgerProxy {
     uplink: Uplink,
-    guests: Limit<IpPrefix>,
+    unpaid: Limit<IpPrefix>,
     clients: Limit<IpPrefix>,
-    opened: Instant,
+    started: Instant,
 }
 
 impl LedgerProxy {
     pub fn new(uplink: Uplink) -> Self {
         let bytes = |requests: f64| (requests * BYTES_A_REQUEST) as u32;
-        let limit = || Limit::new(bytes(LINES_RATION), bytes(WHOLE_RATION));
-        Self { uplink, guests: limit(), clients: limit(), opened: Instant::now() }
+        let limit = || Limit::new(bytes(PREFIX_RATE), bytes(TOTAL_RATE));
+        Self { uplink, unpaid: limit(), clients: limit(), started: Instant::now() }
     }
 
     pub(super) async fn forward(&self, peer: &Peer, body: RecvStream) -> Result<Vec<u8>, Denial> {
@@ -52,7 +52,7 @@ impl LedgerProxy {
 
     /// Charges for one request, if the connection's rate limit and its IP prefix's allow it.
     pub(super) fn admit(&self, peer: &Peer) -> bool {
-        let is_open = self.limit(peer).is_open(IpPrefix::of(peer.address), self.opened.elapsed())
+        let is_open = self.limit(peer).is_open(IpPrefix::of(peer.address), self.started.elapsed())
             && peer.requests.lock().is_open(peer.age());
         if is_open {
             self.charge(peer, 1.0);
@@ -63,17 +63,18 @@ impl LedgerProxy {
     fn charge(&self, peer: &Peer, requests: f64) {
         peer.requests.lock().charge(requests);
         let bytes = (requests * BYTES_A_REQUEST) as usize;
-        self.limit(peer).charge(IpPrefix::of(peer.address), bytes, self.opened.elapsed());
+        self.limit(peer).charge(IpPrefix::of(peer.address), bytes, self.started.elapsed());
     }
 
     fn limit(&self, peer: &Peer) -> &Limit<IpPrefix> {
         let is_client = peer.meter.with(|sessions, id| sessions.is_funded(id));
-        if is_client { &self.clients } else { &self.guests }
+        if is_client { &self.clients } else { &self.unpaid }
     }
 }
 
 async fn ask(uplink: &Uplink, request: &[u8]) -> Reply {
-    let request = rpc::decode_request(request).map_err(|it| RpcError::Malformed(it.to_string()))?;
+    let request =
+        rpc::decode_request(request).map_err(|error| RpcError::Malformed(error.to_string()))?;
     let network = uplink.network();
     let answer = match request {
         Request::Sealed(sealed) => uplink.forward(sealed).await,

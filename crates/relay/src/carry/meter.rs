@@ -10,7 +10,7 @@ use tollgate_session::relay::{Direction, SessionId, Sessions};
 use crate::schedule::Flow;
 use crate::sessions::{SessionTable, SessionWakers};
 
-/// Whom a relay is working for.
+/// A connection that has attached a payment channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PayingClient {
     /// The first channel that it attached.
@@ -39,8 +39,8 @@ pub(super) struct Meter {
 struct Scheduled {
     client: PayingClient,
     flow: Flow,
-    /// What is left of the flow's last turn.
-    turn: usize,
+    /// What is left of the flow's last quantum.
+    quantum: usize,
 }
 
 impl Meter {
@@ -56,13 +56,13 @@ impl Meter {
     }
 
     /// Waits until the state machine has something for the control stream.
-    pub async fn news(&self) {
+    pub async fn has_output(&self) {
         self.wakers.control.notified().await;
     }
 
-    /// Gives the connection its place in the scheduler, unless it has one.
+    /// Gives the connection a flow in the scheduler, unless it has one.
     pub fn schedule(&self, client: PayingClient, join: impl FnOnce() -> Flow) {
-        self.scheduled.lock().get_or_insert_with(|| Scheduled { client, flow: join(), turn: 0 });
+        self.scheduled.lock().get_or_insert_with(|| Scheduled { client, flow: join(), quantum: 0 });
     }
 
     /// Waits until there is a channel with money left.
@@ -84,21 +84,21 @@ impl Meter {
         let Some(scheduled) = &mut *self.scheduled.lock() else {
             return self.wakers.streams.add(cx.waker());
         };
-        if scheduled.turn == 0 {
-            // Listed first, since the turn may be granted from another thread at any moment.
+        if scheduled.quantum == 0 {
+            // Listed first, since the quantum may be granted from another thread at any moment.
             let _: Poll<()> = self.wakers.streams.add(cx.waker());
-            scheduled.turn = ready!(scheduled.flow.poll_turn(&self.streams_waker));
+            scheduled.quantum = ready!(scheduled.flow.poll_quantum(&self.streams_waker));
         }
-        Poll::Ready(scheduled.turn.min(usize::try_from(credit.0).unwrap_or(usize::MAX)))
+        Poll::Ready(scheduled.quantum.min(usize::try_from(credit.0).unwrap_or(usize::MAX)))
     }
 
     /// Counts a chunk, and sends its stream to the back of the queue. Left where it was listed on
-    /// asking, it would be first for every turn.
+    /// asking, it would be first for every quantum.
     pub fn handle_carried(&self, direction: Direction, bytes: usize, cx: &mut Context<'_>) {
         self.wakers.streams.remove(cx.waker());
         cx.waker().wake_by_ref();
         if let Some(scheduled) = &mut *self.scheduled.lock() {
-            scheduled.turn = scheduled.turn.saturating_sub(bytes);
+            scheduled.quantum = scheduled.quantum.saturating_sub(bytes);
             if direction == Direction::Up {
                 scheduled.flow.handle_uploaded(bytes);
             }

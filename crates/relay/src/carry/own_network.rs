@@ -19,8 +19,8 @@ const FORMAT: u32 = 1;
 
 /// Records where validators see this relay: behind NAT, that is the router's public address. It is
 /// kept on disk because a relay that restarts serves users before any validator has answered.
-pub(crate) fn record_public_address(data: &Path, line: IpPrefix) -> Result<(), FileError> {
-    files::save(&data.join(FILE), FORMAT, &line)
+pub(crate) fn record_public_address(data: &Path, ip_prefix: IpPrefix) -> Result<(), FileError> {
+    files::save(&data.join(FILE), FORMAT, &ip_prefix)
 }
 
 /// This host's addresses, its on-link prefixes, its gateways and its public address, at one moment.
@@ -39,8 +39,8 @@ impl OwnNetwork {
                 prefixes.extend(gateway.ipv6.into_iter().map(|ip| IpNet::from(IpAddr::from(ip))));
             }
         }
-        if let Ok(Some(line)) = files::load::<IpPrefix>(&data.join(FILE), FORMAT) {
-            prefixes.push(line.first_address().into());
+        if let Ok(Some(ip_prefix)) = files::load::<IpPrefix>(&data.join(FILE), FORMAT) {
+            prefixes.push(ip_prefix.first_address().into());
         }
         Self { prefixes }
     }
@@ -49,8 +49,10 @@ impl OwnNetwork {
     /// from DHCPv6 comes as a /128 whatever the LAN's prefix is.
     pub fn contains(&self, address: IpAddr) -> bool {
         let address = embedded_ipv4_or_same(address);
-        let line = IpPrefix::of(address);
-        self.prefixes.iter().any(|own| own.contains(&address) || IpPrefix::of(own.addr()) == line)
+        let ip_prefix = IpPrefix::of(address);
+        self.prefixes
+            .iter()
+            .any(|own| own.contains(&address) || IpPrefix::of(own.addr()) == ip_prefix)
     }
 }
 

@@ -25,8 +25,8 @@ use super::server::{Peer, deny};
 use crate::status::Status;
 
 /// A client may ask for a stream before its channel has been answered for.
-const CHANNEL_PATIENCE: Duration = Duration::from_secs(3);
-const DIAL_PATIENCE: Duration = Duration::from_secs(15);
+const CHANNEL_TIMEOUT: Duration = Duration::from_secs(3);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Larger reads save no more system calls worth having, and fall out of the cache.
 const LARGEST_READ: usize = 2 * wire::FRAME_BYTES as usize;
 
@@ -66,7 +66,7 @@ impl Pipes {
             dialled = self.dial(peer, Target::of(&request)) => dialled,
             _ = poll_fn(|cx| respond.poll_reset(cx)) => return peer.dials.lock().charge(1.0),
         };
-        let (far, _permit) = match dialled {
+        let (onward, _permit) = match dialled {
             Ok(dialled) => dialled,
             Err(denial) => {
                 peer.dials.lock().charge(1.0);
@@ -79,7 +79,7 @@ impl Pipes {
             meter: &peer.meter,
             carried: &self.carried,
             id: stream,
-            far,
+            onward,
             send,
             receive: request.into_body(),
             upload: Bytes::new(),
@@ -95,7 +95,7 @@ impl Pipes {
         peer.meter.handle_streams_changed();
     }
 
-    /// One of the relay's streams is taken only once there is a channel, or guests could hold them all.
+    /// One of the relay's streams is taken only once there is a channel, or unpaid connections could hold them all.
     async fn dial(
         &self,
         peer: &Peer,
@@ -110,11 +110,11 @@ impl Pipes {
         if !peer.dials.lock().is_open(peer.age()) {
             return Err(Denial::Busy);
         }
-        let client = timeout(CHANNEL_PATIENCE, poll_fn(|cx| peer.meter.poll_client(cx))).await;
+        let client = timeout(CHANNEL_TIMEOUT, poll_fn(|cx| peer.meter.poll_client(cx))).await;
         let client = client.map_err(|_| Denial::Unpaid)?;
         let permit = self.streams.try_acquire().map_err(|_| Denial::Busy)?;
-        let far = timeout(DIAL_PATIENCE, self.dial.dial(client, &target)).await;
-        Ok((far.map_err(|_| Denial::TimedOut)??, permit))
+        let onward = timeout(DIAL_TIMEOUT, self.dial.dial(client, &target)).await;
+        Ok((onward.map_err(|_| Denial::TimedOut)??, permit))
     }
 }
 
@@ -122,7 +122,7 @@ struct Pipe<'a> {
     meter: &'a Meter,
     carried: &'a AtomicU64,
     id: u32,
-    far: Box<dyn Transport>,
+    onward: Box<dyn Transport>,
     send: SendStream<Bytes>,
     receive: RecvStream,
     /// From the client, and not yet passed on.
@@ -135,7 +135,7 @@ struct Pipe<'a> {
 
 impl Pipe<'_> {
     /// Carries one chunk at most. Asking for more in the other direction would put the stream back in
-    /// line ahead of those that have not had their turn.
+    /// the queue ahead of those that have not been served.
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         if self.send.poll_reset(cx).is_ready() {
             return Poll::Ready(Ok(()));
@@ -144,7 +144,7 @@ impl Pipe<'_> {
         for (direction, other) in [(first, second), (second, first)] {
             let carried = match direction {
                 // A destination that stops listening may still have an answer on its way.
-                Direction::Up if self.writing => self.poll_upload(cx).map(|it| it.unwrap_or(0)),
+                Direction::Up if self.writing => self.poll_upload(cx).map(|sent| sent.unwrap_or(0)),
                 Direction::Down(_) if self.reading => self.poll_download(cx)?,
                 _ => continue,
             };
@@ -165,16 +165,16 @@ impl Pipe<'_> {
 
     /// Passes a chunk on, and returns its size, or 0 at the end.
     fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
-        let mut far = Pin::new(&mut self.far);
+        let mut onward = Pin::new(&mut self.onward);
         while self.upload.is_empty() {
-            ready!(far.as_mut().poll_flush(cx))?;
+            ready!(onward.as_mut().poll_flush(cx))?;
             match ready!(self.receive.poll_data(cx)) {
                 Some(chunk) => self.upload = chunk.map_err(io::Error::other)?,
-                None => return far.poll_shutdown(cx).map_ok(|()| 0),
+                None => return onward.poll_shutdown(cx).map_ok(|()| 0),
             }
         }
         let room = ready!(self.meter.poll_room(Direction::Up, cx)).min(self.upload.len());
-        let bytes = ready!(far.poll_write(cx, &self.upload[..room]))?;
+        let bytes = ready!(onward.poll_write(cx, &self.upload[..room]))?;
         if bytes == 0 {
             return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
         }
@@ -190,8 +190,8 @@ impl Pipe<'_> {
         let room = ready!(self.meter.poll_room(Direction::Down(self.id), cx)).min(LARGEST_READ);
         // The buffer lives only while there is data in it, so an idle stream costs no memory.
         let mut chunk = Vec::with_capacity(room);
-        let far = Pin::new(&mut self.far);
-        let bytes = ready!(poll_read_buf(far, cx, &mut (&mut chunk).limit(room)))?;
+        let onward = Pin::new(&mut self.onward);
+        let bytes = ready!(poll_read_buf(onward, cx, &mut (&mut chunk).limit(room)))?;
         chunk.shrink_to_fit();
         self.send.send_data(chunk.into(), bytes == 0).map_err(io::Error::other)?;
         Poll::Ready(Ok(bytes))

@@ -1,6 +1,6 @@
-//! Being the meeting point for relays behind NAT. [`tollgate_transport::punch`] has the protocol.
+//! The rendezvous (signalling) service for relays behind NAT. [`tollgate_transport::punch`] has the protocol.
 //!
-//! It passes on a few dozen bytes for each call and is not paid, so everything here is rationed.
+//! It passes on a few dozen bytes for each call and is not paid, so everything here is rate-limited.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -31,26 +31,27 @@ use crate::status::Status;
 
 /// Five times a fair share, if only one relay in fifty can be reached.
 const MAX_STANDBYS: usize = 256;
-/// For each of them. One who has been pushed out is forgotten a moment later, so more may be ringing.
+/// For each standby relay. An evicted caller is forgotten a moment later, so more offers may be pending.
 const MAX_CALLERS: usize = 128;
-const MAX_RINGING: usize = 2 * MAX_CALLERS;
-const PATIENCE: Duration = Duration::from_secs(4);
-const SILENCE: Duration = Duration::from_secs(75);
+const MAX_PENDING_OFFERS: usize = 2 * MAX_CALLERS;
+const TIMEOUT: Duration = Duration::from_secs(4);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 const LONGEST_REQUEST: usize = 256;
-/// What a call costs of its connection's ration of requests.
+/// What a call costs of its connection's rate limit on requests.
 const CALL_COST: f64 = 20.0;
 
-type Ringing = (Call, IpAddr, oneshot::Sender<u16>);
+/// A call, the caller's address, and where to send the callee's UDP port.
+type Offer = (Call, IpAddr, oneshot::Sender<u16>);
 
 /// The relays that stand by here, and who is calling each.
 #[derive(Default)]
-struct Switchboard(Mutex<HashMap<RelayId, (mpsc::Sender<Ringing>, ConnectionCap)>>);
+struct StandbyTable(Mutex<HashMap<RelayId, (mpsc::Sender<Offer>, ConnectionCap)>>);
 
 /// Tells callers how their UDP ports look, on the same port number as the relay's TCP.
 pub(crate) async fn reflect(bridge_secret: BridgeSecret, address: SocketAddr) {
     let Ok(socket) = net::bind_udp(address).await else {
         return tracing::warn!(
-            "UDP port {} is taken, so this relay is a poor meeting point",
+            "UDP port {} is taken, so this relay is a poor rendezvous",
             address.port()
         );
     };
@@ -70,7 +71,7 @@ pub(crate) struct Rendezvous {
     uplink: Uplink,
     ledger: Arc<LedgerProxy>,
     status: watch::Receiver<Status>,
-    switchboard: Switchboard,
+    standbys: StandbyTable,
 }
 
 impl Rendezvous {
@@ -80,37 +81,38 @@ impl Rendezvous {
         ledger: Arc<LedgerProxy>,
         status: watch::Receiver<Status>,
     ) -> Self {
-        Self { config, uplink, ledger, status, switchboard: Switchboard::default() }
+        Self { config, uplink, ledger, status, standbys: StandbyTable::default() }
     }
 
-    /// Rings a relay for a caller, and brings back its port.
+    /// Passes a caller's offer to a relay, and returns that relay's port.
     pub(super) async fn call(&self, peer: &Peer, body: RecvStream) -> Result<Vec<u8>, Denial> {
         let call: Call = admit(peer, body).await?;
-        let line = self.switchboard.0.lock().get(&call.relay).cloned();
-        let (pick_up, port) = oneshot::channel();
-        let ringing = (call, peer.address.to_canonical(), pick_up);
-        let (line, callers) = line.filter(|(line, _)| !line.is_closed()).ok_or(Denial::Refused)?;
-        let spot = callers.enter(peer.address);
-        line.try_send(ringing).map_err(|_| Denial::Busy)?;
-        let port = spot.during(timeout(PATIENCE, port)).await.ok_or(Denial::Busy)?;
+        let standby = self.standbys.0.lock().get(&call.relay).cloned();
+        let (answer, port) = oneshot::channel();
+        let offer = (call, peer.address.to_canonical(), answer);
+        let (offers, callers) =
+            standby.filter(|(offers, _)| !offers.is_closed()).ok_or(Denial::Refused)?;
+        let permit = callers.enter(peer.address);
+        offers.try_send(offer).map_err(|_| Denial::Busy)?;
+        let port = permit.during(timeout(TIMEOUT, port)).await.ok_or(Denial::Busy)?;
         let port = port.map_err(|_| Denial::TimedOut)?;
         Ok(codec::encode(&port.map_err(|_| Denial::Refused)?))
     }
 
-    /// Tries the asker's own door, and no other.
+    /// Tries the asker's own port, and no other.
     pub(super) async fn call_back(&self, peer: &Peer, body: RecvStream) -> Result<Vec<u8>, Denial> {
         let (port, pin, bridge_secret): Callback = admit(peer, body).await?;
-        let door = SocketAddr::new(peer.address.to_canonical(), port);
+        let address = SocketAddr::new(peer.address.to_canonical(), port);
         let config = &self.config;
-        if !config.exit.may_contact(door.ip()) {
+        if !config.exit.may_contact(address.ip()) {
             return Err(Denial::Forbidden);
         }
-        let greeting = async {
-            let stream = TcpStream::connect(door, config.source).await.ok()?;
+        let handshake = async {
+            let stream = TcpStream::connect(address, config.source).await.ok()?;
             tls::connect_to_relay(stream, pin, bridge_secret).await.ok()
         };
-        let greeted = timeout(PATIENCE / 2, greeting).await.ok().flatten();
-        greeted.map(|_| Vec::new()).ok_or(Denial::Refused)
+        let connected = timeout(TIMEOUT / 2, handshake).await.ok().flatten();
+        connected.map(|_| Vec::new()).ok_or(Denial::Refused)
     }
 
     /// Keeps a relay on call, for as long as its stream lasts.
@@ -122,68 +124,76 @@ impl Rendezvous {
     ) -> Option<()> {
         let mut messages = Deframer::default();
         let mut send = respond.send_response(Response::new(()), false).ok()?;
-        let mut hear =
+        let mut next_message =
             async || tollgate_transport::next_message(&mut messages, &mut receive).await.ok();
-        let ToMeeting::Standby(id, signature) = timeout(PATIENCE, hear()).await.ok()?? else {
+        let ToMeeting::Standby(id, signature) = timeout(TIMEOUT, next_message()).await.ok()??
+        else {
             return None;
         };
         id.key().verify(self.uplink.network().id(), &OnCall(peer.binding), &signature).ok()?;
         if !self.is_bonded(peer, id).await {
             return None;
         }
-        let mut calls = self.switchboard.join(id)?;
+        let mut calls = self.standbys.join(id)?;
 
-        let (mut ringing, mut rung) = (HashMap::<u64, oneshot::Sender<u16>>::new(), 0);
-        let mut word = Some(FromMeeting::Ready);
+        let mut pending = HashMap::<u64, oneshot::Sender<u16>>::new();
+        let mut last_number = 0;
+        let mut outgoing = Some(FromMeeting::Ready);
         let mut status = self.status.clone();
         loop {
-            if let Some(word) = word {
-                timeout(PATIENCE, poll_fn(|cx| poll_drained(&mut send, cx))).await.ok()?.ok()?;
-                send.send_data(wire::frame(&word), false).ok()?;
+            if let Some(outgoing) = outgoing {
+                timeout(TIMEOUT, poll_fn(|cx| poll_drained(&mut send, cx))).await.ok()?.ok()?;
+                send.send_data(wire::frame(&outgoing), false).ok()?;
             }
-            word = tokio::select! {
-                message = timeout(SILENCE, hear()) => match message.ok()?? {
+            outgoing = tokio::select! {
+                message = timeout(IDLE_TIMEOUT, next_message()) => match message.ok()?? {
                     ToMeeting::PickUp(number, port) => {
-                        let _ = ringing.remove(&number).map(|caller| caller.send(port));
+                        if let Some(caller) = pending.remove(&number) {
+                            let _ = caller.send(port);
+                        }
                         None
                     }
                     ToMeeting::Ping => Some(FromMeeting::Ready),
                     ToMeeting::Standby(..) => return None,
                 },
                 call = calls.recv() => {
-                    let (call, from, pick_up) = call?;
-                    ringing.retain(|_, caller| !caller.is_closed());
-                    (ringing.len() < MAX_RINGING).then(|| {
-                        rung += 1;
-                        ringing.insert(rung, pick_up);
-                        FromMeeting::Ring(rung, call, from)
-                    })
+                    let (call, from, answer) = call?;
+                    pending.retain(|_, caller| !caller.is_closed());
+                    if pending.len() < MAX_PENDING_OFFERS {
+                        last_number += 1;
+                        pending.insert(last_number, answer);
+                        Some(FromMeeting::Ring(last_number, call, from))
+                    } else {
+                        None
+                    }
                 }
                 _ = status.wait_for(|status| status.drain_reason.is_some()) => return None,
             };
         }
     }
 
-    /// Keys are free and places are not, so a place takes a stake. Without the ledger, all are believed.
+    /// Keys are free and standby slots are not, so a slot takes a stake. Without the ledger, all are believed.
     async fn is_bonded(&self, peer: &Peer, id: RelayId) -> bool {
         if !self.ledger.admit(peer) {
             return false;
         }
-        let account = timeout(PATIENCE / 2, self.uplink.account(id.account())).await.ok();
+        let account = timeout(TIMEOUT / 2, self.uplink.account(id.account())).await.ok();
         account
             .and_then(Result::ok)
             .is_none_or(|account| account.bonds.iter().any(|bond| bond.role == Role::Relay))
     }
 }
 
-impl Switchboard {
+impl StandbyTable {
     /// A relay's newer connection replaces its older.
-    fn join(&self, relay: RelayId) -> Option<mpsc::Receiver<Ringing>> {
-        let mut lines = self.0.lock();
-        let (line, calls) = mpsc::channel(MAX_RINGING);
-        lines.retain(|id, (line, _)| *id != relay && !line.is_closed());
-        (lines.len() < MAX_STANDBYS)
-            .then(|| lines.insert(relay, (line, ConnectionCap::new(MAX_CALLERS))))?;
+    fn join(&self, relay: RelayId) -> Option<mpsc::Receiver<Offer>> {
+        let mut standbys = self.0.lock();
+        let (offers, calls) = mpsc::channel(MAX_PENDING_OFFERS);
+        standbys.retain(|id, (offers, _)| *id != relay && !offers.is_closed());
+        if standbys.len() >= MAX_STANDBYS {
+            return None;
+        }
+        standbys.insert(relay, (offers, ConnectionCap::new(MAX_CALLERS)));
         Some(calls)
     }
 }

@@ -1,6 +1,6 @@
 //! Accepts connections, shakes hands, and sends each request to the part that serves it.
 //!
-//! Until it has shown a channel, the time that it takes comes out of its line's allowance.
+//! Until a connection has shown a channel, its CPU time counts against its IP prefix's rate limit.
 
 use std::future::poll_fn;
 use std::net::IpAddr;
@@ -36,23 +36,23 @@ use crate::sessions::SessionTable;
 use crate::tasks::Tasks;
 
 /// On an overloaded link, the relay's own half of a handshake can be lost a dozen times.
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(30);
-const BODY_PATIENCE: Duration = Duration::from_secs(15);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a connection with no control stream is kept, like any web server's.
-const STRANGERS_STAY: Duration = Duration::from_secs(75);
-/// A stream takes no turn while this much of its last is unwritten. What queues here is out of the
+const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(75);
+/// A stream takes no quantum while this much of its last is unwritten. What queues here is out of the
 /// scheduler's hands, and hides from it that the network is taking less than it grants.
 const STREAM_QUEUE_BYTES: usize = 1024;
-/// Time for the last word to be written.
-const GOODBYE: Duration = Duration::from_secs(1);
+/// Time for the last frames to be written.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The relay's public server.
 pub(crate) struct Server {
     pub identity: tls::Identity,
-    /// What a request that knocks has in its `authorization` header.
+    /// What an authenticated request has in its `authorization` header.
     pub token: Digest,
     pub admission: Arc<Admission>,
-    /// The processor time that guests may take.
+    /// The processor time that unpaid connections may take.
     pub cpu_limit: Arc<CpuLimit>,
     pub scheduler: Scheduler,
     pub sessions: SessionTable,
@@ -67,7 +67,7 @@ pub(crate) struct Services {
     pub control: Control,
     pub pipes: Arc<Pipes>,
     pub ledger: Arc<LedgerProxy>,
-    pub meeting: Rendezvous,
+    pub rendezvous: Rendezvous,
 }
 
 /// The other end of one connection, as its requests see it.
@@ -75,7 +75,7 @@ pub(super) struct Peer {
     pub address: IpAddr,
     pub binding: Binding,
     pub meter: Meter,
-    pub place: Arc<Slot>,
+    pub slot: Arc<Slot>,
     pub visit: CpuAccount,
     /// Rate limits on failed dials, and on ledger requests. They run on [`Self::age`].
     pub dials: Mutex<Bucket>,
@@ -94,7 +94,11 @@ impl Peer {
 
     /// Lets uploads queue here in step with the credit, so that filling the relay's memory costs
     /// money. One stream can take only half of it.
-    fn widen<T: Transport>(&self, connection: &mut Connection<T, Bytes>, window: &mut u32) {
+    fn grow_upload_window<T: Transport>(
+        &self,
+        connection: &mut Connection<T, Bytes>,
+        window: &mut u32,
+    ) {
         const WIDEST: u64 = 8 << 20;
         let credit = self.meter.with(|sessions, id| sessions.window(id));
         if let Some(ticket) = &self.ticket {
@@ -134,12 +138,12 @@ impl Server {
     /// Serves a connection in a task of its own.
     pub fn admit(self: &Arc<Self>, socket: impl Socket, address: IpAddr) {
         let Some(visit) = self.cpu_limit.enter(IpPrefix::of(address)) else { return };
-        let place = Arc::new(self.admission.enter(address));
+        let slot = Arc::new(self.admission.enter(address));
         let transport = self.scheduler.monitor(socket);
         let server = self.clone();
         self.tasks.spawn(async move {
-            let served = Box::pin(server.serve(transport, address, place.clone(), visit.clone()));
-            place.evicted.run_until_cancelled(visit.run_while(|| place.is_unpaid(), served)).await
+            let served = Box::pin(server.serve(transport, address, slot.clone(), visit.clone()));
+            slot.evicted.run_until_cancelled(visit.run_while(|| slot.is_unpaid(), served)).await
         });
     }
 
@@ -147,35 +151,38 @@ impl Server {
         &self,
         transport: impl Transport,
         address: IpAddr,
-        place: Arc<Slot>,
+        slot: Arc<Slot>,
         visit: CpuAccount,
     ) -> Option<()> {
         let handshake = Box::pin(self.identity.acceptor().accept(transport));
-        let mut stream = Box::new(timeout(HANDSHAKE_PATIENCE, handshake).await.ok()?.ok()?);
+        let mut stream = Box::new(timeout(HANDSHAKE_TIMEOUT, handshake).await.ok()?.ok()?);
         let queue_bytes = queue_bytes(self.scheduler.limit()) as usize;
         let tls = stream.get_mut().1;
         if tls.alpn_protocol() != Some(b"h2") {
-            return timeout(STRANGERS_STAY, Box::pin(self.services.decoy.serve_http1(stream)))
-                .await
-                .ok();
+            return timeout(
+                UNAUTHENTICATED_TIMEOUT,
+                Box::pin(self.services.decoy.serve_http1(stream)),
+            )
+            .await
+            .ok();
         }
         tls.set_buffer_limit(Some(queue_bytes));
         let binding = tls::binding(tls).ok()?;
         let greeting = self.tickets.receive(stream, binding, self.identity.bridge_secret);
-        let (stream, ticket) = timeout(HANDSHAKE_PATIENCE, greeting).await.ok()??;
+        let (stream, ticket) = timeout(HANDSHAKE_TIMEOUT, greeting).await.ok()??;
         let handshake = h2::server::Builder::new()
             .max_concurrent_streams(wire::MAX_STREAMS)
             .max_header_list_size(16 << 10)
             .max_send_buffer_size(STREAM_QUEUE_BYTES)
             .handshake(stream);
-        let connection = timeout(HANDSHAKE_PATIENCE, Box::pin(handshake)).await.ok()?.ok()?;
+        let connection = timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await.ok()?.ok()?;
         let peer = Peer {
             meter: Meter::open(&self.sessions),
             ticket,
             connected: Instant::now(),
             address,
             binding,
-            place,
+            slot,
             visit,
             dials: Mutex::new(Bucket::full(10.0, 300.0, Duration::ZERO)),
             requests: Mutex::new(Bucket::full(20.0, 200.0, Duration::ZERO)),
@@ -190,7 +197,8 @@ impl Server {
     async fn run<T: Transport>(&self, peer: &Peer, mut connection: Connection<T, Bytes>) {
         // Each task yields whether the session is over.
         let mut tasks = FuturesUnordered::<BoxFuture<'_, bool>>::new();
-        tasks.push(sleep(STRANGERS_STAY).map(|()| !peer.has_control.load(Relaxed)).boxed());
+        tasks
+            .push(sleep(UNAUTHENTICATED_TIMEOUT).map(|()| !peer.has_control.load(Relaxed)).boxed());
         let mut upload_window = 0;
         poll_fn(|cx| {
             // The connection is polled before the streams, so that they see what has just come,
@@ -210,7 +218,7 @@ impl Server {
                                 return Poll::Ready(());
                             }
                         }
-                        peer.widen(&mut connection, &mut upload_window);
+                        peer.grow_upload_window(&mut connection, &mut upload_window);
                         have_streams_run = true;
                     }
                 }
@@ -222,7 +230,7 @@ impl Server {
         drop(tasks);
         peer.meter.with(|sessions, id| sessions.end(id, Ending::Stopped));
         connection.graceful_shutdown();
-        let _ = timeout(GOODBYE, poll_fn(|cx| connection.poll_closed(cx))).await;
+        let _ = timeout(SHUTDOWN_TIMEOUT, poll_fn(|cx| connection.poll_closed(cx))).await;
     }
 
     fn route<'a>(
@@ -231,10 +239,12 @@ impl Server {
         request: Request<RecvStream>,
         mut respond: SendResponse<Bytes>,
     ) -> Option<BoxFuture<'a, bool>> {
-        let Services { decoy, control, pipes, ledger, meeting } = &self.services;
+        let Services { decoy, control, pipes, ledger, rendezvous } = &self.services;
         // Digests are compared, so the time taken says nothing about the knock.
-        let token =
-            request.headers().get(header::AUTHORIZATION).map(|it| token_digest(it.as_bytes()));
+        let token = request
+            .headers()
+            .get(header::AUTHORIZATION)
+            .map(|value| token_digest(value.as_bytes()));
         if token != Some(self.token) {
             decoy.serve_http2(&request, &mut respond);
             return None;
@@ -247,13 +257,13 @@ impl Server {
                 Some(reply(respond, ledger.forward(peer, request.into_body())).boxed())
             }
             (&Method::POST, wire::CALL_PATH) => {
-                Some(reply(respond, meeting.call(peer, request.into_body())).boxed())
+                Some(reply(respond, rendezvous.call(peer, request.into_body())).boxed())
             }
             (&Method::POST, wire::CALLBACK_PATH) => {
-                Some(reply(respond, meeting.call_back(peer, request.into_body())).boxed())
+                Some(reply(respond, rendezvous.call_back(peer, request.into_body())).boxed())
             }
             (&Method::POST, wire::STANDBY_PATH) if !peer.has_control.swap(true, Relaxed) => {
-                Some(meeting.stand_by(peer, request.into_body(), respond).map(|_| true).boxed())
+                Some(rendezvous.stand_by(peer, request.into_body(), respond).map(|_| true).boxed())
             }
             (&Method::POST, wire::SESSION_PATH) if !peer.has_control.swap(true, Relaxed) => {
                 let send = respond.send_response(Response::new(()), false).ok();
@@ -310,7 +320,7 @@ pub(super) async fn read_body(mut body: RecvStream, limit: usize) -> Result<Vec<
         }
         Ok(whole)
     };
-    timeout(BODY_PATIENCE, read).await.map_err(|_| Denial::TimedOut)?
+    timeout(BODY_TIMEOUT, read).await.map_err(|_| Denial::TimedOut)?
 }
 
 /// Stands for the value of an `authorization` header.

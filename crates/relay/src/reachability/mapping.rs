@@ -1,4 +1,4 @@
-//! Asking the router to forward a port, by UPnP, PCP or NAT-PMP.
+//! Asking the router to forward a port, by UPnP, PCP (RFC 6887) or NAT-PMP (RFC 6886).
 
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
@@ -17,22 +17,24 @@ pub(super) struct Mapping {
 }
 
 impl Mapping {
-    const PATIENCE: Duration = Duration::from_secs(4);
+    const TIMEOUT: Duration = Duration::from_secs(4);
 
-    /// A mapping whose outside is on `line`. Behind a second NAT, such as a carrier's, it is not.
-    pub async fn request(config: &Config, port: u16, line: IpPrefix) -> Option<Self> {
+    /// A mapping whose outside is in `ip_prefix`. Behind a second NAT, such as a carrier's, it is not.
+    pub async fn request(config: &Config, port: u16, ip_prefix: IpPrefix) -> Option<Self> {
         let port = NonZeroU16::new(port).filter(|_| config.map_port)?;
         let client =
             Client::new(portmapper::Config { protocol: Protocol::Tcp, ..Default::default() });
         let mut outside = client.watch_external_address();
         let mapped = async {
             let offers = client.probe().await.ok()?.ok()?;
-            (offers.upnp || offers.pcp || offers.nat_pmp)
-                .then(|| client.update_local_port(port))?;
+            if !(offers.upnp || offers.pcp || offers.nat_pmp) {
+                return None;
+            }
+            client.update_local_port(port);
             *outside.wait_for(Option::is_some).await.ok()?
         };
-        let address = SocketAddr::from(timeout(Self::PATIENCE, mapped).await.ok()??);
-        (IpPrefix::of(address.ip()) == line).then_some(Self { address, client })
+        let address = SocketAddr::from(timeout(Self::TIMEOUT, mapped).await.ok()??);
+        (IpPrefix::of(address.ip()) == ip_prefix).then_some(Self { address, client })
     }
 
     /// Resolves when the router withdraws or moves the mapping.

@@ -1,8 +1,8 @@
-//! Finding a way in, for a relay that may be behind NAT or a firewall.
+//! NAT traversal: makes a relay reachable, though it may be behind NAT or a firewall.
 //!
 //! In order of preference: an address of its own, a port that its operator forwards, a port that the
-//! router agrees to map, and holes punched through a meeting point. Other relays test each of the
-//! first three by calling back, since only someone outside can tell.
+//! router agrees to map, and UDP hole punching (ICE, RFC 8445) through a rendezvous relay. Other relays
+//! test each of the first three by dialling back, like libp2p's AutoNAT, since only a host outside can tell.
 
 mod mapping;
 mod standby;
@@ -25,7 +25,7 @@ use tollgate_uplink::{CallError, Uplink};
 
 use crate::Config;
 use crate::carry::Server;
-use crate::registration::{self, Obstacle};
+use crate::registration::{self, RegistrationError};
 
 /// How users get to a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +39,7 @@ pub enum Reachability {
     Punched,
     /// Likewise, but its NAT picks a new port for each peer, which few callers' NATs can follow.
     HardNat,
-    /// Likewise, if UDP gets out at all, which no meeting point could confirm.
+    /// Likewise, if UDP gets out at all, which no rendezvous relay could confirm.
     Untested,
 }
 
@@ -77,15 +77,15 @@ pub async fn check_reachability(
     config: &Config,
     uplink: &Uplink,
 ) -> Result<Reachability, CallError> {
-    let (line, _) = registration::line(uplink, config).await?;
-    if config.public_address.is_some() || own_address(config, config.listen, line).is_some() {
+    let (ip_prefix, _) = registration::observed_prefix(uplink, config).await?;
+    if config.public_address.is_some() || own_address(config, config.listen, ip_prefix).is_some() {
         return Ok(Reachability::Direct);
     }
-    let mapping = Mapping::request(config, config.listen.port(), line).await;
+    let mapping = Mapping::request(config, config.listen.port(), ip_prefix).await;
     Ok(mapping.map_or(Reachability::Punched, |_| Reachability::Mapped))
 }
 
-/// The relay that a way in is wanted for.
+/// The relay that is to be made reachable.
 #[derive(Clone)]
 pub(crate) struct Host {
     pub config: Arc<Config>,
@@ -95,11 +95,11 @@ pub(crate) struct Host {
     pub server: Arc<Server>,
 }
 
-/// A way in, which stays open until this is dropped or it fails.
+/// A way for users to reach the relay, which stays open until this is dropped or it fails.
 pub(crate) struct Ingress {
     pub contact: Contact,
-    pub reach: Reachability,
-    line: IpPrefix,
+    pub reachability: Reachability,
+    ip_prefix: IpPrefix,
     opened: Instant,
     closed: CancellationToken,
     _open: DropGuard,
@@ -109,64 +109,66 @@ impl Ingress {
     pub async fn open(
         relay: &Host,
         listening: SocketAddr,
-        line: IpPrefix,
-    ) -> Result<Self, Obstacle> {
+        ip_prefix: IpPrefix,
+    ) -> Result<Self, RegistrationError> {
         let config = &relay.config;
         let closed = CancellationToken::new();
-        let door = |address, via, reach| {
+        let ingress = |address, via, reachability| {
             let pin = relay.server.identity.pin;
             let bridge_secret = relay.server.identity.bridge_secret;
             let contact = Contact { relay: relay.key.id(), address, pin, bridge_secret, via };
             Self {
                 contact,
-                reach,
-                line,
+                reachability,
+                ip_prefix,
                 opened: Instant::now(),
                 closed: closed.clone(),
                 _open: closed.clone().drop_guard(),
             }
         };
-        if config.public_address.is_some_and(|stated| IpPrefix::of(stated.ip()) != line) {
-            return Err(Obstacle::WrongAddress(line.first_address()));
+        if config.public_address.is_some_and(|stated| IpPrefix::of(stated.ip()) != ip_prefix) {
+            return Err(RegistrationError::WrongAddress(ip_prefix.first_address()));
         }
-        let known = config.public_address.or(own_address(config, listening, line));
+        let known = config.public_address.or(own_address(config, listening, ip_prefix));
         if let Some(address) = known.filter(|address| address.ip().is_loopback()) {
-            return Ok(door(address, None, Reachability::Direct));
+            return Ok(ingress(address, None, Reachability::Direct));
         }
         let helpers = helpers(relay).await;
-        let address = SocketAddr::new(line.first_address(), listening.port());
+        let address = SocketAddr::new(ip_prefix.first_address(), listening.port());
         let address = known.unwrap_or(address);
-        // With nobody to ask, a door that ought to be open is taken to be. A guess is not.
+        // With nobody to ask, an ingress that ought to be open is taken to be. A guess is not.
         if is_open(relay, &helpers, address.port()).await.unwrap_or(known.is_some()) {
-            return Ok(door(address, None, Reachability::Direct));
+            return Ok(ingress(address, None, Reachability::Direct));
         }
         if known.is_none()
-            && let Some(mapping) = Mapping::request(config, listening.port(), line).await
+            && let Some(mapping) = Mapping::request(config, listening.port(), ip_prefix).await
             && is_open(relay, &helpers, mapping.address.port()).await.unwrap_or(true)
         {
-            let door = door(mapping.address, None, Reachability::Mapped);
-            keep(relay, &closed, mapping.last());
-            return Ok(door);
+            let ingress = ingress(mapping.address, None, Reachability::Mapped);
+            hold_open(relay, &closed, mapping.last());
+            return Ok(ingress);
         }
-        let (meetings, reach) =
-            survey(config, helpers).await.unwrap_or((Vec::new(), Reachability::Punched));
-        for meeting in meetings {
-            match standby::start(relay.clone(), meeting).await {
-                Ok(standing_by) => {
-                    keep(relay, &closed, standing_by);
-                    return Ok(door(address, Some(meeting), reach));
+        let (candidates, reachability) =
+            classify_nat(config, helpers).await.unwrap_or((Vec::new(), Reachability::Punched));
+        for rendezvous in candidates {
+            match standby::start(relay.clone(), rendezvous).await {
+                Ok(standby) => {
+                    hold_open(relay, &closed, standby);
+                    return Ok(ingress(address, Some(rendezvous), reachability));
                 }
-                Err(error) => tracing::debug!(%error, "a meeting point would not have the relay"),
+                Err(error) => {
+                    tracing::debug!(%error, "a rendezvous relay would not have the relay")
+                }
             }
         }
-        Err(Obstacle::NoWayIn(address.port()))
+        Err(RegistrationError::Unreachable(address.port()))
     }
 
     /// Whether to keep it. Punching is a last resort, so the other ways are tried again every hour.
-    pub fn still_serves(&self, line: IpPrefix) -> bool {
+    pub fn still_serves(&self, ip_prefix: IpPrefix) -> bool {
         let is_stale =
             self.contact.via.is_some() && self.opened.elapsed() > Duration::from_secs(3600);
-        self.line == line && !self.closed.is_cancelled() && !is_stale
+        self.ip_prefix == ip_prefix && !self.closed.is_cancelled() && !is_stale
     }
 
     pub async fn closed(&self) {
@@ -174,8 +176,8 @@ impl Ingress {
     }
 }
 
-/// Runs what holds a door open. When either ends, so does the other.
-fn keep(
+/// Runs what holds an ingress open. When either ends, so does the other.
+fn hold_open(
     relay: &Host,
     closed: &CancellationToken,
     holder: impl Future<Output = ()> + Send + 'static,
@@ -187,15 +189,15 @@ fn keep(
     });
 }
 
-/// Where the relay listens, if that is on the line where validators see it.
-fn own_address(config: &Config, listening: SocketAddr, line: IpPrefix) -> Option<SocketAddr> {
+/// Where the relay listens, if that is in the IP prefix where validators see it.
+fn own_address(config: &Config, listening: SocketAddr, ip_prefix: IpPrefix) -> Option<SocketAddr> {
     let mut own = listening;
     if own.ip().is_unspecified() {
-        let toward = SocketAddr::new(line.first_address(), listening.port());
+        let toward = SocketAddr::new(ip_prefix.first_address(), listening.port());
         let source = config.source.filter(|source| source.is_ipv4() == toward.is_ipv4());
         own.set_ip(source.or_else(|| tollgate_runtime::net::local_ip_towards(toward).ok())?);
     }
-    (IpPrefix::of(own.ip()) == line).then_some(own)
+    (IpPrefix::of(own.ip()) == ip_prefix).then_some(own)
 }
 
 async fn helpers(relay: &Host) -> Vec<Rendezvous> {
@@ -206,42 +208,47 @@ async fn helpers(relay: &Host) -> Vec<Rendezvous> {
     ));
     let listings = relay.uplink.listings(&request).await.unwrap_or_default();
     let contacts = listings.iter().map(|listing| &listing.descriptor.unverified().contact);
-    let contacts =
-        contacts.filter(|it| it.via.is_none() && relay.config.exit.may_contact(it.address.ip()));
+    let contacts = contacts.filter(|contact| {
+        contact.via.is_none() && relay.config.exit.may_contact(contact.address.ip())
+    });
     contacts
         .take(8)
-        .map(|it| Rendezvous { address: it.address, pin: it.pin, bridge_secret: it.bridge_secret })
+        .map(|contact| Rendezvous {
+            address: contact.address,
+            pin: contact.pin,
+            bridge_secret: contact.bridge_secret,
+        })
         .collect()
 }
 
 /// Whether anyone can connect to this port from outside, if any helper tried.
 async fn is_open(relay: &Host, helpers: &[Rendezvous], port: u16) -> Option<bool> {
-    const PATIENCE: Duration = Duration::from_secs(4);
+    const TIMEOUT: Duration = Duration::from_secs(4);
     let callback: Callback = (port, relay.server.identity.pin, relay.server.identity.bridge_secret);
     let ask = async |helper| {
         let link = Link::meet(helper, relay.config.source).await?;
         link.exchange(wire::CALLBACK_PATH, codec::encode(&callback).into()).await
     };
     let mut answers: FuturesUnordered<_> =
-        helpers.iter().map(|it| timeout(PATIENCE, ask(*it))).collect();
+        helpers.iter().map(|helper| timeout(TIMEOUT, ask(*helper))).collect();
     let mut opened = 0;
-    let mut shut = 0;
+    let mut refused = 0;
     while let Some(answer) = answers.next().await {
         match answer {
             Ok(Ok(_)) => opened += 1,
-            Ok(Err(TunnelError::Denied(Denial::Refused))) => shut += 1,
+            Ok(Err(TunnelError::Denied(Denial::Refused))) => refused += 1,
             _ => {}
         }
         if 2 * opened > helpers.len() {
             break;
         }
     }
-    // One liar must not talk a relay out of its only way in.
-    (opened + shut > 0).then_some(opened > shut)
+    // One liar must not talk a relay out of its only open port.
+    (opened + refused > 0).then_some(opened > refused)
 }
 
-/// Sorts meeting points so that those that answer STUN come first, and tells what kind the NAT is.
-async fn survey(
+/// Sorts rendezvous relays so that those that answer STUN come first, and tells what kind the NAT is.
+async fn classify_nat(
     config: &Config,
     helpers: Vec<Rendezvous>,
 ) -> Option<(Vec<Rendezvous>, Reachability)> {
@@ -254,10 +261,10 @@ async fn survey(
     let mut ports: Vec<_> =
         seen.iter().filter_map(|(address, _)| Some((*address)?.port())).collect();
     ports.dedup();
-    let reach = match ports.len() {
+    let reachability = match ports.len() {
         0 => Reachability::Untested,
         1 => Reachability::Punched,
         _ => Reachability::HardNat,
     };
-    Some((seen.into_iter().map(|(_, helper)| helper).collect(), reach))
+    Some((seen.into_iter().map(|(_, helper)| helper).collect(), reachability))
 }

@@ -2,23 +2,23 @@
 //!
 //! It works like BBR (draft-ietf-ccwg-bbr), for all of a relay's connections together. `capacity` is
 //! the most that they have delivered, and the relay is paced at `gain * capacity`. Once a period the
-//! connections vote: the link is *congested* if nearly all of them see queueing delay or heavy loss,
+//! connections each report what they see: the link is *congested* if nearly all of them see queueing delay or heavy loss,
 //! since the link is the only part of their paths that they share.
 //!
 //! - While it is congested the gain is [`DRAIN_GAIN`], which empties the modem's queue. If connections are held up by the network and not
 //!   by the pace, `capacity` falls towards what is being delivered.
-//! - Otherwise the gain grows: slowly while the vote is split, and else by squaring, so that a relay
+//! - Otherwise the gain grows: slowly while the reports are split, and else by squaring, so that a relay
 //!   with room to spare is not paced at all.
 //! - Users' own delay and loss can look like congestion. So in lasting congestion the pace is raised
 //!   now and then (or halved, if backlogs have kept the link full), and
-//!   a vote is ignored while deliveries are growing.
+//!   reports are ignored while deliveries are growing.
 
 use std::time::Duration;
 
 use tollgate_transport::monitor::{Sample, Sampler};
 
-/// The share of votes that it takes to call the link congested.
-const QUORUM: f64 = 0.7;
+/// The share of reports that it takes to call the link congested.
+const CONGESTED_SHARE: f64 = 0.7;
 /// How far under a rate the relay keeps to work off a backlog.
 pub(super) const DRAIN_GAIN: f64 = 1.0 - 0.125;
 /// The first gain after congestion, and the least growth in deliveries that is not noise. What
@@ -36,7 +36,7 @@ pub(super) struct LinkEstimator {
     /// The rates of deliveries and of grants, averaged over about two periods.
     delivery_rate: f64,
     grant_rate: f64,
-    /// The part of deliveries that took no turns (framing, handshakes, ledger requests), averaged over a cycle.
+    /// The part of deliveries that took no quanta (framing, handshakes, ledger requests), averaged over a cycle.
     overhead_rate: f64,
     /// Congested periods in a row.
     congested_periods: u32,
@@ -48,11 +48,11 @@ struct Period {
     began: Duration,
     delivered: u64,
     granted: f64,
-    /// For how long connections were waiting for turns.
+    /// For how long connections were waiting for quanta.
     waited: Duration,
-    votes: u32,
+    reports: u32,
     congested: u32,
-    /// The congested votes of connections that were backlogged.
+    /// The congested reports of connections that were backlogged.
     backlogged: u32,
 }
 
@@ -111,7 +111,7 @@ impl LinkEstimator {
         self.advance(now);
         self.period.delivered += sample.delivered;
         let Some(vote) = sample.vote else { return };
-        self.period.votes += 1;
+        self.period.reports += 1;
         if vote.is_congested {
             self.period.congested += 1;
             self.period.backlogged += u32::from(vote.is_backlogged);
@@ -140,11 +140,11 @@ impl LinkEstimator {
         let is_growing = shown > PROBE_GAIN * self.capacity;
         self.capacity = self.capacity.max(shown);
 
-        let share = |votes: u32| f64::from(votes) / f64::from(period.votes.max(1));
+        let share = |reports: u32| f64::from(reports) / f64::from(period.reports.max(1));
         // One connection alone cannot tell the link from the rest of its path.
         let congested =
             if period.congested > 1 && !is_growing { share(period.congested) } else { 0.0 };
-        if congested >= QUORUM {
+        if congested >= CONGESTED_SHARE {
             if !was_paced {
                 self.capacity -=
                     share(period.backlogged) * (self.capacity - self.delivery_rate).max(0.0);
@@ -164,7 +164,7 @@ impl LinkEstimator {
             }
             self.congested_periods += 1;
         } else {
-            let step = if congested > 1.0 - QUORUM { PROBE_GAIN } else { self.gain };
+            let step = if congested > 1.0 - CONGESTED_SHARE { PROBE_GAIN } else { self.gain };
             self.gain = (self.gain * step).max(PROBE_GAIN);
             self.congested_periods = 0;
         }

@@ -1,7 +1,7 @@
 //! Shares the relay's link among its connections.
 //!
 //! Every byte of payload crosses the link once in each direction, so one budget covers uploads and
-//! downloads alike. Each paying connection is a [`Flow`], and asks for *turns*: numbers of bytes that
+//! downloads alike. Each paying connection is a [`Flow`], and asks for *quanta*: numbers of bytes that
 //! it may carry. The rules are in two state machines, [`round_robin`] and [`estimator`]. This module
 //! gives them a clock and wakes the connections.
 
@@ -60,7 +60,7 @@ impl Scheduler {
         Self(Arc::new(Inner { origin: Instant::now(), state, queued: Notify::new() }))
     }
 
-    /// Grants turns as they come due, for ever.
+    /// Grants quanta as they come due, for ever.
     pub async fn run(self) {
         loop {
             let pause = {
@@ -121,7 +121,7 @@ impl State {
     }
 }
 
-/// One connection's place in the [`Scheduler`].
+/// One connection's share of the [`Scheduler`].
 pub(crate) struct Flow {
     id: FlowId,
     scheduler: Scheduler,
@@ -131,8 +131,8 @@ pub(crate) struct Flow {
 }
 
 impl Flow {
-    /// Asks for a turn, to be used whenever the connection has the bytes.
-    pub fn poll_turn(&mut self, waker: &Waker) -> Poll<usize> {
+    /// Asks for a quantum, to be used whenever the connection has the bytes.
+    pub fn poll_quantum(&mut self, waker: &Waker) -> Poll<usize> {
         let mut state = self.scheduler.0.state.lock();
         let is_asking = !state.requests.contains_key(&self.id);
         if is_asking {

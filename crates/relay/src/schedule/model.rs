@@ -74,7 +74,7 @@ pub struct Connection {
     began: Duration,
     is_asking: bool,
     is_writable: bool,
-    turn: f64,
+    quantum: f64,
     unsent: f64,
     in_flight: f64,
     send_credit: f64,
@@ -135,7 +135,7 @@ impl World {
             began: self.now,
             is_asking: false,
             is_writable: true,
-            turn: 0.0,
+            quantum: 0.0,
             unsent: 0.0,
             in_flight: 0.0,
             send_credit: 0.0,
@@ -162,7 +162,8 @@ impl World {
 
     pub fn run(&mut self, seconds: f64) -> Outcome {
         let ticks = (seconds / TICK.as_secs_f64()).round();
-        let before: Vec<u64> = self.connections.iter().map(|it| it.totals.delivered).collect();
+        let before: Vec<u64> =
+            self.connections.iter().map(|connection| connection.totals.delivered).collect();
         self.offered = 0.0;
         self.dropped = 0.0;
         let mut queue_ms = 0.0;
@@ -193,7 +194,7 @@ impl World {
         self.link_mbps * BYTES_PER_TICK_AT_1_MBPS
     }
 
-    /// Does what the relay's connections do: write their turns, sample, and ask for more.
+    /// Does what the relay's connections do: write their quanta, sample, and ask for more.
     fn schedule(&mut self) {
         for connection in &mut self.connections {
             let age = self.now - connection.began;
@@ -207,20 +208,20 @@ impl World {
             connection.is_writable =
                 connection.unsent < if connection.is_writable { high } else { low };
             if connection.is_writable {
-                let bytes = connection.turn.min(connection.demand);
-                connection.turn -= bytes;
+                let bytes = connection.quantum.min(connection.demand);
+                connection.quantum -= bytes;
                 connection.demand -= bytes;
                 connection.unsent += bytes * (1.0 + self.overhead);
-                if connection.turn == 0.0 && connection.demand > 0.0 && !connection.is_asking {
+                if connection.quantum == 0.0 && connection.demand > 0.0 && !connection.is_asking {
                     connection.is_asking = true;
                     self.scheduler.handle_request(connection.id, self.now);
                 }
             }
         }
         while let Some((id, bytes)) = self.scheduler.poll_grant(self.now) {
-            let connection = self.connections.iter_mut().find(|it| it.id == id).unwrap();
+            let connection = self.connections.iter_mut().find(|other| other.id == id).unwrap();
             connection.is_asking = false;
-            connection.turn = bytes as f64;
+            connection.quantum = bytes as f64;
         }
     }
 

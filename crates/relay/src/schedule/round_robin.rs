@@ -1,11 +1,12 @@
 //! Decides which connection sends next. It has no clock and no tasks.
 //!
-//! Connections take turns round-robin, paced by the [`LinkEstimator`] and the operator's limit. Two
+//! Connections are served round-robin, one quantum of bytes at a time (deficit round-robin, Shreedhar
+//! and Varghese 1995). They are paced by the [`LinkEstimator`] and the operator's limit. Two
 //! kinds of traffic go first. One is a new channel's first [`NEW_BYTES`], so newcomers get in at once.
 //! The other is a *burst*: the rest of that first download, if its stream paused before it. That is
 //! how a probe finds the whole of a busy link without announcing itself. Among bursts the newest
 //! wins, and the winner is not paced by the estimate, so a low estimate cannot lower a score.
-//! The round-robin always keeps [`RESERVED_SHARE`] of the link, in turns small enough that a round
+//! The round-robin always keeps [`RESERVED_SHARE`] of the link, in quanta small enough that a round
 //! takes [`ROUND`].
 //!
 //! A burst is earned by waiting because probes can afford to wait, and the users who overload a relay
@@ -29,17 +30,17 @@ const LONGEST_BURST: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_secs(2);
 /// What bursts leave to the round-robin.
 const RESERVED_SHARE: f64 = 1.0 / 20.0;
-/// How long a connection waits for its next turn, unless turns would be under [`SMALLEST_TURN`].
-/// Several streams share those turns.
+/// How long a connection waits for its next quantum, unless quanta would be under [`MIN_QUANTUM`].
+/// Several streams share those quanta.
 const ROUND: Duration = Duration::from_millis(80);
-/// Headers add a fifth to a turn of this size.
-const SMALLEST_TURN: f64 = 512.0;
+/// Headers add a fifth to a quantum of this size.
+const MIN_QUANTUM: f64 = 512.0;
 /// No link is taken to be slower than this many bytes a second.
-pub(super) const SLOWEST_RATE: f64 = SMALLEST_TURN / RESERVED_SHARE / ROUND.as_secs_f64();
-/// The link's time that the largest turn takes, in seconds.
-const TURN_SECONDS: f64 = ROUND.as_secs_f64() / 8.0;
+pub(super) const SLOWEST_RATE: f64 = MIN_QUANTUM / RESERVED_SHARE / ROUND.as_secs_f64();
+/// The link's time that the largest quantum takes, in seconds.
+const MAX_QUANTUM_SECONDS: f64 = ROUND.as_secs_f64() / 8.0;
 /// A token bucket's depth in seconds: a timer may be this late without the link going idle.
-const SLACK_SECONDS: f64 = 2.0 * TURN_SECONDS;
+const SLACK_SECONDS: f64 = 2.0 * MAX_QUANTUM_SECONDS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct FlowId(u64);
@@ -51,7 +52,7 @@ pub(super) struct RoundRobin {
     link: LinkEstimator,
     next_id: u64,
     flows: BTreeMap<FlowId, Flow>,
-    /// The flows that want a turn, in the order in which they asked.
+    /// The flows that want a quantum, in the order in which they asked.
     waiting: VecDeque<FlowId>,
     /// Those of them that are new or bursting, by rank.
     urgent: BTreeSet<(Duration, FlowId)>,
@@ -60,9 +61,9 @@ pub(super) struct RoundRobin {
     burst_rate: PeakRate,
     /// When a flow was last left waiting, until it is looked at again.
     refused_at: Option<Duration>,
-    /// The operator's limit. Every turn waits for it.
+    /// The operator's limit. Every quantum waits for it.
     limit: Bucket,
-    /// The estimated pace. Every turn is charged to it, and all but the first burst and reserved turns wait for it.
+    /// The estimated pace. Every quantum is charged to it, and all but the first burst and reserved quanta wait for it.
     pace: Bucket,
     /// What bursts and the cap on pay leave to the round-robin.
     regular: Bucket,
@@ -75,7 +76,7 @@ struct Flow {
     phase: Phase,
     /// When it ended a pause while it was new, or zero if it has not since it last opened or closed a stream.
     rank: Duration,
-    /// When it had its last turn, unless it is waiting for the next.
+    /// When it had its last quantum, unless it is waiting for the next.
     served_at: Option<Duration>,
 }
 
@@ -164,7 +165,7 @@ impl RoundRobin {
         }
     }
 
-    /// A flow has used up its last turn and wants another. It does not ask again until it has had it.
+    /// A flow has used up its last quantum and wants another. It does not ask again until it has had it.
     pub fn handle_request(&mut self, id: FlowId, now: Duration) {
         self.expire_bursts(now);
         let Some(flow) = self.flows.get_mut(&id) else { return };
@@ -187,7 +188,7 @@ impl RoundRobin {
         self.waiting.push_back(id);
     }
 
-    /// The next turn and its size in bytes, if one is due.
+    /// The next quantum and its size in bytes, if one is due.
     pub fn poll_grant(&mut self, now: Duration) -> Option<(FlowId, usize)> {
         if let Some(since) = self.refused_at.take() {
             self.link.handle_wait(now - since);
@@ -223,16 +224,16 @@ impl RoundRobin {
             return None;
         }
 
-        let largest_turn = (rates.link * TURN_SECONDS).max(NEW_BYTES as f64 / 4.0);
+        let max_quantum = (rates.link * MAX_QUANTUM_SECONDS).max(NEW_BYTES as f64 / 4.0);
         let burst = self.next_urgent(now).filter(|(_, wait)| wait.is_zero());
         let (id, bytes) = if let Some((id, _)) = burst
             && (id == next || !self.reserved.is_open(now))
         {
-            self.burst_rate.add(largest_turn, now);
-            (id, largest_turn)
+            self.burst_rate.add(max_quantum, now);
+            (id, max_quantum)
         } else if self.regular_wait(now).is_zero() {
             let share = rates.regular * ROUND.as_secs_f64() / self.waiting.len() as f64;
-            let bytes = share.clamp(SMALLEST_TURN, largest_turn);
+            let bytes = share.clamp(MIN_QUANTUM, max_quantum);
             charge_up_to_a_round(&mut self.reserved, bytes, now);
             charge_up_to_a_round(&mut self.regular, bytes, now);
             (next, bytes)
@@ -243,8 +244,9 @@ impl RoundRobin {
         self.link.handle_grant(bytes);
         charge_up_to_a_round(&mut self.pace, bytes, now);
         // An urgent flow has usually just asked, so it is near the back.
-        let place = if id == next { 0 } else { self.waiting.iter().rposition(|it| *it == id)? };
-        self.waiting.remove(place);
+        let index =
+            if id == next { 0 } else { self.waiting.iter().rposition(|other| *other == id)? };
+        self.waiting.remove(index);
         let flow = self.flows.get_mut(&id)?;
         flow.served_at = Some(now);
         self.urgent.remove(&(flow.rank, id));
@@ -254,7 +256,7 @@ impl RoundRobin {
         Some((id, bytes as usize))
     }
 
-    /// How long until the round-robin may have a turn.
+    /// How long until the round-robin may have a quantum.
     fn regular_wait(&mut self, now: Duration) -> Duration {
         self.regular.wait(now).max(self.pace.wait(now)).min(self.reserved.wait(now))
     }
@@ -320,7 +322,7 @@ struct Rates {
     regular: f64,
 }
 
-/// A rate that rises within a round and falls within a period. A socket takes its turns in lumps, and
+/// A rate that rises within a round and falls within a period. A socket takes its quanta in lumps, and
 /// the gaps between those are not room for others.
 #[derive(Debug, Default)]
 struct PeakRate {
@@ -344,7 +346,7 @@ impl PeakRate {
     }
 }
 
-/// For buckets that some turns do not wait for, whose debt would otherwise grow without bound.
+/// For buckets that some quanta do not wait for, whose debt would otherwise grow without bound.
 fn charge_up_to_a_round(bucket: &mut Bucket, bytes: f64, now: Duration) {
     if bucket.wait(now) < ROUND {
         bucket.charge(bytes);

@@ -54,7 +54,7 @@ fn an_overloaded_link_is_kept_full_with_a_short_queue_and_little_loss() {
 }
 
 #[test]
-fn traffic_that_takes_no_turns_does_not_keep_the_modems_queue_full() {
+fn traffic_that_is_not_scheduled_does_not_keep_the_modems_queue_full() {
     let mut world = busy(80, 20.0, 600, 30);
     world.overhead = 0.3;
     world.run(10.0);
@@ -156,7 +156,7 @@ fn a_long_probe_gets_a_full_link_whatever_was_claimed_and_nobody_stalls() {
 }
 
 #[test]
-fn small_turns_waste_little_of_a_slow_link_with_many_users() {
+fn small_quanta_waste_little_of_a_slow_link_with_many_users() {
     let outcome = busy(8, 2.0, 200, 120).run(30.0);
     assert!(outcome.link_use > 0.87, "{outcome:?}");
 }
@@ -173,7 +173,7 @@ fn a_probe_gets_what_a_link_sustains_once_its_token_bucket_is_empty() {
 }
 
 #[test]
-fn a_probe_whose_socket_takes_its_turns_in_lumps_keeps_the_link_between_them() {
+fn a_probe_whose_socket_takes_its_quanta_in_lumps_keeps_the_link_between_them() {
     let mut world = busy(250, 20.0, 50, 1);
     let probe = probe(&mut world, User { lump_ms: 200.0, ..USER }, 4.0);
     world.run(3.0);

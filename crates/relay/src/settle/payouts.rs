@@ -127,10 +127,10 @@ impl Payouts {
         }
     }
 
-    /// Waits until the next epoch that the accounts lack has ended, and if that is news, a pause more.
+    /// Waits until the next epoch that the accounts lack has ended, and `pause` more if it has only just ended.
     async fn next_ended(&self, pause: Duration) -> Epoch {
         let mut first = None;
-        let mut is_news = false;
+        let mut has_waited = false;
         loop {
             if self.status.borrow().has_heard_ledger {
                 let time = ledger_time(&self.uplink);
@@ -138,12 +138,12 @@ impl Payouts {
                 let wanted = self.earnings.accounts.lock().next_epoch(first);
                 let wanted = wanted.max(Epoch(time.epoch.0.saturating_sub(MAX_MISSED_EPOCHS)));
                 if wanted < time.current_epoch() {
-                    if is_news {
+                    if has_waited {
                         sleep(pause).await;
                     }
                     return wanted;
                 }
-                is_news = true;
+                has_waited = true;
             }
             sleep(Duration::from_millis(200)).await;
         }

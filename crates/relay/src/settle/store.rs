@@ -29,11 +29,11 @@ pub(crate) struct Archive {
 impl Archive {
     /// Any of these may be unacknowledged, and claiming one twice does no harm.
     fn receipts(&self) -> Vec<Unsaved> {
-        let since = self.checkpoint.map(|it| it.epoch).unwrap_or_default();
+        let since = self.checkpoint.map(|checkpoint| checkpoint.epoch).unwrap_or_default();
         let bytes = ByteCount::ZERO;
-        let claim = |it: Receipt| Unsaved {
-            channel: it.channel,
-            receipt: Some(it),
+        let claim = |receipt: Receipt| Unsaved {
+            channel: receipt.channel,
+            receipt: Some(receipt),
             bytes,
             since,
             close: false,

@@ -42,7 +42,7 @@ impl Collector for Metrics {
                 overview.health().is_ok().into(),
             ),
             ("clients", "Connections with a channel", overview.clients as u64),
-            ("guests", "Connections without one", overview.guests as u64),
+            ("unpaid_connections", "Connections without one", overview.unpaid_connections as u64),
             ("streams", "Open streams", overview.streams as u64),
             ("unsaved_bytes", "Signed for and not yet acknowledged", statement.unsaved_bytes.0),
             ("held_bytes", "Saved and waiting for cap", statement.held_bytes.0),

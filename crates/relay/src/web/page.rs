@@ -26,7 +26,8 @@ pub(super) fn render(relay: &Sources) -> Html<String> {
             page::badge(Tone::Good, if overview.exit { "relaying, as an exit" } else { "relaying" })
         }
     };
-    let measured = epochs.iter().rev().find_map(|it| Some((it.epoch, it.measurement.as_ref()?)));
+    let measured =
+        epochs.iter().rev().find_map(|record| Some((record.epoch, record.measurement.as_ref()?)));
     let body = html! {
         div {
             @for notice in &overview.notices {
@@ -40,11 +41,11 @@ pub(super) fn render(relay: &Sources) -> Html<String> {
         (page::section("Claim and score", "The score caps the pay. It is what a committee of probers measured, and never more than the claim.", scores(&epochs)))
         @if let Some((epoch, measurement)) = measured {
             @let explanation = format!("{} {} {}", measurement.explanation(), measurement.remedy(), measurement.pull_summary());
-            (page::section(&format!("The committee of epoch {epoch}"), &explanation, votes(measurement)))
+            (page::section(&format!("The committee of epoch {epoch}"), &explanation, reports(measurement)))
         }
         (page::section("Statement", "Where every byte has got to. One unit of money buys one byte.", statement(&overview.statement)))
         (page::section("Recent epochs", "Each row was checked against the network's certificate.", recent(&epochs)))
-        p.hint { "This relay's id is " (page::id(overview.id)) ", and its account is " (page::account(overview.id.account())) "." @if let Some(reach) = overview.reach { " Users reach it " (reach) "." } }
+        p.hint { "This relay's id is " (page::id(overview.id)) ", and its account is " (page::account(overview.id.account())) "." @if let Some(reachability) = overview.reachability { " Users reach it " (reachability) "." } }
     };
     page::page("relay", relay.uplink.network(), status, body)
 }
@@ -90,9 +91,10 @@ fn earnings(epochs: &[EpochRecord]) -> Markup {
 }
 
 fn scores(epochs: &[EpochRecord]) -> Markup {
-    let scores =
-        epochs.iter().map(|it| it.payout.and_then(|row| row.capacity_bps).unwrap_or_default().0);
-    let claims = epochs.iter().map(|it| Some(it.measurement.as_ref()?.claim_bps.0));
+    let scores = epochs
+        .iter()
+        .map(|record| record.payout.and_then(|row| row.capacity_bps).unwrap_or_default().0);
+    let claims = epochs.iter().map(|record| Some(record.measurement.as_ref()?.claim_bps.0));
     let series = [Series::bars("score", scores), Series::line("claim", claims)];
     chart(&labels(epochs), &series, |value| Rate(value).to_string())
 }
@@ -101,19 +103,20 @@ fn labels(epochs: &[EpochRecord]) -> Vec<String> {
     epochs.iter().map(|record| format!("epoch {}", record.epoch)).collect()
 }
 
-fn votes(measurement: &Measurement) -> Markup {
+fn reports(measurement: &Measurement) -> Markup {
     let rows = measurement.committee.iter().map(|prober| {
-        let Some(vote) = measurement.reports.iter().find(|vote| vote.prober == *prober) else {
+        let Some(report) = measurement.reports.iter().find(|report| report.prober == *prober)
+        else {
             return [page::id(prober), html! {}, html! {}, page::text("no report")];
         };
-        let status = match vote.status {
+        let status = match report.status {
             ProbeStatus::Measured | ProbeStatus::ProberLimited => {
-                page::text(vote.status.explanation())
+                page::text(report.status.explanation())
             }
             failure => page::badge(Tone::Bad, failure.explanation()),
         };
-        let pull = html! { @if let Some(pull) = vote.pull_bps { (pull) } };
-        [page::id(prober), page::figure("vote_bps", vote.bps, vote.bps.0), pull, status]
+        let pull = html! { @if let Some(pull) = report.pull_bps { (pull) } };
+        [page::id(prober), page::figure("vote_bps", report.bps, report.bps.0), pull, status]
     });
     page::table(["Prober", "Short probe", "Long pull", "Status"], rows, "No committee was drawn.")
 }
@@ -128,8 +131,11 @@ fn statement(statement: &Statement) -> Markup {
 }
 
 fn recent(epochs: &[EpochRecord]) -> Markup {
-    let rows =
-        epochs.iter().rev().filter_map(|it| Some((it.epoch, it.payout?))).take(LISTED_EPOCHS);
+    let rows = epochs
+        .iter()
+        .rev()
+        .filter_map(|record| Some((record.epoch, record.payout?)))
+        .take(LISTED_EPOCHS);
     let rows = rows.map(|(epoch, row)| {
         let bytes =
             |name, bytes: ByteCount| page::figure(&format!("{name}:{epoch}"), bytes, bytes.0);

@@ -47,7 +47,7 @@ async fn a_download_crosses_two_successors_unbroken() {
     };
     let (moved, ()) = tokio::join!(world.download(&tunnel, 10 * MB), top_up);
     tunnel.close().await;
-    let totals: Vec<_> = tunnel.status().channels.iter().map(|it| it.signed.0).collect();
+    let totals: Vec<_> = tunnel.status().channels.iter().map(|channel| channel.signed.0).collect();
     assert_eq!(totals, [3 * MB, 3 * MB, moved - 6 * MB]);
     assert_eq!(relay.overview().statement.signed_bytes.0, moved);
 }
@@ -89,7 +89,7 @@ async fn on_a_paced_connection_no_download_waits_for_another_to_end() {
         world.download(&tunnel, MB).await
     };
     tokio::select! {
-        _ = world.download(&tunnel, 8 * MB) => panic!("the long download kept every turn"),
+        _ = world.download(&tunnel, 8 * MB) => panic!("the long download kept every quantum"),
         _ = short => {}
     }
 }
@@ -190,7 +190,10 @@ async fn a_user_with_no_channel_reaches_the_ledger_within_a_ration_and_nothing_e
     let relay = world.relay().await;
     let tunnel = Tunnel::connect(&relay.contact(), &Options::default()).await.unwrap();
     let ask = async |request| {
-        tunnel.rpc(rpc::encode(&request).into()).await.map(|it| rpc::decode_reply(&it).unwrap())
+        tunnel
+            .rpc(rpc::encode(&request).into())
+            .await
+            .map(|reply| rpc::decode_reply(&reply).unwrap())
     };
     assert!(matches!(ask(Request::Tip).await, Ok(Ok(Response::Tip(_)))));
     let Ok(Ok(Response::Network(file))) = ask(Request::Network).await else { panic!("no genesis") };

@@ -36,7 +36,8 @@ async fn a_guest_who_floods_the_ledger_uses_up_no_other_lines_ration() {
 }
 
 #[tokio::test]
-async fn a_line_whose_guests_have_had_their_time_gets_no_handshake_and_its_clients_go_on() {
+async fn a_line_whose_unpaid_connections_have_had_their_time_gets_no_handshake_and_its_clients_go_on()
+ {
     let world = World::new().await;
     let relay = world.relay_with(0, |config| config.unpaid_cpu_ms_per_s = 2).await;
     let contact = relay.contact();
@@ -55,11 +56,11 @@ async fn a_line_whose_guests_have_had_their_time_gets_no_handshake_and_its_clien
 #[tokio::test]
 async fn calls_that_lead_nowhere_do_not_keep_a_user_from_a_hidden_relay() {
     let world = World::new().await;
-    let meeting = world.relay_with(1, |_| {}).await;
+    let rendezvous = world.relay_with(1, |_| {}).await;
     let relay = start_hidden(&world).await;
-    // The meeting point waits for calls that the relay ignores, and the relay for those that it takes.
+    // The rendezvous relay waits for calls that the relay ignores, and the relay for those that it takes.
     for knows_the_knock in [false, true] {
-        let flooder = links(&meeting.contact(), 40).await;
+        let flooder = links(&rendezvous.contact(), 40).await;
         let call = async |link: &Link| {
             let nonce: u128 = rand::random();
             let ticket = Digest::of("tollgate/ticket/1", &(relay.contact().bridge_secret, nonce));
@@ -77,10 +78,10 @@ async fn calls_that_lead_nowhere_do_not_keep_a_user_from_a_hidden_relay() {
 async fn a_guest_that_asks_for_streams_holds_none_of_the_relays() {
     let world = World::new().await;
     let relay = world.relay().await;
-    let guest = links(&relay.contact(), 1).await.remove(0);
+    let unpaid = links(&relay.contact(), 1).await.remove(0);
     let target = world.target();
-    let _waiting = join_all((0..100).map(|_| guest.stream(&target))).await;
+    let _waiting = join_all((0..100).map(|_| unpaid.stream(&target))).await;
     // Requests are read in order, so those before this one are in hand.
-    guest.rpc(rpc::encode(&Request::Network).into()).await.unwrap();
+    unpaid.rpc(rpc::encode(&Request::Network).into()).await.unwrap();
     assert_eq!(relay.overview().streams, 0);
 }

@@ -147,7 +147,7 @@ async fn connections_that_share_a_channel_have_one_credit_window_between_them() 
         rogue.attach(rogue.offer(&world, &funding)).await.unwrap();
         rogue.grab(&world).await;
     }
-    // No holder yields, so each is given its turn by force.
+    // No holder yields, so each is given the channel by force.
     for rogue in &mut rogues[..2] {
         rogue.say(wire::frame(&FromClient::Yield(funding.key.id())));
         while !matches!(rogue.hear().await, FromRelay::Returned(_, Ok(_))) {}

@@ -8,7 +8,7 @@ use tollgate_transport::{Options, Target, Tunnel, TunnelError};
 use crate::world::*;
 
 fn hidden(world: &World, relay: u8) -> Config {
-    // The same port on its line stays shut, or another test's relay could answer the call back.
+    // The same port at its address stays shut, or another test's relay could answer the call back.
     let shut = Box::leak(Box::new(tokio::net::TcpSocket::new_v4().unwrap()));
     shut.bind(([127, 0, 0, 1], 0).into()).unwrap();
     let listen = ([127, 0, 0, 2], shut.local_addr().unwrap().port()).into();
@@ -24,13 +24,13 @@ pub async fn start_hidden(world: &World) -> Relay {
 #[tokio::test]
 async fn a_hidden_relay_is_reached_and_paid_through_a_hole_and_its_meeting_point_carries_nothing() {
     let world = World::new().await;
-    let meeting = world.relay_with(1, |_| {}).await;
+    let rendezvous = world.relay_with(1, |_| {}).await;
     let relay = start_hidden(&world).await;
-    assert_eq!(relay.overview().reach, Some(Reachability::Punched));
+    assert_eq!(relay.overview().reachability, Some(Reachability::Punched));
     let (tunnel, funding) = world.user(&relay, 15 * MB).await;
     let moved = world.download(&tunnel, 5 * MB).await;
     tunnel.close().await;
-    assert_eq!(meeting.overview().statement.carried_bytes.0, 0);
+    assert_eq!(rendezvous.overview().statement.carried_bytes.0, 0);
 
     let guess = Contact { bridge_secret: BridgeSecret([0; 16]), ..relay.contact() };
     let refused = Tunnel::connect(&guess, &Options::default()).await;
@@ -66,7 +66,7 @@ async fn a_hidden_relay_says_why_it_is_unlisted_and_finds_a_meeting_point_whenev
     relay.listed().await;
     let second = world.relay_with(2, |_| {}).await;
     drop(first);
-    until("the move", || relay.contact().via.filter(|it| it.address == second.contact().address))
+    until("the move", || relay.contact().via.filter(|via| via.address == second.contact().address))
         .await;
     world.download(&world.user(&relay, 3 * MB).await.0, 1000).await;
 }

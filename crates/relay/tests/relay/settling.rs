@@ -26,7 +26,8 @@ async fn an_epochs_receipts_are_claimed_at_its_end_and_its_statement_adds_up() {
     let (tunnel, funding) = world.user(&relay, 15 * MB).await;
     let moved = world.download(&tunnel, 2 * MB).await;
     // The last receipt waits for a pause in the traffic, so a ping can overtake it.
-    let signed = || Some(relay.overview().statement).filter(|it| it.signed_bytes.0 == moved);
+    let signed =
+        || Some(relay.overview().statement).filter(|statement| statement.signed_bytes.0 == moved);
     let last = tokio::time::timeout(Duration::from_secs(5), until("the last receipt", signed));
     assert_eq!(last.await.unwrap().unsaved_bytes.0, moved);
 
@@ -39,7 +40,9 @@ async fn an_epochs_receipts_are_claimed_at_its_end_and_its_statement_adds_up() {
     assert_eq!((paid.payout.unwrap().signed_bytes.0, paid.covers), (moved, Some(Epoch(0))));
 
     let statement = until("the accounts", || {
-        Some(relay.overview()).filter(|it| it.latest.is_some()).map(|it| it.statement)
+        Some(relay.overview())
+            .filter(|overview| overview.latest.is_some())
+            .map(|overview| overview.statement)
     })
     .await;
     assert_eq!(statement.held_bytes.0, moved, "with no probers there is no cap");
@@ -82,7 +85,8 @@ async fn told_that_it_has_no_row_a_relay_with_an_acknowledgement_reads_the_whole
     world.chain.deny_rows();
     world.chain.run_until(|checkpoint| checkpoint.settled.is_some());
     let relay = world.relay().await;
-    let settled = until("the epoch", || Some(relay.overview()).filter(|it| it.latest.is_some()));
+    let settled =
+        until("the epoch", || Some(relay.overview()).filter(|overview| overview.latest.is_some()));
     assert_eq!(settled.await.statement.held_bytes.0, moved);
 }
 
@@ -104,8 +108,10 @@ async fn cut_off_from_the_ledger_a_relay_serves_to_the_deposit_and_a_crash_loses
 
     let file = world.config(0).data.join("receipts");
     let total = (7 * MB).to_le_bytes();
-    until("the disk", || std::fs::read(&file).ok()?.windows(8).any(|it| it == total).then_some(()))
-        .await;
+    until("the disk", || {
+        std::fs::read(&file).ok()?.windows(8).any(|bytes| bytes == total).then_some(())
+    })
+    .await;
     drop(relay);
     let relay = world.start(0, world.config(0), RelayHooks::default()).await;
     assert_eq!(world.attach(&relay, &funding).await.unwrap_err(), Rejection::Closed.into());
@@ -125,7 +131,7 @@ async fn whoever_has_forgotten_a_channel_resumes_from_the_highest_total() {
     // A copy of the wallet takes the channel over, and the relay tells it the total.
     let (clone, resumed) = world.attach(&relay, &forgetful).await.unwrap();
     assert_eq!(resumed, total);
-    assert_eq!(tunnel.wait_for(|it| it.channels[0].superseded).await.ended, None);
+    assert_eq!(tunnel.wait_for(|status| status.channels[0].superseded).await.ended, None);
     tunnel.close().await;
     total += world.download(&clone, 100_000).await;
     clone.close().await;
@@ -168,7 +174,9 @@ async fn a_session_that_began_below_the_saved_total_takes_it_up_and_goes_on() {
     let mut stream = tunnel.open(&world.target()).await.unwrap();
 
     world.chain.cut(false);
-    let status = tunnel.wait_for(|it| it.ended.is_some() || it.channels[0].signed.0 >= saved).await;
+    let status = tunnel
+        .wait_for(|status| status.ended.is_some() || status.channels[0].signed.0 >= saved)
+        .await;
     assert_eq!(status.ended, None);
     stream.write_u64(2 * MB).await.unwrap();
     stream.read_exact(&mut vec![0; 2 * MB as usize]).await.unwrap();
@@ -204,7 +212,7 @@ async fn receipts_whose_file_is_garbled_are_claimed_from_the_record_of_channels(
     std::fs::write(world.config(0).data.join("receipts"), [7; 4096]).unwrap();
     world.chain.cut(false);
     world.relay().await.stop().await.unwrap();
-    assert_eq!(users.iter().map(|it| world.on_ledger(&it.1).saved.0).sum::<u64>(), moved);
+    assert_eq!(users.iter().map(|user| world.on_ledger(&user.1).saved.0).sum::<u64>(), moved);
 }
 
 #[tokio::test]

@@ -50,6 +50,7 @@ async fn one_channel_cannot_hold_more_than_four_connections_open() {
     for _ in 0..5 {
         copies.push(world.attach(&relay, &funding).await.unwrap().0);
     }
-    let ended = until("one to be ended", || copies.iter().find_map(|it| it.status().ended)).await;
+    let ended =
+        until("one to be ended", || copies.iter().find_map(|copy| copy.status().ended)).await;
     assert_eq!(ended, Ending::Superseded(funding.key.id()).into());
 }

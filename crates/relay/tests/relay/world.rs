@@ -231,7 +231,7 @@ impl Chain {
             let idle = Transaction::query(Query::Accounts(Vec::new()));
             self.block(
                 1_000,
-                beacon.map_or(idle, |it| Transaction::Beacon(self.authority.certify(it))),
+                beacon.map_or(idle, |beacon| Transaction::Beacon(self.authority.certify(beacon))),
             );
         }
     }
@@ -262,8 +262,8 @@ impl Chain {
                 Response::Tip(self.submit(idle).checkpoint().clone())
             }
             Request::IpPrefix => {
-                let line = IpPrefix::of([127, 0, 0, 1].into());
-                Response::IpPrefix(line, self.authority.certify(line.routed()))
+                let ip_prefix = IpPrefix::of([127, 0, 0, 1].into());
+                Response::IpPrefix(ip_prefix, self.authority.certify(ip_prefix.routed()))
             }
             Request::Announce(descriptor) => {
                 self.state.lock().descriptors.insert(descriptor.signer(), descriptor);
@@ -284,11 +284,11 @@ impl Chain {
             }
             Request::Payout(epoch, relay) if !self.denies_rows.load(SeqCst) => {
                 let Settlement { summary, payouts, payout_tree, .. } = *settled(epoch)?;
-                let place =
+                let index =
                     payouts.iter().position(|row| row.relay == relay).ok_or(RpcError::NotFound)?;
-                let path = payout_tree.path(place).unwrap();
+                let path = payout_tree.path(index).unwrap();
                 let summary = self.authority.certify(summary);
-                Response::Payout(Box::new(RowProof::new(payouts[place], path, summary)))
+                Response::Payout(Box::new(RowProof::new(payouts[index], path, summary)))
             }
             _ => return Err(RpcError::NotFound),
         })

@@ -117,8 +117,8 @@ impl Layout {
             exit: ExitConfig { enabled: true, allow_private: true, ..ExitConfig::default() },
             ..Default::default()
         };
-        if let Some(flaw) = config.flaw() {
-            anyhow::bail!("bad --relay-mbps: {flaw}");
+        if let Some(error) = config.validation_error() {
+            anyhow::bail!("bad --relay-mbps: {error}");
         }
         self.add("relay", &config, &config.key, api, rules.relay_stake).map(drop)
     }

@@ -58,7 +58,7 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
         exit: ExitConfig { enabled: arguments.exit, ..ExitConfig::default() },
         ..Config::default()
     };
-    ensure!(settings.flaw().is_none(), "--mbps must be at least 0.1");
+    ensure!(settings.validation_error().is_none(), "--mbps must be at least 0.1");
     let folder = std::path::absolute(path)?.parent().map(Path::to_owned).unwrap_or_default();
     files::create_folder(&folder)?;
     let key_path = folder.join(&settings.key);

@@ -30,7 +30,7 @@ pub async fn status(config: &Config, output: Output) -> anyhow::Result<()> {
          stake     {stake}",
         id.account().to_bech32m(),
         if overview.exit { ", as an exit" } else { "" },
-        overview.reach.map_or("not yet".into(), |reach| reach.to_string()),
+        overview.reachability.map_or("not yet".into(), |how| how.to_string()),
         score(overview.score_bps),
         statement.earned,
         statement.held_bytes,
