@@ -8,15 +8,20 @@ use tollgate_platform::files;
 use tollgate_protocol::{Endpoint, Network, SecretKey};
 use tollgate_runtime::net::TcpListener;
 use tollgate_session::Liveness;
-use tollgate_transport::Options;
+use tollgate_transport::TunnelOptions;
 use tollgate_wallet::{Invitation, Wallet, WalletError};
 
+use crate::config::{Config, Hooks};
+use crate::connection::Connection;
 use crate::dial::{Dialer, EarlyData};
+use crate::error::{ConnectError, StartError};
 use crate::path::{Paths, Supervisor};
+use crate::relays::access::Access;
 use crate::relays::directory::Directory;
+use crate::status::Status;
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
-use crate::{Access, Config, ConnectError, Connection, Hooks, StartError, Status, proxy, site};
+use crate::{proxy, web};
 
 /// A running client. Dropping it ends its tasks at once; [`Client::stop`] says goodbye first.
 pub struct Client {
@@ -41,7 +46,11 @@ impl Client {
     /// Starts a client from its files. It returns once any gift has been taken; connections made
     /// before there is a path wait for one.
     pub async fn start(config: Config) -> Result<Self, StartError> {
-        config.key.parent().filter(|it| *it != "").map(files::create_folder).transpose()?;
+        if let Some(folder) = config.key.parent()
+            && folder != ""
+        {
+            files::create_folder(folder)?;
+        }
         let key = files::read_or_create_key(&config.key)?;
         Self::start_with(config, key, None, Hooks::default()).await
     }
@@ -60,12 +69,16 @@ impl Client {
         let socks = listen(config.socks)?;
         let http = listen(config.http)?;
         let api = listen(config.api)?;
-        let local = |it: &Option<TcpListener>| it.as_ref().and_then(|it| it.local_addr().ok());
+        let local = |listener: &Option<TcpListener>| listener.as_ref()?.local_addr().ok();
         let addresses = Addresses { socks: local(&socks), http: local(&http), api: local(&api) };
 
         let access = Arc::new(Access::find(&config, network, hooks.route.clone()).await?);
-        let wallet =
-            Wallet::open_apart(key, &config.data, access.uplink().clone(), access.bank().clone())?;
+        let wallet = Wallet::open_with_account_uplink(
+            key,
+            &config.data,
+            access.uplink().clone(),
+            access.bank().clone(),
+        )?;
         let (tasks, running) = Tasks::new();
         let treasury = Arc::new(Treasury::new(wallet.clone(), config.first_channel_bytes));
         let paths = Arc::new(Paths::new(&config, wallet.network(), access.roster.clone(), &hooks));
@@ -74,7 +87,7 @@ impl Client {
             paths: paths.clone(),
             access: access.clone(),
             treasury: treasury.clone(),
-            options: Options { source: config.source, observer: hooks.signed },
+            options: TunnelOptions { source: config.source, observer: hooks.signed },
             tasks: tasks.clone(),
         };
 
@@ -89,7 +102,7 @@ impl Client {
         paths.wake();
         tasks.serve(directory.clone().run());
         if let Some(listener) = api {
-            let routes = site::routes(paths.clone(), wallet.clone());
+            let routes = web::routes(paths.clone(), wallet.clone());
             tasks.serve(tollgate_web::serve(listener, routes, tasks.stopping.clone()));
         }
         let is_optimistic = config.optimistic;

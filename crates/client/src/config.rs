@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{ByteCount, RelayId};
-use tollgate_transport::Observer;
+use tollgate_session::paths::Hops;
+use tollgate_transport::ReceiptObserver;
 use tollgate_uplink::Route;
 use tollgate_wallet::{ChannelSize, Invitation};
 
-use crate::{FailureReason, Hops};
+use crate::relays::FailureReason;
 
 /// A client's configuration file. It needs `network`, `invite`, or a data folder that has had one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,9 +83,9 @@ impl Config {
 #[derive(Clone, Default)]
 pub struct Hooks {
     /// Multiplies a relay's weight in the choice. Zero rules it out.
-    pub pull: Option<Arc<dyn Fn(RelayId) -> f64 + Send + Sync>>,
+    pub weight: Option<Arc<dyn Fn(RelayId) -> f64 + Send + Sync>>,
     /// Told of each total before its receipt leaves.
-    pub signed: Option<Observer>,
+    pub signed: Option<ReceiptObserver>,
     /// Told when a relay fails or is left, and why.
     pub left: Option<FailureHook>,
     /// Wraps each way to the ledger.

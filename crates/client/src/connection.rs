@@ -5,13 +5,12 @@ use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::time::Instant;
 use tollgate_protocol::{ByteCount, RelayId};
-use tollgate_session::paths::{ConnectionEvent, Stopwatch, Transfer};
-use tollgate_transport::{Stream, Target, TunnelError, poll_read_buffered};
+use tollgate_session::paths::{ConnectionEvent, Stall, Stopwatch, Transfer};
+use tollgate_transport::{Stream, Target, TunnelError};
 
-use crate::Stall;
 use crate::path::{Route, Slot};
 
 /// A byte stream to a destination, through one relay or two.
@@ -106,15 +105,7 @@ impl AsyncBufRead for Connection {
     }
 }
 
-impl AsyncRead for Connection {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        poll_read_buffered(self, cx, buffer)
-    }
-}
+tollgate_transport::impl_read_buffered!(Connection);
 
 impl AsyncWrite for Connection {
     fn poll_write(

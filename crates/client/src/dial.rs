@@ -6,15 +6,16 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 use tollgate_session::Liveness;
-use tollgate_session::paths::{ConnectionEvent, Destination, Discovery, SessionId};
+use tollgate_session::paths::{ConnectionEvent, Destination, Discovery, SessionId, Stall};
 use tollgate_transport::{Denial, Target, TunnelError, waking_timeout};
 use tollgate_wallet::Wallet;
 
+use crate::connection::Connection;
+use crate::error::ConnectError;
 use crate::path::{Paths, Slot};
 use crate::proxy::framing;
 use crate::relays::directory::Directory;
 use crate::tasks::Tasks;
-use crate::{ConnectError, Connection, Stall};
 
 /// How long a connection waits for there to be a path: a dial that times out, and then another.
 const PATH_TIMEOUT: Duration = Liveness::MAX_TIMEOUT.saturating_mul(4);

@@ -18,9 +18,10 @@ mod path;
 mod proxy;
 mod relays;
 mod session;
-mod site;
+mod status;
 mod tasks;
 mod treasury;
+mod web;
 
 pub use client::{Addresses, Client};
 pub use config::{Config, FailureHook, Hooks, RouteHook};
@@ -32,7 +33,7 @@ pub use relays::FailureReason;
 pub use relays::access::Access;
 pub use relays::roster::choice_weight;
 pub use session::Session;
-pub use site::status::{HopStatus, PathStatus, Status};
+pub use status::{HopStatus, PathStatus, Status};
 pub use tollgate_session::paths::{Health, Hops, Stall};
 
 /// What the proxies read, for whoever tests it.

@@ -2,8 +2,10 @@
 //! a relay sees no difference between them.
 
 use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
-use tollgate_transport::{Funding, Link, Options, Rejection, Target, Tunnel, TunnelError};
-use tollgate_wallet::{Change, Wallet};
+use tollgate_transport::{
+    Funding, Rejection, RelayConnection, Target, Tunnel, TunnelError, TunnelOptions,
+};
+use tollgate_wallet::{ChangeTo, Wallet};
 
 /// A tunnel whose totals its wallet hears of. Clones share it.
 #[derive(Clone)]
@@ -17,15 +19,20 @@ impl Session {
     pub async fn connect(
         wallet: &Wallet,
         contact: &Contact,
-        options: &Options,
+        options: &TunnelOptions,
     ) -> Result<Self, TunnelError> {
-        Self::on(wallet, Link::connect(contact, options.source).await?, contact, options).await
+        Self::on(wallet, RelayConnection::connect(contact, options.source).await?, contact, options)
+            .await
     }
 
     /// Connects to a relay by way of this one, which carries only ciphertext and is paid for it.
-    pub async fn extend(&self, next: &Contact, options: &Options) -> Result<Self, TunnelError> {
+    pub async fn extend(
+        &self,
+        next: &Contact,
+        options: &TunnelOptions,
+    ) -> Result<Self, TunnelError> {
         let stream = self.tunnel.open_early(&Target::Relay(next.clone())).await?;
-        Self::on(&self.wallet, Link::over(stream, next).await?, next, options).await
+        Self::on(&self.wallet, RelayConnection::over(stream, next).await?, next, options).await
     }
 
     /// Adds a channel, to be used when those before it are spent, and returns the total from which
@@ -36,7 +43,7 @@ impl Session {
         match &resumed {
             Ok(total) => self.wallet.resume(id, *total),
             Err(TunnelError::Rejected(Rejection::Closed | Rejection::Expired)) => {
-                self.wallet.give_back(id, Change::Notes);
+                self.wallet.give_back(id, ChangeTo::Notes);
             }
             Err(_) => {}
         }
@@ -44,14 +51,18 @@ impl Session {
     }
 
     /// Has the relay close one channel, and the wallet collect its change.
-    pub async fn release_channel(&self, id: ChannelId, change: Change) -> Result<(), TunnelError> {
+    pub async fn release_channel(
+        &self,
+        id: ChannelId,
+        change: ChangeTo,
+    ) -> Result<(), TunnelError> {
         self.wallet.give_back(id, change);
         self.tunnel.release(id).await
     }
 
     /// Pays what is owed, gives every channel back, and hangs up. If the relay is not there to be
     /// told, the channels stay open for another time.
-    pub async fn release(&self, change: Change) {
+    pub async fn release(&self, change: ChangeTo) {
         // The answer brings the last acknowledgement of uploads, which is paid like any other.
         if self.tunnel.ping().await.is_ok() {
             let open = self.tunnel.status().channels.into_iter().map(|channel| channel.terms.id);
@@ -73,12 +84,13 @@ impl Session {
 
     pub(crate) async fn on(
         wallet: &Wallet,
-        link: Link,
+        link: RelayConnection,
         contact: &Contact,
-        options: &Options,
+        options: &TunnelOptions,
     ) -> Result<Self, TunnelError> {
         let observer = Some(wallet.observer(options.observer.clone()));
-        let tunnel = Tunnel::on(link, contact, &Options { observer, ..options.clone() }).await?;
+        let tunnel =
+            Tunnel::on(link, contact, &TunnelOptions { observer, ..options.clone() }).await?;
         Ok(Self { tunnel, wallet: wallet.clone() })
     }
 }

@@ -5,7 +5,7 @@ use tollgate_protocol::{Amount, ByteCount};
 use tollgate_uplink::Backoff;
 use tollgate_wallet::{ChannelSize, Gift, Wallet, WalletError};
 
-use crate::TopUpPolicy;
+use crate::path::budget::TopUpPolicy;
 
 pub(crate) struct Treasury {
     pub wallet: Wallet,

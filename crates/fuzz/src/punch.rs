@@ -3,7 +3,7 @@
 use is::stun::{StunMessage, TransId};
 use is::{DefaultSha1HmacProvider, Sha1HmacProvider};
 use tollgate_protocol::Digest;
-use tollgate_transport::punch::{Call, FromMeeting, ToMeeting, stun};
+use tollgate_transport::punch::{FromRendezvous, PunchRequest, ToRendezvous, stun};
 use tollgate_transport::wire;
 
 use crate::control::messages;
@@ -15,8 +15,8 @@ pub fn datagram(bytes: &[u8]) {
     if let Some(answer) = stun::answer(datagram, contact.address, contact.bridge_secret) {
         assert!(answer.len() <= datagram.len(), "it could be used to amplify a flood");
     }
-    drop(messages::<ToMeeting>(bytes));
-    drop(messages::<FromMeeting>(bytes));
+    drop(messages::<ToRendezvous>(bytes));
+    drop(messages::<FromRendezvous>(bytes));
 }
 
 pub fn datagrams() -> Vec<Vec<u8>> {
@@ -28,11 +28,11 @@ pub fn datagrams() -> Vec<Vec<u8>> {
             message.to_bytes(Some(&contact.bridge_secret.0), &mut bytes, hmac).expect("it fits");
         bytes[..size].to_vec()
     };
-    let call = Call { relay: contact.relay, port: 1, nonce: 2, ticket: Digest::ZERO };
+    let call = PunchRequest { relay: contact.relay, port: 1, nonce: 2, proof: Digest::ZERO };
     vec![
         encode(StunMessage::binding_request("a:b", TransId::new(), true, 1, 1, true)),
         encode(StunMessage::binding_reply(TransId::new(), contact.address)),
-        wire::frame(&FromMeeting::Ring(1, call, contact.address.ip())).into(),
-        wire::frame(&ToMeeting::PickUp(1, 2)).into(),
+        wire::frame(&FromRendezvous::Offer(1, call, contact.address.ip())).into(),
+        wire::frame(&ToRendezvous::Answer(1, 2)).into(),
     ]
 }

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use tollgate_protocol::{ByteCount, ChannelTerms, Epoch, Receipt, SecretKey};
 use tollgate_relay::{Config, Dial, PayingClient, Relay, RelayHooks};
 use tollgate_transport::wire::{self, Attach, FromClient, Payment};
-use tollgate_transport::{Denial, Link, Options, Target, Transport, Tunnel};
+use tollgate_transport::{Denial, RelayConnection, Target, Transport, Tunnel, TunnelOptions};
 use tollgate_uplink::Uplink;
 
 use crate::world::*;
@@ -35,8 +35,9 @@ pub fn visit(bytes: &[u8]) {
     let (runtime, relay, _) = &*RELAY;
     runtime.block_on(async {
         _ = misbehave(relay, Unstructured::new(bytes)).await;
-        let newcomer =
-            async { Tunnel::connect(&relay.contact(), &Options::default()).await?.ping().await };
+        let newcomer = async {
+            Tunnel::connect(&relay.contact(), &TunnelOptions::default()).await?.ping().await
+        };
         newcomer.await.expect("the relay should still answer");
     });
 }
@@ -49,7 +50,9 @@ async fn misbehave(relay: &Relay, mut input: Unstructured<'_>) -> Result<()> {
     let mut ends = Vec::new();
     let mut streams = Vec::new();
     for _ in 0..2 {
-        let link = Link::connect(&relay.contact(), None).await.expect("the relay should listen");
+        let link = RelayConnection::connect(&relay.contact(), None)
+            .await
+            .expect("the relay should listen");
         ends.push((link.session().await.expect("a new link has room"), link));
     }
     for _ in 0..24 {

@@ -11,7 +11,7 @@ use tollgate_protocol::{
     ByteCount, ChannelId, Delivery, Epoch, NetworkId, ProbeChannel, ProbeDisclosure, ProberId,
     Receipt, RelayId, SecretKey, Signed, Transaction,
 };
-use tollgate_wallet::{Change, Wallet};
+use tollgate_wallet::{ChangeTo, Wallet};
 
 /// The channels that are waiting to be named.
 #[derive(Default)]
@@ -58,7 +58,7 @@ impl UndisclosedChannels {
         for channel in wallet.channels().iter().filter(|it| it.expires < limit) {
             match wallet.funding(channel.id) {
                 Some(_) if first_hops.contains(&channel.relay) => {
-                    wallet.give_back(channel.id, Change::Notes);
+                    wallet.give_back(channel.id, ChangeTo::Notes);
                 }
                 Some(funding) => self.add(funding.key, funding.signed, None),
                 None => {}

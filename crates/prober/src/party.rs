@@ -10,7 +10,7 @@ use tollgate_protocol::{
     RosterRelay,
 };
 use tollgate_transport::Funding;
-use tollgate_wallet::{Change, ChannelSize};
+use tollgate_wallet::{ChangeTo, ChannelSize};
 
 use crate::fleet::{Crew, Machine};
 use crate::measurer::{Errand, Fare, Fetched, Leg, Limits, Lost, Spent};
@@ -96,7 +96,7 @@ impl<'a> Party<'a> {
         let errand = Errand { relay: fare, exit: descriptor.exit.is_some(), first_hop };
         let Ok(leg) = machine.measurer.begin(errand).await else {
             machine.note_lost();
-            hop_channel.inspect(|&id| prober.wallet.give_back(id, Change::Notes));
+            hop_channel.inspect(|&id| prober.wallet.give_back(id, ChangeTo::Notes));
             channel.name(&prober.undisclosed);
             return None;
         };
@@ -255,7 +255,7 @@ impl<'a> Party<'a> {
             for channel in &paid.channels {
                 channel.name(&round.prober.undisclosed);
             }
-            paid.hop_channel.inspect(|&id| round.prober.wallet.give_back(id, Change::Notes));
+            paid.hop_channel.inspect(|&id| round.prober.wallet.give_back(id, ChangeTo::Notes));
         }
     }
 

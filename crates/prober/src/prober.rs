@@ -7,7 +7,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::{
     Action, Amount, ChannelId, Contact, Epoch, ProberId, Rate, RelayId, Report, Role, SecretKey,
 };
-use tollgate_transport::Observer;
+use tollgate_transport::ReceiptObserver;
 use tollgate_uplink::{Backoff, CallError, Uplink};
 use tollgate_wallet::{Wallet, WalletError};
 
@@ -102,7 +102,7 @@ pub struct Hooks {
     /// What to fetch through exits, in place of the prober's own hosts.
     pub origin: Option<Arc<dyn Origin>>,
     /// Told of each total that this process signs.
-    pub signed: Option<Observer>,
+    pub signed: Option<ReceiptObserver>,
     /// Sees probes and reports.
     pub conduct: Option<Arc<dyn Conduct>>,
 }

@@ -16,7 +16,7 @@ use tollgate_protocol::{
 };
 use tollgate_transport::Funding;
 use tollgate_uplink::{Backoff, CallError};
-use tollgate_wallet::{Change, ChannelSize, WalletError};
+use tollgate_wallet::{ChangeTo, ChannelSize, WalletError};
 
 use crate::prober::ProberState;
 use crate::{Disclosures, Plan, PullKind, probe};
@@ -257,7 +257,7 @@ impl ProberState {
             match uplink.submit(signed.clone()).await.map(|answer| answer.result) {
                 Ok(TxResult::Saved { refused, .. }) => {
                     // They are linked to the prober now anyway, so their change needs no blinding.
-                    names.ids().for_each(|id| wallet.give_back(id, Change::Account));
+                    names.ids().for_each(|id| wallet.give_back(id, ChangeTo::Account));
                     return status.acknowledged(epoch, count.saturating_sub(refused.len()));
                 }
                 Ok(_) | Err(CallError::Refused(_)) => break,

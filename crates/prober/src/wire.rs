@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_protocol::{Digest, SecretKey, codec};
 use tollgate_runtime::net::TcpStream;
-use tollgate_transport::tls::Identity;
+use tollgate_transport::tls::TlsIdentity;
 use tollgate_transport::{Transport, tcp};
 
 const VERSION: u8 = 4;
@@ -18,7 +18,7 @@ const VERSION: u8 = 4;
 /// What a prober's hosts know each other by.
 #[derive(Clone)]
 pub(crate) struct Badge {
-    pub identity: Identity,
+    pub identity: TlsIdentity,
     /// Not the identity's knock, which a relay is told when it forwards to a host.
     pub password: Password,
 }
@@ -28,7 +28,7 @@ type Password = [u8; 32];
 impl Badge {
     pub fn of(host_key: &SecretKey) -> Self {
         let password = host_key.derive("tollgate/host-password/1", &());
-        Self { identity: Identity::of(host_key), password }
+        Self { identity: TlsIdentity::of(host_key), password }
     }
 }
 

@@ -22,7 +22,7 @@ use tollgate_prober::{
 };
 use tollgate_protocol::*;
 use tollgate_relay::{ExitConfig, Relay, RelayHooks};
-use tollgate_transport::{Observer, Tunnel, tls};
+use tollgate_transport::{ReceiptObserver, Tunnel, tls};
 use tollgate_uplink::{Direct, Route, Uplink};
 use tollgate_wallet::{Introduction, Invitation};
 
@@ -137,7 +137,7 @@ async fn a_prober_that_is_killed_before_it_reports_gets_its_probes_back_when_it_
     let _others = [21, 22].map(|prober| world.prober(prober, alone(), Hooks::default()).unwrap());
     world.epoch_when(|rows, _| rows.iter().any(|row| row.capacity_bps.is_some())).await;
     let (paid, mut paying) = tokio::sync::watch::channel(());
-    let signed: Observer = Arc::new(move |_, total| {
+    let signed: ReceiptObserver = Arc::new(move |_, total| {
         paid.send_if_modified(|()| total > ByteCount(50_000));
     });
     let hooks = Hooks { signed: Some(signed), ..Hooks::default() };
@@ -375,7 +375,7 @@ async fn a_host_answers_at_once_however_many_strangers_keep_silent() {
         silent.push(TcpStream::connect(host.address()).await.unwrap());
     }
     let stream = TcpStream::connect(host.address()).await.unwrap();
-    tls::connect(stream, tls::Identity::of(&key).pin).await.unwrap();
+    tls::connect(stream, tls::TlsIdentity::of(&key).pin).await.unwrap();
     // It did not have to wait for their time to run out.
     let is_open = |it: &&TcpStream| it.try_read(&mut [0]).is_err_and(|it| it.kind() == WouldBlock);
     assert!(silent.iter().filter(is_open).count() > 1_000);

@@ -18,8 +18,8 @@ use tollgate_platform::files;
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::*;
 use tollgate_relay::{Config, ExitConfig};
-use tollgate_transport::tls::Identity;
-use tollgate_transport::{Funding, Link, Options, Tunnel, poll_drained, tcp};
+use tollgate_transport::tls::TlsIdentity;
+use tollgate_transport::{Funding, RelayConnection, Tunnel, TunnelOptions, poll_drained, tcp};
 
 const ORIGIN_PORT: u16 = 7001;
 const BLOCK: usize = 251 * 256;
@@ -91,7 +91,7 @@ fn key() -> SecretKey {
 }
 
 fn contact(address: SocketAddr) -> Contact {
-    let Identity { pin, bridge_secret, .. } = Identity::of(&key());
+    let TlsIdentity { pin, bridge_secret, .. } = TlsIdentity::of(&key());
     Contact { relay: key().id(), address, pin, bridge_secret, via: None }
 }
 
@@ -110,7 +110,7 @@ async fn client(
     let checkpoint =
         Checkpoint { height: 1, time, epoch: Epoch(0), epoch_ends, settled: None, outcomes };
     let proof = authority.prove(Outcome { transaction: Digest::ZERO, result }, checkpoint);
-    let tunnel = Tunnel::connect(&contact(relay), &Options::default()).await?;
+    let tunnel = Tunnel::connect(&contact(relay), &TunnelOptions::default()).await?;
     let network = authority.network().clone();
     let funding = Funding { key: owner, proof, signed: zero };
     let stream = tunnel.open_early(&SocketAddr::from(([127, 0, 0, 1], ORIGIN_PORT)).into()).await?;
@@ -140,10 +140,10 @@ async fn browse(mut stream: tollgate_transport::Stream, until: Instant) -> anyho
 }
 
 async fn fetch_unmetered(server: SocketAddr, bytes: u64) -> anyhow::Result<u64> {
-    let link = Link::connect(&contact(server), None).await?;
+    let link = RelayConnection::connect(&contact(server), None).await?;
     let (answer, mut send) = link.stream(&server.into()).await?;
     send.send_data(bytes.to_be_bytes().to_vec().into(), true)?;
-    let mut body = Link::granted(answer.await?)?;
+    let mut body = RelayConnection::granted(answer.await?)?;
     let mut got = 0;
     while got < bytes {
         let chunk = body.data().await.context("the download ended early")??;
@@ -185,7 +185,7 @@ async fn origin(mut stream: TcpStream) -> anyhow::Result<()> {
 async fn serve_unmetered(stream: TcpStream) -> anyhow::Result<()> {
     let stream = stream.into();
     tcp::tune(&stream, 128 << 10);
-    let stream = Identity::of(&key()).acceptor().accept(stream).await?;
+    let stream = TlsIdentity::of(&key()).acceptor().accept(stream).await?;
     let mut connection = h2::server::handshake(stream).await?;
     let (request, mut respond) = connection.accept().await.context("no request came")??;
     tokio::spawn(async move { while connection.accept().await.is_some() {} });

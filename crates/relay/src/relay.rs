@@ -331,7 +331,7 @@ fn assemble_server(
         ),
         ledger,
     };
-    let identity = tls::Identity::of(key);
+    let identity = tls::TlsIdentity::of(key);
     let unpaid_us_per_s = 1000 * u32::from(config.unpaid_cpu_ms_per_s);
     Ok(Arc::new(Server {
         tickets: Default::default(),

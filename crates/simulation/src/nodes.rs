@@ -14,7 +14,7 @@ use tollgate_client::Client;
 use tollgate_prober::MeasurerConfig;
 use tollgate_protocol::{Amount, ByteCount, ChannelTerms, Endpoint, Receipt, SecretKey};
 use tollgate_relay::{ExitConfig, Internet, RelayHooks};
-use tollgate_transport::Observer;
+use tollgate_transport::ReceiptObserver;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{Gift, Introduction, Invitation};
 
@@ -132,7 +132,7 @@ impl Launch {
         let mut hooks = tollgate_client::Hooks::default();
         if self.bug == Some(Bug::ClientHoldsGrudges) {
             let left = left.clone();
-            hooks.pull = Some(Arc::new(move |relay| f64::from(!left.lock().contains(&relay))));
+            hooks.weight = Some(Arc::new(move |relay| f64::from(!left.lock().contains(&relay))));
         }
         let record = self.record.clone();
         hooks.left = Some(Arc::new(move |relay, why| {
@@ -158,7 +158,7 @@ impl Launch {
         self.stop.cancelled().await;
     }
 
-    fn observer(&self, user: Option<usize>) -> Observer {
+    fn observer(&self, user: Option<usize>) -> ReceiptObserver {
         let record = self.record.clone();
         Arc::new(move |terms: &ChannelTerms, total| record.lock().handle_signed(user, terms, total))
     }

@@ -10,7 +10,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 /// Parks the notes, or says what is at stake if the ledger does not answer.
 pub async fn park(wallet: &Wallet) {
-    let mut parking = std::pin::pin!(wallet.park());
+    let mut parking = std::pin::pin!(wallet.sweep_to_accounts());
     loop {
         let before = wallet.balance().returning;
         match timeout(PATIENCE, &mut parking).await {

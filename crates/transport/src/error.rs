@@ -1,9 +1,7 @@
 //! What can go wrong at the client's end.
 
 use tollgate_protocol::codec::DecodeError;
-use tollgate_session::SessionError;
-
-use crate::{Denial, Ending, Rejection};
+use tollgate_session::{Denial, Ending, Rejection, SessionError};
 
 /// Why a tunnel, or one request on it, failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -5,29 +5,26 @@
 //! client, acknowledgements from the relay. Ledger requests are `POST`s, and need no channel.
 //!
 //! What is said, and when, is decided by the state machines of `tollgate-session`. A [`Tunnel`] is a
-//! [`Link`] that drives the client's; the relay crate drives the relay's.
+//! [`RelayConnection`] that drives the client's; the relay crate drives the relay's.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod connection;
 mod error;
-mod link;
+mod io;
 pub mod monitor;
-mod patience;
 pub mod punch;
 pub mod resume;
 mod stream;
 pub mod tcp;
+mod timeout;
 pub mod tls;
 mod tunnel;
 
+pub use connection::{Leg, RelayConnection};
 pub use error::TunnelError;
-pub use link::{Leg, Link};
-pub use patience::waking_timeout;
-pub use stream::{Stream, next_message, poll_drained, poll_read_buffered};
+pub use io::{Transport, next_message, poll_drained, poll_read_buffered};
+pub use stream::Stream;
+pub use timeout::waking_timeout;
 pub use tollgate_session::{ChannelUse, Denial, Ending, Payer, Rejection, Target, wire};
-pub use tunnel::{Funding, Observer, Options, Status, Tunnel};
-
-/// A reliable byte stream that a tunnel can run over, or that a relay can carry.
-pub trait Transport: tokio::io::AsyncRead + tokio::io::AsyncWrite + Send + Unpin + 'static {}
-
-impl<T: tokio::io::AsyncRead + tokio::io::AsyncWrite + Send + Unpin + 'static> Transport for T {}
+pub use tunnel::{Funding, ReceiptObserver, Tunnel, TunnelOptions, TunnelStatus};

@@ -8,11 +8,11 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
-use crate::Transport;
+use crate::io::Transport;
 
 /// A connection's running totals, as its transport counts them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Totals {
+pub struct SocketTotals {
     /// Bytes that the peer has acknowledged, in order or not.
     pub delivered: u64,
     /// Packets sent, retransmissions included. It wraps.
@@ -25,7 +25,7 @@ pub struct Totals {
     pub is_backlogged: bool,
 }
 
-impl Totals {
+impl SocketTotals {
     /// Whether it has lost more than a path's random loss explains, over enough packets to tell.
     fn shows_overshoot(&self) -> bool {
         const FEWEST_LOST: u32 = 64;
@@ -39,12 +39,12 @@ pub struct Sample {
     /// Bytes delivered.
     pub delivered: u64,
     /// Given at most once in a [`Sampler::PERIOD`], so that each connection counts once.
-    pub vote: Option<Vote>,
+    pub signal: Option<CongestionSignal>,
 }
 
 /// What one connection sees of its network path.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Vote {
+pub struct CongestionSignal {
     /// The path has a queue in it, or is losing much.
     pub is_congested: bool,
     /// The connection had more to send than the network took.
@@ -56,8 +56,8 @@ pub struct Vote {
 pub struct Sampler {
     sampled_at: Duration,
     delivered: u64,
-    /// When it last voted, and the totals then.
-    voted: (Duration, Totals),
+    /// When it last gave a signal, and the totals then.
+    signalled: (Duration, SocketTotals),
     was_backlogged: bool,
 }
 
@@ -76,34 +76,34 @@ impl Sampler {
     }
 
     /// Takes a sample.
-    pub fn sample(&mut self, totals: Totals, now: Duration) -> Sample {
+    pub fn sample(&mut self, totals: SocketTotals, now: Duration) -> Sample {
         let delivered = totals.delivered.saturating_sub(self.delivered);
         self.delivered += delivered;
         self.sampled_at = now;
         self.was_backlogged |= totals.is_backlogged;
 
-        let (voted_at, before) = self.voted;
+        let (signalled_at, before) = self.signalled;
         let sent = totals.sent.wrapping_sub(before.sent);
-        if now < voted_at + Self::PERIOD || sent < Self::PACKETS_PER_LOSS {
-            return Sample { delivered, vote: None };
+        if now < signalled_at + Self::PERIOD || sent < Self::PACKETS_PER_LOSS {
+            return Sample { delivered, signal: None };
         }
-        self.voted = (now, totals);
+        self.signalled = (now, totals);
         let is_lossy = totals.lost.wrapping_sub(before.lost) > sent / Self::PACKETS_PER_LOSS;
-        let vote = Vote {
+        let signal = CongestionSignal {
             is_congested: is_lossy || totals.queueing_delay > Self::DELAY_THRESHOLD,
             is_backlogged: std::mem::take(&mut self.was_backlogged),
         };
-        Sample { delivered, vote: Some(vote) }
+        Sample { delivered, signal: Some(signal) }
     }
 }
 
-/// A connection whose transport keeps [`Totals`].
+/// A connection whose transport keeps [`SocketTotals`].
 pub trait Socket: Send + Unpin + 'static {
     /// Its bytes.
     fn stream(&mut self) -> Pin<&mut impl Transport>;
 
     /// The totals, if the system gives them.
-    fn totals(&self) -> Option<Totals>;
+    fn totals(&self) -> Option<SocketTotals>;
 
     /// Bounds the bytes that wait to be sent.
     fn limit_unsent(&self, bytes: u32);
@@ -183,13 +183,7 @@ impl<S: Socket> AsyncRead for Monitored<S> {
 }
 
 impl<S: Socket> AsyncWrite for Monitored<S> {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
-    }
+    crate::write_through_vectored!();
 
     fn poll_write_vectored(
         mut self: Pin<&mut Self>,
@@ -200,10 +194,6 @@ impl<S: Socket> AsyncWrite for Monitored<S> {
         let written = self.socket.stream().poll_write_vectored(cx, slices);
         self.was_refused |= written.is_pending();
         written
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -221,7 +211,8 @@ mod tests {
 
     #[test]
     fn a_lossy_path_is_not_taken_for_an_overshoot() {
-        let overshot = |sent, lost| Totals { sent, lost, ..Totals::default() }.shows_overshoot();
+        let overshot =
+            |sent, lost| SocketTotals { sent, lost, ..SocketTotals::default() }.shows_overshoot();
         assert!(overshot(600, 200));
         assert!(!overshot(30, 12) && !overshot(10_000, 600));
     }

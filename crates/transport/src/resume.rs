@@ -14,7 +14,7 @@ use tokio::sync::{Notify, mpsc};
 use tollgate_protocol::{BridgeSecret, Digest, codec};
 use tollgate_session::{Expected, Resume, Sequence};
 
-use crate::Transport;
+use crate::io::Transport;
 
 /// The relay's answer to a leg that it takes.
 const ACCEPTED: u8 = 1;
@@ -28,7 +28,7 @@ pub struct Resumable {
     number: u32,
     role: Role,
     /// To be written on the leg before the stream.
-    greeting: Vec<u8>,
+    preamble: Vec<u8>,
     awaits_answer: bool,
     offers: mpsc::Receiver<Offer>,
     signals: Arc<Signals>,
@@ -103,18 +103,21 @@ impl Resumable {
     ) -> (Self, Legs) {
         let (mut stream, legs) = Self::new(leg, Role::Client { bridge_secret, ticket });
         legs.raise_capacity(Sequence::MOST_CAPACITY);
-        stream.greeting = codec::encode(&(bridge_secret, stream.sequence.start_leg(ticket, 0)));
+        stream.preamble = codec::encode(&(bridge_secret, stream.sequence.start_leg(ticket, 0)));
         (stream, legs)
     }
 
-    /// The relay's end, on a leg from which the client's greeting has been read.
+    /// The relay's end, on a leg from which the client's preamble has been read.
     pub fn relay(leg: impl Transport) -> (Self, Legs) {
         Self::new(leg, Role::Relay)
     }
 
-    /// The greeting at the start of a connection's first bytes, and its length. Anyone who lacks the
+    /// The preamble at the start of a connection's first bytes, and its length. Anyone who lacks the
     /// knock is taken to be speaking plain HTTP/2.
-    pub fn greeting(first_bytes: &[u8], bridge_secret: BridgeSecret) -> Option<(Resume, usize)> {
+    pub fn read_preamble(
+        first_bytes: &[u8],
+        bridge_secret: BridgeSecret,
+    ) -> Option<(Resume, usize)> {
         let length = size_of::<BridgeSecret>() + Resume::BYTES;
         let (shown, resume): (BridgeSecret, _) =
             codec::decode(first_bytes.get(..length)?, length).ok()?;
@@ -133,7 +136,7 @@ impl Resumable {
             leg: Some(leg.take(0)),
             number: 0,
             role,
-            greeting: Vec::new(),
+            preamble: Vec::new(),
             awaits_answer: false,
             offers,
             signals: legs.signals.clone(),
@@ -146,7 +149,7 @@ impl Resumable {
             match (&self.role, resume) {
                 (&Role::Client { bridge_secret, ticket }, _) => {
                     self.number += 1;
-                    self.greeting = codec::encode(&(
+                    self.preamble = codec::encode(&(
                         bridge_secret,
                         self.sequence.start_leg(ticket, self.number),
                     ));
@@ -156,7 +159,7 @@ impl Resumable {
                     if resume.leg > self.number && self.sequence.accept_leg(&resume) =>
                 {
                     self.number = resume.leg;
-                    self.greeting = vec![ACCEPTED];
+                    self.preamble = vec![ACCEPTED];
                 }
                 (Role::Relay, _) => {
                     let _ = Pin::new(&mut leg).poll_write(cx, &[REFUSED]);
@@ -177,7 +180,7 @@ impl Resumable {
     }
 
     /// Turns the leg's failure into a wait for the next, if there may be one.
-    fn outlast<T>(&mut self, polled: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
+    fn wait_out_failure<T>(&mut self, polled: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
         let is_over = self.sequence.is_peer_final() || self.signals.is_final.load(Relaxed);
         if matches!(polled, Poll::Ready(Err(_))) && self.signals.waits.load(Relaxed) && !is_over {
             self.set_leg(None);
@@ -191,14 +194,14 @@ impl Resumable {
         let Some(leg) = &mut self.leg else { return Poll::Pending };
         loop {
             let unsent =
-                if self.greeting.is_empty() { self.sequence.unsent() } else { &self.greeting };
+                if self.preamble.is_empty() { self.sequence.unsent() } else { &self.preamble };
             if unsent.is_empty() {
                 return Poll::Ready(Ok(()));
             }
             match ready!(Pin::new(leg.get_mut()).poll_write(cx, unsent))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                taken if self.greeting.is_empty() => self.sequence.handle_sent(taken),
-                taken => drop(self.greeting.drain(..taken)),
+                taken if self.preamble.is_empty() => self.sequence.handle_sent(taken),
+                taken => drop(self.preamble.drain(..taken)),
             }
         }
     }
@@ -264,7 +267,7 @@ impl AsyncRead for Resumable {
         }
         self.take_offers(cx);
         let received = self.poll_receive(cx, buffer);
-        if ready!(self.outlast(received))? {
+        if ready!(self.wait_out_failure(received))? {
             return Poll::Ready(Ok(()));
         }
         Poll::Ready(Err(io::Error::other("the relay no longer has this session")))
@@ -272,13 +275,7 @@ impl AsyncRead for Resumable {
 }
 
 impl AsyncWrite for Resumable {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
-    }
+    crate::write_through_vectored!();
 
     /// Takes no frame until the leg has taken the last, so that no queue forms here.
     fn poll_write_vectored(
@@ -288,7 +285,7 @@ impl AsyncWrite for Resumable {
     ) -> Poll<io::Result<usize>> {
         self.take_offers(cx);
         let sent = self.poll_send(cx);
-        ready!(self.outlast(sent))?;
+        ready!(self.wait_out_failure(sent))?;
         let capacity = self.signals.capacity.load(Relaxed);
         self.sequence.set_capacity(capacity);
         if self.signals.is_final.load(Relaxed) {
@@ -297,14 +294,10 @@ impl AsyncWrite for Resumable {
         Poll::Ready(Ok(self.sequence.write(slices)))
     }
 
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.take_offers(cx);
         let flushed = self.poll_send_and_flush(cx);
-        self.outlast(flushed)
+        self.wait_out_failure(flushed)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

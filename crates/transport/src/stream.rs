@@ -5,16 +5,17 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use borsh::BorshDeserialize;
 use bytes::{Buf, Bytes};
 use h2::client::ResponseFuture;
 use h2::{RecvStream, SendStream};
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncBufRead, AsyncWrite};
 use tollgate_protocol::ByteCount;
 use tollgate_session::ClientSession;
 
-use crate::wire::Deframer;
-use crate::{Link, Tunnel, TunnelError};
+use crate::connection::RelayConnection;
+use crate::error::TunnelError;
+use crate::io::poll_drained;
+use crate::tunnel::Tunnel;
 
 /// A metered byte stream through a relay. It keeps its tunnel open.
 ///
@@ -50,9 +51,11 @@ impl Stream {
 
     fn poll_open(&mut self, cx: &mut Context<'_>) -> Poll<Result<&mut RecvStream, TunnelError>> {
         if let Receive::Asked(answer) = &mut self.receive {
-            let answer = ready!(Pin::new(answer).poll(cx)).map_err(|it| self.tunnel.explain(it));
-            self.receive =
-                answer.and_then(Link::granted).map_or_else(Receive::Failed, Receive::Open);
+            let answer =
+                ready!(Pin::new(answer).poll(cx)).map_err(|error| self.tunnel.explain(error));
+            self.receive = answer
+                .and_then(RelayConnection::granted)
+                .map_or_else(Receive::Failed, Receive::Open);
         }
         match &mut self.receive {
             Receive::Asked(_) => Poll::Pending,
@@ -89,15 +92,7 @@ impl AsyncBufRead for Stream {
     }
 }
 
-impl AsyncRead for Stream {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        poll_read_buffered(self, cx, buffer)
-    }
-}
+crate::impl_read_buffered!(Stream);
 
 impl AsyncWrite for Stream {
     fn poll_write(
@@ -131,46 +126,4 @@ impl Drop for Stream {
     fn drop(&mut self) {
         self.tunnel.report(ClientSession::handle_end);
     }
-}
-
-/// The next message of a stream, for a reader that need not hold the sender back. It is safe to cancel.
-pub async fn next_message<T: BorshDeserialize>(
-    messages: &mut Deframer<T>,
-    from: &mut RecvStream,
-) -> Result<T, TunnelError> {
-    loop {
-        if let Some(message) = messages.pop()? {
-            return Ok(message);
-        }
-        let chunk = from.data().await.ok_or(TunnelError::Closed)??;
-        from.flow_control().release_capacity(chunk.len())?;
-        messages.push(&chunk);
-    }
-}
-
-/// Reads by way of a buffer, so that whatever [`AsyncBufRead::consume`] counts is counted here too.
-pub fn poll_read_buffered(
-    mut reader: Pin<&mut impl AsyncBufRead>,
-    cx: &mut Context<'_>,
-    buffer: &mut ReadBuf<'_>,
-) -> Poll<io::Result<()>> {
-    let unread = ready!(reader.as_mut().poll_fill_buf(cx))?;
-    let size = unread.len().min(buffer.remaining());
-    buffer.put_slice(&unread[..size]);
-    reader.consume(size);
-    Poll::Ready(Ok(()))
-}
-
-/// Waits until most of what was written to a stream has left, and the peer will take more.
-///
-/// It reserves a single byte, so that idle streams do not tie up the connection's window.
-pub fn poll_drained(
-    stream: &mut SendStream<Bytes>,
-    cx: &mut Context<'_>,
-) -> Poll<Result<(), h2::Error>> {
-    stream.reserve_capacity(1);
-    while stream.capacity() == 0 {
-        ready!(stream.poll_capacity(cx)).unwrap_or(Err(h2::Reason::STREAM_CLOSED.into()))?;
-    }
-    Poll::Ready(Ok(()))
 }

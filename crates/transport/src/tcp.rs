@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tollgate_runtime::net::TcpStream;
 
-use crate::Transport;
-use crate::monitor::{Socket, Totals};
+use crate::io::Transport;
+use crate::monitor::{Socket, SocketTotals};
 
 /// Caps the retransmission timeout. Doubling, four losses in a row would be a silence that a client
 /// takes for a dead relay.
@@ -29,8 +29,8 @@ impl Socket for TcpStream {
         Pin::new(self)
     }
 
-    fn totals(&self) -> Option<Totals> {
-        self.info().map(|info| Totals {
+    fn totals(&self) -> Option<SocketTotals> {
+        self.info().map(|info| SocketTotals {
             delivered: info.bytes_acked,
             sent: info.segments_sent,
             lost: info.segments_resent,
@@ -67,7 +67,8 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let stream = TcpStream::connect(listener.local_addr().unwrap(), None).await.unwrap();
         let (report, samples) = mpsc::channel();
-        let mut stream = Monitored::new(stream, 1 << 20, move |it| report.send(it).unwrap());
+        let mut stream =
+            Monitored::new(stream, 1 << 20, move |sample| report.send(sample).unwrap());
         stream.write_all(&[0; 1000]).await.unwrap();
         sleep(Sampler::PERIOD / 4).await;
         stream.write_u8(0).await.unwrap();
@@ -81,6 +82,6 @@ mod tests {
         let flood = vec![0; 64 << 20];
         timeout(Sampler::PERIOD, stream.write_all(&flood)).await.unwrap_err();
         let _ = timeout(Duration::ZERO, stream.write_u8(0)).await;
-        assert!(samples.try_iter().find_map(|sample| sample.vote).unwrap().is_backlogged);
+        assert!(samples.try_iter().find_map(|sample| sample.signal).unwrap().is_backlogged);
     }
 }

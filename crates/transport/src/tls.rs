@@ -8,24 +8,25 @@ mod browser;
 
 use std::sync::{Arc, LazyLock};
 
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::ParsedCertificate;
-use rustls::{ClientConfig, ConnectionCommon, DigitallySignedStruct, ServerConfig};
+use rustls::{ClientConfig, ConnectionCommon, ServerConfig};
 use tokio_rustls::TlsAcceptor;
 use tollgate_protocol::{BridgeSecret, Digest, SecretKey};
 use tollgate_runtime::host;
+use tollgate_session::wire::Binding;
+use tollgate_tls::CertificateCheck;
 
 #[cfg(feature = "browser-hello")]
-use self::browser::shake;
-use crate::wire::Binding;
-use crate::{Transport, TunnelError};
+use self::browser::handshake_with;
+use crate::error::TunnelError;
+use crate::io::Transport;
 
 /// What a relay shows to those who connect. All of it follows from the relay's key, so a relay that
 /// loses its disk keeps its contact.
 #[derive(Clone)]
-pub struct Identity {
+pub struct TlsIdentity {
     /// What clients check its certificate against.
     pub pin: Digest,
     /// What they must show in return.
@@ -33,7 +34,7 @@ pub struct Identity {
     config: Arc<ServerConfig>,
 }
 
-impl Identity {
+impl TlsIdentity {
     /// The identity of the relay with this key.
     pub fn of(key: &SecretKey) -> Self {
         const OURS: &str = "the key and the name are made here";
@@ -84,23 +85,23 @@ pub async fn connect<T: Transport>(
     transport: T,
     pin: Digest,
 ) -> Result<(impl Transport, Binding), TunnelError> {
-    shake(transport, Pinned { pin, bridge_secret: None }).await
+    handshake_with(transport, Pinned { pin, bridge_secret: None }).await
 }
 
 /// Like [`connect`], and also makes sure that the server is a Tollgate node with this knock.
 ///
-/// Any web site has a key that someone could pin. Only an [`Identity`] has a certificate whose serial
+/// Any web site has a key that someone could pin. Only an [`TlsIdentity`] has a certificate whose serial
 /// number is the digest of its knock, and to anyone without the knock that number is random.
 pub async fn connect_to_relay<T: Transport>(
     transport: T,
     pin: Digest,
     bridge_secret: BridgeSecret,
 ) -> Result<(impl Transport, Binding), TunnelError> {
-    shake(transport, Pinned { pin, bridge_secret: Some(bridge_secret) }).await
+    handshake_with(transport, Pinned { pin, bridge_secret: Some(bridge_secret) }).await
 }
 
 #[cfg(not(feature = "browser-hello"))]
-async fn shake<T: Transport>(
+async fn handshake_with<T: Transport>(
     transport: T,
     pinned: Pinned,
 ) -> Result<(impl Transport, Binding), TunnelError> {
@@ -184,63 +185,17 @@ pub(crate) struct Pinned {
     pub bridge_secret: Option<BridgeSecret>,
 }
 
-impl Pinned {
-    pub fn accepts(&self, certificate: &CertificateDer<'_>) -> bool {
+impl CertificateCheck for Pinned {
+    fn accepts(&self, certificate: &CertificateDer<'_>) -> bool {
         let has = |serial: [u8; 20]| certificate.windows(serial.len()).any(|bytes| bytes == serial);
         pin_of(certificate).is_ok_and(|pin| pin == self.pin)
             && self.bridge_secret.map(serial_number).is_none_or(has)
     }
-
-    pub fn client_config(self) -> ClientConfig {
-        let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect("the provider has TLS 1.3's suites")
-            .dangerous()
-            .with_custom_certificate_verifier(Arc::new(self))
-            .with_no_client_auth();
-        config.resumption = rustls::client::Resumption::disabled();
-        config
-    }
 }
 
-impl ServerCertVerifier for Pinned {
-    fn verify_server_cert(
-        &self,
-        certificate: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
-        _: &ServerName<'_>,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        if self.accepts(certificate) {
-            Ok(ServerCertVerified::assertion())
-        } else {
-            // What a browser says of any self-signed certificate.
-            Err(rustls::CertificateError::UnknownIssuer.into())
-        }
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer<'_>,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signed: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        let algorithms = &PROVIDER.signature_verification_algorithms;
-        rustls::crypto::verify_tls13_signature(message, certificate, signed, algorithms)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<rustls::SignatureScheme> {
-        PROVIDER.signature_verification_algorithms.supported_schemes()
+impl Pinned {
+    pub fn client_config(self) -> ClientConfig {
+        tollgate_tls::client_config(PROVIDER.clone(), self)
     }
 }
 
@@ -248,7 +203,7 @@ impl ServerCertVerifier for Pinned {
 mod tests {
     use super::*;
 
-    async fn meet(identity: &Identity, pin: Digest) -> Result<(Binding, Binding), TunnelError> {
+    async fn meet(identity: &TlsIdentity, pin: Digest) -> Result<(Binding, Binding), TunnelError> {
         let (near, far) = tokio::io::duplex(1 << 16);
         let (client, server) = tokio::join!(connect(near, pin), identity.acceptor().accept(far));
         Ok((client?.1, binding(server.unwrap().get_ref().1).unwrap()))
@@ -256,7 +211,7 @@ mod tests {
 
     #[tokio::test]
     async fn both_ends_share_a_binding_that_no_other_connection_has() {
-        let identity = Identity::of(&SecretKey::generate());
+        let identity = TlsIdentity::of(&SecretKey::generate());
         let (client, server) = meet(&identity, identity.pin).await.unwrap();
         assert_eq!(client, server);
         assert_ne!(client, meet(&identity, identity.pin).await.unwrap().0);
@@ -264,15 +219,15 @@ mod tests {
 
     #[tokio::test]
     async fn a_server_with_another_key_is_refused() {
-        let [real, impostor] = [(); 2].map(|()| Identity::of(&SecretKey::generate()));
+        let [real, impostor] = [(); 2].map(|()| TlsIdentity::of(&SecretKey::generate()));
         assert!(matches!(meet(&impostor, real.pin).await, Err(TunnelError::Handshake(_))));
     }
 
     #[test]
     fn a_relay_that_keeps_its_key_keeps_its_contact() {
         let key = SecretKey::generate();
-        let before = Identity::of(&key);
-        let after = Identity::of(&key);
+        let before = TlsIdentity::of(&key);
+        let after = TlsIdentity::of(&key);
         assert_eq!((before.pin, before.bridge_secret), (after.pin, after.bridge_secret));
     }
 }

@@ -1,4 +1,4 @@
-//! The client's end: a [`Link`] that drives a [`ClientSession`].
+//! The client's end: a [`RelayConnection`] that drives a [`ClientSession`].
 //!
 //! One task reads the control stream and keeps the session's timer. A payment that is due when bytes
 //! are counted goes out from the counting task at once.
@@ -19,21 +19,26 @@ use tollgate_protocol::{
     ByteCount, ChannelId, ChannelTerms, Contact, Delivery, Network, Proof, Receipt, RelayId,
     SecretKey, Signed,
 };
-use tollgate_session::{ClientSession, Offer, Output, Responsiveness};
+use tollgate_session::wire::{self, Attach, Deframer};
+use tollgate_session::{
+    ChannelUse, ClientSession, Offer, Output, Rejection, Responsiveness, Target,
+};
 
-use crate::wire::{self, Attach, Deframer};
-use crate::{ChannelUse, Leg, Link, Rejection, Stream, Target, Transport, TunnelError};
+use crate::connection::{Leg, RelayConnection};
+use crate::error::TunnelError;
+use crate::io::Transport;
+use crate::stream::Stream;
 
 /// Told of each total just before its receipt leaves. It must be quick, and not use the tunnel.
-pub type Observer = Arc<dyn Fn(&ChannelTerms, ByteCount) + Send + Sync>;
+pub type ReceiptObserver = Arc<dyn Fn(&ChannelTerms, ByteCount) + Send + Sync>;
 
 /// How to connect.
 #[derive(Clone, Default)]
-pub struct Options {
+pub struct TunnelOptions {
     /// The local address to connect from, if not the system's choice.
     pub source: Option<IpAddr>,
     /// Where a wallet learns what has been signed.
-    pub observer: Option<Observer>,
+    pub observer: Option<ReceiptObserver>,
 }
 
 /// A channel, as its owner holds it.
@@ -49,7 +54,7 @@ pub struct Funding {
 
 /// A tunnel at one moment.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Status {
+pub struct TunnelStatus {
     /// The channels in use, after the last few that were spent.
     pub channels: Vec<ChannelUse>,
     /// What they can still pay for.
@@ -83,37 +88,41 @@ impl Tunnel {
     const CONTROL_RESERVE: usize = 16 << 10;
 
     /// Connects to a relay.
-    pub async fn connect(contact: &Contact, options: &Options) -> Result<Self, TunnelError> {
-        Self::on(Link::connect(contact, options.source).await?, contact, options).await
+    pub async fn connect(contact: &Contact, options: &TunnelOptions) -> Result<Self, TunnelError> {
+        Self::on(RelayConnection::connect(contact, options.source).await?, contact, options).await
     }
 
     /// Connects to a relay at the far end of a byte stream, such as another tunnel's.
     pub async fn over(
         transport: impl Transport,
         contact: &Contact,
-        options: &Options,
+        options: &TunnelOptions,
     ) -> Result<Self, TunnelError> {
-        Self::on(Link::over(transport, contact).await?, contact, options).await
+        Self::on(RelayConnection::over(transport, contact).await?, contact, options).await
     }
 
     /// Starts a session on a connection that has had none.
-    pub async fn on(link: Link, contact: &Contact, options: &Options) -> Result<Self, TunnelError> {
-        let (answer, mut control) = link.session().await?;
+    pub async fn on(
+        connection: RelayConnection,
+        contact: &Contact,
+        options: &TunnelOptions,
+    ) -> Result<Self, TunnelError> {
+        let (answer, mut control) = connection.session().await?;
         control.reserve_capacity(Self::CONTROL_RESERVE);
         let now = Instant::now();
         let driver = Arc::new(Driver {
             relay: contact.relay,
-            link,
+            connection,
             observer: options.observer.clone(),
             state: Mutex::new(State {
                 session: ClientSession::new(now),
                 control,
                 offers: VecDeque::new(),
                 pings: VecDeque::new(),
-                alarm: now,
+                timer: now,
                 ended: None,
             }),
-            alarm_moved: Notify::new(),
+            timer_moved: Notify::new(),
             changes: watch::Sender::new(()),
         });
         // The first ping leaves ahead of any channel, so that it times the network alone.
@@ -126,7 +135,7 @@ impl Tunnel {
     /// Has the relay put one encoded request to the validators. Nothing vouches for the answer.
     pub async fn rpc(&self, request: Bytes) -> Result<Bytes, TunnelError> {
         self.report(ClientSession::handle_request);
-        self.driver.link.rpc(request).await.map_err(|error| self.explain(error))
+        self.driver.connection.rpc(request).await.map_err(|error| self.explain(error))
     }
 
     /// Adds a channel, to be used when those before it are spent. It returns the total from which the
@@ -146,7 +155,7 @@ impl Tunnel {
             *open.filter(|open| open.terms.relay == self.relay()).ok_or(TunnelError::WrongProof)?;
         let signed = signed.max(open.saved);
         let receipt = (signed.0 > 0).then(|| *Receipt::sign(network.id(), &key, signed));
-        let signature = key.sign(network.id(), &self.driver.link.binding());
+        let signature = key.sign(network.id(), &self.driver.connection.binding());
         let offer = Offer { network: network.clone(), key, terms: open.terms, signed };
         let (done, answer) = oneshot::channel();
         self.driver.drive(|state, now| {
@@ -167,13 +176,13 @@ impl Tunnel {
     pub async fn open_early(&self, target: &Target) -> Result<Stream, TunnelError> {
         self.report(ClientSession::handle_request);
         let (answer, send) =
-            self.driver.link.stream(target).await.map_err(|it| self.explain(it))?;
+            self.driver.connection.stream(target).await.map_err(|error| self.explain(error))?;
         Ok(Stream::new(self.clone(), answer, send))
     }
 
     /// Pays what is owed, and has the relay close a channel so that its change is freed.
     pub async fn release(&self, channel: ChannelId) -> Result<(), TunnelError> {
-        let _ = timeout(self.driver.goodbye_timeout(), self.driver.pay_up()).await;
+        let _ = timeout(self.driver.close_timeout(), self.driver.pay_up()).await;
         self.driver.drive(|state, _| state.session.release(channel))?;
         self.ping().await.map(drop)
     }
@@ -190,23 +199,23 @@ impl Tunnel {
 
     /// From now on a broken connection does not end the tunnel, until its idle timeout.
     pub fn await_resumption(&self) {
-        self.driver.link.legs.wait_for_legs();
+        self.driver.connection.legs.wait_for_legs();
     }
 
-    /// See [`Link::new_leg`].
+    /// See [`RelayConnection::new_leg`].
     pub async fn new_leg(
         &self,
         transport: impl Transport,
         contact: &Contact,
     ) -> Result<Leg, TunnelError> {
-        self.driver.link.new_leg(transport, contact).await
+        self.driver.connection.new_leg(transport, contact).await
     }
 
     /// Goes on over a new connection, with every stream. If the relay cannot, the tunnel ends.
     pub fn resume(&self, Leg(leg): Leg) {
-        let link = &self.driver.link;
-        link.legs.offer(leg, None);
-        self.report(|session, now| session.handle_leg_change(false, now, link.heard()));
+        let connection = &self.driver.connection;
+        connection.legs.offer(leg, None);
+        self.report(|session, now| session.handle_leg_change(false, now, connection.heard()));
     }
 
     /// Hangs up at once, and signs nothing more.
@@ -219,22 +228,22 @@ impl Tunnel {
         self.driver.relay
     }
 
-    /// See [`Link::heard`].
+    /// See [`RelayConnection::heard`].
     pub fn heard(&self) -> u64 {
-        self.driver.link.heard()
+        self.driver.connection.heard()
     }
 
     /// How things stand.
-    pub fn status(&self) -> Status {
+    pub fn status(&self) -> TunnelStatus {
         let State { session, ended, .. } = &*self.driver.state.lock();
-        Status {
+        TunnelStatus {
             channels: session.payer().channels().collect(),
             remaining: session.payer().remaining(),
             backlog: session.payer().backlog(),
             credit_blocked: session.is_credit_blocked(),
             draining: session.is_draining(),
             overloaded: session.is_overloaded(),
-            broken: self.driver.link.legs.is_broken(),
+            broken: self.driver.connection.legs.is_broken(),
             responsiveness: session.responsiveness(),
             ended: ended.clone(),
         }
@@ -259,7 +268,7 @@ impl Tunnel {
     }
 
     /// Waits until the status meets a condition or the tunnel is over, missing no change between.
-    pub async fn wait_for(&self, mut condition: impl FnMut(&Status) -> bool) -> Status {
+    pub async fn wait_for(&self, mut condition: impl FnMut(&TunnelStatus) -> bool) -> TunnelStatus {
         let mut changes = self.driver.changes.subscribe();
         loop {
             let status = self.status();
@@ -289,10 +298,10 @@ impl std::fmt::Debug for Tunnel {
 
 struct Driver {
     relay: RelayId,
-    link: Link,
-    observer: Option<Observer>,
+    connection: RelayConnection,
+    observer: Option<ReceiptObserver>,
     state: Mutex<State>,
-    alarm_moved: Notify,
+    timer_moved: Notify,
     changes: watch::Sender<()>,
 }
 
@@ -302,7 +311,7 @@ struct State {
     offers: VecDeque<oneshot::Sender<Result<ByteCount, Rejection>>>,
     pings: VecDeque<oneshot::Sender<Duration>>,
     /// When the timer will next fire.
-    alarm: Instant,
+    timer: Instant,
     ended: Option<TunnelError>,
 }
 
@@ -311,7 +320,7 @@ impl Driver {
         let reason = tokio::select! {
             biased;
             Err(error) = self.listen(answer) => error,
-            Err(error) = self.keep_time() => error,
+            Err(error) = self.run_timer() => error,
             Err(error) = self.watch_legs() => error,
             () = async { unused.cancelled().await; self.close().await } => TunnelError::Closed,
         };
@@ -319,7 +328,7 @@ impl Driver {
     }
 
     async fn listen(&self, answer: ResponseFuture) -> Result<(), TunnelError> {
-        let mut body = Link::granted(answer.await?)?;
+        let mut body = RelayConnection::granted(answer.await?)?;
         let mut messages = Deframer::default();
         while let Some(chunk) = body.data().await.transpose()? {
             body.flow_control().release_capacity(chunk.len())?;
@@ -331,19 +340,19 @@ impl Driver {
         Err(TunnelError::Broken("the relay hung up".into()))
     }
 
-    async fn keep_time(&self) -> Result<(), TunnelError> {
+    async fn run_timer(&self) -> Result<(), TunnelError> {
         loop {
-            let alarm = self.handle_timeout()?;
-            let _ = timeout_at(alarm, self.alarm_moved.notified()).await;
+            let timer = self.handle_timeout()?;
+            let _ = timeout_at(timer, self.timer_moved.notified()).await;
         }
     }
 
     async fn watch_legs(&self) -> Result<(), TunnelError> {
         loop {
-            self.link.legs.changed().await;
-            if self.link.legs.is_broken() {
+            self.connection.legs.changed().await;
+            if self.connection.legs.is_broken() {
                 self.drive(|state, now| {
-                    state.session.handle_leg_change(true, now, self.link.heard())
+                    state.session.handle_leg_change(true, now, self.connection.heard())
                 })?;
             }
             self.changes.send_replace(());
@@ -353,9 +362,9 @@ impl Driver {
     /// Returns when to call it again.
     fn handle_timeout(&self) -> Result<Instant, TunnelError> {
         self.drive(|state, now| {
-            state.session.handle_timeout(now, self.link.heard())?;
-            state.alarm = state.session.poll_timeout();
-            Ok(state.alarm)
+            state.session.handle_timeout(now, self.connection.heard())?;
+            state.timer = state.session.poll_timeout();
+            Ok(state.timer)
         })?
     }
 
@@ -371,9 +380,9 @@ impl Driver {
             self.perform(state, output);
         }
         let due = state.session.poll_timeout();
-        if due < state.alarm {
-            state.alarm = due;
-            self.alarm_moved.notify_one();
+        if due < state.timer {
+            state.timer = due;
+            self.timer_moved.notify_one();
         }
         Ok(outcome)
     }
@@ -408,7 +417,7 @@ impl Driver {
         let (done, answer) = oneshot::channel();
         self.drive(|state, now| {
             state.pings.push_back(done);
-            state.session.ping(now, self.link.heard());
+            state.session.ping(now, self.connection.heard());
         })?;
         answer.await.map_err(|_| self.state.lock().ended.clone().unwrap_or(TunnelError::Closed))
     }
@@ -426,15 +435,15 @@ impl Driver {
     }
 
     /// Two round trips, and a turn with a shared channel.
-    fn goodbye_timeout(&self) -> Duration {
+    fn close_timeout(&self) -> Duration {
         3 * self.state.lock().session.responsiveness().timeout
     }
 
     async fn close(&self) {
-        if self.link.legs.is_broken() {
+        if self.connection.legs.is_broken() {
             return self.end(TunnelError::Closed);
         }
-        self.link.legs.finish();
+        self.connection.legs.finish();
         // The first round trip brings the last acknowledgement of uploads, and the second
         // delivers the receipt for them.
         let goodbye = async {
@@ -444,7 +453,7 @@ impl Driver {
             }
             Ok::<_, TunnelError>(())
         };
-        let _ = timeout(self.goodbye_timeout(), goodbye).await;
+        let _ = timeout(self.close_timeout(), goodbye).await;
         self.end(TunnelError::Closed);
     }
 
@@ -453,7 +462,7 @@ impl Driver {
         state.ended.get_or_insert(reason);
         state.offers.clear();
         state.pings.clear();
-        self.link.abort();
+        self.connection.abort();
         self.changes.send_replace(());
     }
 }

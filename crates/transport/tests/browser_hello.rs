@@ -112,7 +112,8 @@ fn counted<'a>(bytes: &mut &'a [u8], width: usize) -> &'a [u8] {
 /// Pairs are counted from the end, since a list's length in front may be one byte or two.
 fn degrease(bytes: &[u8]) -> Vec<u8> {
     let mut bytes = bytes.to_vec();
-    for pair in bytes.rchunks_exact_mut(2).filter(|it| it[0] == it[1] && it[0] & 0xf == 0xa) {
+    for pair in bytes.rchunks_exact_mut(2).filter(|pair| pair[0] == pair[1] && pair[0] & 0xf == 0xa)
+    {
         pair.fill(0xa);
     }
     bytes

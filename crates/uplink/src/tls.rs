@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use rcgen::PublicKeyData;
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, ServerConfig};
+use rustls::ServerConfig;
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tollgate_protocol::{NetworkId, SecretKey, Statement, ValidatorId};
+use tollgate_tls::CertificateCheck;
 
 /// The first byte of a TLS handshake (RFC 8446, section 5.1). No HTTP request begins with it.
 pub const HANDSHAKE: u8 = 22;
@@ -58,15 +58,9 @@ pub fn acceptor(network: NetworkId, identity: &SecretKey) -> TlsAcceptor {
 /// Makes handshakes that only this validator can complete.
 pub fn connector(network: NetworkId, validator: ValidatorId) -> TlsConnector {
     let provider = Arc::new(aws_lc_rs::default_provider());
-    let verifier = Verifier { network, validator, provider: provider.clone() };
-    let mut config = ClientConfig::builder_with_provider(provider)
-        .with_protocol_versions(&[&rustls::version::TLS13])
-        .expect("the provider has TLS 1.3's suites")
-        .dangerous()
-        .with_custom_certificate_verifier(Arc::new(verifier))
-        .with_no_client_auth();
+    let mut config =
+        tollgate_tls::client_config(provider, SignedByValidator { network, validator });
     config.alpn_protocols = vec![ALPN.to_vec()];
-    config.resumption = rustls::client::Resumption::disabled();
     Arc::new(config).into()
 }
 
@@ -76,55 +70,20 @@ pub fn server_name() -> ServerName<'static> {
 }
 
 #[derive(Debug)]
-struct Verifier {
+struct SignedByValidator {
     network: NetworkId,
     validator: ValidatorId,
-    provider: Arc<CryptoProvider>,
 }
 
-impl ServerCertVerifier for Verifier {
-    fn verify_server_cert(
-        &self,
-        certificate: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
-        _: &ServerName<'_>,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        let certificate = webpki::EndEntityCert::try_from(certificate)
-            .map_err(|_| CertificateError::BadEncoding)?;
+impl CertificateCheck for SignedByValidator {
+    fn accepts(&self, certificate: &CertificateDer<'_>) -> bool {
+        let Ok(certificate) = webpki::EndEntityCert::try_from(certificate) else { return false };
         let signature = certificate
             .valid_uri_names()
-            .find_map(|uri| uri.strip_prefix(URI_SCHEME)?.parse().ok())
-            .ok_or(CertificateError::UnknownIssuer)?;
+            .find_map(|uri| uri.strip_prefix(URI_SCHEME)?.parse().ok());
+        let Some(signature) = signature else { return false };
         let key = certificate.subject_public_key_info();
-        match self.validator.key().verify(self.network, &TlsKey(key.as_ref()), &signature) {
-            Ok(()) => Ok(ServerCertVerified::assertion()),
-            Err(_) => Err(CertificateError::UnknownIssuer.into()),
-        }
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer<'_>,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signed: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        let algorithms = &self.provider.signature_verification_algorithms;
-        rustls::crypto::verify_tls13_signature(message, certificate, signed, algorithms)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<rustls::SignatureScheme> {
-        self.provider.signature_verification_algorithms.supported_schemes()
+        self.validator.key().verify(self.network, &TlsKey(key.as_ref()), &signature).is_ok()
     }
 }
 

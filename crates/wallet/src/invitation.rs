@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tollgate_protocol::{Contact, NetworkId};
 
-use crate::Gift;
+use crate::gift::Gift;
 use crate::link::{self, BadLink};
 
 /// A network, a few ways into it, and perhaps some credit. Whoever holds one can block its relays.

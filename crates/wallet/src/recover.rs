@@ -2,7 +2,7 @@
 //!
 //! The mint is asked for the notes that would come next, until a long run of them was never paid
 //! for. The ledger is asked which notes are spent, and what became of those: a channel, change, or
-//! neither. This is done for every generation since the book was last up to date, because a copy of
+//! neither. This is done for every generation since the record was last up to date, because a copy of
 //! the wallet may have been killed in any of them, with notes in hand.
 //!
 //! Recovery shows all of the wallet's notes and channels together, so it starts only on evidence that
@@ -16,20 +16,21 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_protocol::{AccountState, Amount, Generation, Query, Transaction, TxResult};
 use tollgate_uplink::{Answer, CallError};
 
-use super::book::{Series, Slot, Stage};
-use super::withdraw::{CHORES_AT_ONCE, GAP};
-use super::{Change, Core, State, WalletError};
+use crate::error::WalletError;
+use crate::record::{ChangeTo, ChannelStage, KeyChain, KeySlot};
+use crate::state::{Core, State};
+use crate::withdraw::{CONCURRENT_JOBS, GAP_LIMIT};
 
 const SCANS_AT_ONCE: usize = 4;
 
 impl Core {
-    /// Recovers if there is evidence that the book is out of date. Once in each run it looks for some.
-    pub(super) async fn catch_up(&self) -> Result<(), WalletError> {
-        let is_behind = || self.state.lock().book.behind;
+    /// Recovers if there is evidence that the record is out of date. Once in each run it looks for some.
+    pub(crate) async fn catch_up(&self) -> Result<(), WalletError> {
+        let is_behind = || self.state.lock().record.behind;
         if !is_behind() {
             self.looked_ahead.get_or_try_init(|| self.look_ahead()).await?;
         }
-        let _turn = self.recovery.lock().await;
+        let _guard = self.recovery_lock.lock().await;
         if !is_behind() {
             self.check_found_notes().await?;
         }
@@ -39,49 +40,51 @@ impl Core {
         Ok(())
     }
 
-    /// Asks the mint whether another copy of the wallet has gone beyond this book's cursors.
+    /// Asks the mint whether another copy of the wallet has gone beyond this record's cursors.
     async fn look_ahead(&self) -> Result<(), WalletError> {
         let (account, epoch) = self.read_account(self.key.id()).await?;
         let params = self.uplink.network().params();
         let current = params.generation(epoch);
         let mut next = Vec::new();
         {
-            let book = &mut self.state.lock().book;
+            let record = &mut self.state.lock().record;
             // The mint has forgotten void generations, so any use of the account has to do as a sign.
             let missed_void =
-                book.synced < current && !book.synced.is_redeemable_in(current, params);
-            book.behind |= missed_void && account.next_nonce > 0;
-            for generation in self.redeemable(book.synced, current) {
-                next.push(book.cursor(generation, Series::Account));
+                record.synced < current && !record.synced.is_redeemable_in(current, params);
+            record.behind |= missed_void && account.next_nonce > 0;
+            for generation in self.redeemable(record.synced, current) {
+                next.push(record.cursor(generation, KeyChain::Account));
                 // This generation's next change point will be in an order that a channel's key signs.
                 if generation < current {
-                    next.push(book.cursor(generation, Series::Change));
+                    next.push(record.cursor(generation, KeyChain::Change));
                 }
             }
         }
-        self.collect(State::has_lapsed).await?;
+        self.collect(State::is_stale).await?;
         let mut found = self.find_notes(&next).await?;
         // A slot that this run has come to use meanwhile is no news.
-        found.retain(|slot| self.state.lock().book.unchecked.contains_key(slot));
-        self.scan_all(found.iter().map(|slot| (slot.generation, slot.series)).collect()).await
+        found.retain(|slot| self.state.lock().record.unchecked.contains_key(slot));
+        self.scan_all(found.iter().map(|slot| (slot.generation, slot.chain)).collect()).await
     }
 
     /// Asks about the notes that someone else paid for, and about no others.
     async fn check_found_notes(&self) -> Result<(), WalletError> {
         while let Some(batch) = self.unchecked_batch() {
             if !self.spent_among(&batch).await?.is_empty() {
-                self.state.lock().book.behind = true;
+                self.state.lock().record.behind = true;
                 break;
             }
-            let book = &mut self.state.lock().book;
-            batch.into_iter().for_each(|slot| book.confirm(slot));
+            let record = &mut self.state.lock().record;
+            for slot in batch {
+                record.confirm(slot);
+            }
             self.save_later();
-            self.chores.notify_one();
+            self.wake_maintenance.notify_one();
         }
         Ok(())
     }
 
-    /// Looks for the notes, channels and change of all that has happened since the book was up to date.
+    /// Looks for the notes, channels and change of all that has happened since the record was up to date.
     async fn read_back(&self) -> Result<(), WalletError> {
         tracing::info!("reading the wallet back from the ledger");
         self.conclude_abandoned().await?;
@@ -89,20 +92,24 @@ impl Core {
         let params = self.uplink.network().params();
         let current = params.generation(epoch);
         // A copy that had not heard of a new generation went on withdrawing in the one before.
-        let since = Generation(self.state.lock().book.synced.min(current).0.saturating_sub(1));
+        let since = Generation(self.state.lock().record.synced.min(current).0.saturating_sub(1));
 
         self.collect(|_, _| true).await?;
         let sequences = self.redeemable(since, current);
         let sequences =
-            sequences.flat_map(|generation| Series::BOTH.map(|series| (generation, series)));
+            sequences.flat_map(|generation| KeyChain::BOTH.map(|chain| (generation, chain)));
         self.scan_all(sequences.collect()).await?;
 
         let known: Vec<_> = {
-            let book = &mut self.state.lock().book;
-            book.unchecked.append(&mut book.notes);
-            let live =
-                book.channels.values().filter(|channel| !matches!(channel.stage, Stage::Closed));
-            live.map(|channel| channel.slot).chain(book.purses.keys().copied()).collect()
+            let record = &mut self.state.lock().record;
+            record.unchecked.append(&mut record.notes);
+            let live = record
+                .channels
+                .values()
+                .filter(|channel| !matches!(channel.stage, ChannelStage::Closed));
+            live.map(|channel| channel.slot)
+                .chain(record.one_time_accounts.keys().copied())
+                .collect()
         };
         for slots in known.chunks(Transaction::MAX_ITEMS) {
             self.trace(slots).await?;
@@ -114,20 +121,22 @@ impl Core {
                 batch.iter().filter(|slot| !slot.generation.is_redeemable_in(current, params)),
             );
             self.trace(&Vec::from_iter(gone.iter().copied())).await?;
-            let book = &mut self.state.lock().book;
-            book.unchecked.retain(|slot, _| !gone.contains(slot));
-            batch.into_iter().for_each(|slot| book.confirm(slot));
+            let record = &mut self.state.lock().record;
+            record.unchecked.retain(|slot, _| !gone.contains(slot));
+            for slot in batch {
+                record.confirm(slot);
+            }
         }
         for generation in since.0..current.0.saturating_sub(params.redeem_generations) {
-            for series in Series::BOTH {
-                self.trace_void(Generation(generation), series).await?;
+            for chain in KeyChain::BOTH {
+                self.trace_void(Generation(generation), chain).await?;
             }
         }
 
-        self.state.lock().book.behind = false;
+        self.state.lock().record.behind = false;
         self.state.lock().catch_up_to(current);
         self.looked_ahead.set(()).ok();
-        self.chores.notify_one();
+        self.wake_maintenance.notify_one();
         self.save().await
     }
 
@@ -137,30 +146,29 @@ impl Core {
         (since.min(now).0.max(oldest)..=now.0).map(Generation)
     }
 
-    async fn scan_all(&self, sequences: Vec<(Generation, Series)>) -> Result<(), WalletError> {
-        let scans =
-            stream::iter(sequences).map(|(generation, series)| self.scan(generation, series));
+    async fn scan_all(&self, sequences: Vec<(Generation, KeyChain)>) -> Result<(), WalletError> {
+        let scans = stream::iter(sequences).map(|(generation, chain)| self.scan(generation, chain));
         scans.buffer_unordered(SCANS_AT_ONCE).try_collect().await
     }
 
-    async fn scan(&self, generation: Generation, series: Series) -> Result<(), WalletError> {
+    async fn scan(&self, generation: Generation, chain: KeyChain) -> Result<(), WalletError> {
         loop {
-            let cursor = self.state.lock().book.cursor(generation, series);
-            let asked: Vec<_> = cursor.onwards().take(GAP).collect();
+            let cursor = self.state.lock().record.cursor(generation, chain);
+            let asked: Vec<_> = cursor.onwards().take(GAP_LIMIT).collect();
             if self.find_notes(&asked).await?.is_empty() {
                 return Ok(());
             }
         }
     }
 
-    fn unchecked_batch(&self) -> Option<Vec<Slot>> {
+    fn unchecked_batch(&self) -> Option<Vec<KeySlot>> {
         let state = self.state.lock();
         let batch: Vec<_> =
-            state.book.unchecked.keys().take(Transaction::MAX_ITEMS).copied().collect();
+            state.record.unchecked.keys().take(Transaction::MAX_ITEMS).copied().collect();
         (!batch.is_empty()).then_some(batch)
     }
 
-    async fn spent_among(&self, slots: &[Slot]) -> Result<BTreeSet<Slot>, CallError> {
+    async fn spent_among(&self, slots: &[KeySlot]) -> Result<BTreeSet<KeySlot>, CallError> {
         let serials = slots.iter().map(|slot| (slot.generation, self.note_key(*slot).public()));
         let TxResult::Notes(spent) = self.ask(Query::Notes(serials.collect())).await?.result else {
             return Err(CallError::Forged);
@@ -169,8 +177,8 @@ impl Core {
     }
 
     /// The mint has forgotten a void generation, so only what it left behind shows how far it went.
-    async fn trace_void(&self, generation: Generation, series: Series) -> Result<(), WalletError> {
-        let mut slots = Slot { generation, series, index: 0 }.onwards();
+    async fn trace_void(&self, generation: Generation, chain: KeyChain) -> Result<(), WalletError> {
+        let mut slots = KeySlot { generation, chain, index: 0 }.onwards();
         loop {
             let window: Vec<_> = slots.by_ref().take(Transaction::MAX_ITEMS).collect();
             if !self.trace(&window).await? {
@@ -180,17 +188,17 @@ impl Core {
     }
 
     /// Adopts the channels and change that these keys own, and says whether there were any.
-    async fn trace(&self, slots: &[Slot]) -> Result<bool, WalletError> {
+    async fn trace(&self, slots: &[KeySlot]) -> Result<bool, WalletError> {
         if slots.is_empty() {
             return Ok(false);
         }
-        let purses_before = self.state.lock().book.purses.clone();
+        let accounts_before = self.state.lock().record.one_time_accounts.clone();
         let ids: Vec<_> = slots.iter().map(|slot| self.channel_id(*slot)).collect();
         let channels = self.uplink.channels(ids.clone()).await?;
         let found = ids.iter().zip(&channels).filter(|(_, channel)| channel.is_some());
         let found: Vec<_> = found.map(|(id, _)| *id).collect();
         let mut answers = Vec::new();
-        for found in found.chunks(CHORES_AT_ONCE) {
+        for found in found.chunks(CONCURRENT_JOBS) {
             // Each is read again alone, since its proof will be shown to its relay.
             let reads = found.iter().map(|id| self.ask(Query::Channels(vec![*id])));
             answers.extend(try_join_all(reads).await?);
@@ -201,23 +209,26 @@ impl Core {
             return Err(CallError::Forged.into());
         };
 
-        let State { book, busy, .. } = &mut *self.state.lock();
+        let State { record, busy, .. } = &mut *self.state.lock();
         let mut any = !found.is_empty();
         for ((slot, id), AccountState { balance, .. }) in slots.iter().zip(ids).zip(accounts) {
-            if busy.contains(slot) || book.purses.get(slot) != purses_before.get(slot) {
+            if busy.contains(slot)
+                || record.one_time_accounts.get(slot) != accounts_before.get(slot)
+            {
                 // The wallet is at work on this one, and may know better by now.
                 continue;
             }
             let channel =
                 answers.iter().find_map(|answer| Some((answer.result.channel(id)?, answer)));
             match channel {
-                Some((channel, answer)) => book.update(*slot, channel, &answer.proof),
-                None => book.close(id),
+                Some((channel, answer)) => record.update(*slot, channel, &answer.proof),
+                None => record.close(id),
             }
             if balance == Amount::ZERO {
-                book.purses.remove(slot);
+                record.one_time_accounts.remove(slot);
             } else if channel.is_none_or(|(channel, _)| channel.closed) {
-                book.purses.entry(*slot).or_insert((balance, Change::Notes)).0 = balance;
+                record.one_time_accounts.entry(*slot).or_insert((balance, ChangeTo::Notes)).0 =
+                    balance;
                 any = true;
             }
         }
@@ -225,13 +236,13 @@ impl Core {
     }
 
     /// Brings one channel up to date.
-    pub(super) async fn read_channel(&self, slot: Slot) -> Result<(), WalletError> {
+    pub(crate) async fn read_channel(&self, slot: KeySlot) -> Result<(), WalletError> {
         let id = self.channel_id(slot);
         let answer = self.ask(Query::Channels(vec![id])).await?;
-        let book = &mut self.state.lock().book;
+        let record = &mut self.state.lock().record;
         match answer.result.channel(id) {
-            Some(channel) => book.update(slot, channel, &answer.proof),
-            None => book.close(id),
+            Some(channel) => record.update(slot, channel, &answer.proof),
+            None => record.close(id),
         }
         self.save_later();
         Ok(())

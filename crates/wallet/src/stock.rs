@@ -4,17 +4,14 @@ use std::collections::BTreeMap;
 
 use tollgate_protocol::{Amount, Denomination, Spend};
 
-use super::book::Slot;
-use crate::ChannelSize;
-
-/// The most notes in one withdrawal.
-pub(super) const MAX_NOTES: usize = 64;
+use crate::record::{KeySlot, MAX_NOTES};
+use crate::size::ChannelSize;
 
 /// Notes that add up to exactly this size, oldest first within a denomination.
 ///
 /// Small change is spent where it can stand in for a larger note. Otherwise every channel that is
 /// given back would leave a handful of notes that nothing ever uses.
-pub(super) fn pick(held: &[(Slot, Denomination)], size: ChannelSize) -> Option<Vec<Slot>> {
+pub(crate) fn pick(held: &[(KeySlot, Denomination)], size: ChannelSize) -> Option<Vec<KeySlot>> {
     let mut spare = held.to_vec();
     spare.sort_by_key(|&(slot, denomination)| (std::cmp::Reverse(denomination), slot));
     let mut chosen = take(&mut spare, size.value(), Spend::MAX_NOTES)?;
@@ -32,8 +29,8 @@ pub(super) fn pick(held: &[(Slot, Denomination)], size: ChannelSize) -> Option<V
 ///
 /// A denomination is restocked once half of it is gone, and by a power of two, so that the sum
 /// withdrawn says nothing about the channels opened before or after.
-pub(super) fn restock(
-    held: &[(Slot, Denomination)],
+pub(crate) fn restock(
+    held: &[(KeySlot, Denomination)],
     expected: &BTreeMap<ChannelSize, usize>,
     mut budget: Amount,
 ) -> Vec<Denomination> {
@@ -52,8 +49,8 @@ pub(super) fn restock(
 
 /// The notes to turn a one-time account's balance into: those for a size that is `needed` now, then
 /// what the stock lacks, and then the fewest that make up the rest.
-pub(super) fn refill(
-    held: &[(Slot, Denomination)],
+pub(crate) fn refill(
+    held: &[(KeySlot, Denomination)],
     expected: &BTreeMap<ChannelSize, usize>,
     needed: Option<ChannelSize>,
     mut balance: Amount,
@@ -78,10 +75,10 @@ pub(super) fn refill(
 ///
 /// They bring what is held down to twice the stock, which [`restock`] never exceeds. The largest go
 /// first, so that the sum is a round one.
-pub(super) fn surplus(
-    held: &[(Slot, Denomination)],
+pub(crate) fn surplus(
+    held: &[(KeySlot, Denomination)],
     expected: &BTreeMap<ChannelSize, usize>,
-) -> Vec<Slot> {
+) -> Vec<KeySlot> {
     let stock: u64 = expected.iter().map(|(size, count)| size.value().0 * *count as u64).sum();
     let mut worth: u64 = held.iter().map(|(_, denomination)| denomination.value().0).sum();
     let levels_before = levels(held, expected);
@@ -112,7 +109,7 @@ struct Level {
     wanted: u64,
 }
 
-fn levels(held: &[(Slot, Denomination)], expected: &BTreeMap<ChannelSize, usize>) -> Vec<Level> {
+fn levels(held: &[(KeySlot, Denomination)], expected: &BTreeMap<ChannelSize, usize>) -> Vec<Level> {
     let mut levels = Vec::new();
     let mut left_over = 0;
     for denomination in Denomination::all() {
@@ -129,8 +126,8 @@ fn levels(held: &[(Slot, Denomination)], expected: &BTreeMap<ChannelSize, usize>
 
 /// The notes to withdraw when one size is needed now: those for it, then the usual stock. If the
 /// budget cannot buy it whole, this is all of the budget, to be put with the change in hand.
-pub(super) fn cover(
-    held: &[(Slot, Denomination)],
+pub(crate) fn cover(
+    held: &[(KeySlot, Denomination)],
     expected: &BTreeMap<ChannelSize, usize>,
     size: ChannelSize,
     budget: Amount,
@@ -144,12 +141,12 @@ pub(super) fn cover(
 /// Takes notes worth `amount` from a list that has the largest first. With powers of four, greed
 /// finds the fewest.
 fn take(
-    notes: &mut Vec<(Slot, Denomination)>,
+    notes: &mut Vec<(KeySlot, Denomination)>,
     mut amount: Amount,
     most: usize,
-) -> Option<Vec<(Slot, Denomination)>> {
+) -> Option<Vec<(KeySlot, Denomination)>> {
     let mut fits = |value| amount.checked_sub(value).map(|left| amount = left).is_some();
-    let taken: Vec<_> = notes.extract_if(.., |(_, it)| fits(it.value())).take(most).collect();
+    let taken: Vec<_> = notes.extract_if(.., |(_, note)| fits(note.value())).take(most).collect();
     (amount == Amount::ZERO).then_some(taken)
 }
 
@@ -159,16 +156,17 @@ mod tests {
     use tollgate_protocol::Generation;
 
     use super::*;
-    use crate::book::Series;
+    use crate::record::KeyChain;
 
-    const FIRST_SLOT: Slot = Slot { generation: Generation(0), series: Series::Account, index: 0 };
+    const FIRST_SLOT: KeySlot =
+        KeySlot { generation: Generation(0), chain: KeyChain::Account, index: 0 };
 
-    fn hand(sizes: impl IntoIterator<Item = Denomination>) -> Vec<(Slot, Denomination)> {
+    fn hand(sizes: impl IntoIterator<Item = Denomination>) -> Vec<(KeySlot, Denomination)> {
         FIRST_SLOT.onwards().zip(sizes).collect()
     }
 
-    fn worth(held: &[(Slot, Denomination)], slots: &[Slot]) -> Amount {
-        held.iter().filter(|(slot, _)| slots.contains(slot)).map(|(_, it)| it.value()).sum()
+    fn worth(held: &[(KeySlot, Denomination)], slots: &[KeySlot]) -> Amount {
+        held.iter().filter(|(slot, _)| slots.contains(slot)).map(|(_, note)| note.value()).sum()
     }
 
     #[test]
@@ -176,16 +174,16 @@ mod tests {
         let mut held = Vec::new();
         let mut next = 0..;
         let mut add = |held: &mut Vec<_>, sizes: Vec<Denomination>| {
-            let slots = next.by_ref().map(|index| Slot { index, ..FIRST_SLOT });
+            let slots = next.by_ref().map(|index| KeySlot { index, ..FIRST_SLOT });
             held.extend(slots.zip(sizes));
         };
-        for turn in 0..1000 {
+        for opened in 0..1000 {
             add(&mut held, ChannelSize::FIRST.notes().collect());
             let spent = pick(&held, ChannelSize::FIRST).unwrap();
             held.retain(|(slot, _)| !spent.contains(slot));
-            add(&mut held, Denomination::split(Amount(turn * 7_654_321 % (63 << 20))).collect());
-            let small = held.iter().filter(|(_, it)| it.value() < ChannelSize::FIRST.value());
-            assert!(small.count() < 60, "after {turn} channels");
+            add(&mut held, Denomination::split(Amount(opened * 7_654_321 % (63 << 20))).collect());
+            let small = held.iter().filter(|(_, note)| note.value() < ChannelSize::FIRST.value());
+            assert!(small.count() < 60, "after {opened} channels");
         }
     }
 
@@ -223,7 +221,7 @@ mod tests {
             size in 0..7usize,
             budget in 0..1u64 << 34,
         ) {
-            let held = hand(sizes.into_iter().filter_map(|it| Denomination::all().nth(it)));
+            let held = hand(sizes.into_iter().filter_map(|size| Denomination::all().nth(size)));
             let size = ChannelSize::all().nth(size).unwrap();
             if let Some(slots) = pick(&held, size) {
                 prop_assert!(slots.len() <= Spend::MAX_NOTES);
@@ -231,7 +229,7 @@ mod tests {
             }
             let order = cover(&held, &[(ChannelSize::FIRST, 100)].into(), size, Amount(budget));
             prop_assert!(order.len() <= MAX_NOTES);
-            prop_assert!(order.iter().map(|it| it.value().0).sum::<u64>() <= budget);
+            prop_assert!(order.iter().map(|note| note.value().0).sum::<u64>() <= budget);
             prop_assert_eq!(pick(&hand(order), size).is_some(), budget >= size.value().0);
         }
     }

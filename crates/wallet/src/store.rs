@@ -1,18 +1,19 @@
-//! The book on disk. Calls that ask for a save at about the same time share one write.
+//! The record on disk. Calls that ask for a save at about the same time share one write.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use tollgate_platform::files::{self, FileError, FolderLock, Problem};
 use tollgate_protocol::{AccountId, Network};
 
-use super::book::Book;
-use super::{Core, WalletError};
+use crate::error::WalletError;
+use crate::record::WalletRecord;
 
-pub(super) struct Store {
+pub(crate) struct Store {
     asked: AtomicU64,
+    unsaved: AtomicBool,
     file: Arc<tokio::sync::Mutex<File>>,
 }
 
@@ -25,7 +26,7 @@ struct File {
 
 impl Store {
     const NAME: &str = "wallet";
-    /// Stands for a book that is behind, until it is known which network the book is for.
+    /// Stands for a record that is behind, until it is known which network the record is for.
     const REQUEST: &str = "restore";
     const FORMAT: u32 = 2;
 
@@ -33,35 +34,42 @@ impl Store {
         folder: &Path,
         network: &Network,
         account: AccountId,
-    ) -> Result<(Self, Book), WalletError> {
+    ) -> Result<(Self, WalletRecord), WalletError> {
         let lock = FolderLock::take(folder).map_err(Arc::new)?;
         let genesis = network.genesis_hash();
-        let mut book = match Self::read(folder) {
+        let mut record = match Self::read(folder) {
             // The new mint signs every note that was paid for, and the new ledger proves every channel.
             Ok(Some(old)) if network.succeeds(old.owner.0) && old.owner.1 == account => {
                 tracing::info!(
                     "the network was restarted; reading the wallet back from the ledger"
                 );
-                Book { behind: true, ..Book::new(genesis, account) }
+                WalletRecord { behind: true, ..WalletRecord::new(genesis, account) }
             }
-            Ok(book) => book.unwrap_or_else(|| Book::new(genesis, account)),
+            Ok(record) => record.unwrap_or_else(|| WalletRecord::new(genesis, account)),
             Err(error) if matches!(error.problem, Problem::Damaged) => {
                 tracing::warn!("{error}; reading the wallet back from the ledger");
-                Book { behind: true, ..Book::new(genesis, account) }
+                WalletRecord { behind: true, ..WalletRecord::new(genesis, account) }
             }
             Err(error) => return Err(error.into()),
         };
-        if book.owner != (genesis, account) {
+        if record.owner != (genesis, account) {
             return Err(WalletError::ForeignFolder);
         }
         let request = folder.join(Self::REQUEST);
         if request.exists() {
-            book.distrust();
-            files::save(&folder.join(Self::NAME), Self::FORMAT, &book).map_err(Arc::new)?;
+            record.require_full_recovery();
+            files::save(&folder.join(Self::NAME), Self::FORMAT, &record).map_err(Arc::new)?;
             std::fs::remove_file(&request).map_err(FileError::at(&request)).map_err(Arc::new)?;
         }
         let file = File { path: folder.join(Self::NAME), covered: 0, _lock: lock };
-        Ok((Self { asked: AtomicU64::new(0), file: Arc::new(file.into()) }, book))
+        Ok((
+            Self {
+                asked: AtomicU64::new(0),
+                unsaved: AtomicBool::new(false),
+                file: Arc::new(file.into()),
+            },
+            record,
+        ))
     }
 
     pub fn ask_for_restoring(folder: &Path) -> Result<(), FileError> {
@@ -69,27 +77,25 @@ impl Store {
         files::write(&folder.join(Self::REQUEST), &[])
     }
 
-    pub fn read(folder: &Path) -> Result<Option<Book>, Arc<FileError>> {
+    pub fn read(folder: &Path) -> Result<Option<WalletRecord>, Arc<FileError>> {
         Ok(files::load(&folder.join(Self::NAME), Self::FORMAT)?)
     }
-}
 
-impl Core {
-    /// Returns once the book, as it is now or later, would survive a power cut. A failure leaves the
+    /// Returns once the record, as it is now or later, would survive a power cut. A failure leaves the
     /// previous file whole, so the caller has only to hold back what it was about to send.
-    pub(super) async fn save(&self) -> Result<(), WalletError> {
-        let request = self.store.asked.fetch_add(1, SeqCst) + 1;
+    pub async fn save(&self, snapshot: impl FnOnce() -> WalletRecord) -> Result<(), WalletError> {
+        let request = self.asked.fetch_add(1, SeqCst) + 1;
         // The guard goes with the write, so that dropping this call cannot let two writes overlap.
-        let mut file = self.store.file.clone().lock_owned().await;
+        let mut file = self.file.clone().lock_owned().await;
         if file.covered >= request {
             return Ok(());
         }
-        let covered = self.store.asked.load(SeqCst);
+        let covered = self.asked.load(SeqCst);
         self.unsaved.store(false, SeqCst);
-        let book = self.state.lock().book.clone();
+        let record = snapshot();
         let path = file.path.clone();
         let write = tollgate_runtime::spawn_blocking(move || {
-            files::save(&file.path, Store::FORMAT, &book).map(|()| file.covered = covered)
+            files::save(&file.path, Store::FORMAT, &record).map(|()| file.covered = covered)
         });
         let written = write
             .await
@@ -98,7 +104,11 @@ impl Core {
     }
 
     /// For changes that the ledger or a relay would tell again.
-    pub(super) fn save_later(&self) {
+    pub fn save_later(&self) {
         self.unsaved.store(true, SeqCst);
+    }
+
+    pub fn has_unsaved_changes(&self) -> bool {
+        self.unsaved.load(SeqCst)
     }
 }

@@ -11,43 +11,35 @@ use tollgate_protocol::{
 };
 use tollgate_uplink::{Answer, CallError};
 
-use super::book::{Payer, Series, Slot, TakenGift};
-use super::spend::ATTEMPTS;
-use super::{Change, ChannelSize, Core, State, WalletError, stock};
-use crate::Gift;
+use crate::error::WalletError;
+use crate::gift::Gift;
+use crate::record::{ChangeTo, KeyChain, KeySlot, MAX_NOTES, PayingAccount, TakenGift};
+use crate::size::ChannelSize;
+use crate::spend::ATTEMPTS;
+use crate::state::{Core, OwnReading, Reading, State};
+use crate::stock;
 
 /// Withdrawals under way at one time. It bounds the gaps that recovery has to look across.
-pub(super) const AT_ONCE: usize = 4;
-/// The longest run of unused slots that can come before a used one: those of the withdrawals under
-/// way, and the unpaid blanks that [`Book::allot`](super::book::Book::allot) passes over.
-pub(super) const GAP: usize = (AT_ONCE + 1) * stock::MAX_NOTES;
-/// Ledger calls that the wallet's chores keep under way at one time.
-pub(super) const CHORES_AT_ONCE: usize = 16;
-
-/// An account, and an epoch in which it was so.
-pub(super) type Reading = (AccountState, Epoch);
-
-/// The newest reading of the wallet's own account.
-pub(super) struct OwnReading {
-    reading: Reading,
-    /// The block's height and the account's nonce, which put two readings in order.
-    version: (u64, u64),
-    at: Instant,
-}
+pub(crate) const CONCURRENT_WITHDRAWALS: usize = 4;
+/// As in BIP-44, the longest run of unused slots that can come before a used one: those of the withdrawals under
+/// way, and the unpaid pending notes that [`WalletRecord::allot`](crate::record::Book::allot) passes over.
+pub(crate) const GAP_LIMIT: usize = (CONCURRENT_WITHDRAWALS + 1) * MAX_NOTES;
+/// Ledger calls that the wallet's maintenance keeps under way at one time.
+pub(crate) const CONCURRENT_JOBS: usize = 16;
 
 impl Core {
     /// Withdraws the notes that `plan` chooses for the payer's balance, and returns what is left.
     /// `guess` saves a read, and does no harm if it is wrong.
-    pub(super) async fn withdraw(
+    pub(crate) async fn withdraw(
         &self,
-        payer: Payer,
+        payer: PayingAccount,
         mut guess: Option<Reading>,
         plan: impl Fn(&State, Amount) -> Vec<Denomination>,
     ) -> Result<Amount, WalletError> {
         let key = match payer {
-            Payer::Account => self.key.clone(),
-            Payer::Gift(gift) => gift.key(),
-            Payer::Purse(slot) => self.key_of(slot),
+            PayingAccount::Account => self.key.clone(),
+            PayingAccount::Gift(gift) => gift.key(),
+            PayingAccount::OneTime(slot) => self.key_of(slot),
         };
         for _ in 0..ATTEMPTS {
             let guessed = guess.is_some();
@@ -55,8 +47,8 @@ impl Core {
                 Some(guess) => guess,
                 None => self.read_account(key.id()).await?,
             };
-            if let Payer::Purse(slot) = payer {
-                self.state.lock().book.set_purse(slot, account.balance);
+            if let PayingAccount::OneTime(slot) = payer {
+                self.state.lock().record.set_one_time_balance(slot, account.balance);
             }
             let sizes = plan(&self.state.lock(), account.balance);
             if sizes.is_empty() {
@@ -65,7 +57,7 @@ impl Core {
             match self.buy_notes(payer, &key, account.next_nonce, epoch, &sizes).await {
                 Err(WalletError::Ledger(CallError::Refused(refusal))) => {
                     // Another copy of this order may have been first, or another copy of the wallet.
-                    self.collect_blanks().await?;
+                    self.collect_pending().await?;
                     if refusal == Refusal::IssuedNote {
                         self.catch_up().await?;
                     }
@@ -80,88 +72,93 @@ impl Core {
     }
 
     /// Fetches the notes of withdrawals that were cut short.
-    pub(super) async fn collect_blanks(&self) -> Result<(), WalletError> {
+    pub(crate) async fn collect_pending(&self) -> Result<(), WalletError> {
         // An old one that was probably never paid for is not worth a question every round.
         self.collect(|state, slot| {
-            !state.has_lapsed(slot) || state.book.blinded_notes[slot].paid.is_some()
+            !state.is_stale(slot) || state.record.blinded_notes[slot].paid.is_some()
         })
         .await
     }
 
-    /// Asks the mint about some of the blanks.
-    pub(super) async fn collect(
+    /// Asks the mint about some of the pending notes.
+    pub(crate) async fn collect(
         &self,
-        is_wanted: impl Fn(&State, &Slot) -> bool,
+        is_wanted: impl Fn(&State, &KeySlot) -> bool,
     ) -> Result<(), WalletError> {
         let slots: Vec<_> = {
             let state = self.state.lock();
-            let idle = state.book.blinded_notes.keys().filter(|slot| !state.busy.contains(slot));
+            let idle = state.record.blinded_notes.keys().filter(|slot| !state.busy.contains(slot));
             idle.filter(|slot| is_wanted(&state, slot)).copied().collect()
         };
         self.find_notes(&slots).await.map(drop)
     }
 
     /// Takes in whichever of these notes have been paid for, and returns their slots.
-    pub(super) async fn find_notes(&self, slots: &[Slot]) -> Result<Vec<Slot>, WalletError> {
+    pub(crate) async fn find_notes(&self, slots: &[KeySlot]) -> Result<Vec<KeySlot>, WalletError> {
         let mut found = Vec::new();
-        for (series, uplink) in [(Series::Account, &self.bank), (Series::Change, &self.uplink)] {
-            let slots: Vec<_> =
-                slots.iter().filter(|slot| slot.series == series).copied().collect();
-            for slots in slots.chunks(GAP) {
+        for (chain, uplink) in
+            [(KeyChain::Account, &self.account_uplink), (KeyChain::Change, &self.uplink)]
+        {
+            let slots: Vec<_> = slots.iter().filter(|slot| slot.chain == chain).copied().collect();
+            for slots in slots.chunks(GAP_LIMIT) {
                 let notes = uplink.find_notes(&self.blinded_notes(slots)).await?;
-                let book = &mut self.state.lock().book;
+                let record = &mut self.state.lock().record;
                 for (slot, note) in slots.iter().zip(notes) {
                     let Some(note) = note else { continue };
-                    book.receive(*slot, note);
+                    record.receive(*slot, note);
                     found.push(*slot);
                     self.save_later();
                 }
             }
         }
-        if found.iter().any(|slot| slot.series == Series::Account) {
+        if found.iter().any(|slot| slot.chain == KeyChain::Account) {
             self.refresh_later();
         }
         Ok(found)
     }
 
-    pub(super) async fn read_account(&self, id: AccountId) -> Result<Reading, WalletError> {
+    pub(crate) async fn read_account(&self, id: AccountId) -> Result<Reading, WalletError> {
         let answer =
             self.uplink_of(id).submit(Transaction::query(Query::Accounts(vec![id]))).await?;
-        Ok(self.note_account(id, &answer)?)
+        Ok(self.record_account(id, &answer)?)
     }
 
-    pub(super) async fn redeem(&self, gift: Gift) -> Result<(), WalletError> {
-        let _turn = self.account.lock().await;
-        if self.state.lock().book.gifts.iter().any(|taken| taken.gift == gift) {
+    pub(crate) async fn redeem(&self, gift: Gift) -> Result<(), WalletError> {
+        let _guard = self.account_lock.lock().await;
+        if self.state.lock().record.gifts.iter().any(|taken| taken.gift == gift) {
             return Ok(());
         }
         let checkpoint = match self.uplink.latest() {
             Some(checkpoint) => checkpoint,
             None => self.uplink.tip().await?,
         };
-        let before = self.state.lock().book.balance().notes;
+        let before = self.state.lock().record.balance().notes;
         let untouched = AccountState { balance: gift.amount(), ..AccountState::default() };
         let plan = |state: &State, budget| stock::restock(&state.held(), &state.wanted(), budget);
         let guess = Some((untouched, checkpoint.epoch));
         let guess = guess.filter(|_| !plan(&self.state.lock(), gift.amount()).is_empty());
-        let left = self.withdraw(Payer::Gift(gift), guess, plan).await?;
-        if left == Amount::ZERO && self.state.lock().book.balance().notes <= before {
+        let left = self.withdraw(PayingAccount::Gift(gift), guess, plan).await?;
+        if left == Amount::ZERO && self.state.lock().record.balance().notes <= before {
             return Err(WalletError::SpentGift);
         }
-        self.state.lock().book.gifts.push(TakenGift { gift, left, emptied: left == Amount::ZERO });
+        self.state.lock().record.gifts.push(TakenGift {
+            gift,
+            left,
+            emptied: left == Amount::ZERO,
+        });
         self.save().await?;
-        self.chores.notify_one();
+        self.wake_maintenance.notify_one();
         Ok(())
     }
 
     /// Moves what is left of gifts out of their givers' reach.
-    pub(super) async fn empty_gifts(&self) -> Result<(), WalletError> {
-        let gifts = self.state.lock().book.gifts.clone();
+    pub(crate) async fn empty_gifts(&self) -> Result<(), WalletError> {
+        let gifts = self.state.lock().record.gifts.clone();
         for TakenGift { gift, .. } in gifts.into_iter().filter(|taken| !taken.emptied) {
-            self.bring_home(&gift.key()).await?;
+            self.transfer_to_account(&gift.key()).await?;
             self.read_account(self.key.id()).await?;
-            let book = &mut self.state.lock().book;
-            for taken in book.gifts.iter_mut().filter(|taken| taken.gift == gift) {
+            let record = &mut self.state.lock().record;
+            for taken in record.gifts.iter_mut().filter(|taken| taken.gift == gift) {
                 *taken = TakenGift { gift, left: Amount::ZERO, emptied: true };
             }
             self.save_later();
@@ -169,46 +166,49 @@ impl Core {
         Ok(())
     }
 
-    pub(super) async fn empty_purses(&self) -> Result<(), WalletError> {
-        let _turn = self.sweep.lock().await;
-        let claim = {
+    pub(crate) async fn empty_one_time_accounts(&self) -> Result<(), WalletError> {
+        let _guard = self.sweep_lock.lock().await;
+        let reservation = {
             let mut state = self.state.lock();
-            let idle = state.book.purses.keys().filter(|slot| !state.busy.contains(slot));
+            let idle =
+                state.record.one_time_accounts.keys().filter(|slot| !state.busy.contains(slot));
             let idle = idle.copied().collect();
-            self.claim(&mut state, idle)
+            self.reserve(&mut state, idle)
         };
-        let work = stream::iter(claim.slots.clone()).map(|slot| self.empty_purse(slot, None));
-        work.buffer_unordered(CHORES_AT_ONCE).collect::<Vec<_>>().await.into_iter().collect()
+        let work = stream::iter(reservation.slots.clone())
+            .map(|slot| self.empty_one_time_account(slot, None));
+        work.buffer_unordered(CONCURRENT_JOBS).collect::<Vec<_>>().await.into_iter().collect()
     }
 
     /// Empties a one-time account. `needed` is a size that its notes should be able to make up.
-    pub(super) async fn empty_purse(
+    pub(crate) async fn empty_one_time_account(
         &self,
-        slot: Slot,
+        slot: KeySlot,
         needed: Option<ChannelSize>,
     ) -> Result<(), WalletError> {
-        let Some((_, change)) = self.state.lock().book.purses.get(&slot).copied() else {
+        let Some((_, change)) = self.state.lock().record.one_time_accounts.get(&slot).copied()
+        else {
             return Ok(());
         };
         let plan =
             |state: &State, balance| stock::refill(&state.held(), &state.wanted(), needed, balance);
         let smallest = Denomination::SMALLEST.value();
         match change {
-            Change::Notes => {
-                while self.withdraw(Payer::Purse(slot), None, plan).await? >= smallest {}
+            ChangeTo::Notes => {
+                while self.withdraw(PayingAccount::OneTime(slot), None, plan).await? >= smallest {}
             }
-            Change::Account => {
-                self.bring_home(&self.key_of(slot)).await?;
+            ChangeTo::Account => {
+                self.transfer_to_account(&self.key_of(slot)).await?;
                 self.refresh_later();
             }
         }
-        self.state.lock().book.purses.remove(&slot);
+        self.state.lock().record.one_time_accounts.remove(&slot);
         self.save_later();
         Ok(())
     }
 
     /// Sends all of another key's balance to the wallet's account.
-    async fn bring_home(&self, key: &SecretKey) -> Result<(), WalletError> {
+    async fn transfer_to_account(&self, key: &SecretKey) -> Result<(), WalletError> {
         let (AccountState { balance, next_nonce, .. }, epoch) = self.read_account(key.id()).await?;
         if balance > Amount::ZERO {
             let action = Action::Transfer { to: self.key.id(), amount: balance };
@@ -219,7 +219,7 @@ impl Core {
 
     async fn buy_notes(
         &self,
-        payer: Payer,
+        payer: PayingAccount,
         key: &SecretKey,
         nonce: u64,
         epoch: Epoch,
@@ -229,13 +229,13 @@ impl Core {
         let network = self.uplink.network().id();
         let params = self.uplink.network().params();
         let generation = params.generation(epoch);
-        let claim = {
+        let reservation = {
             let state = &mut *self.state.lock();
-            let slots = state.book.allot(generation, payer, sizes.len(), &state.busy);
-            self.claim(state, slots)
+            let slots = state.record.allot(generation, payer, sizes.len(), &state.busy);
+            self.reserve(state, slots)
         };
         let (saved, (blinded_notes, requests)) = tokio::join!(self.save(), async {
-            let blinded_notes = self.blinded_notes(&claim.slots);
+            let blinded_notes = self.blinded_notes(&reservation.slots);
             let request = |(blinded_note, size): (&BlindedNote, &Denomination)| NoteRequest {
                 denomination: *size,
                 blinded: blinded_note.blind(network),
@@ -250,9 +250,9 @@ impl Core {
         let valid_through = epoch.plus(AccountTx::LIFE_EPOCHS).min(next_generation);
         let outcome = self.order(key, nonce, valid_through, Action::Withdraw(requests)).await;
         let account = {
-            let book = &mut self.state.lock().book;
-            for (slot, size) in claim.slots.iter().zip(sizes) {
-                let Some(blinded_note) = book.blinded_notes.get_mut(slot) else { continue };
+            let record = &mut self.state.lock().record;
+            for (slot, size) in reservation.slots.iter().zip(sizes) {
+                let Some(blinded_note) = record.blinded_notes.get_mut(slot) else { continue };
                 match &outcome {
                     Ok(_) => blinded_note.paid = Some(*size),
                     Err(
@@ -264,14 +264,19 @@ impl Core {
                 }
             }
             let account = outcome?;
-            if let Payer::Purse(slot) = payer {
-                book.purses.entry(slot).and_modify(|(amount, _)| *amount = account.balance);
+            if let PayingAccount::OneTime(slot) = payer {
+                record
+                    .one_time_accounts
+                    .entry(slot)
+                    .and_modify(|(amount, _)| *amount = account.balance);
             }
             account
         };
         let notes = self.uplink_of(key.id()).notes(&blinded_notes).await?;
-        let book = &mut self.state.lock().book;
-        claim.slots.iter().zip(notes).for_each(|(slot, note)| book.receive(*slot, note));
+        let record = &mut self.state.lock().record;
+        for (slot, note) in reservation.slots.iter().zip(notes) {
+            record.receive(*slot, note);
+        }
         self.save_later();
         Ok(account.balance)
     }
@@ -286,12 +291,12 @@ impl Core {
         let payee = if let Action::Transfer { to, .. } = action { to } else { key.id() };
         let order = AccountTx { nonce, valid_through, action };
         let order = Transaction::Account(Signed::new(self.uplink.network().id(), key, order));
-        Ok(self.note_account(key.id(), &self.uplink_of(payee).submit(order).await?)?.0)
+        Ok(self.record_account(key.id(), &self.uplink_of(payee).submit(order).await?)?.0)
     }
 
-    /// Reads an answer about one account. The book takes it if that is the wallet's own, unless it
+    /// Reads an answer about one account. The record takes it if that is the wallet's own, unless it
     /// has had a later one: answers can overtake each other.
-    pub(super) fn note_account(
+    pub(crate) fn record_account(
         &self,
         id: AccountId,
         answer: &Answer,
@@ -304,7 +309,7 @@ impl Core {
             let mut state = self.state.lock();
             let version = (answer.checkpoint.height, account.next_nonce);
             if state.reading.as_ref().is_none_or(|last| last.version <= version) {
-                state.book.set_account(account.balance);
+                state.record.set_account(account.balance);
                 state.reading =
                     Some(OwnReading { reading: reading.clone(), version, at: Instant::now() });
             }
@@ -313,14 +318,14 @@ impl Core {
     }
 
     /// The wallet's own account, if it was read a moment ago.
-    pub(super) fn recent_reading(&self) -> Option<Reading> {
+    pub(crate) fn recent_reading(&self) -> Option<Reading> {
         let state = self.state.lock();
         let recent =
             state.reading.as_ref().filter(|last| last.at.elapsed() < Duration::from_secs(1));
         recent.map(|last| last.reading.clone())
     }
 
-    pub(super) fn blinded_notes(&self, slots: &[Slot]) -> Vec<BlindedNote> {
+    pub(crate) fn blinded_notes(&self, slots: &[KeySlot]) -> Vec<BlindedNote> {
         slots.iter().map(|slot| BlindedNote::new(&self.note_key(*slot), slot.generation)).collect()
     }
 }

@@ -10,15 +10,16 @@ use tollgate_protocol::{Amount, ByteCount};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{SessionId, Shortage};
 use tollgate_transport::{
-    ChannelUse, Funding, Rejection, Status, TunnelError, waking_timeout, wire,
+    ChannelUse, Funding, Rejection, TunnelError, TunnelStatus, waking_timeout, wire,
 };
 use tollgate_uplink::CallError;
-use tollgate_wallet::{Change, ChannelSize, Wallet, WalletError};
+use tollgate_wallet::{ChangeTo, ChannelSize, Wallet, WalletError};
 
 use super::Paths;
 use super::budget::TopUpPolicy;
+use crate::relays::FailureReason;
+use crate::session::Session;
 use crate::treasury::Treasury;
-use crate::{FailureReason, Session};
 
 /// The open channels to a session's relay that have money left and are not attached, oldest first.
 fn spare_channels(wallet: &Wallet, session: &Session) -> Vec<Funding> {
@@ -117,7 +118,7 @@ impl<'a> ChannelFunder<'a> {
         }
     }
 
-    fn look(&mut self, status: &Status) {
+    fn look(&mut self, status: &TunnelStatus) {
         let carried = newly_signed(&self.seen, &status.channels);
         self.budget.record(carried, self.seen_at.elapsed());
         self.seen.clone_from(&status.channels);
@@ -130,18 +131,20 @@ impl<'a> ChannelFunder<'a> {
     }
 
     /// Waits for enough traffic to be worth another look, or for time to pass.
-    async fn wait(&mut self, status: &Status) {
+    async fn wait(&mut self, status: &TunnelStatus) {
         let tunnel = self.session.tunnel();
         let before = status.remaining.0;
-        let has_changed =
-            |now: &Status| now.remaining.0 < before || now.credit_blocked != status.credit_blocked;
+        let has_changed = |now: &TunnelStatus| {
+            now.remaining.0 < before || now.credit_blocked != status.credit_blocked
+        };
         // An unfunded session looks often, for an opening that finished without anyone waiting.
         let longest = if before == 0 { Liveness::MAX_TIMEOUT } else { self.epoch / 2 };
         if timeout(longest, tunnel.wait_for(has_changed)).await.is_ok() {
             // The idle time before a burst is no part of its speed.
             self.budget.record(ByteCount::ZERO, self.seen_at.elapsed());
             self.seen_at = Instant::now();
-            let step = |now: &Status| now.remaining.0 <= before - before / 8 || now.credit_blocked;
+            let step =
+                |now: &TunnelStatus| now.remaining.0 <= before - before / 8 || now.credit_blocked;
             timeout(Liveness::MIN_TIMEOUT / 2, tunnel.wait_for(step)).await.ok();
         }
         if tunnel.status().ended.is_some() {
@@ -149,7 +152,7 @@ impl<'a> ChannelFunder<'a> {
         }
     }
 
-    fn shortage(&mut self, status: &Status) -> Option<Shortage> {
+    fn shortage(&mut self, status: &TunnelStatus) -> Option<Shortage> {
         let live = || status.channels.iter().filter(|channel| channel.remaining().0 > 0);
         let lasting = live().filter(|channel| !self.is_passing(channel));
         let lasting: ByteCount = lasting.map(ChannelUse::remaining).sum();
@@ -173,15 +176,15 @@ impl<'a> ChannelFunder<'a> {
     }
 
     /// Gives back channels that are spent, and those that are passing once another can take over.
-    async fn tidy(&self, status: &Status) {
+    async fn tidy(&self, status: &TunnelStatus) {
         let lasts = |channel: &ChannelUse| channel.remaining().0 > 0 && !self.is_passing(channel);
         let is_relieved = status.channels.iter().any(lasts);
         for channel in &status.channels {
             let id = channel.terms.id;
             if channel.remaining().0 == 0 {
-                self.wallet.give_back(id, Change::Notes);
+                self.wallet.give_back(id, ChangeTo::Notes);
             } else if is_relieved && self.is_passing(channel) {
-                self.session.release_channel(id, Change::Notes).await.ok();
+                self.session.release_channel(id, ChangeTo::Notes).await.ok();
             }
         }
     }
@@ -210,7 +213,7 @@ impl<'a> ChannelFunder<'a> {
         Ok(has_offered)
     }
 
-    async fn add_channel(&mut self, status: &Status) -> Result<(), FailureReason> {
+    async fn add_channel(&mut self, status: &TunnelStatus) -> Result<(), FailureReason> {
         let free = self.wallet.balance().free();
         let is_credit_top_up =
             status.credit_blocked && status.remaining >= self.budget.reserve(free);
@@ -246,7 +249,11 @@ impl<'a> ChannelFunder<'a> {
         }
     }
 
-    async fn open(&self, status: &Status, is_credit_top_up: bool) -> Result<Funding, WalletError> {
+    async fn open(
+        &self,
+        status: &TunnelStatus,
+        is_credit_top_up: bool,
+    ) -> Result<Funding, WalletError> {
         let free = self.wallet.balance().free();
         let size = if status.channels.is_empty() || is_credit_top_up {
             self.treasury.ready().await?

@@ -20,17 +20,18 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use tollgate_protocol::{ByteCount, Network, RelayId};
 use tollgate_session::paths::{
     Assignment, Candidate, ConnectionEvent, Destination, Discovery, EndCause, Pool, SessionId,
-    Settings, Shortage, WaiterId,
+    Settings, Shortage, Stall, WaiterId,
 };
 use tollgate_transport::{Leg, Tunnel};
 use tollgate_wallet::{Wallet, WalletError};
 
 pub(crate) use self::supervisor::Supervisor;
-use crate::relays::roster::RelayTable;
-use crate::{
-    Config, ConnectError, FailureReason, Hooks, HopStatus, PathStatus, Session, Stall, Status,
-    choice_weight,
-};
+use crate::config::{Config, Hooks};
+use crate::error::ConnectError;
+use crate::relays::FailureReason;
+use crate::relays::roster::{RelayTable, choice_weight};
+use crate::session::Session;
+use crate::status::{HopStatus, PathStatus, Status};
 
 /// A client's paths. Its lock is taken before the roster's, and no hook but `pull` runs under it.
 pub(crate) struct Paths {
@@ -236,7 +237,7 @@ impl Paths {
         for view in state.pool.view() {
             let hops: Vec<_> = view.hops.iter().map(|id| &state.hops[id]).collect();
             let statuses: Vec<_> = hops.iter().filter_map(|hop| hop.status()).collect();
-            let describe = |(hop, status): (&&Hop, &tollgate_transport::Status)| HopStatus {
+            let describe = |(hop, status): (&&Hop, &tollgate_transport::TunnelStatus)| HopStatus {
                 relay: hop.relay,
                 score_bps: relays.get(&hop.relay).and_then(|entry| entry.score),
                 prepaid_bytes: status.remaining,
@@ -271,7 +272,7 @@ impl Paths {
     /// The state, with the pool told of the roster as it now is.
     fn with_roster(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock();
-        let pull = |relay| self.hooks.pull.as_ref().map_or(1.0, |pull| pull(relay));
+        let pull = |relay| self.hooks.weight.as_ref().map_or(1.0, |pull| pull(relay));
         state.pool.set_relays(self.roster.lock().known.relays.iter().map(|(&id, entry)| {
             let candidate = Candidate {
                 id,
@@ -365,7 +366,7 @@ impl Paths {
 }
 
 impl Hop {
-    fn status(&self) -> Option<tollgate_transport::Status> {
+    fn status(&self) -> Option<tollgate_transport::TunnelStatus> {
         Some(self.session.as_ref()?.tunnel().status())
     }
 

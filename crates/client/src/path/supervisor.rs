@@ -13,20 +13,24 @@ use tollgate_session::Liveness;
 use tollgate_session::paths::{
     Action, ChannelSummary, Closing, Funds, Pool, SessionId, SessionStatus,
 };
-use tollgate_transport::{Ending, Leg, Link, Options, Status, Target, Tunnel, TunnelError};
-use tollgate_wallet::Change;
+use tollgate_transport::{
+    Ending, Leg, RelayConnection, Target, Tunnel, TunnelError, TunnelOptions, TunnelStatus,
+};
+use tollgate_wallet::ChangeTo;
 
 use super::fund::{self, ChannelFunder};
 use super::{Command, FirstHop, Hop, Paths, State, Way};
+use crate::relays::FailureReason;
+use crate::relays::access::Access;
+use crate::session::Session;
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
-use crate::{Access, FailureReason, Session};
 
 pub(crate) struct Supervisor {
     pub paths: Arc<Paths>,
     pub access: Arc<Access>,
     pub treasury: Arc<Treasury>,
-    pub options: Options,
+    pub options: TunnelOptions,
     pub tasks: Tasks,
 }
 
@@ -255,7 +259,7 @@ impl SessionTask {
         let command = *self.commands.borrow();
         if command == Command::Release || (command == Command::Serve && tasks.is_leaving()) {
             fund::gather(&treasury.wallet, &session).await;
-            session.release(Change::Notes).await;
+            session.release(ChangeTo::Notes).await;
         } else {
             session.tunnel().close().await;
         }
@@ -280,7 +284,7 @@ impl SessionTask {
                 tunnel.new_leg(stream, contact).await
             }
             None => {
-                let stream = Link::dial(contact, self.supervisor.options.source).await?;
+                let stream = RelayConnection::dial(contact, self.supervisor.options.source).await?;
                 tunnel.new_leg(stream, contact).await
             }
         }
@@ -326,14 +330,14 @@ impl SessionTask {
             && session.tunnel().receipt(id).is_some()
         {
             // If too many copies of this wallet share the channel, coming back would push one out.
-            treasury.wallet.give_back(id, Change::Notes);
+            treasury.wallet.give_back(id, ChangeTo::Notes);
         }
         why
     }
 
     /// Wakes the supervisor when a tunnel changes in a way that matters to the pool, until it ends.
     async fn watch(&self, tunnel: &Tunnel) -> TunnelError {
-        let gist = |status: &Status| {
+        let gist = |status: &TunnelStatus| {
             let is_funded = status.remaining.0 > 0;
             let flags = [
                 is_funded,
@@ -376,7 +380,7 @@ impl SessionTask {
     }
 }
 
-fn summary(status: &Status, received: u64) -> SessionStatus {
+fn summary(status: &TunnelStatus, received: u64) -> SessionStatus {
     SessionStatus {
         responsiveness: status.responsiveness,
         remaining: status.remaining,

@@ -1,7 +1,7 @@
 //! What a proxy can know about data that it cannot read.
 //!
 //! Nearly all traffic is TLS, whose records have five plain bytes in front. A relay that drops bytes
-//! or pads with junk loses the thread of those headers, and is caught before that data is paid for.
+//! or pads with junk puts those headers out of step, and is caught before that data is paid for.
 //! One that forges the headers too is caught by the application, which hangs up, and so can take
 //! only what fits in the socket between them.
 
@@ -46,7 +46,8 @@ impl Framing {
                 State::Hello if byte == HANDSHAKE => self.state = State::Header([0; HEADER], 0),
                 State::Hello => self.state = State::Opaque,
                 State::Header(header, have) => {
-                    (header[*have], bytes) = (byte, rest);
+                    header[*have] = byte;
+                    bytes = rest;
                     *have += 1;
                     if *have == HEADER {
                         self.state = record_length(header).map_or(State::Broken, State::Body);
@@ -54,7 +55,8 @@ impl Framing {
                 }
                 State::Body(left) => {
                     let skipped = bytes.len().min(*left);
-                    (*left, bytes) = (*left - skipped, &bytes[skipped..]);
+                    *left -= skipped;
+                    bytes = &bytes[skipped..];
                     if *left == 0 {
                         self.state = State::Header([0; HEADER], 0);
                     }
@@ -64,7 +66,7 @@ impl Framing {
         !self.is_broken()
     }
 
-    /// Whether the thread has been lost.
+    /// Whether the record headers are out of step.
     pub fn is_broken(&self) -> bool {
         self.state == State::Broken
     }

@@ -17,9 +17,9 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tollgate_runtime::net::TcpStream;
 use tollgate_transport::{Denial, Target, TunnelError};
 
-use super::{Promise, REQUEST_PATIENCE};
-use crate::ConnectError;
+use super::{Accepted, REQUEST_TIMEOUT};
 use crate::dial::{Dialer, EarlyData};
+use crate::error::ConnectError;
 
 type Answer = Response<Either<Incoming, Full<Bytes>>>;
 
@@ -30,7 +30,7 @@ pub(crate) async fn serve(application: TcpStream, dialer: Arc<Dialer>) -> io::Re
     });
     server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(REQUEST_PATIENCE)
+        .header_read_timeout(REQUEST_TIMEOUT)
         .preserve_header_case(true)
         .auto_date_header(false)
         .serve_connection(TokioIo::new(application), service)
@@ -67,11 +67,13 @@ async fn connect(
     target: Target,
     dialer: Arc<Dialer>,
 ) -> Result<Answer, ConnectError> {
-    let promise = Promise::make(&dialer, target).await?;
+    let accepted = Accepted::new(&dialer, target).await?;
     dialer.clone().tasks.serve(async move {
         let upgraded = hyper::upgrade::on(request).await.ok();
-        if let Some(parts) = upgraded.and_then(|it| it.downcast::<TokioIo<TcpStream>>().ok()) {
-            promise.keep(&dialer, parts.io.into_inner(), &parts.read_buf, &[]).await.ok();
+        if let Some(parts) =
+            upgraded.and_then(|upgraded| upgraded.downcast::<TokioIo<TcpStream>>().ok())
+        {
+            accepted.carry(&dialer, parts.io.into_inner(), &parts.read_buf, &[]).await.ok();
         }
     });
     Ok(Response::new(Either::Right(Full::default())))
@@ -87,7 +89,7 @@ async fn forward(
     *request.uri_mut() = uri.path_and_query().cloned().map(Uri::from).unwrap_or_default();
     let headers = request.headers_mut();
     strip_hop_headers(headers);
-    let host = uri.authority().and_then(|it| it.as_str().rsplit('@').next());
+    let host = uri.authority().and_then(|authority| authority.as_str().rsplit('@').next());
     if let Some(host) = host.and_then(|host| HeaderValue::from_str(host).ok()) {
         headers.insert(header::HOST, host);
     }
@@ -109,8 +111,8 @@ fn strip_hop_headers(headers: &mut HeaderMap) {
     let listed = headers.get_all(header::CONNECTION).iter().filter_map(|value| value.to_str().ok());
     let names: Vec<_> = listed
         .chain([ALWAYS])
-        .flat_map(|it| it.split(','))
-        .map(|it| it.trim().to_owned())
+        .flat_map(|list| list.split(','))
+        .map(|name| name.trim().to_owned())
         .collect();
     for name in names {
         headers.remove(name);

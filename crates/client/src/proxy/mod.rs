@@ -15,11 +15,12 @@ use tokio::task::yield_now;
 use tollgate_runtime::net::{TcpListener, TcpStream};
 use tollgate_transport::Target;
 
+use crate::connection::Connection;
 use crate::dial::{Dialer, EarlyData};
-use crate::{ConnectError, Connection};
+use crate::error::ConnectError;
 
 /// How long an application may take to say where it wants to go.
-const REQUEST_PATIENCE: Duration = Duration::from_secs(30);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONNECTIONS: usize = 4096;
 
 pub(crate) async fn serve<F>(
@@ -45,14 +46,14 @@ pub(crate) async fn serve<F>(
 }
 
 /// What has been done about a request by the time that the application is told of success.
-enum Promise {
+enum Accepted {
     Connected(Box<Connection>),
     Optimistic(Target),
 }
 
-impl Promise {
-    /// Even an optimist waits for there to be a path, so an empty wallet still gets its error.
-    async fn make(dialer: &Dialer, target: Target) -> Result<Self, ConnectError> {
+impl Accepted {
+    /// Even an optimistic reply waits for there to be a path, so an empty wallet still gets its error.
+    async fn new(dialer: &Dialer, target: Target) -> Result<Self, ConnectError> {
         if dialer.is_optimistic {
             return dialer.ready().await.map(|()| Self::Optimistic(target));
         }
@@ -63,7 +64,7 @@ impl Promise {
     /// Carries the connection to its end. `early` was read from the application along with its
     /// request, and `reply` is what it has yet to be told. Any failure resets it, so that a cut
     /// download cannot pass for a whole one.
-    async fn keep(
+    async fn carry(
         self,
         dialer: &Dialer,
         mut application: TcpStream,
@@ -80,14 +81,14 @@ impl Promise {
                 }
             };
             // The request to the relay has much further to go, so it leaves first.
-            let told = async {
+            let replied = async {
                 yield_now().await;
                 writer.write_all(reply).await
             };
-            let (connection, told) = tokio::join!(dialled, told);
-            let connection = told.and(connection.map_err(io::Error::other))?;
-            let (reader, said) = early_data.into_parts();
-            pipe::carry(reader, writer, connection, &said).await
+            let (connection, replied) = tokio::join!(dialled, replied);
+            let connection = replied.and(connection.map_err(io::Error::other))?;
+            let (reader, already_sent) = early_data.into_parts();
+            pipe::carry(reader, writer, connection, &already_sent).await
         };
         let carried = carried.await;
         if carried.is_err() {

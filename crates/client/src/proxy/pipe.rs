@@ -9,9 +9,10 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader};
+use tollgate_session::paths::Stall;
 
 use super::framing::Framing;
-use crate::{Connection, Stall};
+use crate::connection::Connection;
 
 const UPLOAD_BUFFER: usize = 32 << 10;
 
@@ -23,21 +24,21 @@ impl Connection {
     }
 }
 
-/// Runs until both directions have ended, or either fails. `said` has been sent already.
+/// Runs until both directions have ended, or either fails. `already_sent` has been sent already.
 pub(super) async fn carry(
     reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
     mut connection: Connection,
-    said: &[u8],
+    already_sent: &[u8],
 ) -> io::Result<()> {
     let mut reader = BufReader::with_capacity(UPLOAD_BUFFER, reader);
     let mut upload = Direction::default();
     let mut download = Direction::default();
     let mut framing = Framing::default();
-    framing.sent(said);
+    framing.sent(already_sent);
     let carried = poll_fn(|cx| {
         let received =
-            download.poll(cx, &mut connection, &mut writer, |it| framing.received(it))?;
+            download.poll(cx, &mut connection, &mut writer, |bytes| framing.received(bytes))?;
         let sent = upload.poll(cx, &mut reader, &mut connection, |bytes| {
             framing.sent(bytes);
             true

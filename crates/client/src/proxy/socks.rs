@@ -9,9 +9,9 @@ use tokio::time::timeout;
 use tollgate_runtime::net::TcpStream;
 use tollgate_transport::{Denial, Target, TunnelError};
 
-use super::{Promise, REQUEST_PATIENCE};
-use crate::ConnectError;
+use super::{Accepted, REQUEST_TIMEOUT};
 use crate::dial::Dialer;
+use crate::error::ConnectError;
 
 const VERSION: u8 = 5;
 const NO_AUTHENTICATION: u8 = 0;
@@ -34,16 +34,16 @@ enum Reply {
 
 pub(crate) async fn serve(application: TcpStream, dialer: Arc<Dialer>) -> io::Result<()> {
     let mut application = BufReader::with_capacity(LONGEST_REQUEST, application);
-    let promise = match timeout(REQUEST_PATIENCE, read_request(&mut application)).await?? {
-        Ok(target) => Promise::make(&dialer, target).await.map_err(|error| Reply::to(&error)),
+    let accepted = match timeout(REQUEST_TIMEOUT, read_request(&mut application)).await?? {
+        Ok(target) => Accepted::new(&dialer, target).await.map_err(|error| Reply::to(&error)),
         Err(reply) => Err(reply),
     };
-    let promise = match promise {
-        Ok(promise) => promise,
+    let accepted = match accepted {
+        Ok(accepted) => accepted,
         Err(refusal) => return application.write_all(&refusal.encode()).await,
     };
     let early = application.buffer().to_vec();
-    promise.keep(&dialer, application.into_inner(), &early, &Reply::Succeeded.encode()).await
+    accepted.carry(&dialer, application.into_inner(), &early, &Reply::Succeeded.encode()).await
 }
 
 /// Where a SOCKS5 request wants to go, if it is one that the proxy would act on.

@@ -21,16 +21,17 @@ use rand::seq::SliceRandom;
 use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Contact, Endpoint, Genesis, Network, RelayId};
-use tollgate_session::paths::EndCause;
-use tollgate_transport::{Denial, Link, Tunnel, TunnelError};
+use tollgate_session::paths::{EndCause, Hops};
+use tollgate_transport::{Denial, RelayConnection, Tunnel, TunnelError};
 use tollgate_uplink::{Direct, GatewayKeys, Route, Uplink};
 use tollgate_wallet::{Introduction, Invitation};
 
 use super::greeting::greet;
 use super::links::LinkCache;
 use super::roster::{Entry, Known, RelayTable};
+use crate::config::{Config, RouteHook};
+use crate::error::StartError;
 use crate::path::Paths;
-use crate::{Config, Hops, RouteHook, StartError};
 
 /// A client's network, its known relays, and an uplink over them.
 pub struct Access {
@@ -242,7 +243,7 @@ struct FallbackRoute {
 
 impl FallbackRoute {
     /// Some relays may be blocked, so others follow without waiting for a failure.
-    async fn call(&self) -> Option<(RelayId, Link)> {
+    async fn call(&self) -> Option<(RelayId, RelayConnection)> {
         const HEAD_START: Duration = Duration::from_millis(700);
         let mut relays: Vec<_> = self.roster.lock().known.relays.values().cloned().collect();
         let spares_exits = self.spares_exits && relays.len() > 1;

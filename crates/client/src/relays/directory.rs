@@ -14,7 +14,7 @@ use tollgate_session::Liveness;
 use tollgate_session::paths::Discovery;
 use tollgate_wallet::Wallet;
 
-use crate::ConnectError;
+use crate::error::ConnectError;
 use crate::path::Paths;
 use crate::treasury::Treasury;
 

@@ -13,7 +13,7 @@ use tollgate_uplink::Backoff;
 use tollgate_wallet::Invitation;
 
 use super::links::LinkCache;
-use crate::StartError;
+use crate::error::StartError;
 
 /// What an invited relay said, checked against the invitation.
 pub(super) struct Greeting {

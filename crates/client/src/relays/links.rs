@@ -14,7 +14,7 @@ use futures::future::{BoxFuture, OptionFuture, Shared};
 use parking_lot::Mutex;
 use tollgate_protocol::{Contact, RelayId};
 use tollgate_session::Liveness;
-use tollgate_transport::{Link, TunnelError};
+use tollgate_transport::{RelayConnection, TunnelError};
 
 /// Clones share their connections.
 #[derive(Clone)]
@@ -25,7 +25,7 @@ pub(crate) struct LinkCache {
 
 struct CachedLink {
     contact: Contact,
-    link: Shared<BoxFuture<'static, Result<Link, TunnelError>>>,
+    link: Shared<BoxFuture<'static, Result<RelayConnection, TunnelError>>>,
     /// A connection has room for one session.
     taken: bool,
 }
@@ -39,7 +39,7 @@ impl LinkCache {
     }
 
     /// A connection for ledger requests, which others may be using too.
-    pub async fn share(&self, contact: &Contact) -> Result<Link, TunnelError> {
+    pub async fn share(&self, contact: &Contact) -> Result<RelayConnection, TunnelError> {
         let relay = contact.relay;
         let link =
             self.cached.lock().entry(relay).or_insert_with(|| self.call(contact)).link.clone();
@@ -47,19 +47,19 @@ impl LinkCache {
     }
 
     /// A connection for a session.
-    pub async fn take(&self, contact: &Contact) -> Result<Link, TunnelError> {
+    pub async fn take(&self, contact: &Contact) -> Result<RelayConnection, TunnelError> {
         let waiting = self.cached.lock().get_mut(&contact.relay).and_then(|call| {
             let free = call.contact == *contact && !std::mem::replace(&mut call.taken, true);
             free.then(|| call.link.clone())
         });
         match OptionFuture::from(waiting).await {
-            None => Link::connect(contact, self.source).await,
+            None => RelayConnection::connect(contact, self.source).await,
             Some(link) => link,
         }
     }
 
     /// A connection that is up, and if possible not one that a path has taken.
-    pub fn ready(&self) -> Option<(RelayId, Link)> {
+    pub fn ready(&self) -> Option<(RelayId, RelayConnection)> {
         let cached = self.cached.lock();
         let up = cached
             .iter()
@@ -75,7 +75,7 @@ impl LinkCache {
         let to = contact.clone();
         let source = self.source;
         let cached = Arc::downgrade(&self.cached);
-        let link = async move { Link::connect(&to, source).await }.boxed().shared();
+        let link = async move { RelayConnection::connect(&to, source).await }.boxed().shared();
         let own = link.clone();
         let relay = contact.relay;
         tokio::spawn(async move {

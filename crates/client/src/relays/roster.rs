@@ -7,7 +7,7 @@ use tollgate_protocol::{Contact, Descriptor, Discover, ExitPolicy, Rate, RelayId
 use tollgate_session::paths::History;
 use tollgate_wallet::Introduction;
 
-use crate::FailureReason;
+use crate::relays::FailureReason;
 
 /// A relay's weight when a client draws one from those that it knows.
 ///

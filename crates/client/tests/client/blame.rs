@@ -8,7 +8,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::time::sleep;
 use tollgate_client::{Client, Config, FailureReason, Hops, Session, Stall};
 use tollgate_protocol::{ByteCount, Params, RelayId};
-use tollgate_transport::Options;
+use tollgate_transport::TunnelOptions;
 use tollgate_wallet::{ChannelSize, WalletError};
 
 use crate::world::{Act, World, signed, until};
@@ -54,7 +54,7 @@ fn a_client_that_is_frozen_while_an_answer_comes_does_not_blame_its_relay() {
 fn a_client_that_is_frozen_for_longer_than_its_patience_still_takes_the_relays_answer() {
     on_a_device_of_its_own(async |world, client| {
         let relay = &world.relays[0];
-        let options = Options::default();
+        let options = TunnelOptions::default();
         let session = Session::connect(client.wallet(), &relay.introduction.contact, &options);
         let session = session.await.unwrap();
         session.tunnel().ping().await.unwrap();

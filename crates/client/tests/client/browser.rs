@@ -11,7 +11,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use tollgate_client::{Config, Hops};
 use tollgate_protocol::SecretKey;
 use tollgate_transport::Target;
-use tollgate_transport::tls::Identity;
+use tollgate_transport::tls::TlsIdentity;
 
 use crate::world::{World, listen, signed};
 
@@ -65,7 +65,7 @@ async fn chromium_loads_an_https_page_through_two_hops_by_either_proxy() {
 /// Serves a page that only a whole, long script can complete.
 async fn site() -> u16 {
     let listener = listen().await;
-    let tls = Identity::of(&SecretKey::generate()).acceptor();
+    let tls = TlsIdentity::of(&SecretKey::generate()).acceptor();
     let port = listener.local_addr().unwrap().port();
     let answer = async |request: Request<Incoming>| {
         let (kind, body) = match request.uri().path() {

@@ -129,7 +129,7 @@ async fn have_overtaken(world: &World, hinder: impl FnOnce()) -> Client {
         move |relay| if relay == first { 1e12 * f64::from(wanted.load(Relaxed)) } else { 1.0 };
     let left = move |relay, why: &FailureReason| departures.lock().push((relay, why.clone()));
     let hooks =
-        Hooks { pull: Some(Arc::new(pull)), left: Some(Arc::new(left)), ..Hooks::default() };
+        Hooks { weight: Some(Arc::new(pull)), left: Some(Arc::new(left)), ..Hooks::default() };
     let client = Client::start_with(world.config(), world.key.clone(), None, hooks).await.unwrap();
     until("two paths", || client.status().paths.len() == 2).await;
     // Until the connections with which it greeted the relays have been dropped.

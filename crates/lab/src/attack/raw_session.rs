@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tollgate_protocol::{Contact, NetworkId, Receipt};
 use tollgate_transport::wire::{self, Attach, Deframer, FromClient, FromRelay, Payment};
-use tollgate_transport::{Link, Rejection};
+use tollgate_transport::{Rejection, RelayConnection};
 
 use super::attacker::Channel;
 use crate::live::origin::Transfer;
@@ -22,7 +22,7 @@ use crate::live::origin::Transfer;
 const TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(super) struct RawSession {
-    link: Link,
+    link: RelayConnection,
     control: SendStream<Bytes>,
     answers: RecvStream,
     messages: Deframer<FromRelay>,
@@ -35,9 +35,9 @@ impl RawSession {
         contact: &Contact,
         source: Option<std::net::IpAddr>,
     ) -> anyhow::Result<Self> {
-        let link = Link::connect(contact, source).await?;
+        let link = RelayConnection::connect(contact, source).await?;
         let (answer, control) = link.session().await?;
-        let answers = Link::granted(timeout(TIMEOUT, answer).await??)?;
+        let answers = RelayConnection::granted(timeout(TIMEOUT, answer).await??)?;
         let (messages, downloads, taken) = Default::default();
         Ok(Self { link, control, answers, messages, downloads, taken })
     }
@@ -72,7 +72,7 @@ impl RawSession {
         request.send_data(transfer.header().into(), false)?;
         let taken = self.taken.clone();
         self.downloads.spawn(async move {
-            let Ok(Ok(mut body)) = answer.await.map(Link::granted) else { return };
+            let Ok(Ok(mut body)) = answer.await.map(RelayConnection::granted) else { return };
             while let Some(Ok(chunk)) = body.data().await {
                 taken.fetch_add(chunk.len() as u64, Relaxed);
                 body.flow_control().release_capacity(chunk.len()).ok();

@@ -228,7 +228,7 @@ impl<'a> UserSession<'a> {
         };
         let testbed = self.testbed.clone();
         Hooks {
-            pull: Some(Arc::new(pull)),
+            weight: Some(Arc::new(pull)),
             signed: Some(Arc::new(signed)),
             left: Some(Arc::new(left)),
             route: Some(Arc::new(move |route| testbed.recorder.tap(&testbed.setup.network, route))),

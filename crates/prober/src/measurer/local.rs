@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::{ByteCount, Contact, Network, ProbeStatus, SecretKey};
-use tollgate_transport::{Funding, Observer, Options, Target, Tunnel, TunnelError};
+use tollgate_transport::{Funding, ReceiptObserver, Target, Tunnel, TunnelError, TunnelOptions};
 
 use super::{Errand, Fare, Fetched, Leg, Limits, Lost, Measurer, Spent};
 use crate::origin::{OwnHosts, WebFiles};
@@ -25,7 +25,7 @@ pub struct Local {
     probes: AtomicUsize,
     through_exits: Arc<dyn Origin>,
     through_others: Arc<dyn Origin>,
-    observer: Option<Observer>,
+    observer: Option<ReceiptObserver>,
 }
 
 impl Local {
@@ -37,7 +37,7 @@ impl Local {
         config: &MeasurerConfig,
         listening: Option<SocketAddr>,
         origin: Option<Arc<dyn Origin>>,
-        observer: Option<Observer>,
+        observer: Option<ReceiptObserver>,
     ) -> Result<Self, StartError> {
         let mut origins = config.origins.clone();
         if origins.is_empty() {
@@ -76,7 +76,7 @@ impl Measurer for Local {
             relay: relay.into(),
             download: None,
             first_hop: first_hop.map(Hop::from),
-            options: Options { source, observer: self.observer.clone() },
+            options: TunnelOptions { source, observer: self.observer.clone() },
             origin: if exit { &self.through_exits } else { &self.through_others }.clone(),
         }))
     }
@@ -84,7 +84,7 @@ impl Measurer for Local {
 
 struct LocalLeg {
     network: Network,
-    options: Options,
+    options: TunnelOptions,
     origin: Arc<dyn Origin>,
     relay: Hop,
     first_hop: Option<Hop>,
@@ -121,7 +121,7 @@ impl Hop {
     async fn ping(
         &mut self,
         network: &Network,
-        options: &Options,
+        options: &TunnelOptions,
         through: Option<&Tunnel>,
     ) -> Result<Duration, TunnelError> {
         self.tunnel.take_if(|(tunnel, _)| tunnel.status().ended.is_some());

@@ -15,7 +15,7 @@ use async_trait::async_trait;
 use rand::seq::IndexedRandom;
 use tokio::io::AsyncReadExt;
 use tollgate_protocol::{ByteCount, Contact, ProbeStatus, SecretKey};
-use tollgate_transport::tls::{self, Identity};
+use tollgate_transport::tls::{self, TlsIdentity};
 use tollgate_transport::{Stream, Target, Transport, Tunnel};
 
 pub(crate) use self::web::WebFiles;
@@ -65,7 +65,7 @@ impl OwnHosts {
 
     fn target(&self) -> Option<Target> {
         let &address = self.addresses.choose(&mut tollgate_runtime::rng())?;
-        let Identity { pin, bridge_secret, .. } = self.badge.identity;
+        let TlsIdentity { pin, bridge_secret, .. } = self.badge.identity;
         let contact = Contact { relay: self.key.id(), address, pin, bridge_secret, via: None };
         Some(if self.as_relay { Target::Relay(contact) } else { address.into() })
     }

@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tollgate_protocol::{Contact, Digest};
 use tollgate_runtime::net::{self, TcpStream};
-use tollgate_transport::{Denial, Link, Target, Transport, tcp, tls};
+use tollgate_transport::{Denial, RelayConnection, Target, Transport, tcp, tls};
 
 use super::own_network::{OwnNetwork, OwnNetworkCache};
 use crate::schedule::queue_bytes;
@@ -119,13 +119,13 @@ impl Internet {
         if known.is_none_or(|seen| seen.elapsed() > Self::RELAY_TRUSTED_FOR) {
             let handshake = async {
                 tls::connect_to_relay(
-                    Link::dial(next, self.source).await?,
+                    RelayConnection::dial(next, self.source).await?,
                     next.pin,
                     next.bridge_secret,
                 )
                 .await
             };
-            let (stream, _) = tokio::try_join!(Link::dial(next, self.source), handshake)
+            let (stream, _) = tokio::try_join!(RelayConnection::dial(next, self.source), handshake)
                 .map_err(|_| Denial::Refused)?;
             let mut relays = self.relays.lock();
             if relays.len() >= Self::MAX_RELAYS {
@@ -134,7 +134,7 @@ impl Internet {
             relays.insert((first_stop, next.pin), Instant::now());
             return Ok(stream);
         }
-        Link::dial(next, self.source).await.map_err(|_| Denial::Refused)
+        RelayConnection::dial(next, self.source).await.map_err(|_| Denial::Refused)
     }
 }
 

@@ -19,7 +19,9 @@ use tokio::time::timeout;
 use tollgate_limit::connections::ConnectionCap;
 use tollgate_protocol::{BridgeSecret, RelayId, Role, codec};
 use tollgate_runtime::net::{self, TcpStream};
-use tollgate_transport::punch::{Call, Callback, FromMeeting, OnCall, ToMeeting, stun};
+use tollgate_transport::punch::{
+    Callback, FromRendezvous, PunchRequest, Registration, ToRendezvous, stun,
+};
 use tollgate_transport::wire::{self, Deframer};
 use tollgate_transport::{Denial, poll_drained, tls};
 use tollgate_uplink::Uplink;
@@ -41,7 +43,7 @@ const LONGEST_REQUEST: usize = 256;
 const CALL_COST: f64 = 20.0;
 
 /// A call, the caller's address, and where to send the callee's UDP port.
-type Offer = (Call, IpAddr, oneshot::Sender<u16>);
+type Offer = (PunchRequest, IpAddr, oneshot::Sender<u16>);
 
 /// The relays that stand by here, and who is calling each.
 #[derive(Default)]
@@ -86,7 +88,7 @@ impl Rendezvous {
 
     /// Passes a caller's offer to a relay, and returns that relay's port.
     pub(super) async fn call(&self, peer: &Peer, body: RecvStream) -> Result<Vec<u8>, Denial> {
-        let call: Call = admit(peer, body).await?;
+        let call: PunchRequest = admit(peer, body).await?;
         let standby = self.standbys.0.lock().get(&call.relay).cloned();
         let (answer, port) = oneshot::channel();
         let offer = (call, peer.address.to_canonical(), answer);
@@ -126,11 +128,14 @@ impl Rendezvous {
         let mut send = respond.send_response(Response::new(()), false).ok()?;
         let mut next_message =
             async || tollgate_transport::next_message(&mut messages, &mut receive).await.ok();
-        let ToMeeting::Standby(id, signature) = timeout(TIMEOUT, next_message()).await.ok()??
+        let ToRendezvous::Register(id, signature) =
+            timeout(TIMEOUT, next_message()).await.ok()??
         else {
             return None;
         };
-        id.key().verify(self.uplink.network().id(), &OnCall(peer.binding), &signature).ok()?;
+        id.key()
+            .verify(self.uplink.network().id(), &Registration(peer.binding), &signature)
+            .ok()?;
         if !self.is_bonded(peer, id).await {
             return None;
         }
@@ -138,7 +143,7 @@ impl Rendezvous {
 
         let mut pending = HashMap::<u64, oneshot::Sender<u16>>::new();
         let mut last_number = 0;
-        let mut outgoing = Some(FromMeeting::Ready);
+        let mut outgoing = Some(FromRendezvous::Ready);
         let mut status = self.status.clone();
         loop {
             if let Some(outgoing) = outgoing {
@@ -147,14 +152,14 @@ impl Rendezvous {
             }
             outgoing = tokio::select! {
                 message = timeout(IDLE_TIMEOUT, next_message()) => match message.ok()?? {
-                    ToMeeting::PickUp(number, port) => {
+                    ToRendezvous::Answer(number, port) => {
                         if let Some(caller) = pending.remove(&number) {
                             let _ = caller.send(port);
                         }
                         None
                     }
-                    ToMeeting::Ping => Some(FromMeeting::Ready),
-                    ToMeeting::Standby(..) => return None,
+                    ToRendezvous::Ping => Some(FromRendezvous::Ready),
+                    ToRendezvous::Register(..) => return None,
                 },
                 call = calls.recv() => {
                     let (call, from, answer) = call?;
@@ -162,7 +167,7 @@ impl Rendezvous {
                     if pending.len() < MAX_PENDING_OFFERS {
                         last_number += 1;
                         pending.insert(last_number, answer);
-                        Some(FromMeeting::Ring(last_number, call, from))
+                        Some(FromRendezvous::Offer(last_number, call, from))
                     } else {
                         None
                     }

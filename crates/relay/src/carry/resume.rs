@@ -39,7 +39,7 @@ impl Tickets {
         bridge_secret: BridgeSecret,
     ) -> Option<(impl Transport + use<T>, Option<Ticket>)> {
         let Some((resume, length)) =
-            Resumable::greeting(stream.fill_buf().await.ok()?, bridge_secret)
+            Resumable::read_preamble(stream.fill_buf().await.ok()?, bridge_secret)
         else {
             return Some((Either::Left(WriteThrough(stream)), None));
         };

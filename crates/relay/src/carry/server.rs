@@ -48,7 +48,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The relay's public server.
 pub(crate) struct Server {
-    pub identity: tls::Identity,
+    pub identity: tls::TlsIdentity,
     /// What an authenticated request has in its `authorization` header.
     pub token: Digest,
     pub admission: Arc<Admission>,
@@ -115,7 +115,7 @@ impl Peer {
 
 impl Server {
     /// The [`Self::token`] of a relay with this identity.
-    pub fn token_of(identity: &tls::Identity) -> Digest {
+    pub fn token_of(identity: &tls::TlsIdentity) -> Digest {
         token_digest(format!("Bearer {}", identity.bridge_secret).as_bytes())
     }
 

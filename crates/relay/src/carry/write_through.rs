@@ -23,13 +23,7 @@ impl<T: AsyncRead + Unpin> AsyncRead for WriteThrough<T> {
 }
 
 impl<T: AsyncWrite + Unpin> AsyncWrite for WriteThrough<T> {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
-    }
+    tollgate_transport::write_through_vectored!();
 
     fn poll_write_vectored(
         mut self: Pin<&mut Self>,
@@ -38,10 +32,6 @@ impl<T: AsyncWrite + Unpin> AsyncWrite for WriteThrough<T> {
     ) -> Poll<io::Result<usize>> {
         ready!(self.as_mut().poll_flush(cx))?;
         Pin::new(&mut self.0).poll_write_vectored(cx, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.0.is_write_vectored()
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -20,7 +20,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::{Contact, FindRendezvous, IpPrefix, Rendezvous, SecretKey, Signed, codec};
 use tollgate_transport::punch::{self, Callback, stun};
-use tollgate_transport::{Denial, Link, TunnelError, wire};
+use tollgate_transport::{Denial, RelayConnection, TunnelError, wire};
 use tollgate_uplink::{CallError, Uplink};
 
 use crate::Config;
@@ -226,7 +226,7 @@ async fn is_open(relay: &Host, helpers: &[Rendezvous], port: u16) -> Option<bool
     const TIMEOUT: Duration = Duration::from_secs(4);
     let callback: Callback = (port, relay.server.identity.pin, relay.server.identity.bridge_secret);
     let ask = async |helper| {
-        let link = Link::meet(helper, relay.config.source).await?;
+        let link = RelayConnection::meet(helper, relay.config.source).await?;
         link.exchange(wire::CALLBACK_PATH, codec::encode(&callback).into()).await
     };
     let mut answers: FuturesUnordered<_> =

@@ -9,9 +9,11 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 use tollgate_limit::connections::ConnectionCap;
 use tollgate_protocol::Rendezvous;
-use tollgate_transport::punch::{Call, FromMeeting, Hole, OnCall, ToMeeting};
+use tollgate_transport::punch::{
+    FromRendezvous, PunchRequest, PunchSocket, Registration, ToRendezvous,
+};
 use tollgate_transport::wire::{self, Deframer};
-use tollgate_transport::{Link, TunnelError};
+use tollgate_transport::{RelayConnection, TunnelError};
 
 use super::Host;
 
@@ -25,13 +27,13 @@ pub(super) async fn start(
     relay: Host,
     rendezvous: Rendezvous,
 ) -> Result<impl Future<Output = ()>, TunnelError> {
-    let link = Link::meet(rendezvous, relay.config.source).await?;
+    let link = RelayConnection::meet(rendezvous, relay.config.source).await?;
     let (answer, send) = link.post(wire::STANDBY_PATH).await?;
-    let signature = relay.key.sign(relay.uplink.network().id(), &OnCall(link.binding()));
+    let signature = relay.key.sign(relay.uplink.network().id(), &Registration(link.binding()));
     let handshake = async {
-        let receive = Link::granted(answer.await?)?;
+        let receive = RelayConnection::granted(answer.await?)?;
         let mut standby = Standby { send, receive, messages: Deframer::default(), _link: link };
-        standby.send(ToMeeting::Standby(relay.key.id(), signature))?;
+        standby.send(ToRendezvous::Register(relay.key.id(), signature))?;
         standby.receive().await.map(|_| standby)
     };
     let standby = timeout(TIMEOUT, handshake).await.map_err(|_| TunnelError::Silent)??;
@@ -44,8 +46,8 @@ pub(super) async fn start(
 struct Standby {
     send: SendStream<Bytes>,
     receive: RecvStream,
-    messages: Deframer<FromMeeting>,
-    _link: Link,
+    messages: Deframer<FromRendezvous>,
+    _link: RelayConnection,
 }
 
 impl Standby {
@@ -62,7 +64,7 @@ impl Standby {
             tokio::select! {
                 message = self.receive() => {
                     heard = Instant::now();
-                    if let FromMeeting::Ring(number, call, caller) = message?
+                    if let FromRendezvous::Offer(number, call, caller) = message?
                         && call.knows(relay.server.identity.bridge_secret)
                         && relay.config.exit.may_contact(caller)
                     {
@@ -70,7 +72,7 @@ impl Standby {
                         let permit = calls.enter(caller);
                         let host = relay.clone();
                         relay.server.tasks.spawn(async move {
-                            let pick_up = |port| picked_up.try_send(ToMeeting::PickUp(number, port)).ok();
+                            let pick_up = |port| picked_up.try_send(ToRendezvous::Answer(number, port)).ok();
                             permit.during(answer(&host, rendezvous, call, caller, pick_up)).await;
                         });
                     }
@@ -78,18 +80,18 @@ impl Standby {
                 Some(pick_up) = pick_ups.recv() => self.send(pick_up)?,
                 () = sleep_until(pinged + PING_EVERY) => {
                     pinged = Instant::now();
-                    self.send(ToMeeting::Ping)?;
+                    self.send(ToRendezvous::Ping)?;
                 }
                 () = sleep_until(heard + PING_EVERY + TIMEOUT) => return Err(TunnelError::Silent),
             }
         }
     }
 
-    fn send(&mut self, message: ToMeeting) -> Result<(), TunnelError> {
+    fn send(&mut self, message: ToRendezvous) -> Result<(), TunnelError> {
         Ok(self.send.send_data(wire::frame(&message), false)?)
     }
 
-    async fn receive(&mut self) -> Result<FromMeeting, TunnelError> {
+    async fn receive(&mut self) -> Result<FromRendezvous, TunnelError> {
         tollgate_transport::next_message(&mut self.messages, &mut self.receive).await
     }
 }
@@ -97,11 +99,11 @@ impl Standby {
 async fn answer(
     relay: &Host,
     rendezvous: Rendezvous,
-    call: Call,
+    call: PunchRequest,
     caller: IpAddr,
     pick_up: impl FnOnce(u16) -> Option<()>,
 ) -> Option<()> {
-    let hole = Hole::open(rendezvous, relay.config.source).await.ok()?;
+    let hole = PunchSocket::open(rendezvous, relay.config.source).await.ok()?;
     pick_up(hole.port)?;
     let answered = hole.answer(&call, caller, &relay.server.identity).await;
     let transport = answered.inspect_err(|error| tracing::debug!(%error, "a call failed")).ok()?;

@@ -110,7 +110,7 @@ impl LinkEstimator {
     pub fn handle_sample(&mut self, sample: Sample, now: Duration) {
         self.advance(now);
         self.period.delivered += sample.delivered;
-        let Some(vote) = sample.vote else { return };
+        let Some(vote) = sample.signal else { return };
         self.period.reports += 1;
         if vote.is_congested {
             self.period.congested += 1;

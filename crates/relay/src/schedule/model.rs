@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tollgate_protocol::Rate;
-use tollgate_transport::monitor::{Sampler, Totals};
+use tollgate_transport::monitor::{Sampler, SocketTotals};
 
 use super::round_robin::{FlowId, RoundRobin};
 
@@ -86,7 +86,7 @@ pub struct Connection {
     round: (Duration, u64),
     rtt: Duration,
     min_rtt: Duration,
-    totals: Totals,
+    totals: SocketTotals,
     sampler: Sampler,
     waiting_since: Duration,
 }
@@ -145,7 +145,7 @@ impl World {
             round: (self.now, 0),
             rtt,
             min_rtt: rtt,
-            totals: Totals::default(),
+            totals: SocketTotals::default(),
             sampler: Sampler::default(),
             waiting_since: self.now,
         });

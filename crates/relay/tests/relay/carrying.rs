@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{BridgeSecret, Contact, Query, Transaction};
-use tollgate_transport::{Denial, Ending, Options, Rejection, Target, Tunnel, TunnelError};
+use tollgate_transport::{Denial, Ending, Rejection, Target, Tunnel, TunnelError, TunnelOptions};
 
 use crate::world::*;
 
@@ -175,7 +175,7 @@ async fn a_relay_that_is_no_exit_forwards_to_a_relay_and_to_nothing_else() {
     assert_eq!(outer.open(&web_site).await.unwrap_err(), Denial::Refused.into());
 
     let stream = outer.open(&Target::Relay(exit.contact())).await.unwrap();
-    let inner = Tunnel::over(stream, &exit.contact(), &Options::default()).await.unwrap();
+    let inner = Tunnel::over(stream, &exit.contact(), &TunnelOptions::default()).await.unwrap();
     inner.attach(world.network(), world.channel(exit.id(), 15 * MB)).await.unwrap();
     let moved = world.download(&inner, 5 * MB).await;
     inner.close().await;
@@ -188,7 +188,7 @@ async fn a_relay_that_is_no_exit_forwards_to_a_relay_and_to_nothing_else() {
 async fn a_user_with_no_channel_reaches_the_ledger_within_a_ration_and_nothing_else() {
     let world = World::new().await;
     let relay = world.relay().await;
-    let tunnel = Tunnel::connect(&relay.contact(), &Options::default()).await.unwrap();
+    let tunnel = Tunnel::connect(&relay.contact(), &TunnelOptions::default()).await.unwrap();
     let ask = async |request| {
         tunnel
             .rpc(rpc::encode(&request).into())

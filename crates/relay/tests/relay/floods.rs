@@ -6,16 +6,16 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tollgate_protocol::rpc::{self, Request};
 use tollgate_protocol::{Contact, Digest, codec};
-use tollgate_transport::punch::Call;
-use tollgate_transport::{Link, Options, Tunnel, wire};
+use tollgate_transport::punch::PunchRequest;
+use tollgate_transport::{RelayConnection, Tunnel, TunnelOptions, wire};
 
 use crate::punching::start_hidden;
 use crate::world::*;
 
 const FLOODER: Option<IpAddr> = Some(IpAddr::V4(Ipv4Addr::new(127, 0, 0, 66)));
 
-async fn links(contact: &Contact, count: usize) -> Vec<Link> {
-    let links = join_all((0..count).map(|_| Link::connect(contact, FLOODER))).await;
+async fn links(contact: &Contact, count: usize) -> Vec<RelayConnection> {
+    let links = join_all((0..count).map(|_| RelayConnection::connect(contact, FLOODER))).await;
     links.into_iter().map(Result::unwrap).collect()
 }
 
@@ -29,7 +29,7 @@ async fn a_guest_who_floods_the_ledger_uses_up_no_other_lines_ration() {
     let request = Bytes::from(rpc::encode(&Request::Network));
     assert!(links(&relay.contact(), 1).await[0].rpc(request.clone()).await.is_err());
 
-    let user = Link::connect(&relay.contact(), None).await.unwrap();
+    let user = RelayConnection::connect(&relay.contact(), None).await.unwrap();
     for _ in 0..5 {
         user.rpc(request.clone()).await.unwrap();
     }
@@ -41,11 +41,11 @@ async fn a_line_whose_unpaid_connections_have_had_their_time_gets_no_handshake_a
     let world = World::new().await;
     let relay = world.relay_with(0, |config| config.unpaid_cpu_ms_per_s = 2).await;
     let contact = relay.contact();
-    let flooder = Options { source: FLOODER, ..Options::default() };
+    let flooder = TunnelOptions { source: FLOODER, ..TunnelOptions::default() };
     let client = Tunnel::connect(&contact, &flooder).await.unwrap();
     client.attach(world.network(), world.channel(relay.id(), 15 * MB)).await.unwrap();
     let mut handshakes = 0;
-    while Link::connect(&contact, FLOODER).await.is_ok() {
+    while RelayConnection::connect(&contact, FLOODER).await.is_ok() {
         handshakes += 1;
         assert!(handshakes < 2_000, "handshakes are free");
     }
@@ -61,11 +61,11 @@ async fn calls_that_lead_nowhere_do_not_keep_a_user_from_a_hidden_relay() {
     // The rendezvous relay waits for calls that the relay ignores, and the relay for those that it takes.
     for knows_the_knock in [false, true] {
         let flooder = links(&rendezvous.contact(), 40).await;
-        let call = async |link: &Link| {
+        let call = async |link: &RelayConnection| {
             let nonce: u128 = rand::random();
             let ticket = Digest::of("tollgate/ticket/1", &(relay.contact().bridge_secret, nonce));
             let ticket = if knows_the_knock { ticket } else { Digest::ZERO };
-            let call = Call { relay: relay.id(), port: 9, nonce, ticket };
+            let call = PunchRequest { relay: relay.id(), port: 9, nonce, proof: ticket };
             link.exchange(wire::CALL_PATH, codec::encode(&call).into()).await
         };
         let mut calls = Box::pin(join_all(flooder.iter().cycle().take(360).map(call)));

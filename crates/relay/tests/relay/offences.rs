@@ -6,12 +6,12 @@ use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{ByteCount, Params, Receipt, SecretKey};
 use tollgate_relay::Relay;
 use tollgate_transport::wire::{self, Attach, Deframer, FromClient, FromRelay, Highest, Payment};
-use tollgate_transport::{Ending, Funding, Link, Rejection};
+use tollgate_transport::{Ending, Funding, Rejection, RelayConnection};
 
 use crate::world::*;
 
 struct Rogue {
-    link: Link,
+    link: RelayConnection,
     send: SendStream<Bytes>,
     receive: RecvStream,
     messages: Deframer<FromRelay>,
@@ -19,9 +19,9 @@ struct Rogue {
 
 impl Rogue {
     async fn connect(relay: &Relay) -> Self {
-        let link = Link::connect(&relay.contact(), None).await.unwrap();
+        let link = RelayConnection::connect(&relay.contact(), None).await.unwrap();
         let (answer, send) = link.session().await.unwrap();
-        let receive = Link::granted(answer.await.unwrap()).unwrap();
+        let receive = RelayConnection::granted(answer.await.unwrap()).unwrap();
         Self { link, send, receive, messages: Deframer::default() }
     }
 

@@ -3,7 +3,7 @@
 
 use tollgate_protocol::{BridgeSecret, Contact};
 use tollgate_relay::{Config, Reachability, Relay, RelayHooks};
-use tollgate_transport::{Options, Target, Tunnel, TunnelError};
+use tollgate_transport::{Target, Tunnel, TunnelError, TunnelOptions};
 
 use crate::world::*;
 
@@ -33,7 +33,7 @@ async fn a_hidden_relay_is_reached_and_paid_through_a_hole_and_its_meeting_point
     assert_eq!(rendezvous.overview().statement.carried_bytes.0, 0);
 
     let guess = Contact { bridge_secret: BridgeSecret([0; 16]), ..relay.contact() };
-    let refused = Tunnel::connect(&guess, &Options::default()).await;
+    let refused = Tunnel::connect(&guess, &TunnelOptions::default()).await;
     assert!(matches!(refused, Err(TunnelError::Unreachable(_))));
     relay.stop().await.unwrap();
     assert_eq!(world.on_ledger(&funding).saved.0, moved);
@@ -46,7 +46,7 @@ async fn a_hidden_relay_can_be_a_second_hop() {
     let exit = start_hidden(&world).await;
     let (outer, _) = world.user(&first, 15 * MB).await;
     let stream = outer.open(&Target::Relay(exit.contact())).await.unwrap();
-    let inner = Tunnel::over(stream, &exit.contact(), &Options::default()).await.unwrap();
+    let inner = Tunnel::over(stream, &exit.contact(), &TunnelOptions::default()).await.unwrap();
     inner.attach(world.network(), world.channel(exit.id(), 15 * MB)).await.unwrap();
     world.download(&inner, 2 * MB).await;
 }

@@ -3,7 +3,7 @@
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tollgate_protocol::{BridgeSecret, Contact};
-use tollgate_transport::{Options, Tunnel, TunnelError, tls};
+use tollgate_transport::{Tunnel, TunnelError, TunnelOptions, tls};
 
 use crate::world::*;
 
@@ -29,7 +29,7 @@ async fn without_the_knock_there_is_only_a_web_site() {
     }
 
     let guess = Contact { bridge_secret: BridgeSecret([1; 16]), ..relay.contact() };
-    let refused = Tunnel::connect(&guess, &Options::default()).await;
+    let refused = Tunnel::connect(&guess, &TunnelOptions::default()).await;
     assert!(matches!(refused, Err(TunnelError::Handshake(_))));
 }
 
@@ -54,7 +54,7 @@ async fn a_recorded_session_shows_no_name_and_replaying_it_gets_no_service() {
         }
         recording
     });
-    let tunnel = Tunnel::connect(&tapped, &Options::default()).await.unwrap();
+    let tunnel = Tunnel::connect(&tapped, &TunnelOptions::default()).await.unwrap();
     tunnel.attach(world.network(), world.channel(relay.id(), 3 * MB)).await.unwrap();
     let moved = world.download(&tunnel, 10_000).await;
     tunnel.close().await;

@@ -17,7 +17,7 @@ use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::*;
 use tollgate_relay::{Config, ExitConfig, Relay, RelayHooks};
-use tollgate_transport::{Funding, Options, Target, Tunnel, TunnelError};
+use tollgate_transport::{Funding, Target, Tunnel, TunnelError, TunnelOptions};
 use tollgate_uplink::{Route, Uplink};
 
 pub const MB: u64 = 1 << 20;
@@ -119,7 +119,7 @@ impl World {
         relay: &Relay,
         funding: &Funding,
     ) -> Result<(Tunnel, u64), TunnelError> {
-        let tunnel = Tunnel::connect(&relay.contact(), &Options::default()).await?;
+        let tunnel = Tunnel::connect(&relay.contact(), &TunnelOptions::default()).await?;
         let resumed = tunnel.attach(self.network(), funding.clone()).await?;
         Ok((tunnel, resumed.0))
     }

@@ -12,7 +12,7 @@ use tollgate_protocol::{BridgeSecret, Digest, IpPrefix};
 
 use super::stun::LONGEST_MESSAGE;
 
-const PATIENCE: Duration = Duration::from_secs(6);
+const TIMEOUT: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Side {
@@ -43,7 +43,7 @@ pub(super) async fn punch(
     agent.add_local_candidate(Candidate::host(local, "udp").map_err(io::Error::other)?);
     agent.add_remote_candidate(Candidate::host(peer, "udp").map_err(io::Error::other)?);
 
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     let mut datagram = [0; LONGEST_MESSAGE];
     // The relay's own checks may never be answered, so it goes by the caller's.
     let mut proven = None;

@@ -1,19 +1,19 @@
 //! Reaching a relay that is behind NAT, with WebRTC's ICE and any reachable relay as the go-between.
 //!
 //! ```text
-//!   caller                 meeting point                 relay behind NAT
-//!     │                          │◀──────── Standby ──────────│   once, and kept open
+//!   caller                rendezvous relay               relay behind NAT
+//!     │                          │◀──────── Register ─────────│   once, and kept open
 //!     │── STUN: which port? ────▶│                            │
-//!     │── Call ─────────────────▶│──────── Ring ─────────────▶│
+//!     │── PunchRequest ─────────▶│──────── Offer ────────────▶│
 //!     │                          │◀─── STUN: which port? ─────│
-//!     │◀──────────────── port ───│◀─────── PickUp ────────────│
+//!     │◀──────────────── port ───│◀─────── Answer ────────────│
 //!     │◀═══════════ ICE checks, both ways at once ═══════════▶│
 //!     │════════════ QUIC, with one stream in it ═════════════▶│   then the usual tunnel
 //! ```
 //!
-//! Nobody names an address, only a port. The meeting point says where the caller is, and the contact
+//! Nobody names an address, only a port. The rendezvous relay says where the caller is, and the contact
 //! says where the relay is, so neither can be turned on a third party. A call must prove that the
-//! caller knows the relay's knock, or knowing a meeting point would reveal all who stand by there.
+//! caller knows the relay's knock, or knowing a rendezvous relay would reveal all who are registered there.
 
 #[allow(clippy::disallowed_types, reason = "quinn hands its controllers its own time")]
 mod congestion;
@@ -31,15 +31,17 @@ use tollgate_protocol::{
     BridgeSecret, Contact, Digest, RelayId, Rendezvous, Signature, Statement, codec,
 };
 use tollgate_runtime::net;
+use tollgate_session::wire::{self, Binding};
 
+use crate::connection::RelayConnection;
+use crate::error::TunnelError;
+use crate::io::Transport;
 use crate::monitor::Socket;
-use crate::tls::{Identity, Pinned};
-use crate::wire::{self, Binding};
-use crate::{Link, Transport, TunnelError};
+use crate::tls::{Pinned, TlsIdentity};
 
 /// The body of a `POST` to [`wire::CALL_PATH`]. The answer is the relay's port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Call {
+pub struct PunchRequest {
     /// Who is wanted.
     pub relay: RelayId,
     /// The caller's port, as seen from outside.
@@ -47,41 +49,41 @@ pub struct Call {
     /// Makes this call's ICE credentials its own.
     pub nonce: u128,
     /// Shows that the caller knows the relay's knock.
-    pub ticket: Digest,
+    pub proof: Digest,
 }
 
-impl Call {
+impl PunchRequest {
     /// Whether the caller knew this knock.
     pub fn knows(&self, bridge_secret: BridgeSecret) -> bool {
-        self.ticket == ticket(bridge_secret, self.nonce)
+        self.proof == proof(bridge_secret, self.nonce)
     }
 }
 
 /// What a relay says on its stream to [`wire::STANDBY_PATH`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum ToMeeting {
-    /// First, who it is, with its signature over [`OnCall`].
-    Standby(RelayId, Signature),
+pub enum ToRendezvous {
+    /// First, who it is, with its signature over [`Registration`].
+    Register(RelayId, Signature),
     /// Its port for the call with this number.
-    PickUp(u64, u16),
+    Answer(u64, u16),
     /// Keeps the NAT's mapping alive.
     Ping,
 }
 
-/// What the meeting point says back.
+/// What the rendezvous relay says back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum FromMeeting {
-    /// Answers [`ToMeeting::Standby`] and [`ToMeeting::Ping`].
+pub enum FromRendezvous {
+    /// Answers [`ToRendezvous::Register`] and [`ToRendezvous::Ping`].
     Ready,
     /// A numbered call, and where it comes from.
-    Ring(u64, Call, IpAddr),
+    Offer(u64, PunchRequest, IpAddr),
 }
 
-/// A relay's word that this connection is the one to ring it on.
+/// A relay's word that this connection is the one to send it offers on.
 #[derive(Clone, Copy, Debug, BorshSerialize)]
-pub struct OnCall(pub Binding);
+pub struct Registration(pub Binding);
 
-impl Statement for OnCall {
+impl Statement for Registration {
     const DOMAIN: &'static str = "tollgate/standby/1";
 }
 
@@ -90,14 +92,14 @@ pub type Callback = (u16, Digest, BridgeSecret);
 
 /// A UDP socket that is ready for one call.
 #[derive(Debug)]
-pub struct Hole {
+pub struct PunchSocket {
     socket: UdpSocket,
     /// Its port, as seen from outside.
     pub port: u16,
 }
 
-impl Hole {
-    /// Opens a socket, and asks the meeting point what its port looks like. With no answer it guesses
+impl PunchSocket {
+    /// Opens a socket, and asks the rendezvous relay what its port looks like. With no answer it guesses
     /// that the port is unchanged, as most routers leave it.
     pub async fn open(meeting: Rendezvous, source: Option<IpAddr>) -> io::Result<Self> {
         let socket = bind_toward(meeting.address, source).await?;
@@ -108,9 +110,9 @@ impl Hole {
     /// Answers a call.
     pub async fn answer(
         self,
-        call: &Call,
+        call: &PunchRequest,
         caller: IpAddr,
-        identity: &Identity,
+        identity: &TlsIdentity,
     ) -> io::Result<impl Socket + use<>> {
         let caller = SocketAddr::new(caller, call.port);
         ice::punch(&self.socket, ice::Side::Relay, caller, identity.bridge_secret, call.nonce)
@@ -134,13 +136,18 @@ pub(crate) async fn call(
     source: Option<IpAddr>,
 ) -> Result<Box<dyn Transport>, TunnelError> {
     let unreachable = |error: &dyn std::error::Error| TunnelError::Unreachable(error.to_string());
-    let (link, hole) = tokio::join!(Link::meet(meeting, source), Hole::open(meeting, source));
-    let Hole { socket, port } = hole.map_err(|it| unreachable(&it))?;
+    let (connection, socket) =
+        tokio::join!(RelayConnection::meet(meeting, source), PunchSocket::open(meeting, source));
+    let PunchSocket { socket, port } = socket.map_err(|error| unreachable(&error))?;
     let nonce = tollgate_runtime::random();
-    let call =
-        Call { relay: contact.relay, port, nonce, ticket: ticket(contact.bridge_secret, nonce) };
-    let answer = link?.exchange(wire::CALL_PATH, codec::encode(&call).into()).await;
-    let port = codec::decode(&answer.map_err(|it| unreachable(&it))?, size_of::<u16>())?;
+    let call = PunchRequest {
+        relay: contact.relay,
+        port,
+        nonce,
+        proof: proof(contact.bridge_secret, nonce),
+    };
+    let answer = connection?.exchange(wire::CALL_PATH, codec::encode(&call).into()).await;
+    let port = codec::decode(&answer.map_err(|error| unreachable(&error))?, size_of::<u16>())?;
     let connect = async {
         let relay = SocketAddr::new(contact.address.ip(), port);
         let relay =
@@ -152,9 +159,9 @@ pub(crate) async fn call(
         )
         .await
     };
-    Ok(Box::new(connect.await.map_err(|it| unreachable(&it))?))
+    Ok(Box::new(connect.await.map_err(|error| unreachable(&error))?))
 }
 
-fn ticket(bridge_secret: BridgeSecret, nonce: u128) -> Digest {
+fn proof(bridge_secret: BridgeSecret, nonce: u128) -> Digest {
     Digest::of("tollgate/ticket/1", &(bridge_secret, nonce))
 }

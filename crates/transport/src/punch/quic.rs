@@ -15,12 +15,12 @@ use tokio::time::timeout;
 
 use super::congestion::AckCounter;
 use super::socket::Unbatched;
-use crate::Transport;
-use crate::monitor::{Socket, Totals};
-use crate::tls::{Identity, Pinned};
+use crate::io::Transport;
+use crate::monitor::{Socket, SocketTotals};
+use crate::tls::{Pinned, TlsIdentity};
 
 const ALPN: &[u8] = b"h3";
-const PATIENCE: Duration = Duration::from_secs(6);
+const TIMEOUT: Duration = Duration::from_secs(6);
 /// The tunnel inside has its own, tighter limits on what a peer may send.
 const RECEIVE_WINDOW: u32 = 16 << 20;
 const SEND_WINDOW: u64 = 2 << 20;
@@ -40,7 +40,7 @@ pub(super) async fn connect(
     Ok(tokio::io::join(receive, send))
 }
 
-pub(super) async fn accept(socket: UdpSocket, identity: &Identity) -> io::Result<Accepted> {
+pub(super) async fn accept(socket: UdpSocket, identity: &TlsIdentity) -> io::Result<Accepted> {
     let mut tls = identity.server_config();
     tls.alpn_protocols = vec![ALPN.to_vec()];
     let tls = QuicServerConfig::try_from(tls).map_err(io::Error::other)?;
@@ -55,7 +55,7 @@ pub(super) async fn accept(socket: UdpSocket, identity: &Identity) -> io::Result
         let connection = connecting.await?;
         Ok::<_, io::Error>((connection.accept_bi().await?, connection))
     };
-    let ((send, receive), connection) = timeout(PATIENCE, first_stream).await??;
+    let ((send, receive), connection) = timeout(TIMEOUT, first_stream).await??;
     Ok(Accepted { stream: tokio::io::join(receive, send), connection, acked })
 }
 
@@ -71,9 +71,9 @@ impl Socket for Accepted {
         Pin::new(&mut self.stream)
     }
 
-    fn totals(&self) -> Option<Totals> {
+    fn totals(&self) -> Option<SocketTotals> {
         let stats = self.connection.stats();
-        Some(Totals {
+        Some(SocketTotals {
             delivered: self.acked.bytes(),
             sent: stats.path.sent_packets as u32,
             lost: stats.path.lost_packets as u32,
@@ -129,7 +129,7 @@ mod tests {
         let bind = async || UdpSocket::bind("127.0.0.1:0").await.unwrap();
         let near = bind().await;
         let far = bind().await;
-        let identity = Identity::of(&SecretKey::generate());
+        let identity = TlsIdentity::of(&SecretKey::generate());
         let relay = far.local_addr().unwrap();
         let pinned = Pinned { pin: identity.pin, bridge_secret: None };
         let call = async {

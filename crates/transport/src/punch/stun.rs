@@ -20,7 +20,7 @@ pub fn answer(datagram: &[u8], from: SocketAddr, bridge_secret: BridgeSecret) ->
     request.verify(&bridge_secret.0, hmac).then(|| encode(reply, bridge_secret))?
 }
 
-/// The address at which a meeting point sees this socket, if it answers within a second.
+/// The address at which a rendezvous relay sees this socket, if it answers within a second.
 pub async fn ask(socket: &UdpSocket, meeting: Rendezvous) -> Option<SocketAddr> {
     let id = TransId::new();
     let [ours, theirs] = tollgate_runtime::random::<[u16; 2]>();
@@ -40,9 +40,9 @@ pub async fn ask(socket: &UdpSocket, meeting: Rendezvous) -> Option<SocketAddr> 
             }
         }
     };
-    for patience_ms in [200, 300, 500] {
+    for timeout_ms in [200, 300, 500] {
         socket.send_to(&request, meeting.address).await.ok()?;
-        if let Ok(seen) = timeout(Duration::from_millis(patience_ms), reply()).await {
+        if let Ok(seen) = timeout(Duration::from_millis(timeout_ms), reply()).await {
             return seen;
         }
     }

@@ -14,25 +14,29 @@ use rama_boring::ssl::{
     SslSignatureAlgorithm, SslVerifyError, SslVerifyMode, SslVersion,
 };
 use rama_boring_tokio::SslStreamBuilder;
+use tollgate_session::wire::Binding;
+use tollgate_tls::CertificateCheck;
 
 use super::{EXPORTER_LABEL, Pinned};
-use crate::wire::Binding;
-use crate::{Transport, TunnelError};
+use crate::error::TunnelError;
+use crate::io::Transport;
 
-pub(super) async fn shake<T: Transport>(
+pub(super) async fn handshake_with<T: Transport>(
     transport: T,
     pinned: Pinned,
 ) -> Result<(impl Transport, Binding), TunnelError> {
     let failed = |error: &dyn std::fmt::Display| TunnelError::Handshake(error.to_string());
     let ssl = connection(pinned).map_err(|error| failed(&error))?;
-    let stream = SslStreamBuilder::new(ssl, transport).connect().await.map_err(|it| failed(&it))?;
+    let stream =
+        SslStreamBuilder::new(ssl, transport).connect().await.map_err(|error| failed(&error))?;
     let ssl = stream.ssl();
     let mut binding = [0; 32];
     // TLS 1.2 is offered only for show: its exported secrets need not be unique to a connection.
     if ssl.version() != Some(SslVersion::TLS1_3) {
         return Err(failed(&"the server chose an old version of TLS"));
     }
-    ssl.export_keying_material(&mut binding, EXPORTER_LABEL, None).map_err(|it| failed(&it))?;
+    ssl.export_keying_material(&mut binding, EXPORTER_LABEL, None)
+        .map_err(|error| failed(&error))?;
     Ok((stream, Binding(binding)))
 }
 
@@ -44,7 +48,7 @@ fn connection(pinned: Pinned) -> Result<Ssl, ErrorStack> {
     ssl.set_alps_use_new_codepoint(true);
     ssl.add_application_settings(b"h2")?;
     ssl.set_custom_verify_callback(SslVerifyMode::PEER, move |ssl| {
-        let certificate = ssl.peer_certificate().and_then(|it| it.to_der().ok());
+        let certificate = ssl.peer_certificate().and_then(|leaf| leaf.to_der().ok());
         let accepted = certificate.is_some_and(|der| pinned.accepts(&der.into()));
         accepted.then_some(()).ok_or(SslVerifyError::Invalid(SslAlert::CERTIFICATE_UNKNOWN))
     });

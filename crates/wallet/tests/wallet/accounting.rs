@@ -17,7 +17,7 @@ use tollgate_protocol::rpc::Request;
 use tollgate_protocol::*;
 use tollgate_transport::Funding;
 use tollgate_uplink::Uplink;
-use tollgate_wallet::{Change, ChannelSize, Gift, Wallet, WalletError, key_of, phrase_of};
+use tollgate_wallet::{ChangeTo, ChannelSize, Gift, Wallet, WalletError, key_of, phrase_of};
 
 use crate::chain::{Chain, Fate};
 
@@ -127,12 +127,12 @@ async fn change_comes_back_as_notes_and_nothing_in_the_log_joins_a_channel_to_th
     let wallet = world.wallet().await;
     let channel = world.open(&wallet).await.unwrap();
     world.claim(&channel, 5 << 20, true).await;
-    wallet.give_back(channel.key.id(), Change::Notes);
+    wallet.give_back(channel.key.id(), ChangeTo::Notes);
     assert_eq!(world.audit(&wallet).await, world.fee(1) + Amount(5 << 20));
     assert_eq!(wallet.channels()[0].signed_bytes, ByteCount(5 << 20));
     for transaction in world.chain.log() {
         let bytes = codec::encode(&transaction);
-        let names = |key: &SecretKey| bytes.windows(32).any(|it| it == key.public().0);
+        let names = |key: &SecretKey| bytes.windows(32).any(|window| window == key.public().0);
         assert!(!(names(&world.key) && names(&channel.key)), "{transaction:?}");
     }
 }
@@ -147,7 +147,7 @@ async fn with_notes_in_stock_an_opening_is_the_only_thing_that_the_ledger_sees()
     world.open(&wallet).await.unwrap();
     sleep(EPOCH).await;
     let mut seen = world.chain.log().split_off(before);
-    seen.retain(|it| !matches!(it, Transaction::Beacon(_)));
+    seen.retain(|tx| !matches!(tx, Transaction::Beacon(_)));
     assert!(matches!(seen[..], [Transaction::Spend(_)]), "{seen:?}");
 }
 
@@ -157,10 +157,13 @@ async fn a_prober_opens_a_hundred_at_once_and_takes_the_change_into_its_account(
     let wallet = world.wallet().await;
     let opened =
         futures::future::try_join_all((0..100).map(|_| world.open(&wallet))).await.unwrap();
-    assert_eq!(opened.iter().map(|it| it.key.public()).collect::<BTreeSet<_>>().len(), 100);
+    assert_eq!(
+        opened.iter().map(|funding| funding.key.public()).collect::<BTreeSet<_>>().len(),
+        100
+    );
     for channel in &opened {
         world.claim(channel, 1 << 20, true).await;
-        wallet.give_back(channel.key.id(), Change::Account);
+        wallet.give_back(channel.key.id(), ChangeTo::Account);
     }
     assert_eq!(world.audit(&wallet).await, world.fee(100) + Amount(100 << 20));
 }
@@ -357,7 +360,7 @@ async fn crashes_and_a_lying_route_lose_nothing() {
             timeout(Duration::from_millis(life), work).await.ok();
             let open = wallet.open_to(world.relay.id());
             drop(wallet);
-            for channel in open.iter().filter(|it| seen.insert(it.key.public())) {
+            for channel in open.iter().filter(|funding| seen.insert(funding.key.public())) {
                 world.claim(channel, 1 << 20, roll(2) == 0).await;
                 signed += Amount(1 << 20);
             }
@@ -385,11 +388,15 @@ async fn no_route_carries_both_the_account_and_a_channel() {
             tap.lock().extend(codec::encode(request));
             Fate::Answer
         });
-        (uplink, move |key: &SecretKey| seen.lock().windows(32).any(|it| it == key.public().0))
+        (uplink, move |key: &SecretKey| {
+            seen.lock().windows(32).any(|window| window == key.public().0)
+        })
     };
     let (uplink, relay_saw) = tapped();
     let (bank, bank_saw) = tapped();
-    let wallet = Wallet::open_apart(world.key.clone(), world.folder.path(), uplink, bank).unwrap();
+    let wallet =
+        Wallet::open_with_account_uplink(world.key.clone(), world.folder.path(), uplink, bank)
+            .unwrap();
     wallet.expect(SIZE, 4);
     wallet.redeem(world.gift).await.unwrap();
     let channel = world.open(&wallet).await.unwrap();
@@ -405,7 +412,7 @@ async fn parked_notes_survive_a_long_absence_with_the_record_or_without() {
         let wallet = world.wallet().await;
         wallet.expect(SIZE, 40);
         sleep(EPOCH).await;
-        wallet.park().await.unwrap();
+        wallet.sweep_to_accounts().await.unwrap();
         assert_eq!(world.chain.ledger(|ledger| ledger.supply()).notes, Amount::ZERO);
         drop(wallet);
         sleep(6 * GENERATION_EPOCHS * EPOCH).await;
@@ -465,7 +472,7 @@ async fn a_wallet_that_lost_its_data_finds_everything_after_generations_without_
         world.open(&wallet).await.unwrap();
         sleep(EPOCH).await;
         if is_parked {
-            wallet.park().await.unwrap();
+            wallet.sweep_to_accounts().await.unwrap();
         }
         drop(wallet);
         sleep(4 * GENERATION_EPOCHS * EPOCH).await;
@@ -487,7 +494,7 @@ async fn an_old_backup_finds_the_change_that_a_later_copy_collected() {
     let channel = world.open(&wallet).await.unwrap();
     let backup = world.copy_of_folder();
     world.claim(&channel, 1 << 20, true).await;
-    wallet.give_back(channel.key.id(), Change::Notes);
+    wallet.give_back(channel.key.id(), ChangeTo::Notes);
     sleep(2 * EPOCH).await;
     drop(wallet);
     let wallet = world.wallet_in(backup.path(), world.chain.uplink()).await;
@@ -501,7 +508,7 @@ async fn a_restore_does_not_count_change_that_was_collected() {
     let wallet = world.wallet().await;
     let channel = world.open(&wallet).await.unwrap();
     world.claim(&channel, 1 << 20, true).await;
-    wallet.give_back(channel.key.id(), Change::Notes);
+    wallet.give_back(channel.key.id(), ChangeTo::Notes);
     sleep(EPOCH).await;
     assert_eq!(wallet.balance().returning, Amount::ZERO);
     drop(wallet);

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError};
 use tollgate_protocol::*;
 use tollgate_uplink::{Route, Uplink};
-use tollgate_wallet::{Change, Wallet};
+use tollgate_wallet::{ChangeTo, Wallet};
 
 use crate::accounting::{EPOCH, FUNDS, GENERATION_EPOCHS, SIZE, World};
 
@@ -75,7 +75,12 @@ fn points_of(transaction: &Transaction) -> Vec<BlindedMessage> {
 async fn open_through(world: &World, carrier: &Arc<Snoop>, bank: &Arc<Snoop>) -> Wallet {
     sleep(Duration::from_millis(1)).await;
     let folder = world.folder.path();
-    let wallet = Wallet::open_apart(world.key.clone(), folder, carrier.uplink(), bank.uplink());
+    let wallet = Wallet::open_with_account_uplink(
+        world.key.clone(),
+        folder,
+        carrier.uplink(),
+        bank.uplink(),
+    );
     wallet.unwrap()
 }
 
@@ -124,7 +129,7 @@ async fn paying_for_a_wallets_point_shows_the_payer_that_note_and_no_other() {
             *carrier.funds.lock() = Some(world.gift.key());
         }
         world.claim(&channel, 1 << 20, true).await;
-        wallet.give_back(channel.key.id(), Change::Notes);
+        wallet.give_back(channel.key.id(), ChangeTo::Notes);
         sleep(2 * EPOCH).await;
         assert_eq!(carrier.serials.lock().len(), 1);
         assert!(carrier.asked.lock().len() < 16, "future change points were shown");

@@ -63,7 +63,9 @@ impl Chain {
         tokio::spawn(async move {
             while let Some(chain) = weak.upgrade() {
                 let beacon = chain.ledger(Ledger::awaited_beacon);
-                chain.execute(beacon.map(|it| Transaction::Beacon(chain.authority.certify(it))));
+                chain.execute(
+                    beacon.map(|beacon| Transaction::Beacon(chain.authority.certify(beacon))),
+                );
                 drop(chain);
                 sleep(tick).await;
             }

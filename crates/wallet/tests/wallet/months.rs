@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::sleep;
 use tollgate_protocol::*;
-use tollgate_wallet::{Change, ChannelSize, Wallet};
+use tollgate_wallet::{ChangeTo, ChannelSize, Wallet};
 
 use crate::accounting::{SIZE, World};
 
@@ -72,7 +72,7 @@ impl User {
         wallet.resume(channel.key.id(), ByteCount(bytes));
         self.world.claim(&channel, bytes, close).await;
         if close {
-            wallet.give_back(channel.key.id(), Change::Notes);
+            wallet.give_back(channel.key.id(), ChangeTo::Notes);
         }
         // Long enough for the total to be saved.
         sleep(Duration::from_secs(30)).await;
@@ -88,7 +88,7 @@ async fn restarts_and_new_generations_take_nothing_from_the_account() {
         sleep(8 * HOUR).await;
         assert_eq!((user.in_notes(), user.in_account()), (STOCK, user.funds - Amount(STOCK)));
         if day % 10 < 5 {
-            wallet.park().await.unwrap();
+            wallet.sweep_to_accounts().await.unwrap();
             wallet.stop().await.unwrap();
         }
         drop(wallet);
@@ -101,7 +101,7 @@ async fn an_opening_right_after_a_restart_is_paid_from_parked_notes() {
     let mut user = User::new(Amount(2_000_000_000)).await;
     let wallet = user.start().await;
     sleep(HOUR).await;
-    wallet.park().await.unwrap();
+    wallet.sweep_to_accounts().await.unwrap();
     drop(wallet);
     let before = user.in_account();
     user.browse(&user.start().await, SIZE, MIB, false).await;
@@ -133,7 +133,7 @@ async fn four_months_of_restarts_kills_lost_data_and_absences() {
         assert_eq!(saved.unwrap().total(), user.owns(), "as `wallet balance` reads it");
 
         if dice.random_bool(0.5) {
-            wallet.park().await.unwrap();
+            wallet.sweep_to_accounts().await.unwrap();
             wallet.stop().await.unwrap();
         }
         drop(wallet);

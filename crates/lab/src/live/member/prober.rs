@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tollgate_prober::{Config, Download, Hooks, MeasurerConfig, Origin};
 use tollgate_protocol::{Amount, ByteCount, ChannelTerms, ProbeStatus, Rate};
-use tollgate_transport::{Observer, Stream, Tunnel};
+use tollgate_transport::{ReceiptObserver, Stream, Tunnel};
 
 use super::MemberContext;
 use crate::attack::{self, Attacker};
@@ -119,7 +119,7 @@ fn config(context: &MemberContext, index: usize) -> anyhow::Result<Config> {
 }
 
 /// Records each receipt, and tells the host every second what they came to.
-async fn count_probes(context: &MemberContext) -> Observer {
+async fn count_probes(context: &MemberContext) -> ReceiptObserver {
     let timetable = context.timetable().await;
     let relays = context.setup.relays_by_id();
     let fresh = Arc::new(Mutex::new(HashMap::new()));

@@ -1,7 +1,6 @@
 //! What a client serves to its user: a page, metrics, a health check and JSON.
 
 mod page;
-pub(crate) mod status;
 
 use std::fmt;
 use std::sync::Arc;
@@ -15,8 +14,9 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use tollgate_wallet::Wallet;
 
+use crate::error::ConnectError;
 use crate::path::Paths;
-use crate::{ConnectError, Status};
+use crate::status::Status;
 
 /// What the pages are made from.
 struct Sources {
@@ -46,8 +46,8 @@ pub(crate) fn routes(paths: Arc<Paths>, wallet: Wallet) -> Router {
     };
     Router::new()
         .route("/", get(page))
-        .route("/v1/status", get(async |State(it): Client| Json(it.status())))
-        .route("/v1/channels", get(async |State(it): Client| Json(it.wallet.channels())))
+        .route("/v1/status", get(async |State(client): Client| Json(client.status())))
+        .route("/v1/channels", get(async |State(client): Client| Json(client.wallet.channels())))
         .with_state(sources)
         .merge(tollgate_web::common_routes(registry, health))
 }

@@ -2,11 +2,12 @@
 
 use axum::response::Html;
 use tollgate_protocol::{Amount, ByteCount, Epoch};
+use tollgate_session::paths::Health;
 use tollgate_wallet::{Balance, ChannelRecord, Wallet};
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, badge, figure, html, id, section, table, text};
 
-use crate::{Health, PathStatus, Status};
+use crate::status::{PathStatus, Status};
 
 const EPOCHS_SHOWN: u64 = 24;
 const CHANNELS_SHOWN: usize = 20;
@@ -18,7 +19,7 @@ pub(super) fn render(status: &Status, wallet: &Wallet) -> Html<String> {
     let epochs = newest.saturating_sub(EPOCHS_SHOWN - 1)..=newest;
     let labels: Vec<_> = epochs.clone().map(|epoch| epoch.to_string()).collect();
     let spent: Vec<_> =
-        epochs.map(|it| spending.get(&Epoch(it)).map_or(0, |bytes| bytes.0)).collect();
+        epochs.map(|epoch| spending.get(&Epoch(epoch)).map_or(0, |bytes| bytes.0)).collect();
     let credit = status.balance.total();
     let lately = ByteCount(spent.iter().sum());
     let streams: usize = status.paths.iter().map(|path| path.streams).sum();
@@ -31,14 +32,14 @@ pub(super) fn render(status: &Status, wallet: &Wallet) -> Html<String> {
             ("Relays known", text(status.known_relays), text(format!("{} avoided for now", status.avoided.len()))),
         ]))
         (section("Spending", "What you signed for in each epoch. A path of two hops pays both.",
-            chart(&labels, &[Series::bars("Signed", spent)], |it| ByteCount(it).to_string())))
+            chart(&labels, &[Series::bars("Signed", spent)], |bytes| ByteCount(bytes).to_string())))
         (section("Relays in use", "Each site stays on one path. New sites go to whichever delivers best.", paths(&status.paths)))
         @if !status.avoided.is_empty() {
             (section("Relays avoided", "Each is tried again after a while.",
                 table(["Relay", "Why"], status.avoided.iter().map(|(relay, why)| [id(relay), text(why)]), "")))
         }
         (section("Where your credit is", "It moves between these by itself.", html! {
-            (whereabouts(&status.balance))
+            (balance_table(&status.balance))
             p.hint { "To be sent credit, give the sender this account: " (tollgate_web::page::account(status.account)) }
         }))
         (section("Channels", "Each prepays one relay. What it does not use comes back.", channels(&wallet.channels())))
@@ -98,7 +99,7 @@ fn health(health: Health) -> Markup {
     }
 }
 
-fn whereabouts(balance: &Balance) -> Markup {
+fn balance_table(balance: &Balance) -> Markup {
     let rows = [
         ("account", "In your account", balance.account),
         ("notes", "In anonymous notes", balance.notes),
@@ -107,7 +108,7 @@ fn whereabouts(balance: &Balance) -> Markup {
     ];
     table(
         ["Where", "Credit"],
-        rows.map(|(name, place, it)| [text(place), figure(name, it, it.0)]),
+        rows.map(|(name, place, amount)| [text(place), figure(name, amount, amount.0)]),
         "",
     )
 }

@@ -10,12 +10,14 @@ use tollgate_protocol::{
     Generation, NetworkId, Note, Params, Proof, Purpose,
 };
 
-use super::stock;
-use crate::Gift;
+use crate::gift::Gift;
+
+/// The most notes in one withdrawal.
+pub(crate) const MAX_NOTES: usize = 64;
 
 /// Where a channel's change goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Change {
+pub enum ChangeTo {
     /// Into new notes, which nothing links to the channel.
     Notes,
     /// Openly into the wallet's account. It spares the mint, and suits a channel that its owner has
@@ -32,7 +34,7 @@ pub struct Balance {
     pub notes: Amount,
     /// Unspent in channels that are open, or are being opened.
     pub channels: Amount,
-    /// Unspent in channels that were given back or have expired, and on its way home.
+    /// Unspent in channels that were given back or have expired, and on its way back.
     pub returning: Amount,
 }
 
@@ -51,13 +53,13 @@ impl Balance {
 /// A place in the wallet's sequences of one-time keys. Its key is a note's, and if that note comes
 /// first in a spend, it goes on to be the channel's and to own the change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(super) struct Slot {
+pub(crate) struct KeySlot {
     pub generation: Generation,
-    pub series: Series,
+    pub chain: KeyChain,
     pub index: u32,
 }
 
-impl Slot {
+impl KeySlot {
     /// This slot, and those after it in its sequence.
     pub fn onwards(self) -> impl Iterator<Item = Self> {
         (self.index..).map(move |index| Self { index, ..self })
@@ -69,39 +71,39 @@ impl Slot {
 /// A blinded point is public once it has been in a request. Keeping the sequences apart means that no
 /// point is seen both beside the wallet's account and in an order that a channel's key signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(super) enum Series {
+pub(crate) enum KeyChain {
     /// Notes paid for by the wallet's account, or by a gift.
     Account,
     /// Notes paid for by a one-time account.
     Change,
 }
 
-impl Series {
+impl KeyChain {
     pub const BOTH: [Self; 2] = [Self::Account, Self::Change];
 }
 
 /// The account that pays for a withdrawal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) enum Payer {
+pub(crate) enum PayingAccount {
     Account,
     Gift(Gift),
-    Purse(Slot),
+    OneTime(KeySlot),
 }
 
-impl Payer {
-    fn series(self) -> Series {
+impl PayingAccount {
+    fn chain(self) -> KeyChain {
         match self {
-            Self::Account | Self::Gift(_) => Series::Account,
-            Self::Purse(_) => Series::Change,
+            Self::Account | Self::Gift(_) => KeyChain::Account,
+            Self::OneTime(_) => KeyChain::Change,
         }
     }
 }
 
 /// A slot behind its cursor that has no note yet.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Pending {
+pub(crate) struct PendingNote {
     /// Who last ordered it. `None` if a scan passed over it.
-    pub payer: Option<Payer>,
+    pub payer: Option<PayingAccount>,
     /// Its size, once the ledger has certified that order.
     pub paid: Option<Denomination>,
     /// The ledger refused that order, so if the note exists, someone else may have paid for it.
@@ -110,7 +112,7 @@ pub(super) struct Pending {
 
 /// A gift that the wallet has accepted.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct TakenGift {
+pub(crate) struct TakenGift {
     pub gift: Gift,
     /// The part that has not been seen in notes or in the account.
     pub left: Amount,
@@ -119,44 +121,44 @@ pub(super) struct TakenGift {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct Book {
+pub(crate) struct WalletRecord {
     pub owner: (NetworkId, AccountId),
     pub account: Amount,
     /// The first slot of each sequence that has never been in a withdrawal.
-    pub cursors: BTreeMap<(Generation, Series), u32>,
+    pub cursors: BTreeMap<(Generation, KeyChain), u32>,
     /// Those that are not known to be paid for may have been, so they are used again: the ledger
     /// refuses to sell a note twice, and that refusal is the proof that it is there to collect.
-    pub blinded_notes: BTreeMap<Slot, Pending>,
-    pub notes: BTreeMap<Slot, Note>,
+    pub blinded_notes: BTreeMap<KeySlot, PendingNote>,
+    pub notes: BTreeMap<KeySlot, Note>,
     /// Notes that another copy of the wallet may have spent. They are neither counted nor used until
     /// the ledger has said that they are unspent.
-    pub unchecked: BTreeMap<Slot, Note>,
+    pub unchecked: BTreeMap<KeySlot, Note>,
     /// Notes whose serial numbers others have seen. They are exchanged, and never buy anything.
-    pub shown: BTreeSet<Slot>,
+    pub shown: BTreeSet<KeySlot>,
     /// Spends whose outcome is not known, under their first note.
-    pub intents: BTreeMap<Slot, Intent>,
+    pub intents: BTreeMap<KeySlot, Intent>,
     pub channels: BTreeMap<ChannelId, Channel>,
     /// Paid for, and not yet handed out.
-    pub passes: BTreeMap<Slot, Proof>,
+    pub passes: BTreeMap<KeySlot, Proof>,
     /// One-time accounts that may hold money, and how much it is thought to be.
-    pub purses: BTreeMap<Slot, (Amount, Change)>,
+    pub one_time_accounts: BTreeMap<KeySlot, (Amount, ChangeTo)>,
     pub gifts: Vec<TakenGift>,
-    /// The last generation in which the book was up to date. For a new book, which may be replacing
+    /// The last generation in which the record was up to date. For a new record, which may be replacing
     /// a lost one, it is the network's first.
     pub synced: Generation,
-    /// Whether the book has to be recovered, from `synced` on.
+    /// Whether the record has to be recovered, from `synced` on.
     pub behind: bool,
     pub spending: BTreeMap<Epoch, ByteCount>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Intent {
-    pub notes: Vec<(Slot, Note)>,
+pub(crate) struct Intent {
+    pub notes: Vec<(KeySlot, Note)>,
     pub purpose: Purpose,
 }
 
 impl Intent {
-    pub fn first(&self) -> Slot {
+    pub fn first(&self) -> KeySlot {
         self.notes[0].0
     }
 
@@ -166,11 +168,11 @@ impl Intent {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct Channel {
-    pub slot: Slot,
+pub(crate) struct Channel {
+    pub slot: KeySlot,
     pub terms: ChannelTerms,
     pub signed: ByteCount,
-    pub stage: Stage,
+    pub stage: ChannelStage,
 }
 
 impl Channel {
@@ -180,14 +182,14 @@ impl Channel {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) enum Stage {
+pub(crate) enum ChannelStage {
     Open(Box<Proof>),
     /// Of no more use, and not yet seen closed.
-    Returning(Change),
+    Returning(ChangeTo),
     Closed,
 }
 
-impl Book {
+impl WalletRecord {
     const EPOCHS_OF_SPENDING: usize = 48;
     const CLOSED_CHANNELS: usize = 256;
     const GIFTS: usize = 64;
@@ -204,7 +206,7 @@ impl Book {
             intents: BTreeMap::new(),
             channels: BTreeMap::new(),
             passes: BTreeMap::new(),
-            purses: BTreeMap::new(),
+            one_time_accounts: BTreeMap::new(),
             gifts: Vec::new(),
             synced: Generation(0),
             behind: false,
@@ -220,7 +222,7 @@ impl Book {
             account: gifts.fold(self.account, Amount::saturating_add),
             notes: in_hand.chain(paid_for).map(Denomination::value).sum(),
             channels: Amount::ZERO,
-            returning: self.purses.values().map(|(amount, _)| *amount).sum(),
+            returning: self.one_time_accounts.values().map(|(amount, _)| *amount).sum(),
         };
         for intent in self.intents.values() {
             match intent.purpose {
@@ -230,9 +232,9 @@ impl Book {
         }
         for channel in self.channels.values() {
             match channel.stage {
-                Stage::Open(_) => balance.channels += channel.left(),
-                Stage::Returning(_) => balance.returning += channel.left(),
-                Stage::Closed => {}
+                ChannelStage::Open(_) => balance.channels += channel.left(),
+                ChannelStage::Returning(_) => balance.returning += channel.left(),
+                ChannelStage::Closed => {}
             }
         }
         balance
@@ -251,9 +253,9 @@ impl Book {
     }
 
     /// Records a one-time account's certified balance. Only the wallet's keys can empty one, so if
-    /// this book did not, another copy of the wallet has.
-    pub fn set_purse(&mut self, slot: Slot, balance: Amount) {
-        let Some((amount, _)) = self.purses.get_mut(&slot) else { return };
+    /// this record did not, another copy of the wallet has.
+    pub fn set_one_time_balance(&mut self, slot: KeySlot, balance: Amount) {
+        let Some((amount, _)) = self.one_time_accounts.get_mut(&slot) else { return };
         let smallest = Denomination::SMALLEST.value();
         let emptied = *amount >= smallest && balance < smallest;
         *amount = balance;
@@ -261,41 +263,41 @@ impl Book {
             && self
                 .blinded_notes
                 .values()
-                .all(|blinded_note| blinded_note.payer != Some(Payer::Purse(slot)))
+                .all(|blinded_note| blinded_note.payer != Some(PayingAccount::OneTime(slot)))
         {
             self.behind = true;
         }
     }
 
-    /// Has the book recovered from the network's beginning.
-    pub fn distrust(&mut self) {
+    /// Has the record recovered from the network's beginning.
+    pub fn require_full_recovery(&mut self) {
         self.synced = Generation(0);
         self.behind = true;
     }
 
     /// The first slot of a sequence that has never been in a withdrawal.
-    pub fn cursor(&self, generation: Generation, series: Series) -> Slot {
-        let index = self.cursors.get(&(generation, series)).copied().unwrap_or(0);
-        Slot { generation, series, index }
+    pub fn cursor(&self, generation: Generation, chain: KeyChain) -> KeySlot {
+        let index = self.cursors.get(&(generation, chain)).copied().unwrap_or(0);
+        KeySlot { generation, chain, index }
     }
 
     /// Slots for a withdrawal, lowest first so that a search for them meets no long gap.
     ///
-    /// Using a blank that another one-time account ordered would link the two, so that is done only
+    /// Using a pending note that another one-time account ordered would link the two, so that is done only
     /// when the gap would otherwise grow beyond what recovery looks across.
     pub fn allot(
         &mut self,
         generation: Generation,
-        payer: Payer,
+        payer: PayingAccount,
         count: usize,
-        busy: &BTreeSet<Slot>,
-    ) -> Vec<Slot> {
-        let cursor = self.cursor(generation, payer.series());
-        let behind_cursor = self.blinded_notes.range(Slot { index: 0, ..cursor }..cursor);
+        busy: &BTreeSet<KeySlot>,
+    ) -> Vec<KeySlot> {
+        let cursor = self.cursor(generation, payer.chain());
+        let behind_cursor = self.blinded_notes.range(KeySlot { index: 0, ..cursor }..cursor);
         let mut unpaid: Vec<_> = behind_cursor
             .filter(|(slot, blinded_note)| blinded_note.paid.is_none() && !busy.contains(slot))
             .collect();
-        if cursor.series == Series::Change && unpaid.len() < stock::MAX_NOTES {
+        if cursor.chain == KeyChain::Change && unpaid.len() < MAX_NOTES {
             unpaid.retain(|(_, blinded_note)| blinded_note.payer == Some(payer));
         }
         let reused = unpaid.into_iter().map(|(slot, _)| *slot);
@@ -308,15 +310,17 @@ impl Book {
     }
 
     /// Takes in a note whose signature has been checked, unless it has been here before.
-    pub fn receive(&mut self, slot: Slot, note: Note) {
+    pub fn receive(&mut self, slot: KeySlot, note: Note) {
         self.reach(slot);
         let Some(blinded_note) = self.blinded_notes.remove(&slot) else { return };
         if blinded_note.paid.is_none() {
             // The order's answer never came, so its payer's balance may still include this note.
             let balance = match blinded_note.payer {
-                Some(Payer::Account) => Some(&mut self.account),
-                Some(Payer::Purse(purse)) => self.purses.get_mut(&purse).map(|(amount, _)| amount),
-                Some(Payer::Gift(_)) | None => None,
+                Some(PayingAccount::Account) => Some(&mut self.account),
+                Some(PayingAccount::OneTime(one_time)) => {
+                    self.one_time_accounts.get_mut(&one_time).map(|(amount, _)| amount)
+                }
+                Some(PayingAccount::Gift(_)) | None => None,
             };
             if let Some(balance) = balance {
                 *balance = balance.saturating_sub(note.denomination.value());
@@ -330,7 +334,7 @@ impl Book {
     }
 
     /// Takes the ledger's word that an unchecked note is unspent. Asking has shown its serial number.
-    pub fn confirm(&mut self, slot: Slot) {
+    pub fn confirm(&mut self, slot: KeySlot) {
         if let Some(note) = self.unchecked.remove(&slot) {
             self.notes.insert(slot, note);
             self.shown.insert(slot);
@@ -338,14 +342,14 @@ impl Book {
     }
 
     /// Sets notes aside for one purpose.
-    pub fn intend(&mut self, slots: &[Slot], purpose: Purpose) -> Intent {
+    pub fn intend(&mut self, slots: &[KeySlot], purpose: Purpose) -> Intent {
         let notes: Vec<_> = slots.iter().filter_map(|slot| self.notes.remove_entry(slot)).collect();
         assert_eq!(notes.len(), slots.len(), "only notes in hand can be spent");
         self.intents.entry(slots[0]).or_insert(Intent { notes, purpose }).clone()
     }
 
     /// Takes back the notes of a spend that the ledger refused. The log has shown them.
-    pub fn retract(&mut self, first: Slot) {
+    pub fn retract(&mut self, first: KeySlot) {
         for (slot, note) in self.intents.remove(&first).into_iter().flat_map(|intent| intent.notes)
         {
             self.notes.insert(slot, note);
@@ -354,9 +358,9 @@ impl Book {
     }
 
     /// Takes the ledger's word on a channel. `proof` is needed only for one that is new here.
-    pub fn update(&mut self, slot: Slot, state: &ChannelState, proof: &Proof) {
+    pub fn update(&mut self, slot: KeySlot, state: &ChannelState, proof: &Proof) {
         let ChannelState { terms, saved, closed } = *state;
-        let opened = || Stage::Open(Box::new(proof.clone()));
+        let opened = || ChannelStage::Open(Box::new(proof.clone()));
         let new = || Channel { slot, terms, signed: saved, stage: opened() };
         let channel = self.channels.entry(terms.id).or_insert_with(new);
         channel.signed = channel.signed.max(saved);
@@ -368,12 +372,12 @@ impl Book {
     /// The ledger has closed a channel, so its change is in the account of its key.
     pub fn close(&mut self, id: ChannelId) {
         let Some(channel) = self.channels.get_mut(&id) else { return };
-        let change = match std::mem::replace(&mut channel.stage, Stage::Closed) {
-            Stage::Open(_) => Change::Notes,
-            Stage::Returning(change) => change,
-            Stage::Closed => return,
+        let change = match std::mem::replace(&mut channel.stage, ChannelStage::Closed) {
+            ChannelStage::Open(_) => ChangeTo::Notes,
+            ChannelStage::Returning(change) => change,
+            ChannelStage::Closed => return,
         };
-        self.purses.insert(channel.slot, (channel.left(), change));
+        self.one_time_accounts.insert(channel.slot, (channel.left(), change));
     }
 
     /// Raises a channel's total, and returns by how much.
@@ -387,18 +391,22 @@ impl Book {
     /// Drops what a certified epoch has made worthless, and history beyond the limits.
     pub fn expire(&mut self, epoch: Epoch, params: &Params) {
         let current = params.generation(epoch);
-        let alive = |it: Generation| it >= current || it.is_redeemable_in(current, params);
+        let alive = |generation: Generation| {
+            generation >= current || generation.is_redeemable_in(current, params)
+        };
         self.cursors.retain(|(generation, _), _| alive(*generation));
         self.blinded_notes.retain(|slot, _| alive(slot.generation));
         self.notes.retain(|slot, _| alive(slot.generation));
         self.shown.retain(|slot| self.notes.contains_key(slot));
         for channel in self.channels.values_mut() {
-            if matches!(channel.stage, Stage::Open(_)) && channel.terms.expires <= epoch {
-                channel.stage = Stage::Returning(Change::Notes);
+            if matches!(channel.stage, ChannelStage::Open(_)) && channel.terms.expires <= epoch {
+                channel.stage = ChannelStage::Returning(ChangeTo::Notes);
             }
         }
-        let closed = self.channels.values().filter(|it| matches!(it.stage, Stage::Closed));
-        let mut closed: Vec<_> = closed.map(|it| (it.terms.expires, it.terms.id)).collect();
+        let closed =
+            self.channels.values().filter(|channel| matches!(channel.stage, ChannelStage::Closed));
+        let mut closed: Vec<_> =
+            closed.map(|channel| (channel.terms.expires, channel.terms.id)).collect();
         closed.sort_unstable();
         for (_, id) in closed.iter().rev().skip(Self::CLOSED_CHANNELS) {
             self.channels.remove(id);
@@ -411,12 +419,12 @@ impl Book {
         }
     }
 
-    /// Moves a cursor past this slot. Those that it passes over become blanks.
-    fn reach(&mut self, slot: Slot) {
-        let cursor = self.cursor(slot.generation, slot.series);
+    /// Moves a cursor past this slot. Those that it passes over become pending notes.
+    fn reach(&mut self, slot: KeySlot) {
+        let cursor = self.cursor(slot.generation, slot.chain);
         for passed in cursor.onwards().take_while(|passed| *passed <= slot) {
-            self.blinded_notes.insert(passed, Pending::default());
-            self.cursors.insert((slot.generation, slot.series), passed.index + 1);
+            self.blinded_notes.insert(passed, PendingNote::default());
+            self.cursors.insert((slot.generation, slot.chain), passed.index + 1);
         }
     }
 }

@@ -2,9 +2,8 @@
 
 use serde::Serialize;
 use tollgate_protocol::{AccountId, ByteCount, Epoch, NetworkId, Rate, RelayId};
+use tollgate_session::paths::Health;
 use tollgate_wallet::Balance;
-
-use crate::Health;
 
 /// How a client stands. It names no address and no destination.
 #[derive(Clone, Debug, Serialize)]

@@ -15,28 +15,31 @@ use tokio_util::task::AbortOnDropHandle;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{BridgeSecret, Contact, Digest, Rendezvous};
 use tollgate_runtime::net::TcpStream;
-use tollgate_session::{Liveness, Resume};
+use tollgate_session::wire::{self, Binding};
+use tollgate_session::{Denial, Liveness, Resume, Target};
 
+use crate::error::TunnelError;
+use crate::io::Transport;
 use crate::resume::{Legs, Resumable};
-use crate::wire::{self, Binding};
-use crate::{Denial, Target, Transport, TunnelError, punch, tcp, tls, waking_timeout};
+use crate::timeout::waking_timeout;
+use crate::{punch, tcp, tls};
 
 /// The requests of [`wire`], as bare HTTP/2 streams. Clones share the connection, and the last one
 /// to be dropped closes it.
 #[derive(Clone, Debug)]
-pub struct Link {
+pub struct RelayConnection {
     requests: SendRequest<Bytes>,
     token: HeaderValue,
     binding: Binding,
     heard: Arc<AtomicU64>,
     pub(crate) legs: Legs,
-    connection: Arc<AbortOnDropHandle<()>>,
+    task: Arc<AbortOnDropHandle<()>>,
 }
 
-/// A new TLS connection to a relay, on which a [`Link`] can go on.
+/// A new TLS connection to a relay, on which a [`RelayConnection`] can go on.
 pub struct Leg(pub(crate) Box<dyn Transport>);
 
-impl Link {
+impl RelayConnection {
     /// Enough for three lost SYNs on a long path.
     const DIAL_TIMEOUT: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
     /// Whoever took the connection is there, and may be overloaded. Callers try others meanwhile.
@@ -69,7 +72,7 @@ impl Link {
         }
     }
 
-    /// Reaches a relay that serves as a meeting point.
+    /// Reaches a relay that serves as a rendezvous relay.
     pub async fn meet(meeting: Rendezvous, source: Option<IpAddr>) -> Result<Self, TunnelError> {
         Self::start(
             Self::dial_tcp(meeting.address, source).await?,
@@ -92,7 +95,7 @@ impl Link {
         contact: &Contact,
     ) -> Result<Leg, TunnelError> {
         let heard = self.heard.clone();
-        Ok(Self::shake(
+        Ok(Self::handshake_with(
             transport,
             contact.pin,
             contact.bridge_secret,
@@ -178,7 +181,7 @@ impl Link {
 
     /// Drops the connection at once, for every clone and stream.
     pub fn abort(&self) {
-        self.connection.abort();
+        self.task.abort();
     }
 
     async fn dial_tcp(to: SocketAddr, source: Option<IpAddr>) -> Result<TcpStream, TunnelError> {
@@ -194,11 +197,11 @@ impl Link {
         transport: impl Transport,
         pin: Digest,
         bridge_secret: BridgeSecret,
-        patience: Duration,
+        limit: Duration,
     ) -> Result<Self, TunnelError> {
         let heard = Arc::<AtomicU64>::default();
         let (Leg(leg), binding) =
-            Self::shake(transport, pin, bridge_secret, heard.clone(), patience).await?;
+            Self::handshake_with(transport, pin, bridge_secret, heard.clone(), limit).await?;
         let (stream, legs) = Resumable::client(leg, bridge_secret, Resume::ticket(binding));
         let (requests, connection) = h2::client::Builder::new()
             .initial_window_size(Self::STREAM_WINDOW)
@@ -210,19 +213,19 @@ impl Link {
             .handshake(stream)
             .await?;
         // How the connection ended is told to each of its streams.
-        let connection = tokio::spawn(async move { drop(connection.await) });
+        let task = tokio::spawn(async move { drop(connection.await) });
         let token = HeaderValue::try_from(format!("Bearer {bridge_secret}"))
             .expect("hexadecimal digits are allowed in a header");
-        let connection = AbortOnDropHandle::new(connection).into();
-        Ok(Self { requests, token, binding, heard, legs, connection })
+        let task = AbortOnDropHandle::new(task).into();
+        Ok(Self { requests, token, binding, heard, legs, task })
     }
 
-    async fn shake(
+    async fn handshake_with(
         transport: impl Transport,
         pin: Digest,
         bridge_secret: BridgeSecret,
         heard: Arc<AtomicU64>,
-        patience: Duration,
+        limit: Duration,
     ) -> Result<(Leg, Binding), TunnelError> {
         // TLS hands nothing over until a whole record is there, which on an overloaded link can take
         // many seconds. Counting beneath it tells a slow relay from one that has gone.
@@ -236,8 +239,7 @@ impl Link {
         });
         // TLS asks for a few kilobytes at a time, and each asking would be a system call.
         let transport = tokio::io::BufReader::with_capacity(Self::READ_BYTES, transport);
-        let handshake =
-            waking_timeout(patience, tls::connect_to_relay(transport, pin, bridge_secret));
+        let handshake = waking_timeout(limit, tls::connect_to_relay(transport, pin, bridge_secret));
         let (stream, binding) = handshake.await.map_err(|_| TunnelError::Silent)??;
         is_counted.store(true, Relaxed);
         Ok((Leg(Box::new(stream)), binding))

@@ -14,9 +14,9 @@ use tokio::time::timeout;
 const SLICES: u32 = 8;
 
 /// Like [`tokio::time::timeout`], but for time in which an answer could have been noticed.
-pub async fn waking_timeout<F: Future>(patience: Duration, wait: F) -> Result<F::Output, Elapsed> {
+pub async fn waking_timeout<F: Future>(limit: Duration, wait: F) -> Result<F::Output, Elapsed> {
     let mut wait = pin!(wait);
-    let slice = patience / SLICES;
+    let slice = limit / SLICES;
     for _ in 1..SLICES {
         if let Ok(answer) = timeout(slice, &mut wait).await {
             return Ok(answer);

@@ -10,47 +10,51 @@ use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout_at};
 use tollgate_protocol::{Amount, ChannelId, Epoch, Generation, Spend};
 
-use super::book::{Payer, Slot, Stage};
-use super::{Balance, Change, Core, State, WalletError, stock, withdraw};
+use crate::error::WalletError;
+use crate::record::{Balance, ChangeTo, ChannelStage, KeySlot, PayingAccount};
+use crate::state::{Core, State};
+use crate::{stock, withdraw};
 
 /// The longest that a signed total stays off the disk. Relays and the ledger have it meanwhile.
 const SAVE_EVERY: Duration = Duration::from_secs(20);
 /// The pause after a failure, and between rounds when there is always more to do.
 const RETRY: Duration = Duration::from_secs(4);
-const REST: Duration = Duration::from_millis(200);
+const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 /// The least time between reads of the account that nothing is waiting for.
 const REVIEW_PAUSE: Duration = Duration::from_secs(10);
 /// For how many epochs the wallet goes by its own clock before it asks the ledger.
 const EPOCHS_UNASKED: u32 = 6;
 
-pub(super) async fn run(core: Arc<Core>) {
+pub(crate) async fn run(core: Arc<Core>) {
     let epoch = Duration::from_millis(core.uplink.network().params().epoch_ms);
-    let mut keeper = Keeper {
+    let mut maintenance = Maintenance {
         core: &core,
         epoch,
         checks: BTreeMap::new(),
         restock: None,
         renew: None,
-        destock: None,
+        return_surplus: None,
         reviewed: Instant::now(),
         review: Instant::now() + EPOCHS_UNASKED * epoch,
     };
     // While the wallet was shut, totals may have risen on another device, and channels closed.
-    for channel in core.state.lock().book.channels.values() {
-        if !matches!(channel.stage, Stage::Closed) {
-            let check = Check { due: Instant::now() + within(RETRY), pause: keeper.first_pause() };
-            keeper.checks.insert(channel.terms.id, check);
+    for channel in core.state.lock().record.channels.values() {
+        if !matches!(channel.stage, ChannelStage::Closed) {
+            let check =
+                Check { due: Instant::now() + within(RETRY), pause: maintenance.first_pause() };
+            maintenance.checks.insert(channel.terms.id, check);
         }
     }
-    let chores = async {
+    let jobs = async {
         loop {
-            match keeper.round().await {
+            match maintenance.round().await {
                 Ok(()) => {
-                    sleep(REST).await;
-                    let _ = timeout_at(keeper.next_due(), core.chores.notified()).await;
+                    sleep(PAUSE_BETWEEN_ROUNDS).await;
+                    let _ =
+                        timeout_at(maintenance.next_due(), core.wake_maintenance.notified()).await;
                 }
                 Err(error) => {
-                    tracing::debug!("the wallet's chores will be tried again: {error}");
+                    tracing::debug!("the wallet's maintenance will be tried again: {error}");
                     sleep(RETRY / 4 + within(RETRY)).await;
                 }
             }
@@ -59,23 +63,23 @@ pub(super) async fn run(core: Arc<Core>) {
     let saving = async {
         loop {
             sleep(SAVE_EVERY / 2 + within(SAVE_EVERY / 2)).await;
-            if core.unsaved.load(SeqCst)
+            if core.store.has_unsaved_changes()
                 && let Err(error) = core.save().await
             {
                 tracing::warn!("the wallet cannot be saved, and so cannot open channels: {error}");
             }
         }
     };
-    tokio::join!(chores, saving);
+    tokio::join!(jobs, saving);
 }
 
-struct Keeper<'a> {
+struct Maintenance<'a> {
     core: &'a Core,
     epoch: Duration,
     checks: BTreeMap<ChannelId, Check>,
     restock: Option<Instant>,
     renew: Option<Instant>,
-    destock: Option<Instant>,
+    return_surplus: Option<Instant>,
     review: Instant,
     reviewed: Instant,
 }
@@ -86,34 +90,34 @@ struct Check {
     pause: Duration,
 }
 
-impl Keeper<'_> {
-    /// Does what is due, and saves the book if money has moved, since `wallet balance` reads it.
+impl Maintenance<'_> {
+    /// Does what is due, and saves the record if money has moved, since `wallet balance` reads it.
     async fn round(&mut self) -> Result<(), WalletError> {
         let core = self.core;
         // What is in channels moves with every receipt, and is saved at its own pace.
-        let balance = || Balance { channels: Amount::ZERO, ..core.state.lock().book.balance() };
+        let balance = || Balance { channels: Amount::ZERO, ..core.state.lock().record.balance() };
         let before = balance();
-        self.chores().await?;
+        self.run_jobs().await?;
         if balance() != before {
             core.save().await?;
         }
         Ok(())
     }
 
-    async fn chores(&mut self) -> Result<(), WalletError> {
+    async fn run_jobs(&mut self) -> Result<(), WalletError> {
         let core = self.core;
         core.conclude_abandoned().await?;
-        core.collect_blanks().await?;
-        if core.state.lock().book.gifts.iter().any(|taken| !taken.emptied) {
-            let _turn = core.account.lock().await;
+        core.collect_pending().await?;
+        if core.state.lock().record.gifts.iter().any(|taken| !taken.emptied) {
+            let _guard = core.account_lock.lock().await;
             core.empty_gifts().await?;
         }
         core.catch_up().await?;
-        if core.curious.load(SeqCst) {
+        if core.account_may_have_changed.load(SeqCst) {
             self.review = self.review.min(self.reviewed + REVIEW_PAUSE);
         }
         if self.review <= Instant::now() {
-            core.curious.store(false, SeqCst);
+            core.account_may_have_changed.store(false, SeqCst);
             core.read_account(core.key.id()).await?;
             self.reviewed = Instant::now();
             self.review = Instant::now() + EPOCHS_UNASKED * self.epoch;
@@ -124,16 +128,16 @@ impl Keeper<'_> {
         let params = core.uplink.network().params();
         let current = params.generation(epoch);
         core.state.lock().catch_up_to(current);
-        core.state.lock().book.expire(epoch, params);
+        core.state.lock().record.expire(epoch, params);
         // Before restocking, or the account would be drawn on for notes that the wallet has.
         core.exchange_unusable().await?;
         self.check_channels().await?;
-        core.empty_purses().await?;
-        // An empty one-time account may have shown that the book is behind.
+        core.empty_one_time_accounts().await?;
+        // An empty one-time account may have shown that the record is behind.
         core.catch_up().await?;
         core.exchange_unusable().await?;
         self.restock().await?;
-        self.destock().await?;
+        self.return_surplus().await?;
         self.renew(epoch, current).await
     }
 
@@ -142,19 +146,19 @@ impl Keeper<'_> {
         let plan = |state: &State, budget| stock::restock(&state.held(), &state.wanted(), budget);
         let wanted = || {
             let state = core.state.lock();
-            !plan(&state, state.book.account).is_empty()
+            !plan(&state, state.record.account).is_empty()
         };
         if !wanted() {
             self.restock = None;
             return Ok(());
         }
         // With nothing in hand, waiting would only push the withdrawal up against the next opening.
-        let bare = core.state.lock().book.notes.is_empty();
+        let bare = core.state.lock().record.notes.is_empty();
         let due = *self.restock.get_or_insert_with(|| Instant::now() + within(self.epoch / 4));
         if bare || due <= Instant::now() {
             while wanted() {
-                let _turn = core.account.lock().await;
-                core.withdraw(Payer::Account, core.recent_reading(), plan).await?;
+                let _guard = core.account_lock.lock().await;
+                core.withdraw(PayingAccount::Account, core.recent_reading(), plan).await?;
             }
             self.restock = None;
         }
@@ -163,17 +167,17 @@ impl Keeper<'_> {
 
     /// Pays surplus notes back into the account. They come from large channels' change, so this waits
     /// up to a quarter of a channel's life, which keeps the two from being linked by time.
-    async fn destock(&mut self) -> Result<(), WalletError> {
+    async fn return_surplus(&mut self) -> Result<(), WalletError> {
         let surplus = |state: &State| stock::surplus(&state.held(), &state.wanted());
         let channel_epochs = self.core.uplink.network().params().channel_epochs;
         let longest_wait = self.epoch.mul_f64(channel_epochs as f64 / 4.0);
-        if self.destock.take_if(|due| *due <= Instant::now()).is_some() {
-            self.core.deposit(surplus, Change::Account).await?;
+        if self.return_surplus.take_if(|due| *due <= Instant::now()).is_some() {
+            self.core.deposit(surplus, ChangeTo::Account).await?;
         }
         if surplus(&self.core.state.lock()).is_empty() {
-            self.destock = None;
+            self.return_surplus = None;
         } else {
-            self.destock.get_or_insert_with(|| Instant::now() + within(longest_wait));
+            self.return_surplus.get_or_insert_with(|| Instant::now() + within(longest_wait));
         }
         Ok(())
     }
@@ -183,9 +187,9 @@ impl Keeper<'_> {
         let now = Instant::now();
         let first_pause = self.first_pause();
         let mut due = Vec::new();
-        for channel in self.core.state.lock().book.channels.values() {
+        for channel in self.core.state.lock().record.channels.values() {
             let id = channel.terms.id;
-            if matches!(channel.stage, Stage::Returning(_)) {
+            if matches!(channel.stage, ChannelStage::Returning(_)) {
                 let check =
                     Check { due: now + first_pause + within(first_pause), pause: first_pause };
                 self.checks.entry(id).or_insert(check);
@@ -196,12 +200,13 @@ impl Keeper<'_> {
         }
         let core = self.core;
         let read =
-            |(id, slot): (ChannelId, Slot)| async move { (id, core.read_channel(slot).await) };
-        let mut reads = stream::iter(due).map(read).buffer_unordered(withdraw::CHORES_AT_ONCE);
+            |(id, slot): (ChannelId, KeySlot)| async move { (id, core.read_channel(slot).await) };
+        let mut reads = stream::iter(due).map(read).buffer_unordered(withdraw::CONCURRENT_JOBS);
         while let Some((id, read)) = reads.next().await {
             read?;
-            let stage = core.state.lock().book.channels.get(&id).map(|it| it.stage.clone());
-            if let (Some(Check { pause, .. }), Some(Stage::Returning(_))) =
+            let stage =
+                core.state.lock().record.channels.get(&id).map(|channel| channel.stage.clone());
+            if let (Some(Check { pause, .. }), Some(ChannelStage::Returning(_))) =
                 (self.checks.remove(&id), stage)
             {
                 let pause = (pause * 2).min(EPOCHS_UNASKED * self.epoch);
@@ -213,11 +218,11 @@ impl Keeper<'_> {
 
     /// Exchanges notes that are in their last generation.
     async fn renew(&mut self, epoch: Epoch, current: Generation) -> Result<(), WalletError> {
-        let worn = |state: &State| -> Vec<Slot> {
-            let worn = |slot: &&Slot| slot.generation < current;
-            state.book.notes.keys().filter(worn).take(Spend::MAX_NOTES).copied().collect()
+        let aging = |state: &State| -> Vec<KeySlot> {
+            let aging = |slot: &&KeySlot| slot.generation < current;
+            state.record.notes.keys().filter(aging).take(Spend::MAX_NOTES).copied().collect()
         };
-        let any = || !worn(&self.core.state.lock()).is_empty();
+        let any = || !aging(&self.core.state.lock()).is_empty();
         if !any() {
             self.renew = None;
             return Ok(());
@@ -229,7 +234,7 @@ impl Keeper<'_> {
         let wait = within(self.epoch.saturating_mul(spread) / 4);
         if *self.renew.get_or_insert_with(|| Instant::now() + wait) <= Instant::now() {
             while any() {
-                self.core.exchange(worn, None).await?;
+                self.core.exchange(aging, None).await?;
             }
             self.renew = None;
         }
@@ -246,7 +251,7 @@ impl Keeper<'_> {
         checks
             .chain(self.restock)
             .chain(self.renew)
-            .chain(self.destock)
+            .chain(self.return_surplus)
             .fold(self.review, Instant::min)
     }
 }

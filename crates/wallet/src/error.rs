@@ -1,0 +1,28 @@
+//! What can go wrong in a wallet.
+
+use std::sync::Arc;
+
+use tollgate_platform::files::FileError;
+use tollgate_protocol::Amount;
+use tollgate_uplink::CallError;
+
+/// Why a wallet could not do something. Nothing is lost by any of these.
+#[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum WalletError {
+    #[error(
+        "empty wallet: that takes {needed} of credit, and there is {available}; \
+         redeem a gift, or have credit sent to this wallet's account"
+    )]
+    Empty { needed: Amount, available: Amount },
+    #[error("spent gift: its credit has already been taken; ask for a new one")]
+    SpentGift,
+    #[error("another copy of this wallet keeps spending its notes; give each device its own")]
+    Contested,
+    #[error("the data folder belongs to another key or network; choose another folder")]
+    ForeignFolder,
+    #[error(transparent)]
+    Ledger(#[from] CallError),
+    #[error(transparent)]
+    File(#[from] Arc<FileError>),
+}

@@ -1,0 +1,192 @@
+//! What a wallet's calls and its maintenance task share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OnceCell, Semaphore};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use tollgate_protocol::{
+    AccountId, AccountState, Amount, ByteCount, ChannelId, Denomination, Epoch, Generation,
+    SecretKey, Spend,
+};
+use tollgate_uplink::Uplink;
+
+use crate::error::WalletError;
+use crate::record::{ChangeTo, KeySlot, WalletRecord};
+use crate::size::ChannelSize;
+use crate::store::Store;
+
+/// An account, and an epoch in which it was so.
+pub(crate) type Reading = (AccountState, Epoch);
+
+/// The newest reading of the wallet's own account.
+pub(crate) struct OwnReading {
+    pub reading: Reading,
+    /// The block's height and the account's nonce, which put two readings in order.
+    pub version: (u64, u64),
+    pub at: Instant,
+}
+
+pub(crate) struct Core {
+    pub key: SecretKey,
+    pub uplink: Uplink,
+    pub account_uplink: Uplink,
+    pub store: Store,
+    pub state: Mutex<State>,
+    /// Held while notes are fetched for a need, so that many needs make one withdrawal.
+    pub account_lock: tokio::sync::Mutex<()>,
+    pub recovery_lock: tokio::sync::Mutex<()>,
+    /// Held while change is collected or notes exchanged, so that a need does not find the wallet empty.
+    pub sweep_lock: tokio::sync::Mutex<()>,
+    pub withdrawals: Semaphore,
+    pub looked_ahead: OnceCell<()>,
+    /// The account may have been paid since it was last read.
+    pub account_may_have_changed: AtomicBool,
+    pub wake_maintenance: Notify,
+    pub stop: CancellationToken,
+}
+
+pub(crate) struct State {
+    pub record: WalletRecord,
+    /// The newest that is known to have begun.
+    pub generation: Option<Generation>,
+    /// Pending notes and intents that some call is working on.
+    pub busy: BTreeSet<KeySlot>,
+    pub expected: BTreeMap<ChannelSize, usize>,
+    /// One more channel to keep notes for, and until when.
+    pub anticipated: Option<(ChannelSize, Instant)>,
+    pub signed: ByteCount,
+    /// The wallet's own account, as last read. For a moment it saves the next reader a block's wait.
+    pub reading: Option<OwnReading>,
+}
+
+impl State {
+    /// How many channels of each size to keep notes for.
+    pub fn wanted(&self) -> BTreeMap<ChannelSize, usize> {
+        let mut wanted = self.expected.clone();
+        if let Some((size, until)) = self.anticipated
+            && Instant::now() < until
+        {
+            *wanted.entry(size).or_default() += 1;
+        }
+        wanted
+    }
+
+    /// The notes that can buy something.
+    pub fn held(&self) -> Vec<(KeySlot, Denomination)> {
+        let usable = self.record.notes.iter().filter(|(slot, _)| self.is_usable(slot));
+        usable.map(|(slot, note)| (*slot, note.denomination)).collect()
+    }
+
+    /// One spend's worth of the notes that can only be exchanged.
+    pub fn unusable(&self) -> Vec<KeySlot> {
+        let unusable = self.record.notes.keys().filter(|slot| !self.is_usable(slot));
+        unusable.take(Spend::MAX_NOTES).copied().collect()
+    }
+
+    /// What is in notes, or on its way to being new ones.
+    pub fn withdrawn(&self) -> Amount {
+        let one_time_accounts =
+            self.record.one_time_accounts.values().filter(|(_, change)| *change == ChangeTo::Notes);
+        one_time_accounts.map(|(amount, _)| *amount).sum::<Amount>() + self.record.balance().notes
+    }
+
+    pub fn is_usable(&self, slot: &KeySlot) -> bool {
+        !self.is_stale(slot) && !self.record.shown.contains(slot)
+    }
+
+    pub fn is_stale(&self, slot: &KeySlot) -> bool {
+        self.generation.is_some_and(|now| slot.generation < now && !slot.generation.is_live_in(now))
+    }
+
+    pub fn catch_up_to(&mut self, generation: Generation) {
+        self.generation = self.generation.max(Some(generation));
+        if !self.record.behind {
+            self.record.synced = self.record.synced.max(generation);
+        }
+    }
+}
+
+/// Keeps others off some slots until it is dropped, which must be outside the state's lock.
+pub(crate) struct Reservation<'a> {
+    pub core: &'a Core,
+    pub slots: Vec<KeySlot>,
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        let mut state = self.core.state.lock();
+        for slot in &self.slots {
+            state.busy.remove(slot);
+        }
+        let State { record, .. } = &*state;
+        if self.slots.iter().any(|slot| {
+            record.intents.contains_key(slot) || record.blinded_notes.contains_key(slot)
+        }) {
+            self.core.wake_maintenance.notify_one();
+        }
+    }
+}
+
+impl Core {
+    /// See [`Store::save`].
+    pub async fn save(&self) -> Result<(), WalletError> {
+        self.store.save(|| self.state.lock().record.clone()).await
+    }
+
+    pub fn save_later(&self) {
+        self.store.save_later();
+    }
+
+    /// The key of the channel, pass or account that a slot's note buys.
+    pub fn key_of(&self, slot: KeySlot) -> SecretKey {
+        self.note_key(slot).bind(slot.generation)
+    }
+
+    /// The key that spends a slot's note.
+    pub fn note_key(&self, slot: KeySlot) -> SecretKey {
+        let path = (self.uplink.network().id(), slot);
+        SecretKey::from_seed(self.key.derive("tollgate/wallet/2", &path))
+    }
+
+    /// The channel that a spend opens if this slot's note comes first in it.
+    pub fn channel_id(&self, slot: KeySlot) -> ChannelId {
+        self.key_of(slot).id()
+    }
+
+    pub fn refresh_later(&self) {
+        if !self.account_may_have_changed.swap(true, Relaxed) {
+            self.wake_maintenance.notify_one();
+        }
+    }
+
+    /// The way to the ledger for this account's business.
+    pub fn uplink_of(&self, account: AccountId) -> &Uplink {
+        if account == self.key.id() { &self.account_uplink } else { &self.uplink }
+    }
+
+    pub fn reserve(&self, state: &mut State, slots: Vec<KeySlot>) -> Reservation<'_> {
+        state.busy.extend(&slots);
+        Reservation { core: self, slots }
+    }
+
+    pub fn spent(&self, id: ChannelId, total: ByteCount) {
+        let epoch = self.likely_epoch();
+        let State { record, signed, .. } = &mut *self.state.lock();
+        let more = record.raise(id, total);
+        *signed += more;
+        if let Some(epoch) = epoch {
+            *record.spending.entry(epoch).or_default() += more;
+        }
+        self.save_later();
+    }
+
+    pub fn likely_epoch(&self) -> Option<Epoch> {
+        let latest = self.uplink.latest()?;
+        let now = self.uplink.now()?;
+        let length = self.uplink.network().params().epoch_ms;
+        Some(latest.epoch.plus(now.ms_since(latest.epoch_ends).div_ceil(length)))
+    }
+}

@@ -1,0 +1,318 @@
+//! The wallet's public interface.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::{Notify, OnceCell, Semaphore};
+use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tollgate_protocol::{
+    AccountId, Amount, ByteCount, ChannelId, Discover, Epoch, Network, Purpose, RelayId, SecretKey,
+    Signed, Spend,
+};
+use tollgate_transport::{Funding, ReceiptObserver};
+use tollgate_uplink::Uplink;
+
+use crate::error::WalletError;
+use crate::gift::Gift;
+use crate::record::{self, Balance, ChangeTo, ChannelStage};
+use crate::size::ChannelSize;
+use crate::state::{Core, State};
+use crate::store::Store;
+use crate::{maintenance, spend, withdraw};
+
+/// One key's money. Clones share it, and its background task ends with the last of them.
+#[derive(Clone)]
+pub struct Wallet {
+    core: Arc<Core>,
+    _maintenance: Arc<DropGuard>,
+}
+
+/// One of a wallet's channels, as `/v1/channels` shows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct ChannelRecord {
+    /// Its one-time key.
+    pub id: ChannelId,
+    /// Whom it pays.
+    pub relay: RelayId,
+    /// The most that it can pay for.
+    pub deposit_bytes: ByteCount,
+    /// The highest total signed on it.
+    pub signed_bytes: ByteCount,
+    /// The first epoch in which it is not served.
+    pub expires: Epoch,
+    /// Whether it can still be used.
+    pub open: bool,
+}
+
+impl Wallet {
+    /// Opens the wallet of `key`'s account, with its record in `folder`, which it locks. It waits
+    /// for nothing but the disk. A record that is missing, old or damaged is rebuilt.
+    pub fn open(key: SecretKey, folder: &Path, uplink: Uplink) -> Result<Self, WalletError> {
+        Self::open_with_account_uplink(key, folder, uplink.clone(), uplink)
+    }
+
+    /// The same, sending all that names the account by `account_uplink`, so that whoever carries the rest
+    /// cannot put the two together.
+    pub fn open_with_account_uplink(
+        key: SecretKey,
+        folder: &Path,
+        uplink: Uplink,
+        account_uplink: Uplink,
+    ) -> Result<Self, WalletError> {
+        let (store, record) = Store::open(folder, uplink.network(), key.id())?;
+        let generation = record.cursors.last_key_value().map(|((generation, _), _)| *generation);
+        let core = Arc::new(Core {
+            key,
+            uplink,
+            account_uplink,
+            store,
+            state: Mutex::new(State {
+                record,
+                generation,
+                busy: BTreeSet::new(),
+                expected: BTreeMap::new(),
+                anticipated: None,
+                signed: ByteCount::ZERO,
+                reading: None,
+            }),
+            account_lock: tokio::sync::Mutex::new(()),
+            recovery_lock: tokio::sync::Mutex::new(()),
+            sweep_lock: tokio::sync::Mutex::new(()),
+            withdrawals: Semaphore::new(withdraw::CONCURRENT_WITHDRAWALS),
+            looked_ahead: OnceCell::new(),
+            account_may_have_changed: AtomicBool::new(false),
+            wake_maintenance: Notify::new(),
+            stop: CancellationToken::new(),
+        });
+        tokio::spawn(core.stop.clone().run_until_cancelled_owned(maintenance::run(core.clone())));
+        Ok(Self { _maintenance: Arc::new(core.stop.clone().drop_guard()), core })
+    }
+
+    /// The balance as last saved in a folder, which a running client may be using, with a fresh
+    /// reading of the account.
+    pub fn saved_balance(folder: &Path, account: Amount) -> Result<Balance, WalletError> {
+        let Some(mut record) = Store::read(folder)? else {
+            return Ok(Balance { account, ..Balance::default() });
+        };
+        record.set_account(account);
+        Ok(record.balance())
+    }
+
+    /// Keeps notes in stock for this many channels of one size, so that opening one does not follow
+    /// a withdrawal. A pass costs [`Self::pass_size`].
+    pub fn expect(&self, size: ChannelSize, count: usize) {
+        if self.core.state.lock().expected.insert(size, count) != Some(count) {
+            self.core.wake_maintenance.notify_one();
+        }
+    }
+
+    /// Keeps notes for one more channel of this size for the next few epochs, in place of whatever
+    /// was anticipated before.
+    pub fn anticipate(&self, size: ChannelSize) {
+        const EPOCHS: u32 = 3;
+        let epoch = Duration::from_millis(self.network().params().epoch_ms);
+        self.core.state.lock().anticipated = Some((size, Instant::now() + EPOCHS * epoch));
+        self.core.wake_maintenance.notify_one();
+    }
+
+    /// Opens a channel. If the ledger does not answer, the next call for the same relay and size
+    /// takes up the same spend; failing that, the channel turns up in [`Self::open_to`].
+    pub async fn open_channel(
+        &self,
+        relay: RelayId,
+        size: ChannelSize,
+    ) -> Result<Funding, WalletError> {
+        let size = size.max(self.least_size());
+        for _ in 0..spend::ATTEMPTS {
+            let slot = self.core.spend(size, Purpose::Channel(relay)).await?;
+            let id = self.core.channel_id(slot);
+            // An old backup can repeat an opening whose channel has since been closed.
+            if let Some(funding) = self.funding(id) {
+                return Ok(funding);
+            }
+        }
+        Err(WalletError::Contested)
+    }
+
+    /// Sees through any spend that was begun and is no longer waited for.
+    pub async fn finish_spends(&self) -> Result<(), WalletError> {
+        self.core.conclude_abandoned().await
+    }
+
+    /// The open channels to one relay, oldest first.
+    pub fn open_to(&self, relay: RelayId) -> Vec<Funding> {
+        let mut open = self.channels();
+        open.retain(|channel| channel.open && channel.relay == relay);
+        open.iter().filter_map(|channel| self.funding(channel.id)).collect()
+    }
+
+    /// What it takes to use a channel, while it is open.
+    pub fn funding(&self, id: ChannelId) -> Option<Funding> {
+        let channel = self.core.state.lock().record.channels.get(&id)?.clone();
+        let ChannelStage::Open(proof) = channel.stage else { return None };
+        Some(Funding { key: self.core.key_of(channel.slot), proof: *proof, signed: channel.signed })
+    }
+
+    /// Stops using a channel, and collects its change once it closes: soon if its relay has been
+    /// asked to close it, and otherwise when it expires.
+    pub fn give_back(&self, id: ChannelId, change: ChangeTo) {
+        if let Some(channel) = self.core.state.lock().record.channels.get_mut(&id)
+            && !matches!(channel.stage, ChannelStage::Closed)
+        {
+            channel.stage = ChannelStage::Returning(change);
+        }
+        self.core.save_later();
+        self.core.wake_maintenance.notify_one();
+    }
+
+    /// Buys a pass, and returns the request that shows its relays.
+    pub async fn buy_pass(&self) -> Result<Signed<Discover>, WalletError> {
+        loop {
+            let bought = self.core.state.lock().record.passes.pop_first();
+            if let Some((slot, pass)) = bought {
+                self.core.save_later();
+                let key = self.core.key_of(slot);
+                return Ok(Signed::new(self.network().id(), &key, Discover { pass }));
+            }
+            self.core.spend(self.pass_size(), Purpose::Pass).await?;
+        }
+    }
+
+    /// The smallest channel worth opening, of which the fee takes no more than half.
+    pub fn least_size(&self) -> ChannelSize {
+        ChannelSize::covering(ByteCount(self.network().params().open_fee.0.saturating_mul(2)))
+    }
+
+    /// The notes that a pass takes.
+    pub fn pass_size(&self) -> ChannelSize {
+        ChannelSize::covering(self.network().params().pass_fee.buys())
+    }
+
+    /// Takes a gift: what is [expected](Self::expect) as notes, and the rest into the account.
+    /// Taking the same one again does nothing.
+    pub async fn redeem(&self, gift: Gift) -> Result<(), WalletError> {
+        self.core.redeem(gift).await
+    }
+
+    /// Has the next wallet that is opened in this folder [restore](Self::restore) itself.
+    pub fn restore_later(folder: &Path) -> Result<(), WalletError> {
+        Ok(Store::ask_for_restoring(folder).map_err(Arc::new)?)
+    }
+
+    /// Reads everything back from the ledger, as far as the network's beginning.
+    pub async fn restore(&self) -> Result<Balance, WalletError> {
+        self.core.state.lock().record.require_full_recovery();
+        self.core.catch_up().await?;
+        Ok(self.balance())
+    }
+
+    /// Reads it back only if there is a sign that its record is out of date.
+    pub async fn catch_up(&self) -> Result<(), WalletError> {
+        self.core.catch_up().await
+    }
+
+    /// The balance, after asking the ledger about the account.
+    pub async fn refresh(&self) -> Result<Balance, WalletError> {
+        self.core.read_account(self.account()).await?;
+        Ok(self.balance())
+    }
+
+    /// Has the account read again before long. However often this is called, it costs little.
+    pub fn refresh_later(&self) {
+        self.core.refresh_later();
+    }
+
+    /// Tells the wallet of each total that a tunnel signs, and then tells `next`.
+    pub fn observer(&self, next: Option<ReceiptObserver>) -> ReceiptObserver {
+        let core = Arc::downgrade(&self.core);
+        Arc::new(move |terms, total| {
+            if let Some(core) = core.upgrade() {
+                core.spent(terms.id, total);
+            }
+            if let Some(next) = &next {
+                next(terms, total);
+            }
+        })
+    }
+
+    /// Takes note of a total that was signed earlier, and that a relay has shown.
+    pub fn resume(&self, id: ChannelId, total: ByteCount) {
+        if self.core.state.lock().record.raise(id, total) > ByteCount::ZERO {
+            self.core.save_later();
+        }
+    }
+
+    /// Where the money is, as far as is known.
+    pub fn balance(&self) -> Balance {
+        self.core.state.lock().record.balance()
+    }
+
+    /// Every channel, spent ones too, oldest first.
+    pub fn channels(&self) -> Vec<ChannelRecord> {
+        let state = self.core.state.lock();
+        let mut channels: Vec<_> = state.record.channels.values().collect();
+        channels
+            .sort_by_key(|channel| (channel.terms.expires, channel.terms.deposit, channel.slot));
+        let describe = |channel: &record::Channel| ChannelRecord {
+            id: channel.terms.id,
+            relay: channel.terms.relay,
+            deposit_bytes: channel.terms.deposit,
+            signed_bytes: channel.signed,
+            expires: channel.terms.expires,
+            open: matches!(channel.stage, ChannelStage::Open(_)),
+        };
+        channels.into_iter().map(describe).collect()
+    }
+
+    /// What was signed in each recent epoch.
+    pub fn spending(&self) -> BTreeMap<Epoch, ByteCount> {
+        self.core.state.lock().record.spending.clone()
+    }
+
+    /// What has been signed since the wallet was opened.
+    pub fn signed_since_opening(&self) -> ByteCount {
+        self.core.state.lock().signed
+    }
+
+    /// The epoch that it should be by now, if the ledger has kept its schedule since it last spoke.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.core.likely_epoch()
+    }
+
+    /// Where to send this wallet credit.
+    pub fn account(&self) -> AccountId {
+        self.core.key.id()
+    }
+
+    /// Its way to the ledger.
+    pub fn uplink(&self) -> &Uplink {
+        &self.core.uplink
+    }
+
+    /// The network that it is on.
+    pub fn network(&self) -> &Network {
+        self.core.uplink.network()
+    }
+
+    /// Ends the background task, and leaves the notes in one-time accounts, where they cannot expire.
+    /// For before a long absence: the wallet takes them out again when it is next opened.
+    pub async fn sweep_to_accounts(&self) -> Result<(), WalletError> {
+        self.core.stop.cancel();
+        let some =
+            |state: &State| state.record.notes.keys().take(Spend::MAX_NOTES).copied().collect();
+        while self.core.deposit(some, ChangeTo::Notes).await?.is_some() {}
+        Ok(())
+    }
+
+    /// Ends the background task and saves the newest totals. Without it nothing is lost but time.
+    pub async fn stop(&self) -> Result<(), WalletError> {
+        self.core.stop.cancel();
+        self.core.save().await
+    }
+}
