@@ -18,7 +18,8 @@ use tollgate_uplink::Uplink;
 use tollgate_web::ListenError;
 
 use crate::carry::{
-    self, Admission, Control, Decoy, LedgerProxy, Lookups, Pipes, Rendezvous, Server, Services,
+    self, Admission, Control, Decoy, LedgerProxy, Lookups, Pipes, RendezvousService, Server,
+    Services,
 };
 use crate::overview::Sources;
 use crate::reachability::Host;
@@ -97,8 +98,8 @@ pub fn start_with(
     let config = Arc::new(config);
     let params = uplink.network().params();
     let credit = CreditRule::new(params, config.limit());
-    let book = PendingClaims::new(id, params, unsaved);
-    let sessions = SessionTable::new(Sessions::new(book, credit, archive.channels));
+    let pending = PendingClaims::new(id, params, unsaved);
+    let sessions = SessionTable::new(Sessions::new(pending, credit, archive.channels));
     let earnings = Arc::new(Earnings::new(archive.accounts));
     let status = watch::Sender::<Status>::default();
     let registration = watch::Sender::default();
@@ -323,7 +324,7 @@ fn assemble_server(
         decoy: Decoy::new(key, home),
         control,
         pipes: Arc::new(Pipes::new(dial, status.subscribe(), earnings.carried.clone())),
-        rendezvous: Rendezvous::new(
+        rendezvous: RendezvousService::new(
             config.clone(),
             uplink.clone(),
             ledger.clone(),

@@ -213,7 +213,7 @@ impl Driver<'_> {
         let network = self.control.uplink.network().clone();
         let relay = self.control.key.id();
         let binding = self.peer.binding;
-        let unpaid = self.peer.slot.is_unpaid().then(|| self.peer.visit.clone());
+        let unpaid = self.peer.slot.is_unpaid().then(|| self.peer.cpu.clone());
         let permit = self.control.pairings.clone().acquire_owned().await.ok()?;
         let check = move || {
             let checked = Credentials::check(&offer, &network, relay, binding);

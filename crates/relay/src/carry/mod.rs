@@ -23,6 +23,6 @@ pub(crate) use ledger::LedgerProxy;
 pub use meter::PayingClient;
 pub(crate) use own_network::record_public_address;
 pub(crate) use pipe::Pipes;
-pub(crate) use rendezvous::{Rendezvous, reflect};
+pub(crate) use rendezvous::{RendezvousService, reflect};
 pub(crate) use resume::Tickets;
 pub(crate) use server::{Server, Services};

@@ -68,7 +68,7 @@ pub(crate) async fn reflect(bridge_secret: BridgeSecret, address: SocketAddr) {
 }
 
 /// Serves relays behind NAT, and their callers.
-pub(crate) struct Rendezvous {
+pub(crate) struct RendezvousService {
     config: Arc<Config>,
     uplink: Uplink,
     ledger: Arc<LedgerProxy>,
@@ -76,7 +76,7 @@ pub(crate) struct Rendezvous {
     standbys: StandbyTable,
 }
 
-impl Rendezvous {
+impl RendezvousService {
     pub fn new(
         config: Arc<Config>,
         uplink: Uplink,

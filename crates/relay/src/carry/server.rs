@@ -30,7 +30,7 @@ use tollgate_transport::{Denial, Ending, Transport, tcp, tls};
 use super::admission::Slot;
 use super::meter::Meter;
 use super::resume::Ticket;
-use super::{Admission, Control, Decoy, LedgerProxy, Pipes, Rendezvous, Tickets};
+use super::{Admission, Control, Decoy, LedgerProxy, Pipes, RendezvousService, Tickets};
 use crate::schedule::{Scheduler, queue_bytes};
 use crate::sessions::SessionTable;
 use crate::tasks::Tasks;
@@ -67,7 +67,7 @@ pub(crate) struct Services {
     pub control: Control,
     pub pipes: Arc<Pipes>,
     pub ledger: Arc<LedgerProxy>,
-    pub rendezvous: Rendezvous,
+    pub rendezvous: RendezvousService,
 }
 
 /// The other end of one connection, as its requests see it.
@@ -76,7 +76,7 @@ pub(super) struct Peer {
     pub binding: Binding,
     pub meter: Meter,
     pub slot: Arc<Slot>,
-    pub visit: CpuAccount,
+    pub cpu: CpuAccount,
     /// Rate limits on failed dials, and on ledger requests. They run on [`Self::age`].
     pub dials: Mutex<Bucket>,
     pub requests: Mutex<Bucket>,
@@ -137,13 +137,13 @@ impl Server {
 
     /// Serves a connection in a task of its own.
     pub fn admit(self: &Arc<Self>, socket: impl Socket, address: IpAddr) {
-        let Some(visit) = self.cpu_limit.enter(IpPrefix::of(address)) else { return };
+        let Some(cpu) = self.cpu_limit.enter(IpPrefix::of(address)) else { return };
         let slot = Arc::new(self.admission.enter(address));
         let transport = self.scheduler.monitor(socket);
         let server = self.clone();
         self.tasks.spawn(async move {
-            let served = Box::pin(server.serve(transport, address, slot.clone(), visit.clone()));
-            slot.evicted.run_until_cancelled(visit.run_while(|| slot.is_unpaid(), served)).await
+            let served = Box::pin(server.serve(transport, address, slot.clone(), cpu.clone()));
+            slot.evicted.run_until_cancelled(cpu.run_while(|| slot.is_unpaid(), served)).await
         });
     }
 
@@ -152,7 +152,7 @@ impl Server {
         transport: impl Transport,
         address: IpAddr,
         slot: Arc<Slot>,
-        visit: CpuAccount,
+        cpu: CpuAccount,
     ) -> Option<()> {
         let handshake = Box::pin(self.identity.acceptor().accept(transport));
         let mut stream = Box::new(timeout(HANDSHAKE_TIMEOUT, handshake).await.ok()?.ok()?);
@@ -183,7 +183,7 @@ impl Server {
             address,
             binding,
             slot,
-            visit,
+            cpu,
             dials: Mutex::new(Bucket::full(10.0, 300.0, Duration::ZERO)),
             requests: Mutex::new(Bucket::full(20.0, 200.0, Duration::ZERO)),
             open_dials: Semaphore::new(64),
@@ -240,7 +240,7 @@ impl Server {
         mut respond: SendResponse<Bytes>,
     ) -> Option<BoxFuture<'a, bool>> {
         let Services { decoy, control, pipes, ledger, rendezvous } = &self.services;
-        // Digests are compared, so the time taken says nothing about the knock.
+        // Digests are compared, so the time taken says nothing about the bridge secret.
         let token = request
             .headers()
             .get(header::AUTHORIZATION)

@@ -34,13 +34,13 @@ impl Claimer {
         loop {
             let time = ledger_time(&self.uplink);
             let next_sweep = self.sessions.with(|sessions| {
-                let book = &mut sessions.claims;
+                let pending = &mut sessions.claims;
                 while in_flight.len() < MAX_IN_FLIGHT
-                    && let Some(claims) = book.poll_claims(time)
+                    && let Some(claims) = pending.poll_claims(time)
                 {
                     in_flight.push(self.submit(claims));
                 }
-                book.poll_timeout(time)
+                pending.poll_timeout(time)
             });
             // News of the ledger's clock can come with any answer, so never sleep for long.
             let pause = next_sweep.map_or(u64::MAX, |at| at.ms_since(time.now)).min(250);

@@ -169,7 +169,7 @@ async fn a_relay_that_is_no_exit_forwards_to_a_relay_and_to_nothing_else() {
     let exit = world.relay_with(1, |_| {}).await;
     let (outer, _) = world.user(&first, 15 * MB).await;
     assert_eq!(outer.open(&world.target()).await.unwrap_err(), Denial::NotAnExit.into());
-    // Without its knock, a relay is just a web site whose key the client knows.
+    // Without its bridge secret, a relay is just a web site whose key the client knows.
     let web_site =
         Target::Relay(Contact { bridge_secret: BridgeSecret([0; 16]), ..exit.contact() });
     assert_eq!(outer.open(&web_site).await.unwrap_err(), Denial::Refused.into());
