@@ -34,7 +34,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "ledger", run: ledger::transactions, seeds: world::noise },
     Target { name: "snapshot", run: ledger::snapshot, seeds: ledger::snapshots },
     Target { name: "engine", run: engine::message, seeds: engine::messages },
-    Target { name: "letter", run: validator::letter, seeds: validator::letters },
+    Target { name: "letter", run: validator::message, seeds: validator::messages },
     Target { name: "epoch", run: validator::epoch, seeds: validator::epochs },
     Target { name: "relay", run: relay::visit, seeds: world::noise },
     Target { name: "punch", run: punch::datagram, seeds: punch::datagrams },

@@ -3,30 +3,31 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{Digest, Epoch, ValidatorId, codec};
-use tollgate_validator::wire::{Batch, Letter, Payload, Want};
+use tollgate_validator::wire::{Batch, Fetch, Payload, PeerMessage};
 use tollgate_validator::{Settled, Table};
 
 use crate::ledger;
 use crate::world::{AUTHORITY, network};
 
-pub fn letter(bytes: &[u8]) {
+pub fn message(bytes: &[u8]) {
     drop(Payload::decode(bytes));
-    if let Ok(Letter::Batch { bytes, .. } | Letter::Answer(_, Some(bytes))) = Letter::decode(bytes)
+    if let Ok(PeerMessage::Batch { bytes, .. } | PeerMessage::Answer(_, Some(bytes))) =
+        PeerMessage::decode(bytes)
     {
         drop(Batch::parse(bytes.into()).map(|batch| batch.transactions()));
     }
 }
 
-pub fn letters() -> Vec<Vec<u8>> {
+pub fn messages() -> Vec<Vec<u8>> {
     let transactions: Vec<_> = ledger::sample().sent.iter().step_by(5).map(codec::encode).collect();
     let batch = Batch::new(ValidatorId([1; 32]), 7, &transactions);
     let payload = Payload { drained: Some(Epoch(1)), batches: vec![batch.entry()] }.encode();
-    let letters = [
-        Letter::Batch { eager: true, bytes: batch.bytes.into() },
-        Letter::Held(vec![Digest::ZERO]),
-        Letter::Ask(1, Want::Snapshot { height: 2, chunk: 3 }),
+    let messages = [
+        PeerMessage::Batch { eager: true, bytes: batch.bytes.into() },
+        PeerMessage::Held(vec![Digest::ZERO]),
+        PeerMessage::Ask(1, Fetch::Snapshot { height: 2, chunk: 3 }),
     ];
-    letters.iter().map(Letter::encode).chain([payload]).map(Vec::from).collect()
+    messages.iter().map(PeerMessage::encode).chain([payload]).map(Vec::from).collect()
 }
 
 /// A settled epoch as a peer hands it over, with its checksum made right.

@@ -9,8 +9,8 @@ use tollgate_directory::DirectorySecret;
 use tollgate_engine::{Application, Block, Subject, Watch};
 use tollgate_protocol::{Beacon, Checkpoint, EpochSummary, Statement, ValidatorList};
 
-use crate::Validator;
-use crate::storage::snapshot::Seal;
+use crate::storage::snapshot::SnapshotDigest;
+use crate::validator::Validator;
 use crate::wire::batch::Payload;
 
 /// How long a validator that is a block behind its asker takes to make up its mind.
@@ -19,27 +19,27 @@ const ENDORSE_WITHIN: Duration = Duration::from_secs(2);
 /// The engine needs this before it starts, and the validator needs the engine. Until the validator
 /// exists, and after it is gone, it proposes nothing and abstains.
 #[derive(Default)]
-pub struct Deputy(Watch<Weak<Validator>>);
+pub struct EngineAdapter(Watch<Weak<Validator>>);
 
-impl Deputy {
-    pub fn stand_for(&self, validator: &Arc<Validator>) {
+impl EngineAdapter {
+    pub fn attach(&self, validator: &Arc<Validator>) {
         self.0.set(Arc::downgrade(validator));
     }
 }
 
 #[async_trait]
-impl Application for Deputy {
+impl Application for EngineAdapter {
     fn propose(&self, ancestors: &[Block]) -> Bytes {
         let Some(validator) = self.0.read(Weak::upgrade) else { return Bytes::new() };
-        let Validator { context, spread, intake, .. } = &*validator;
+        let Validator { context, mempool, admission, .. } = &*validator;
         let max_liars = context.committee().max_faults();
-        let drained = intake.backlog(|backlog| backlog.drained(max_liars, context.now()));
-        Payload { drained, batches: spread.select(ancestors) }.encode()
+        let drained = admission.backlog(|backlog| backlog.drained(max_liars, context.now()));
+        Payload { drained, batches: mempool.select(ancestors) }.encode()
     }
 
     async fn verify(&self, block: &Block) -> bool {
         let Some(payload) = Payload::decode(&block.payload) else { return false };
-        self.0.find(Weak::upgrade).await.spread.secure(block, &payload).await
+        self.0.find(Weak::upgrade).await.mempool.secure(block, &payload).await
     }
 
     async fn endorse(&self, subject: &Subject, evidence: &[u8]) -> bool {
@@ -77,7 +77,7 @@ impl Application for Deputy {
             Checkpoint::DOMAIN,
             EpochSummary::DOMAIN,
             Beacon::DOMAIN,
-            Seal::DOMAIN,
+            SnapshotDigest::DOMAIN,
             ValidatorList::DOMAIN,
         ]
         .contains(&domain.as_str())

@@ -16,9 +16,12 @@ use tollgate_platform::files::{self, FileError, FolderLock};
 use tollgate_protocol::Network;
 use tollgate_web::ListenError;
 
+use crate::admission::rate_limits::RateLimits;
 use crate::api::server;
-use crate::validator::{newest_sound, resume_from};
-use crate::{Allowance, Disk, ExportError, Folder, Handover, Origin, Setup, Validator, restart};
+use crate::assembly::{Setup, newest_sound, resume_from};
+use crate::execution::restart::{self, ExportError, Handover, InitialState};
+use crate::storage::disk::{Disk, Folder};
+use crate::validator::Validator;
 
 /// The engine's part of the data folder.
 const ENGINE: &str = "engine";
@@ -44,8 +47,8 @@ pub struct Config {
     /// How many threads may check signatures at once. By default, one for each core.
     pub workers: Option<NonZeroUsize>,
     /// How much one line may ask for free.
-    #[serde(default)]
-    pub allowance: Allowance,
+    #[serde(default, alias = "allowance")]
+    pub rate_limits: RateLimits,
     /// The pace of the log.
     #[serde(default)]
     pub timing: Timing,
@@ -105,7 +108,7 @@ impl Config {
             api,
             genesis_snapshot: None,
             workers: None,
-            allowance: Allowance::default(),
+            rate_limits: RateLimits::default(),
             timing: Timing::default(),
         }
     }
@@ -118,7 +121,7 @@ impl Config {
         Ok(config)
     }
 
-    fn genesis(&self, network: &Network) -> Result<Origin, StartError> {
+    fn genesis(&self, network: &Network) -> Result<InitialState, StartError> {
         if network.genesis().snapshot.is_none() {
             return Ok(Ledger::new(network).into());
         }
@@ -127,7 +130,7 @@ impl Config {
         if network.genesis().predecessors.is_empty() {
             return Ok(Ledger::inherit(network, file)?.into());
         }
-        Ok(Origin::inherit(network, file)?)
+        Ok(InitialState::inherit(network, file)?)
     }
 
     fn founding(&self) -> Result<Founding, StartError> {
@@ -178,7 +181,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         host: host.clone(),
         disk: Arc::new(disk),
         workers: workers.map_or(1, NonZeroUsize::get),
-        allowance: config.allowance,
+        rate_limits: config.rate_limits,
     };
     let launch = |application, resume| {
         let network = network.clone();
@@ -203,8 +206,8 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         listener,
         tls,
         routes,
-        config.allowance,
-        validator.context.clone(),
+        config.rate_limits,
+        validator.clone(),
     ));
     Ok(Handle { validator, api, host, _folder: folder })
 }

@@ -7,13 +7,11 @@ use tokio::sync::{RwLock, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tollgate_engine::{Committee, Engine, Host, Watch};
 use tollgate_ledger::Ledger;
-use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Checkpoint, Network, ValidatorId, ValidatorList};
 
-use crate::Disk;
-use crate::admission::charges::{Charges, Origin, Payment, Pool};
 use crate::metrics::Metrics;
-use crate::wire::message::Letter;
+use crate::storage::disk::Disk;
+use crate::wire::message::PeerMessage;
 
 pub struct Context {
     pub network: Network,
@@ -26,7 +24,6 @@ pub struct Context {
     pub progress: Watch<Progress>,
     /// A permit for each thread that may check signatures.
     pub workers: Semaphore,
-    pub charges: Charges,
     pub metrics: Metrics,
     pub stop: CancellationToken,
 }
@@ -52,13 +49,6 @@ impl Context {
         self.host.spawn(Box::pin(async move {
             stop.run_until_cancelled(task).await;
         }));
-    }
-
-    /// Takes payment for a request, or says what work would do.
-    pub fn charge(&self, pool: Pool, from: Origin, cost_us: u64) -> Result<Payment, RpcError> {
-        let payment = self.charges.collect(pool, from, cost_us, self.now())?;
-        self.metrics.paid_requests.inc_by((payment == Payment::Work).into());
-        Ok(payment)
     }
 
     pub fn now(&self) -> Duration {
@@ -105,7 +95,7 @@ impl Context {
         peers
     }
 
-    pub fn send(&self, to: &[ValidatorId], letter: &Letter) {
-        self.engine.send(to, letter.encode());
+    pub fn send(&self, to: &[ValidatorId], message: &PeerMessage) {
+        self.engine.send(to, message.encode());
     }
 }

@@ -23,22 +23,23 @@
 mod admission;
 mod api;
 mod application;
+mod assembly;
 mod config;
 mod context;
 mod execution;
 mod inbox;
 mod mempool;
 mod metrics;
-mod restart;
 mod signing;
 mod storage;
 mod sync;
 mod validator;
 pub mod wire;
 
-pub use admission::rate_limits::Allowance;
+pub use admission::rate_limits::RateLimits;
+pub use assembly::Setup;
 pub use config::{Config, Handle, Hooks, StartError, Wrapper, export, start};
-pub use restart::{ExportError, Handover, Origin};
+pub use execution::restart::{ExportError, Handover, InitialState};
 pub use storage::disk::{Disk, Folder, MemoryDisk};
 pub use storage::epoch::{Settled, Table};
-pub use validator::{Setup, Status, Validator};
+pub use validator::{Status, Validator};

@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use axum::routing::get;
 use axum::{Json, Router};
 use tollgate_platform::files;
-use tollgate_validator::{Allowance, Config, Hooks};
+use tollgate_validator::{Config, Hooks, RateLimits};
 
 use super::wan::Wan;
 use super::{Lies, Paths, Rig};
@@ -45,10 +45,10 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
         data: Disk::data_under(&home(folder, place)),
         genesis_snapshot: Some(folder.join(Rig::GENESIS)),
         // Forty thousand addresses are played by a few, so only the limit on them all is kept.
-        allowance: Allowance {
-            work_us_per_s: Allowance::default().all_work_us_per_s,
+        rate_limits: RateLimits {
+            work_us_per_s: RateLimits::default().all_work_us_per_s,
             port_us_per_s: NonZeroU32::MAX,
-            ..Allowance::default()
+            ..RateLimits::default()
         },
         ..Config::new(folder, listen(&endpoint.peers)?, listen(&endpoint.api)?)
     };

@@ -82,8 +82,8 @@ fn a_newcomer_who_reaches_only_relays_gets_in_when_a_flood_has_left_nothing_free
     for validator in net.all("validator") {
         let path = Path::new(validator.command.last().unwrap());
         let mut config: tollgate_validator::Config = tollgate_config::load(path).unwrap();
-        config.allowance.work_us_per_s = NonZeroU32::MIN;
-        config.allowance.all_work_us_per_s = NonZeroU32::MIN;
+        config.rate_limits.work_us_per_s = NonZeroU32::MIN;
+        config.rate_limits.all_work_us_per_s = NonZeroU32::MIN;
         tollgate_config::save(path, &config).unwrap();
         net.stop(&validator, Signal::TERM);
         net.restart(&validator);

@@ -4,10 +4,10 @@ use tollgate_protocol::{
     Body, Checked, Digest, Network, Refusal, Transaction, ValidatorId, Verified,
 };
 
-use crate::admission::queue::{self, Sender, Waiting};
+use crate::admission::queue::{Sender, Waiting};
 use crate::wire::batch::Batch;
 
-pub struct Sealed {
+pub struct SealedBatch {
     pub batch: Batch,
     /// The batch's transactions.
     pub admitted: Vec<Verified<Checked>>,
@@ -30,14 +30,14 @@ pub fn seal(
     origin: ValidatorId,
     height: u64,
     taken: Vec<Waiting>,
-    wary: bool,
-) -> Sealed {
+    strict: bool,
+) -> SealedBatch {
     let mut offences = Vec::new();
     let mut candidates = Vec::new();
     let mut transactions = Vec::new();
     for waiting in taken {
         let transaction = borsh::from_slice(&waiting.encoded).expect("it was encoded here");
-        if wary && waiting.unproven && !is_authentic(network, &transaction) {
+        if strict && waiting.unproven && !is_authentic(network, &transaction) {
             let refusal = Some(Refusal::BadSignature);
             offences.push(Offence { digest: waiting.digest, culprit: None, refusal });
         } else {
@@ -50,24 +50,14 @@ pub fn seal(
     for (checked, waiting) in
         Transaction::check_all(network, transactions).into_iter().zip(candidates)
     {
-        let offence = judge(&checked, &waiting, wary);
+        let offence = judge(&checked, &waiting, strict);
         if offence.as_ref().is_none_or(|offence| offence.refusal.is_none()) {
             kept.push(waiting.encoded);
             admitted.push(checked);
         }
         offences.extend(offence);
     }
-    Sealed { batch: Batch::new(origin, height, &kept), admitted, offences }
-}
-
-/// Checks another validator's batch. It is sound if [`seal`] could have made it: it is no more work
-/// than a lane gives at once, and has no transaction that would have been refused.
-pub fn open(network: &Network, batch: &Batch) -> Option<Vec<Verified<Checked>>> {
-    let transactions = batch.transactions();
-    let before_last: u64 = transactions.iter().rev().skip(1).map(queue::cost_us).sum();
-    let checked = (before_last < queue::BATCH_COST_US)
-        .then(|| Transaction::check_all(network, transactions))?;
-    checked.iter().all(|checked| checked.body.is_ok()).then_some(checked)
+    SealedBatch { batch: Batch::new(origin, height, &kept), admitted, offences }
 }
 
 /// Whether claims or reports were signed by the key that they name.
@@ -79,12 +69,12 @@ pub fn is_authentic(network: &Network, transaction: &Transaction) -> bool {
     }
 }
 
-fn judge(checked: &Checked, waiting: &Waiting, wary: bool) -> Option<Offence> {
+fn judge(checked: &Checked, waiting: &Waiting, strict: bool) -> Option<Offence> {
     let digest = checked.digest;
     let sender = Some(waiting.sender);
     match &checked.body {
         Err(refusal) => {
-            let culprit = sender.filter(|_| wary || !waiting.unproven);
+            let culprit = sender.filter(|_| strict || !waiting.unproven);
             Some(Offence { digest, culprit, refusal: Some(*refusal) })
         }
         Ok(Body::Claims { receipts, close, .. }) if receipts.iter().any(Option::is_none) => {
@@ -105,6 +95,7 @@ mod tests {
     use tollgate_protocol::{ByteCount, Claims, NetworkId, Receipt, SecretKey, Signed, codec};
 
     use super::*;
+    use crate::mempool::validity::check;
 
     #[test]
     fn a_relay_is_blamed_for_forgeries_that_it_signed_and_not_for_those_in_its_name() {
@@ -119,7 +110,7 @@ mod tests {
             let it = Transaction::Claims(Signed::new(signed_for, &relay, claims));
             Waiting { unproven: true, ..Waiting::new(&it, codec::encode(&it), it.digest(), sender) }
         };
-        for wary in [false, true] {
+        for strict in [false, true] {
             let taken = vec![
                 waiting(NetworkId([0; 32]), vec![good]),
                 waiting(network.id(), vec![forged]),
@@ -127,10 +118,10 @@ mod tests {
                 waiting(network.id(), vec![good]),
             ];
             let passing = [taken[2].digest, taken[3].digest];
-            let Sealed { batch, offences, .. } =
-                seal(network, ValidatorId([0; 32]), 0, taken, wary);
+            let SealedBatch { batch, offences, .. } =
+                seal(network, ValidatorId([0; 32]), 0, taken, strict);
             assert_eq!(batch.contents(), passing);
-            assert_eq!(open(network, &batch).unwrap().len(), 2);
+            assert_eq!(check(network, &batch).unwrap().len(), 2);
             let verdicts: Vec<_> =
                 offences.iter().map(|it| (it.culprit, it.refusal.is_some())).collect();
             assert_eq!(verdicts, [(None, true), (Some(sender), true), (Some(sender), false)]);
@@ -138,7 +129,7 @@ mod tests {
 
         let made_of =
             |it: Waiting, count| Batch::new(ValidatorId([0; 32]), 0, &vec![it.encoded; count]);
-        assert!(open(network, &made_of(waiting(NetworkId([0; 32]), vec![good]), 1)).is_none());
-        assert!(open(network, &made_of(waiting(network.id(), vec![good; 1024]), 4)).is_none());
+        assert!(check(network, &made_of(waiting(NetworkId([0; 32]), vec![good]), 1)).is_none());
+        assert!(check(network, &made_of(waiting(network.id(), vec![good; 1024]), 4)).is_none());
     }
 }

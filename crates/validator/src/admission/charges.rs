@@ -4,7 +4,7 @@
 //!    they have run, what their fees did not cover comes out of an allowance that is proportional to
 //!    the stake. Every validator sees them run, so there is one allowance, not one at each.
 //! 2. **A fee.** A transaction that should pay one is charged to its address's allowance for
-//!    [`Pool::Payments`], and the fee pays that back. So only failed payments use it up.
+//!    [`Category::Payments`], and the fee pays that back. So only failed payments use it up.
 //! 3. **A free allowance**, for each address, out of a larger one for its IP prefix, out of a bounded
 //!    total, and then a small reserve.
 //! 4. **Proof of work.** So nobody is shut out, whoever shares their address.
@@ -22,8 +22,8 @@ use tollgate_protocol::{
     Role, RoutedPrefix, Timestamp, Transaction, Verified,
 };
 
-use crate::Allowance;
 use crate::admission::proof_of_work::Challenges;
+use crate::admission::rate_limits::RateLimits;
 
 /// The credit that pays for a microsecond: about 1 GB for a second of one core. At the usual fees, an
 /// opening fee pays for a spend of four notes, and a receipt for itself if it raises a total by 360 kB.
@@ -44,7 +44,7 @@ const RESTORE_BURST: Duration = Duration::from_secs(600);
 
 /// Each has an allowance of its own, so that a flood of one kind takes nothing from the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Pool {
+pub enum Category {
     /// Channels, passes, transfers and bonds, which pay or lock up credit if they succeed.
     Payments,
     /// Reads, withdrawals, deposits, and whatever else has no fee.
@@ -57,7 +57,7 @@ pub enum Pool {
 
 /// Where a request came from, and the work that came with it.
 #[derive(Clone, Copy, Debug)]
-pub struct Origin {
+pub struct Requester {
     pub address: IpPrefix,
     pub proof: Option<ProofOfWork>,
 }
@@ -67,7 +67,7 @@ pub struct Origin {
 pub enum Payment {
     /// From this address's allowance in this pool.
     Allowance {
-        pool: Pool,
+        category: Category,
         address: IpPrefix,
         cost_us: u64,
     },
@@ -77,8 +77,8 @@ pub enum Payment {
 
 pub struct Charges {
     pub challenges: Challenges,
-    /// One for each [`Pool`].
-    pools: [Allowances; 4],
+    /// One for each [`Category`].
+    categories: [Allowances; 4],
     /// For addresses that have used up their own allowance. Any flood soon empties it.
     reserve: Mutex<Bucket>,
     /// In microseconds for each relay's stake. It runs on the ledger's time, so replaying the log
@@ -118,7 +118,7 @@ impl Allowances {
     }
 }
 
-impl Pool {
+impl Category {
     pub fn of(transaction: &Transaction) -> Self {
         let pays = match transaction {
             Transaction::Spend(spend) => !matches!(spend.purpose, Purpose::Deposit(_)),
@@ -132,7 +132,7 @@ impl Pool {
 }
 
 impl Charges {
-    pub fn new(allowance: Allowance, params: &Params, secret: [u8; 32]) -> Self {
+    pub fn new(allowance: RateLimits, params: &Params, secret: [u8; 32]) -> Self {
         let total = allowance.all_work_us_per_s.get();
         let reserve = f64::from(total) * RESERVE_SHARE;
         let reserve = Bucket::full(reserve, reserve * RESERVE_BURST.as_secs_f64(), Duration::ZERO);
@@ -140,7 +140,7 @@ impl Charges {
         let two_epochs = 2 * Duration::from_millis(params.epoch_ms);
         Self {
             challenges: Challenges::new(secret),
-            pools: [BURST, BURST, BURST, RESTORE_BURST]
+            categories: [BURST, BURST, BURST, RESTORE_BURST]
                 .map(|burst| Allowances::new(allowance.work_us_per_s.get(), total, burst)),
             reserve: Mutex::new(reserve),
             bonded: Limit::with_burst(bonded_us_per_s, u32::MAX, two_epochs),
@@ -150,8 +150,8 @@ impl Charges {
     /// Takes payment for a request, or says what work would do.
     pub fn collect(
         &self,
-        pool: Pool,
-        from: Origin,
+        category: Category,
+        from: Requester,
         cost_us: u64,
         now: Duration,
     ) -> Result<Payment, RpcError> {
@@ -159,9 +159,9 @@ impl Charges {
         if from.proof.is_some_and(|proof| self.challenges.redeem(proof, hashes, now)) {
             return Ok(Payment::Work);
         }
-        if self.pools[pool as usize].is_open(from.address, now) {
-            self.charge(pool, from.address, cost_us, now);
-            return Ok(Payment::Allowance { pool, address: from.address, cost_us });
+        if self.categories[category as usize].is_open(from.address, now) {
+            self.charge(category, from.address, cost_us, now);
+            return Ok(Payment::Allowance { category, address: from.address, cost_us });
         }
         let mut reserve = self.reserve.lock();
         if !reserve.is_open(now) {
@@ -172,14 +172,14 @@ impl Charges {
     }
 
     /// Charges an allowance, for a cost that may have become known only later.
-    pub fn charge(&self, pool: Pool, address: IpPrefix, cost_us: u64, now: Duration) {
-        self.pools[pool as usize].charge(address, cost_us, now);
+    pub fn charge(&self, category: Category, address: IpPrefix, cost_us: u64, now: Duration) {
+        self.categories[category as usize].charge(address, cost_us, now);
     }
 
     /// Gives back as much of an allowance as a transaction turned out to pay for.
     pub fn refund(&self, payment: Payment, paid: Amount) {
-        if let Payment::Allowance { pool, address, cost_us } = payment {
-            self.pools[pool as usize].refund(address, cost_us.min(paid.0 / CREDIT_PER_US));
+        if let Payment::Allowance { category, address, cost_us } = payment {
+            self.categories[category as usize].refund(address, cost_us.min(paid.0 / CREDIT_PER_US));
         }
     }
 
@@ -228,11 +228,11 @@ mod tests {
     const MINUTE: Duration = Duration::from_secs(60);
 
     fn charges() -> Charges {
-        Charges::new(Allowance::default(), &Params::for_epoch_ms(600_000), [0; 32])
+        Charges::new(RateLimits::default(), &Params::for_epoch_ms(600_000), [0; 32])
     }
 
-    fn origin(number: u32) -> Origin {
-        Origin {
+    fn origin(number: u32) -> Requester {
+        Requester {
             address: IpPrefix::of(std::net::Ipv4Addr::from_bits(number << 8).into()),
             proof: None,
         }
@@ -242,23 +242,23 @@ mod tests {
     fn free_us_per_s(charges: &Charges, addresses: u32) -> u32 {
         let is_free = |request: &u32| {
             let now = MINUTE * *request / 600_000;
-            charges.collect(Pool::Feeless, origin(request % addresses), 1_000, now).is_ok()
+            charges.collect(Category::Feeless, origin(request % addresses), 1_000, now).is_ok()
         };
         (0..600_000).filter(is_free).count() as u32 * 1_000 / 60
     }
 
     #[test]
     fn a_flood_gets_a_bounded_amount_and_takes_nothing_from_other_addresses_or_pools() {
-        let total = Allowance::default().all_work_us_per_s.get();
-        let is_open = |charges: &Charges, pool, from| {
-            (0..100).all(|_| charges.collect(pool, origin(from), 200, MINUTE).is_ok())
+        let total = RateLimits::default().all_work_us_per_s.get();
+        let is_open = |charges: &Charges, category, from| {
+            (0..100).all(|_| charges.collect(category, origin(from), 200, MINUTE).is_ok())
         };
         let [few, many] = [charges(), charges()];
         assert!(free_us_per_s(&few, 4) < total / 10);
-        assert!(is_open(&few, Pool::Feeless, 4));
+        assert!(is_open(&few, Category::Feeless, 4));
         let crowd = free_us_per_s(&many, 200_000);
         assert!((total..total * 6 / 5).contains(&crowd), "{crowd}");
-        assert!(is_open(&many, Pool::Payments, 0));
+        assert!(is_open(&many, Category::Payments, 0));
     }
 
     #[test]
@@ -267,11 +267,13 @@ mod tests {
         let is_free = |request: &u16| {
             let address = IpPrefix::of([0x2001, 0xdb8, 1, request << 8, 0, 0, 0, 1].into());
             let now = MINUTE * u32::from(*request) / 60_000;
-            charges.collect(Pool::Feeless, Origin { address, proof: None }, 1_000, now).is_ok()
+            charges
+                .collect(Category::Feeless, Requester { address, proof: None }, 1_000, now)
+                .is_ok()
         };
         let free_ms_per_s = (0..60_000).filter(is_free).count() / 60;
         assert!((90..=110).contains(&free_ms_per_s), "{free_ms_per_s}");
-        assert!(charges.collect(Pool::Feeless, origin(0), 1_000, MINUTE).is_ok());
+        assert!(charges.collect(Category::Feeless, origin(0), 1_000, MINUTE).is_ok());
     }
 
     #[test]
@@ -279,7 +281,7 @@ mod tests {
         let charges = charges();
         let admitted = |paid| {
             let pay = |_: &u32| {
-                let payment = charges.collect(Pool::Payments, origin(0), 1_000, MINUTE);
+                let payment = charges.collect(Category::Payments, origin(0), 1_000, MINUTE);
                 payment.map(|payment| charges.refund(payment, paid)).is_ok()
             };
             (0..10_000).filter(pay).count()

@@ -7,6 +7,7 @@ pub mod fair_queue;
 pub mod precheck;
 pub mod proof_of_work;
 pub mod queue;
+pub mod quota;
 pub mod rate_limits;
 pub mod read_barrier;
 pub mod service;

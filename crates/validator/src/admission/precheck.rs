@@ -7,7 +7,7 @@ use tollgate_ledger::Ledger;
 use tollgate_protocol::{AccountId, AccountState, Action, Amount, Refusal, Transaction};
 
 /// Why a transaction from a sender with no stake in its role should stay out of the log.
-pub fn screen(ledger: &Ledger, transaction: &Transaction) -> Result<(), Refusal> {
+pub fn precheck(ledger: &Ledger, transaction: &Transaction) -> Result<(), Refusal> {
     match transaction {
         Transaction::Claims(claims) => {
             let claims = claims.unverified();

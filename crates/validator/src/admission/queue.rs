@@ -6,14 +6,13 @@
 
 use std::time::Duration;
 
-use tollgate_protocol::{Action, Digest, IpPrefix, PublicKey, Query, Transaction};
+use tollgate_protocol::{Digest, IpPrefix, PublicKey, Transaction};
 
 use crate::admission::backlog::Ticket;
 use crate::admission::fair_queue::FairQueue;
+use crate::mempool::validity::{BATCH_COST_US, cost_us};
 use crate::wire::batch::Batch;
 
-/// A batch of this cost takes about as long to check as a full one of receipts.
-pub const BATCH_COST_US: u64 = 18_000;
 /// The least time between batches that are not full. Each costs every validator a sync.
 const LINGER: Duration = Duration::from_millis(20);
 /// The memory that a waiting transaction takes besides its own bytes, its request's included.
@@ -28,7 +27,7 @@ pub enum Class {
     /// Reads, which nobody pays for.
     Reads,
     /// Senders that lately forged a signature.
-    Suspect,
+    Penalised,
 }
 
 /// Whose turn a transaction takes.
@@ -38,7 +37,7 @@ pub enum Sender {
     Staked(PublicKey),
     /// Many people share a line, or a relay that forwards for them. Counting each kind of
     /// transaction apart keeps one's flood of claims from holding up another's new channel.
-    Stranger(IpPrefix, Kind),
+    Unauthenticated(IpPrefix, Kind),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,21 +62,21 @@ pub struct Waiting {
     pub was_parked: bool,
 }
 
-pub struct Lane {
+pub struct Queue {
     queue: FairQueue<Sender, Waiting>,
     cost_us: u64,
     next_partial: Duration,
 }
 
 impl Class {
-    pub const ALL: [Self; 4] = [Self::Staked, Self::Open, Self::Reads, Self::Suspect];
+    pub const ALL: [Self; 4] = [Self::Staked, Self::Open, Self::Reads, Self::Penalised];
 
     /// How many of so many threads may work for it at once.
     pub fn threads(self, workers: usize) -> usize {
         match self {
             Self::Staked => workers.clamp(1, 8),
             Self::Open => (workers / 4).clamp(1, 4),
-            Self::Reads | Self::Suspect => 1,
+            Self::Reads | Self::Penalised => 1,
         }
     }
 
@@ -86,7 +85,7 @@ impl Class {
         match self {
             Self::Staked | Self::Open => Duration::ZERO,
             Self::Reads => LINGER,
-            Self::Suspect => LINGER.max(4 * worked),
+            Self::Penalised => LINGER.max(4 * worked),
         }
     }
 
@@ -95,7 +94,7 @@ impl Class {
             // Every channel's last receipt at once, for two million channels.
             Self::Staked => 320 << 20,
             Self::Open => 64 << 20,
-            Self::Reads | Self::Suspect => 16 << 20,
+            Self::Reads | Self::Penalised => 16 << 20,
         }
     }
 }
@@ -124,7 +123,7 @@ impl Waiting {
     }
 }
 
-impl Lane {
+impl Queue {
     pub fn new(class: Class) -> Self {
         let queue = FairQueue::new(class.capacity_bytes());
         Self { queue, cost_us: 0, next_partial: Duration::ZERO }
@@ -174,37 +173,4 @@ impl Lane {
         }
         taken
     }
-}
-
-/// Roughly the microseconds that a transaction costs each validator. It bounds a batch, so all
-/// validators must reckon it alike. That is why it is not [`Transaction::cost_us`], which prices
-/// what the one validator that takes a transaction in has to do: its request, its proof, and the
-/// signing of its notes. Counting those here would shrink batches of small reads and withdrawals
-/// four to seven times, and each batch costs every validator a sync.
-pub fn cost_us(transaction: &Transaction) -> u64 {
-    const SIGNATURE: usize = 7;
-    const NOTE: usize = 200;
-    const ITEM: usize = 4;
-    /// A few reads of the register.
-    const MARK: usize = 30;
-    const PAIRING: usize = 1200;
-    let cost = match transaction {
-        Transaction::Claims(claims) => {
-            SIGNATURE * claims.unverified().receipts.len() + claims.unverified().close.len()
-        }
-        Transaction::Spend(spend) => NOTE * spend.notes.len(),
-        Transaction::Account(order) => match &order.unverified().action {
-            Action::Withdraw(notes) => MARK * notes.len(),
-            _ => 0,
-        },
-        Transaction::Reports(reports) => {
-            let reports = reports.unverified();
-            ITEM * reports.reports.len() + 3 * SIGNATURE * reports.channels.len()
-        }
-        Transaction::Beacon(_) => PAIRING,
-        Transaction::Query { query: Query::Accounts(ids), .. } => ITEM * ids.len(),
-        Transaction::Query { query: Query::Channels(ids), .. } => ITEM * ids.len(),
-        Transaction::Query { query: Query::Notes(ids), .. } => MARK * ids.len(),
-    };
-    (2 * SIGNATURE + cost) as u64
 }

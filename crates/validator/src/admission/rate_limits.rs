@@ -1,14 +1,18 @@
-//! How much a validator does for nothing. It is the `[allowance]` table of its configuration.
+//! How much a validator does for nothing. It is the `[rate_limits]` table of its configuration.
 
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
+use tollgate_limit::rate::Limit;
+use tollgate_protocol::{IpPrefix, Transaction};
+
+use crate::admission::quota::Quota;
 
 /// How much one line may ask for without paying. Of rows and lookups, all lines together get
 /// three times as much.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Allowance {
+pub struct RateLimits {
     /// Rows of whole tables, of about 100 bytes each.
     pub rows_per_s: NonZeroU32,
     /// Requests to the directory, each of which costs a signature check or a pairing.
@@ -24,7 +28,7 @@ pub struct Allowance {
     pub all_port_us_per_s: NonZeroU32,
 }
 
-impl Default for Allowance {
+impl Default for RateLimits {
     /// Generous, since a relay or a carrier's NAT speaks for many.
     fn default() -> Self {
         let rate = |per_s| NonZeroU32::new(per_s).expect("the defaults are not zero");
@@ -39,6 +43,28 @@ impl Default for Allowance {
             port_us_per_s: rate(100_000),
             // Driftway's requests, and a pairing for each user in each epoch, among four validators.
             all_port_us_per_s: rate(2_000_000),
+        }
+    }
+}
+
+/// A few seconds' work.
+const WAITING_NOTES: usize = 16 * Transaction::MAX_ITEMS;
+
+/// The limits on requests that do not go through the log.
+pub struct ReadLimits {
+    pub rows: Limit<IpPrefix>,
+    pub lookups: Limit<IpPrefix>,
+    /// Notes that wait for the mint, which will sign a paid one as often as it is asked.
+    pub notes: Quota,
+}
+
+impl ReadLimits {
+    pub fn new(rate_limits: RateLimits) -> Self {
+        let limit = |each: NonZeroU32| Limit::new(each.get(), each.get().saturating_mul(3));
+        Self {
+            rows: limit(rate_limits.rows_per_s),
+            lookups: limit(rate_limits.lookups_per_s),
+            notes: Quota::new(WAITING_NOTES),
         }
     }
 }

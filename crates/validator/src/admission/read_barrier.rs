@@ -12,20 +12,20 @@ use tokio::sync::Mutex;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Query, Transaction};
 
-use crate::admission::service::Intake;
+use crate::admission::service::Admission;
 use crate::context::Context;
 
-pub struct Barrier {
+pub struct ReadBarrier {
     context: Arc<Context>,
-    intake: Arc<Intake>,
+    admission: Arc<Admission>,
     sent: AtomicU64,
     /// The number of the last query that came back.
     returned: Mutex<u64>,
 }
 
-impl Barrier {
-    pub fn new(context: Arc<Context>, intake: Arc<Intake>) -> Self {
-        Self { context, intake, sent: AtomicU64::new(0), returned: Mutex::new(0) }
+impl ReadBarrier {
+    pub fn new(context: Arc<Context>, admission: Arc<Admission>) -> Self {
+        Self { context, admission, sent: AtomicU64::new(0), returned: Mutex::new(0) }
     }
 
     pub async fn pass(&self) -> Result<(), RpcError> {
@@ -35,7 +35,7 @@ impl Barrier {
             let number = self.sent.fetch_add(1, SeqCst) + 1;
             let query = Query::Accounts(Vec::new());
             let nonce = self.context.random();
-            self.intake.submit_own(Transaction::Query { nonce, query }).await?;
+            self.admission.submit_own(Transaction::Query { nonce, query }).await?;
             *returned = number;
         }
         Ok(())

@@ -17,26 +17,25 @@ use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{Amount, Digest, Proof, PublicKey, Refusal, Role, Transaction, codec};
 
 use crate::admission::backlog::{Backlog, Ticket};
-use crate::admission::batcher::{self, Offence, Sealed};
-use crate::admission::charges::{Origin, Payment, Pool};
-use crate::admission::precheck::screen;
-use crate::admission::queue::{Class, Kind, Lane, Sender, Waiting};
+use crate::admission::batcher::{self, Offence, SealedBatch};
+use crate::admission::charges::{Category, Charges, Payment, Requester};
+use crate::admission::precheck::precheck;
+use crate::admission::queue::{Class, Kind, Queue, Sender, Waiting};
 use crate::context::Context;
-use crate::mempool::dissemination::Spread;
-use crate::signing::checkpoints::{Answer, Certifier};
+use crate::mempool::dissemination::Mempool;
+use crate::signing::checkpoints::{Answer, Certifier, Reply};
 
 /// How long a forger stays in the slow lane after its last forgery.
-const SUSPICION: Duration = Duration::from_secs(60);
-const WARINESS: Duration = Duration::from_secs(3600);
-const MAX_SUSPECTS: usize = 1 << 16;
+const PENALTY: Duration = Duration::from_secs(60);
+const STRICT_FOR: Duration = Duration::from_secs(3600);
+const MAX_PENALISED: usize = 1 << 16;
 
-/// Where a transaction's answer goes. Dropping it tells its senders to try again.
-pub type Reply = oneshot::Sender<Result<Answer, Refusal>>;
 type Awaited = Shared<oneshot::Receiver<Result<Answer, Refusal>>>;
 
-pub struct Intake {
+pub struct Admission {
+    pub charges: Arc<Charges>,
     context: Arc<Context>,
-    spread: Arc<Spread>,
+    mempool: Arc<Mempool>,
     certifier: Arc<Certifier>,
     state: Mutex<State>,
     /// One for each of [`Class::ALL`].
@@ -44,21 +43,21 @@ pub struct Intake {
 }
 
 struct State {
-    lanes: [Lane; 4],
+    queues: [Queue; 4],
     /// Everything that is queued, being checked, or in a batch of this validator's.
     open: BTreeMap<Digest, Open>,
     /// Those that a peer's batch holds too. A slow answer makes senders ask a second validator, so
     /// without this the log would carry everything twice just when it is busiest.
     parked: Vec<(Class, Waiting)>,
     /// Until when.
-    suspects: BTreeMap<Sender, Duration>,
+    penalised: BTreeMap<Sender, Duration>,
     /// A stranger may be a relay or a NAT that speaks for many, who should not all pay for a few
     /// forgeries. One costs about 20 ms, so this much forgiveness costs a fifth of a core.
     forgiven: Limit<Sender>,
     /// Checking who sent claims, singly and on arrival, costs as much as ten receipts in a batch,
     /// and is wasted on every copy that went to another validator first. So a bonded sender's name
     /// is taken on trust until the batch is checked, for as long as nobody abuses that.
-    wary_until: Duration,
+    strict_until: Duration,
     backlog: Backlog,
 }
 
@@ -70,30 +69,54 @@ struct Open {
     payment: Option<Payment>,
 }
 
-impl Intake {
+impl Admission {
     pub fn start(
         context: Arc<Context>,
-        spread: Arc<Spread>,
+        mempool: Arc<Mempool>,
         certifier: Arc<Certifier>,
+        charges: Charges,
         workers: usize,
     ) -> Arc<Self> {
-        let (open, parked, suspects, wary_until, backlog) = Default::default();
-        let lanes = Class::ALL.map(Lane::new);
+        let (open, parked, penalised, strict_until, backlog) = Default::default();
+        let queues = Class::ALL.map(Queue::new);
         let forgiven = Limit::new(1, 10);
         let state =
-            Mutex::new(State { lanes, open, parked, suspects, forgiven, wary_until, backlog });
+            Mutex::new(State { queues, open, parked, penalised, forgiven, strict_until, backlog });
         let arrivals = Default::default();
-        let intake = Arc::new(Self { context, spread, certifier, state, arrivals });
+        let admission = Arc::new(Self {
+            charges: Arc::new(charges),
+            context,
+            mempool,
+            certifier,
+            state,
+            arrivals,
+        });
         for class in Class::ALL {
             for _ in 0..class.threads(workers) {
-                intake.context.spawn(intake.clone().work(class));
+                admission.context.spawn(admission.clone().work(class));
             }
         }
-        intake
+        admission
+    }
+
+    /// Takes payment for a request, or says what work would do.
+    pub fn charge(
+        &self,
+        category: Category,
+        from: Requester,
+        cost_us: u64,
+    ) -> Result<Payment, RpcError> {
+        let payment = self.charges.collect(category, from, cost_us, self.context.now())?;
+        self.context.metrics.paid_requests.inc_by((payment == Payment::Work).into());
+        Ok(payment)
     }
 
     /// Logs a transaction that came from outside.
-    pub async fn submit(&self, transaction: Transaction, from: Origin) -> Result<Proof, RpcError> {
+    pub async fn submit(
+        &self,
+        transaction: Transaction,
+        from: Requester,
+    ) -> Result<Proof, RpcError> {
         transaction.check_shape().map_err(RpcError::NotAdmitted)?;
         let encoded = codec::encode(&transaction);
         if encoded.len() > Transaction::MAX_BYTES {
@@ -113,18 +136,18 @@ impl Intake {
             let staked = signer.filter(|(key, role)| ledger.stake(*key, *role).is_some());
             // A relay needs even its refusals certified, to know that it can drop those receipts.
             if staked.is_none() {
-                screen(&ledger, &transaction).map_err(RpcError::NotAdmitted)?;
+                precheck(&ledger, &transaction).map_err(RpcError::NotAdmitted)?;
             }
             staked
         };
-        let has_credit = |(key, _)| self.context.charges.has_credit(key, self.context.tip().time);
+        let has_credit = |(key, _)| self.charges.has_credit(key, self.context.tip().time);
         let on_credit = staked.is_some_and(has_credit);
         let payment = if on_credit { None } else { Some(self.collect(&transaction, from)?) };
-        let stranger = Sender::Stranger(from.address, Kind::of(&transaction));
-        let sender = staked.map_or(stranger, |(key, _)| Sender::Staked(key));
+        let unauthenticated = Sender::Unauthenticated(from.address, Kind::of(&transaction));
+        let sender = staked.map_or(unauthenticated, |(key, _)| Sender::Staked(key));
         let mut waiting = Waiting::new(&transaction, encoded, digest, sender);
         if staked.is_some() {
-            waiting.unproven = !self.is_wary();
+            waiting.unproven = !self.is_strict();
             if !waiting.unproven && !batcher::is_authentic(&self.context.network, &transaction) {
                 return Err(RpcError::NotAdmitted(Refusal::BadSignature));
             }
@@ -152,9 +175,9 @@ impl Intake {
             if !state.open.contains_key(&digest) {
                 continue;
             }
-            if self.spread.carries(digest) {
+            if self.mempool.carries(digest) {
                 state.parked.push((class, waiting));
-            } else if state.lanes[class as usize].push(waiting) {
+            } else if state.queues[class as usize].push(waiting) {
                 self.arrivals[class as usize].notify_one();
             } else {
                 state.close(digest);
@@ -177,7 +200,7 @@ impl Intake {
         let state = self.state.lock();
         for (digest, paid) in paid {
             if let Some(payment) = state.open.get(&digest).and_then(|open| open.payment) {
-                self.context.charges.refund(payment, paid);
+                self.charges.refund(payment, paid);
             }
         }
     }
@@ -188,15 +211,15 @@ impl Intake {
 
     /// A relay cannot check what it forwards, so its users may share an address with a forger. The
     /// surcharge keeps the forger from filling the slow lane, where they all have to wait.
-    fn collect(&self, transaction: &Transaction, from: Origin) -> Result<Payment, RpcError> {
-        let sender = Sender::Stranger(from.address, Kind::of(transaction));
-        let is_suspect = self.state.lock().is_suspect(sender, self.context.now());
-        let surcharge = if is_suspect { transaction.forgery_surcharge() } else { 1 };
-        self.context.charge(Pool::of(transaction), from, transaction.cost_us() * surcharge)
+    fn collect(&self, transaction: &Transaction, from: Requester) -> Result<Payment, RpcError> {
+        let sender = Sender::Unauthenticated(from.address, Kind::of(transaction));
+        let is_penalised = self.state.lock().is_penalised(sender, self.context.now());
+        let surcharge = if is_penalised { transaction.forgery_surcharge() } else { 1 };
+        self.charge(Category::of(transaction), from, transaction.cost_us() * surcharge)
     }
 
-    fn is_wary(&self) -> bool {
-        self.context.now() < self.state.lock().wary_until
+    fn is_strict(&self) -> bool {
+        self.context.now() < self.state.lock().strict_until
     }
 
     async fn wait(&self, answer: Awaited) -> Result<Proof, RpcError> {
@@ -214,18 +237,18 @@ impl Intake {
             return Ok(open.answer.clone());
         }
         let class = match waiting.sender {
-            sender if state.is_suspect(sender, now) => Class::Suspect,
+            sender if state.is_penalised(sender, now) => Class::Penalised,
             Sender::Validator | Sender::Staked(_) => Class::Staked,
-            Sender::Stranger(_, Kind::Query) => Class::Reads,
-            Sender::Stranger(..) => Class::Open,
+            Sender::Unauthenticated(_, Kind::Query) => Class::Reads,
+            Sender::Unauthenticated(..) => Class::Open,
         };
         let holds_epoch_open = class == Class::Staked && waiting.sender != Sender::Validator;
         let ticket = holds_epoch_open.then(|| state.backlog.arrive(now));
         waiting.ticket = ticket;
-        if holds_epoch_open && !self.spread.carries(digest) {
+        if holds_epoch_open && !self.mempool.carries(digest) {
             state.backlog.saw_news(now);
         }
-        if !state.lanes[class as usize].push(waiting) {
+        if !state.queues[class as usize].push(waiting) {
             ticket.into_iter().for_each(|ticket| state.backlog.leave(ticket));
             return Err(RpcError::Busy);
         }
@@ -241,16 +264,16 @@ impl Intake {
         let context = &self.context;
         let arrivals = &self.arrivals[class as usize];
         loop {
-            let due_in = self.state.lock().lanes[class as usize].due_in(context.now());
+            let due_in = self.state.lock().queues[class as usize].due_in(context.now());
             match due_in {
                 None => arrivals.notified().await,
                 Some(Duration::ZERO) => {
-                    self.spread.room().await;
+                    self.mempool.room().await;
                     let worker = context.workers.acquire().await;
                     let started = context.now();
                     let ledger_time = context.tip().time;
-                    let has_credit = |key| context.charges.has_credit(key, ledger_time);
-                    let taken = self.state.lock().take(class, started, &self.spread, has_credit);
+                    let has_credit = |key| self.charges.has_credit(key, ledger_time);
+                    let taken = self.state.lock().take(class, started, &self.mempool, has_credit);
                     if !taken.is_empty() {
                         // Another thread may find a full batch behind this one.
                         arrivals.notify_one();
@@ -272,19 +295,19 @@ impl Intake {
         let network = self.context.network.clone();
         let me = self.context.me;
         let height = self.context.tip().height;
-        let wary = self.is_wary();
-        let seal = move || batcher::seal(&network, me, height, taken, wary);
-        let Sealed { batch, admitted, offences } = self.context.host.compute(seal).await;
+        let strict = self.is_strict();
+        let seal = move || batcher::seal(&network, me, height, taken, strict);
+        let SealedBatch { batch, admitted, offences } = self.context.host.compute(seal).await;
         if !admitted.is_empty() {
-            self.spread.publish(batch, admitted).await;
+            self.mempool.publish(batch, admitted).await;
         }
         let now = self.context.now();
         self.context.metrics.forgeries.inc_by(offences.len() as u64);
         let mut state = self.state.lock();
         for Offence { digest, culprit, refusal } in offences {
             match culprit {
-                Some(sender) => state.suspect(sender, now),
-                None => state.wary_until = now + WARINESS,
+                Some(sender) => state.penalise(sender, now),
+                None => state.strict_until = now + STRICT_FOR,
             }
             if let Some(refusal) = refusal
                 && let Some(reply) = state.close(digest)
@@ -301,14 +324,14 @@ impl State {
         &mut self,
         class: Class,
         now: Duration,
-        spread: &Spread,
+        mempool: &Mempool,
         has_credit: impl Fn(PublicKey) -> bool,
     ) -> Vec<Waiting> {
-        let Self { lanes, open, suspects, backlog, parked, .. } = self;
-        if lanes[class as usize].due_in(now) != Some(Duration::ZERO) {
+        let Self { queues, open, penalised, backlog, parked, .. } = self;
+        if queues[class as usize].due_in(now) != Some(Duration::ZERO) {
             return Vec::new();
         }
-        lanes[class as usize].take(now, |waiting| {
+        queues[class as usize].take(now, |waiting| {
             if let Some(ticket) = waiting.ticket.filter(|_| waiting.first) {
                 backlog.served_first(ticket, now);
             }
@@ -318,12 +341,12 @@ impl State {
             let in_debt =
                 on_credit && matches!(waiting.sender, Sender::Staked(key) if !has_credit(key));
             // What a forger queued before it was found out would poison one batch after another.
-            let suspected = suspects.get(&waiting.sender).is_some_and(|until| now < *until);
-            if in_debt || (suspected && class != Class::Suspect) {
+            let is_penalised = penalised.get(&waiting.sender).is_some_and(|until| now < *until);
+            if in_debt || (is_penalised && class != Class::Penalised) {
                 backlog.leave(open.remove(&waiting.digest)?.ticket?);
                 return None;
             }
-            if !waiting.was_parked && spread.carries(waiting.digest) {
+            if !waiting.was_parked && mempool.carries(waiting.digest) {
                 parked.push((class, Waiting { was_parked: true, ..waiting }));
                 return None;
             }
@@ -337,22 +360,22 @@ impl State {
         Some(reply)
     }
 
-    fn is_suspect(&self, sender: Sender, now: Duration) -> bool {
-        self.suspects.get(&sender).is_some_and(|until| now < *until)
+    fn is_penalised(&self, sender: Sender, now: Duration) -> bool {
+        self.penalised.get(&sender).is_some_and(|until| now < *until)
     }
 
-    fn suspect(&mut self, sender: Sender, now: Duration) {
-        if matches!(sender, Sender::Stranger(..)) && self.forgiven.allows(sender, 1, now) {
+    fn penalise(&mut self, sender: Sender, now: Duration) {
+        if matches!(sender, Sender::Unauthenticated(..)) && self.forgiven.allows(sender, 1, now) {
             return;
         }
-        if self.suspects.len() >= MAX_SUSPECTS {
+        if self.penalised.len() >= MAX_PENALISED {
             // Strangers sort last, and their suspicion matters least.
-            self.suspects.pop_last();
+            self.penalised.pop_last();
         }
-        self.suspects.insert(sender, now + SUSPICION);
+        self.penalised.insert(sender, now + PENALTY);
     }
 
     fn queued(&self) -> i64 {
-        self.lanes.iter().map(Lane::len).sum::<usize>() as i64
+        self.queues.iter().map(Queue::len).sum::<usize>() as i64
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tollgate_protocol::{Amount, ByteCount, Epoch, Payout, Rate};
 
-use crate::Validator;
+use crate::validator::Validator;
 
 /// Four hours of Driftway's.
 const EPOCHS: u64 = 24;

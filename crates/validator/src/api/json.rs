@@ -14,9 +14,9 @@ use tollgate_ledger::Candidate;
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{ChannelId, Epoch, IpPrefix, Measurement, Payout};
 
-use crate::Settled;
-use crate::api::state::Desk;
+use crate::api::state::ApiState;
 use crate::storage::epoch::Listed;
+use crate::storage::epoch::Settled;
 
 /// Which rows of a table are wanted. By default, all.
 #[derive(Default, Deserialize)]
@@ -31,9 +31,9 @@ pub struct Selection {
 /// Why there is no answer.
 pub struct Failure(RpcError);
 
-pub fn routes() -> Router<Desk> {
+pub fn routes() -> Router<ApiState> {
     Router::new()
-        .route("/v1/status", get(async |desk: State<Desk>| Json(desk.validator.status())))
+        .route("/v1/status", get(async |api: State<ApiState>| Json(api.validator.status())))
         .route("/v1/epochs/{epoch}", get(epoch))
         .route("/v1/epochs/{epoch}/payouts", get(table::<Payout>))
         .route("/v1/epochs/{epoch}/probes", get(table::<Measurement>))
@@ -45,17 +45,17 @@ pub fn routes() -> Router<Desk> {
 
 /// Makes any validator a seed, from which a node with an old network file learns of the others.
 async fn endpoints(
-    desk: State<Desk>,
+    api: State<ApiState>,
     Extension(from): Extension<IpPrefix>,
 ) -> Result<Json<Value>, Failure> {
-    match desk.validator.answer(rpc::Request::Network, from).await? {
+    match api.validator.answer(rpc::Request::Network, from).await? {
         rpc::Response::Network(file) => Ok(Json(json!(file.endpoints))),
         _ => Err(RpcError::NotFound.into()),
     }
 }
 
-async fn epoch(desk: State<Desk>, Path(epoch): Path<Epoch>) -> Result<Json<Value>, Failure> {
-    let validator = &desk.validator;
+async fn epoch(api: State<ApiState>, Path(epoch): Path<Epoch>) -> Result<Json<Value>, Failure> {
+    let validator = &api.validator;
     let certified = validator.if_settled(epoch, validator.archive.summary(epoch)).await?;
     let mut answer = json!(certified.unverified());
     answer["root"] = json!(certified.unverified().root());
@@ -63,9 +63,9 @@ async fn epoch(desk: State<Desk>, Path(epoch): Path<Epoch>) -> Result<Json<Value
     Ok(Json(answer))
 }
 
-async fn channel(desk: State<Desk>, Path(id): Path<ChannelId>) -> Result<Json<Value>, Failure> {
-    desk.validator.freshen().await?;
-    let channel = desk.validator.context.ledger.read().await.channel(id);
+async fn channel(api: State<ApiState>, Path(id): Path<ChannelId>) -> Result<Json<Value>, Failure> {
+    api.validator.freshen().await?;
+    let channel = api.validator.context.ledger.read().await.channel(id);
     let channel = channel.ok_or(RpcError::NotFound)?;
     Ok(Json(json!({
         "relay": channel.terms.relay,
@@ -76,28 +76,28 @@ async fn channel(desk: State<Desk>, Path(id): Path<ChannelId>) -> Result<Json<Va
     })))
 }
 
-async fn supply(desk: State<Desk>) -> Result<Json<Value>, Failure> {
-    desk.validator.freshen().await?;
-    let ledger = desk.validator.context.ledger.read().await;
+async fn supply(api: State<ApiState>) -> Result<Json<Value>, Failure> {
+    api.validator.freshen().await?;
+    let ledger = api.validator.context.ledger.read().await;
     Ok(Json(json!({ "issued": ledger.issued(), "where": ledger.supply() })))
 }
 
-async fn validators(desk: State<Desk>) -> Result<Json<Value>, Failure> {
-    desk.validator.freshen().await?;
-    let candidates = desk.validator.context.ledger.read().await.validators();
+async fn validators(api: State<ApiState>) -> Result<Json<Value>, Failure> {
+    api.validator.freshen().await?;
+    let candidates = api.validator.context.ledger.read().await.validators();
     let row = |Candidate { id, stake, membership, votes, .. }| json!({ "id": id, "stake": stake, "membership": membership.name(), "votes": votes });
     Ok(Json(candidates.into_iter().map(row).collect()))
 }
 
 async fn table<R: Listed>(
-    desk: State<Desk>,
+    api: State<ApiState>,
     Extension(from): Extension<IpPrefix>,
     Path(epoch): Path<Epoch>,
     Query(selection): Query<Selection>,
 ) -> Result<Response, Failure> {
     /// How much longer a row is in JSON.
     const SWELLING: usize = 3;
-    let validator = &desk.validator;
+    let validator = &api.validator;
     let settled = validator.if_settled(epoch, validator.archive.get(epoch)).await?;
     validator.charge_rows(from, selection.of::<R>(&settled).len() * R::WEIGHT * SWELLING)?;
     let encode = move || serde_json::to_vec(selection.of::<R>(&settled));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tollgate_protocol::Epoch;
 use tollgate_protocol::rpc::RpcError;
 
-use crate::Validator;
+use crate::validator::Validator;
 
 /// Several blocks across the widest network, and less than a script's usual patience.
 const PATIENCE: Duration = Duration::from_millis(2500);

@@ -4,7 +4,6 @@ pub mod explorer;
 pub mod history;
 pub mod json;
 pub mod linearizable;
-pub mod quota;
 pub mod rpc;
 pub mod server;
 pub mod state;

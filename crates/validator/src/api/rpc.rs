@@ -1,51 +1,27 @@
 //! Answers to [`Request`]s.
 
-use std::num::NonZeroU32;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
     BlindedMessage, DrawProof, Endpoint, Epoch, Generation, IpPrefix, Measurement, NetworkFile,
     Note, Sealed, Transaction,
 };
 
-use crate::admission::charges::{Origin, Pool};
-use crate::api::quota::Budget;
-use crate::storage::epoch::Listed;
-use crate::{Allowance, Settled, Validator};
-
-/// A few seconds' work.
-const WAITING_NOTES: usize = 16 * Transaction::MAX_ITEMS;
-
-pub struct Limits {
-    rows: Limit<IpPrefix>,
-    lookups: Limit<IpPrefix>,
-    /// Notes that wait for the mint, which will sign a paid one as often as it is asked.
-    notes: Budget,
-}
-
-impl Limits {
-    pub fn new(allowance: Allowance) -> Self {
-        let limit = |each: NonZeroU32| Limit::new(each.get(), each.get().saturating_mul(3));
-        Self {
-            rows: limit(allowance.rows_per_s),
-            lookups: limit(allowance.lookups_per_s),
-            notes: Budget::new(WAITING_NOTES),
-        }
-    }
-}
+use crate::admission::charges::{Category, Requester};
+use crate::storage::epoch::{Listed, Settled};
+use crate::validator::Validator;
 
 impl Validator {
     /// Answers a request that came from this line, within [`rpc::WAIT_MS`].
     pub async fn answer(&self, request: Request, from: IpPrefix) -> Reply {
-        self.answer_from(request, Origin { address: from, proof: None }).await
+        self.answer_from(request, Requester { address: from, proof: None }).await
     }
 
     /// The same, for a request that may have come with a proof of work.
-    pub(crate) async fn answer_from(&self, request: Request, from: Origin) -> Reply {
+    pub(crate) async fn answer_from(&self, request: Request, from: Requester) -> Reply {
         let context = &self.context;
         let limit = Duration::from_millis(rpc::WAIT_MS);
         let can_serve = context.engine.status().caught_up && context.is_admitted(context.me);
@@ -73,16 +49,16 @@ impl Validator {
         self.limits.lookups.allows(from, 1, self.context.now()).then_some(()).ok_or(RpcError::Busy)
     }
 
-    async fn open(&self, sealed: Sealed, from: Origin) -> Reply {
+    async fn open(&self, sealed: Sealed, from: Requester) -> Reply {
         let gateway = self.gateway.get(self.near(sealed.key)?).await?;
-        let dispatch = |request, proof| self.dispatch(request, Origin { proof, ..from });
+        let dispatch = |request, proof| self.dispatch(request, Requester { proof, ..from });
         gateway.answer(&sealed, dispatch).await
     }
 
-    async fn dispatch(&self, request: Request, origin: Origin) -> Reply {
+    async fn dispatch(&self, request: Request, origin: Requester) -> Reply {
         let from = origin.address;
         if let Request::Discover(_) = request {
-            self.context.charge(Pool::Directory, origin, request.cost_us())?;
+            self.admission.charge(Category::Directory, origin, request.cost_us())?;
         }
         Ok(match request {
             Request::Network => Response::Network(Box::new(self.network_file(from)?)),
@@ -90,7 +66,7 @@ impl Validator {
                 Response::Validators(Box::new(self.list_signer.newest().await), self.endpoints())
             }
             Request::Tip => Response::Tip(self.certifier.newest().await),
-            Request::Submit(sent) => Response::Proof(self.intake.submit(sent, origin).await?),
+            Request::Submit(sent) => Response::Proof(self.admission.submit(sent, origin).await?),
             Request::GatewayKey => Response::GatewayKey(self.gateway.current().await),
             Request::Sealed(_) => return Err(RpcError::Forbidden),
             Request::Mint(notes) => Box::pin(self.mint(&notes, origin)).await?,
@@ -123,29 +99,29 @@ impl Validator {
                 Response::Draw(DrawProof::clone(&draw))
             }
             Request::IpPrefix => {
-                Response::IpPrefix(from, self.addresses.certify_prefix(from).await?)
+                Response::IpPrefix(from, self.directory.certify_prefix(from).await?)
             }
             Request::Announce(descriptor) => {
                 self.charge_lookup(from)?;
                 // A relay announces itself the moment that some validator has shown it its bond.
-                if !self.addresses.is_bonded(descriptor.signer()).await {
+                if !self.directory.is_bonded(descriptor.signer()).await {
                     Box::pin(self.barrier.pass()).await?;
                 }
-                Box::pin(self.addresses.announce(descriptor)).await?;
+                Box::pin(self.directory.announce(descriptor)).await?;
                 Response::Announced
             }
             Request::Discover(request) => {
                 self.charge_lookup(from)?;
-                Response::Listings(Box::pin(self.addresses.discover(request)).await?)
+                Response::Listings(Box::pin(self.directory.discover(request)).await?)
             }
             Request::FindRendezvous(request) => {
                 self.charge_lookup(from)?;
-                Response::Listings(Box::pin(self.addresses.meet(request)).await?)
+                Response::Listings(Box::pin(self.directory.meet(request)).await?)
             }
             Request::Locate(request) => {
                 self.charge_lookup(from)?;
                 self.draws.get(self.near(request.unverified().epoch)?).await;
-                Response::Listings(Box::pin(self.addresses.locate(request)).await?)
+                Response::Listings(Box::pin(self.directory.locate(request)).await?)
             }
         })
     }
@@ -164,7 +140,7 @@ impl Validator {
         list.members.iter().filter_map(locate).collect()
     }
 
-    async fn mint(&self, notes: &[(Generation, BlindedMessage)], origin: Origin) -> Reply {
+    async fn mint(&self, notes: &[(Generation, BlindedMessage)], origin: Requester) -> Reply {
         let from = origin.address;
         if notes.len() > Transaction::MAX_ITEMS {
             return Err(RpcError::Malformed("too many notes at once".into()));
@@ -173,7 +149,7 @@ impl Validator {
         let _waiting = self.limits.notes.take(from, notes.len()).ok_or(RpcError::Busy)?;
         let on_disk = self.mint.not_in_memory(notes).await as u64;
         if on_disk > 0 {
-            self.context.charge(Pool::OldNotes, origin, on_disk * Note::LOOKUP_US)?;
+            self.admission.charge(Category::OldNotes, origin, on_disk * Note::LOOKUP_US)?;
         }
         let mut paid = self.mint.paid(notes).await;
         // A wallet that is wrongly told "never paid for" could give its money up for lost.
@@ -183,7 +159,7 @@ impl Validator {
         }
         // A withdrawal's price covers signing its notes once, and soon.
         let signing_us = self.mint.old_and_uncached(notes, &paid).await as u64 * Note::SIGNING_US;
-        self.context.charges.charge(Pool::OldNotes, from, signing_us, self.context.now());
+        self.admission.charges.charge(Category::OldNotes, from, signing_us, self.context.now());
         self.mint.sign(notes, &paid).await.map(Response::Minted)
     }
 
@@ -211,7 +187,7 @@ mod tests {
 
     #[test]
     fn a_waiting_request_takes_no_more_memory_than_it_is_charged() {
-        fn size<'a, Answer>(_: impl Fn(&'a Validator, Request, Origin) -> Answer) -> usize {
+        fn size<'a, Answer>(_: impl Fn(&'a Validator, Request, Requester) -> Answer) -> usize {
             size_of::<Answer>()
         }
         let bytes = size(Validator::answer_from);

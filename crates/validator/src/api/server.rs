@@ -1,7 +1,7 @@
 //! The public port, open to anyone. A connection's first byte tells TLS from plain HTTP. Pages and
 //! the JSON API are served over both, and nodes' requests over TLS only.
 //!
-//! Connections, and the memory of requests and answers on their way, each come out of a [`Budget`].
+//! Connections, and the memory of requests and answers on their way, each come out of a [`Quota`].
 //! A connection that asks nothing is closed, and sooner when they are scarce.
 //!
 //! An answer is charged until its body has left. One with no body, or for which there was no room, gives
@@ -39,21 +39,21 @@ use tollgate_protocol::{Challenge, IpPrefix, ProofOfWork, codec};
 use tollgate_uplink::tls;
 use tollgate_web::Audience;
 
-use crate::admission::charges::Origin;
+use crate::admission::charges::Requester;
+use crate::admission::quota::{Grant, Quota};
+use crate::admission::rate_limits::RateLimits;
 use crate::api::explorer;
 use crate::api::history::History;
 use crate::api::json;
-use crate::api::quota::{Budget, Grant};
-use crate::api::state::{Desk, REQUEST_BYTES};
-use crate::context::Context;
-use crate::{Allowance, Validator};
+use crate::api::state::{ApiState, REQUEST_BYTES};
+use crate::validator::Validator;
 
 /// Twice Driftway's relays, or as many as the system allows.
 const MAX_CONNECTIONS: u64 = 80_000;
 /// Left for the validators' own port, and for the disk. A file that cannot be opened stops the validator.
 const RESERVED_FILES: u64 = tollgate_engine::MAX_SOCKETS as u64 + 1024;
 const IN_FLIGHT_BYTES: usize = 768 << 20;
-const SLATES_BYTES: usize = 128 << 20;
+const UNREAD_BYTES: usize = 128 << 20;
 /// What HTTP/2 keeps of a short answer that is not being read.
 const SHORT_ANSWER_BYTES: usize = 2048;
 /// For a connection's first request, and for any request's body.
@@ -73,14 +73,14 @@ struct Charged;
 #[derive(Clone)]
 struct Encrypted;
 
-/// Runs each of a connection's requests as part of its visit.
+/// Runs each of a connection's requests on its CPU account.
 #[derive(Clone)]
 struct Spawner(CpuAccount);
 
 impl<Task: Future<Output = ()> + Send + 'static> Executor<Task> for Spawner {
     fn execute(&self, task: Task) {
-        let visit = self.0.clone();
-        tokio::spawn(async move { visit.run(task).await });
+        let account = self.0.clone();
+        tokio::spawn(async move { account.run(task).await });
     }
 }
 
@@ -88,34 +88,37 @@ pub async fn serve(
     listener: TcpListener,
     tls: TlsAcceptor,
     routes: Router,
-    allowance: Allowance,
-    context: Arc<Context>,
+    rate_limits: RateLimits,
+    validator: Arc<Validator>,
 ) {
+    let context = &validator.context;
     let files = rlimit::increase_nofile_limit(MAX_CONNECTIONS + RESERVED_FILES).unwrap_or(1024);
     let connections = files.saturating_sub(RESERVED_FILES).clamp(256, MAX_CONNECTIONS);
-    let connections = Budget::new(connections as usize);
-    let slates = Budget::new(SLATES_BYTES);
-    let cpu_limit = CpuLimit::new(allowance.port_us_per_s.get(), allowance.all_port_us_per_s.get());
+    let connections = Quota::new(connections as usize);
+    let unread_answers = Quota::new(UNREAD_BYTES);
+    let cpu_limit =
+        CpuLimit::new(rate_limits.port_us_per_s.get(), rate_limits.all_port_us_per_s.get());
     loop {
         match listener.accept().await {
             Ok((mut stream, peer)) => {
-                let line = IpPrefix::of(peer.ip());
-                let Some(grant) = connections.take(line, 1) else { continue };
-                let slate = slates.open(line);
+                let prefix = IpPrefix::of(peer.ip());
+                let Some(grant) = connections.take(prefix, 1) else { continue };
+                let unread = unread_answers.open(prefix);
                 let routes = routes.clone();
                 let connections = connections.clone();
                 let cpu_limit = cpu_limit.clone();
-                let shared = context.clone();
+                let validator = validator.clone();
                 let tls = tls.clone();
                 context.spawn(async move {
-                    shared.metrics.connections.inc();
-                    let entered = admit(&mut stream, line, &cpu_limit, &shared);
-                    if let Ok(Some(visit)) = timeout(SLOW, entered).await {
-                        let talk = secure(stream, tls, (line, &visit, slate), routes, &connections);
-                        visit.run(Box::pin(talk)).await;
-                        shared.metrics.hang_ups.inc_by(visit.is_over().into());
+                    validator.context.metrics.connections.inc();
+                    let entered = admit(&mut stream, prefix, &cpu_limit, &validator);
+                    if let Ok(Some(account)) = timeout(SLOW, entered).await {
+                        let talk =
+                            secure(stream, tls, (prefix, &account, unread), routes, &connections);
+                        account.run(Box::pin(talk)).await;
+                        validator.context.metrics.hang_ups.inc_by(account.is_over().into());
                     }
-                    shared.metrics.connections.dec();
+                    validator.context.metrics.connections.dec();
                     drop(grant);
                 });
             }
@@ -136,56 +139,58 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
     };
     let common = tollgate_web::common_routes(validator.context.metrics.registry(), health);
     let history = History::follow(validator);
-    let memory = Budget::new(IN_FLIGHT_BYTES);
-    let desk = Desk { validator: validator.clone(), history, memory };
-    let pages = json::routes().merge(explorer::routes()).with_state(desk.clone()).merge(common);
-    let pages = pages.route_layer(middleware::from_fn_with_state(desk.clone(), show));
-    tollgate_web::guard(pages.route(rpc::PATH, post(exchange).with_state(desk)), Audience::Public)
+    let memory = Quota::new(IN_FLIGHT_BYTES);
+    let api = ApiState { validator: validator.clone(), history, memory };
+    let pages = json::routes().merge(explorer::routes()).with_state(api.clone()).merge(common);
+    let pages = pages.route_layer(middleware::from_fn_with_state(api.clone(), show));
+    tollgate_web::guard(pages.route(rpc::PATH, post(exchange).with_state(api)), Audience::Public)
 }
 
 /// Lets a caller in on its address's allowance, or for a proof of work. [`Challenge`] has the protocol.
 async fn admit(
     stream: &mut TcpStream,
-    line: IpPrefix,
+    prefix: IpPrefix,
     cpu_limit: &Arc<CpuLimit>,
-    context: &Context,
+    Validator { context, admission, .. }: &Validator,
 ) -> Option<CpuAccount> {
     let mut first = [0];
     stream.peek(&mut first).await.ok().filter(|&read| read == 1)?;
     if first != [Challenge::ASK] {
-        return cpu_limit.enter(line);
+        return cpu_limit.enter(prefix);
     }
     stream.read_u8().await.ok()?;
-    let must_pay = cpu_limit.is_strained(line);
-    let challenges = &context.charges.challenges;
+    let must_pay = cpu_limit.is_strained(prefix);
+    let challenges = &admission.charges.challenges;
     let hashes = if must_pay { Challenge::CONNECTION_HASHES } else { 1 };
     let challenge = challenges.issue(hashes, context.now());
     stream.write_all(&codec::encode(&challenge)).await.ok()?;
     let proof = ProofOfWork { challenge, nonce: stream.read_u64().await.ok()? };
     if !must_pay {
-        return cpu_limit.enter(line);
+        return cpu_limit.enter(prefix);
     }
-    challenges.redeem(proof, hashes, context.now()).then_some(())?;
+    if !challenges.redeem(proof, hashes, context.now()) {
+        return None;
+    }
     context.metrics.paid_connections.inc();
-    Some(cpu_limit.enter_prepaid(line, Challenge::CONNECTION_TIME))
+    Some(cpu_limit.enter_prepaid(prefix, Challenge::CONNECTION_TIME))
 }
 
 /// Serves a connection, inside TLS if that is how it begins.
 async fn secure(
     stream: TcpStream,
     acceptor: TlsAcceptor,
-    (line, visit, slate): (IpPrefix, &CpuAccount, Grant),
+    (prefix, account, unread): (IpPrefix, &CpuAccount, Grant),
     routes: Router,
-    connections: &Budget,
+    connections: &Quota,
 ) {
     let mut first = [0];
     let Ok(Ok(1)) = timeout(SLOW, stream.peek(&mut first)).await else { return };
     let (reader, writer) = stream.into_split();
-    let stream = tokio::io::join(ChargedReader(visit.clone(), reader), writer);
+    let stream = tokio::io::join(ChargedReader(account.clone(), reader), writer);
     if first != [tls::HANDSHAKE] {
-        Box::pin(converse(stream, None, (line, visit, slate), routes, connections)).await;
+        Box::pin(converse(stream, None, (prefix, account, unread), routes, connections)).await;
     } else if let Ok(Ok(stream)) = timeout(SLOW, acceptor.accept(stream)).await {
-        Box::pin(converse(stream, Some(Encrypted), (line, visit, slate), routes, connections))
+        Box::pin(converse(stream, Some(Encrypted), (prefix, account, unread), routes, connections))
             .await;
     }
 }
@@ -193,30 +198,30 @@ async fn secure(
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     encrypted: Option<Encrypted>,
-    (line, visit, slate): (IpPrefix, &CpuAccount, Grant),
+    (prefix, account, unread): (IpPrefix, &CpuAccount, Grant),
     routes: Router,
-    connections: &Budget,
+    connections: &Quota,
 ) {
     let routes = TowerToHyperService::new(routes);
     let asked = Notify::new();
-    let slate = Arc::new(Mutex::new(slate));
+    let unread = Arc::new(Mutex::new(unread));
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         asked.notify_one();
-        request.extensions_mut().insert(line);
+        request.extensions_mut().insert(prefix);
         request.extensions_mut().insert(encrypted.clone());
-        request.extensions_mut().insert(visit.clone());
+        request.extensions_mut().insert(account.clone());
         let is_head = request.method() == Method::HEAD;
-        let slate = slate.clone();
-        let visit = visit.clone();
+        let unread = unread.clone();
+        let account = account.clone();
         routes.call(request).inspect_ok(move |answer| {
             let is_charged = answer.extensions().get::<Charged>().is_some()
                 && !(is_head || answer.body().is_end_stream());
-            if !is_charged && !slate.lock().grow(SHORT_ANSWER_BYTES) {
-                visit.end();
+            if !is_charged && !unread.lock().grow(SHORT_ANSWER_BYTES) {
+                account.end();
             }
         })
     });
-    let mut server = auto::Builder::new(Spawner(visit.clone()));
+    let mut server = auto::Builder::new(Spawner(account.clone()));
     server.http1().timer(TokioTimer::new()).max_buf_size(32 << 10);
     // One connection may carry the long polls of thousands, who cancel them when another answers.
     (server.http2())
@@ -239,39 +244,39 @@ async fn converse(
 
 /// Charges a page, or some JSON, to its asker for as long as it is unread.
 async fn show(
-    State(desk): State<Desk>,
+    State(api): State<ApiState>,
     Extension(to): Extension<IpPrefix>,
     request: hyper::Request<Body>,
     next: Next,
 ) -> Result<Response, StatusCode> {
     let busy = StatusCode::SERVICE_UNAVAILABLE;
-    let _waiting = desk.memory.take(to, REQUEST_BYTES).ok_or(busy)?;
+    let _waiting = api.memory.take(to, REQUEST_BYTES).ok_or(busy)?;
     let (head, body) = next.run(request).await.into_parts();
     let body = body.collect().await.or(Err(busy))?.to_bytes();
-    Ok((head, Extension(Charged), Body::from(desk.charge(to, body.into()).or(Err(busy))?))
+    Ok((head, Extension(Charged), Body::from(api.charge(to, body.into()).or(Err(busy))?))
         .into_response())
 }
 
 async fn exchange(
-    State(desk): State<Desk>,
+    State(api): State<ApiState>,
     Extension(from): Extension<IpPrefix>,
-    Extension(visit): Extension<CpuAccount>,
+    Extension(account): Extension<CpuAccount>,
     Extension(encrypted): Extension<Option<Encrypted>>,
     body: Body,
 ) -> Response {
     let reply = async {
         encrypted.ok_or_else(|| RpcError::Malformed("requests are taken only over TLS".into()))?;
-        let _waiting = desk.memory.take(from, REQUEST_BYTES).ok_or(RpcError::Busy)?;
-        let request = timeout(SLOW, read(&desk, from, body)).await;
+        let _waiting = api.memory.take(from, REQUEST_BYTES).ok_or(RpcError::Busy)?;
+        let request = timeout(SLOW, read(&api, from, body)).await;
         let (request, proof) =
             request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))??;
-        visit.charge(work_elsewhere(&request)).then_some(()).ok_or(RpcError::Busy)?;
-        desk.validator.answer_from(request, Origin { address: from, proof }).await
+        account.charge(work_elsewhere(&request)).then_some(()).ok_or(RpcError::Busy)?;
+        api.validator.answer_from(request, Requester { address: from, proof }).await
     };
     let reply: Reply = reply.await;
     let malformed = matches!(reply, Err(RpcError::Malformed(_)));
     let status = if malformed { StatusCode::BAD_REQUEST } else { StatusCode::OK };
-    match desk.charge(from, rpc::encode(&reply)) {
+    match api.charge(from, rpc::encode(&reply)) {
         Ok(bytes) => (status, Extension(Charged), bytes).into_response(),
         Err(busy) => (status, rpc::encode(&Reply::Err(busy))).into_response(),
     }
@@ -289,13 +294,13 @@ fn work_elsewhere(request: &Request) -> Duration {
 
 /// Memory is charged as bytes arrive, so that merely announcing a large body costs nothing.
 async fn read(
-    desk: &Desk,
+    api: &ApiState,
     from: IpPrefix,
     mut body: Body,
 ) -> Result<(Request, Option<ProofOfWork>), RpcError> {
     let malformed = |error: &dyn std::error::Error| RpcError::Malformed(error.to_string());
     let mut bytes = Vec::new();
-    let mut grant = desk.memory.take(from, 0).ok_or(RpcError::Busy)?;
+    let mut grant = api.memory.take(from, 0).ok_or(RpcError::Busy)?;
     while bytes.len() <= rpc::MAX_REQUEST_BYTES
         && let Some(frame) = body.frame().await
     {

@@ -6,26 +6,26 @@ use bytes::Bytes;
 use tollgate_protocol::IpPrefix;
 use tollgate_protocol::rpc::RpcError;
 
-use crate::Validator;
+use crate::admission::quota::{Grant, Quota};
 use crate::api::history::History;
-use crate::api::quota::{Budget, Grant};
+use crate::validator::Validator;
 
 /// What a request or its answer costs while it waits, besides its body.
 pub const REQUEST_BYTES: usize = 4096;
 
 /// What every handler has.
 #[derive(Clone)]
-pub struct Desk {
+pub struct ApiState {
     pub validator: Arc<Validator>,
     pub history: History,
     /// For requests and answers on their way.
-    pub memory: Budget,
+    pub memory: Quota,
 }
 
 /// An answer, charged to its asker until the last byte has left.
 struct Charged(Vec<u8>, #[expect(dead_code, reason = "it is only held")] Grant);
 
-impl Desk {
+impl ApiState {
     /// An answer's bytes, unless the asker already has too many that it is not reading.
     pub fn charge(&self, to: IpPrefix, bytes: Vec<u8>) -> Result<Bytes, RpcError> {
         let grant = self.memory.take(to, REQUEST_BYTES + bytes.len()).ok_or(RpcError::Busy)?;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tollgate_engine::Watch;
 use tollgate_protocol::{Beacon, DrawProof, Epoch, Transaction};
 
-use crate::admission::service::Intake;
+use crate::admission::service::Admission;
 use crate::context::Context;
 
 const RETRY: Duration = Duration::from_millis(500);
@@ -26,9 +26,9 @@ struct State {
 }
 
 impl Draws {
-    pub fn start(context: &Arc<Context>, intake: Arc<Intake>) -> Arc<Self> {
+    pub fn start(context: &Arc<Context>, admission: Arc<Admission>) -> Arc<Self> {
         let draws = Arc::new(Self { state: Watch::default() });
-        context.spawn(draws.clone().supply(context.clone(), intake));
+        context.spawn(draws.clone().supply(context.clone(), admission));
         draws
     }
 
@@ -59,7 +59,7 @@ impl Draws {
         self.state.find(known).await == beacon
     }
 
-    async fn supply(self: Arc<Self>, context: Arc<Context>, intake: Arc<Intake>) {
+    async fn supply(self: Arc<Self>, context: Arc<Context>, admission: Arc<Admission>) {
         loop {
             let beacon = self.state.find(|state| state.awaited).await;
             let submit = async {
@@ -68,7 +68,7 @@ impl Draws {
                     context.host.sleep(RETRY / 5).await;
                 }
                 let certified = context.engine.sign(beacon).await;
-                while intake.submit_own(Transaction::Beacon(certified.clone())).await.is_err() {
+                while admission.submit_own(Transaction::Beacon(certified.clone())).await.is_err() {
                     context.host.sleep(RETRY).await;
                 }
                 std::future::pending().await

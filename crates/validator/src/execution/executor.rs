@@ -13,12 +13,16 @@ use tollgate_protocol::{
     ValidatorList, Verified,
 };
 
-use crate::Validator;
-use crate::context::Progress;
-use crate::mempool::dissemination::Transactions;
-use crate::restart::Uncertified;
+use crate::admission::service::Admission;
+use crate::context::{Context, Progress};
+use crate::execution::beacon::Draws;
+use crate::execution::uncertified::Uncertified;
+use crate::mempool::dissemination::{Mempool, Transactions};
+use crate::signing::checkpoints::Certifier;
 use crate::storage::snapshot::{Loaded, Manifest, Position};
-use crate::sync::snapshots;
+use crate::sync::epochs::Archive;
+use crate::sync::nullifiers::NullifierStore;
+use crate::sync::snapshots::{self, Snapshots};
 use crate::wire::batch::Payload;
 
 const WATCH_EVERY: Duration = Duration::from_millis(300);
@@ -29,8 +33,21 @@ const LONG_LOG: u64 = 32;
 /// All that a silent peer can add to that replay.
 const SHORTCUT_WITHIN: Duration = Duration::from_secs(2);
 
+/// The parts that final blocks feed.
 pub struct Executor {
-    validator: Arc<Validator>,
+    pub context: Arc<Context>,
+    pub mempool: Arc<Mempool>,
+    pub admission: Arc<Admission>,
+    pub certifier: Arc<Certifier>,
+    pub archive: Arc<Archive>,
+    pub nullifiers: Arc<NullifierStore>,
+    pub snapshots: Arc<Snapshots>,
+    pub draws: Arc<Draws>,
+}
+
+/// An executor and its place in the log.
+struct Cursor<'a> {
+    executor: &'a Executor,
     log: Log,
     /// The weight of the batches executed since the last snapshot.
     unsaved_bytes: u64,
@@ -82,16 +99,19 @@ pub fn apply(
 }
 
 impl Executor {
-    pub fn new(validator: Arc<Validator>, log: Log) -> Self {
-        Self { validator, log, unsaved_bytes: 0 }
+    /// Executes the log until the engine stops.
+    pub async fn run(self, log: Log, uncertified: Vec<Uncertified>) -> Stop {
+        Cursor { executor: &self, log, unsaved_bytes: 0 }.run(uncertified).await
     }
+}
 
-    pub async fn run(mut self, uncertified: Vec<Uncertified>) -> Stop {
-        let validator = self.validator.clone();
+impl Cursor<'_> {
+    async fn run(mut self, uncertified: Vec<Uncertified>) -> Stop {
+        let executor = self.executor;
         for settled in uncertified {
-            validator.archive.expect(settled.epoch().previous()).await;
+            executor.archive.expect(settled.epoch().previous()).await;
             let (settlement, draw) = settled.into_parts();
-            validator.archive.add(settlement, draw);
+            executor.archive.add(settlement, draw);
         }
         self.resume().await;
         if let Some((manifest, loaded)) = self.shortcut().await {
@@ -101,8 +121,8 @@ impl Executor {
             let next = async {
                 let block = self.log.next().await?;
                 let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
-                let batches = validator.spread.gather(&block, &payload).await;
-                let recalled = recall(&validator, &batches).await;
+                let batches = executor.mempool.gather(&block, &payload).await;
+                let recalled = recall(executor, &batches).await;
                 Ok((block, payload, batches, recalled))
             };
             tokio::select! {
@@ -113,19 +133,19 @@ impl Executor {
                     }
                     Err(stop) => return stop,
                 },
-                (manifest, loaded) = rescue(&validator) => self.jump(manifest, loaded).await,
+                (manifest, loaded) = rescue(executor) => self.jump(manifest, loaded).await,
             }
         }
     }
 
     /// A peer's snapshot for a validator that has none, even though the whole log is still to be had.
     async fn shortcut(&mut self) -> Option<(Manifest, Loaded)> {
-        let Validator { context, snapshots, .. } = &*self.validator;
+        let Executor { context, snapshots, .. } = self.executor;
         (context.tip().height == 0).then_some(())?;
         tokio::select! {
             biased;
             first = self.log.next() => first.ok()?,
-            fetched = rescue(&self.validator) => return Some(fetched),
+            fetched = rescue(self.executor) => return Some(fetched),
         };
         (context.engine.status().finalized > LONG_LOG).then_some(())?;
         context.host.within(SHORTCUT_WITHIN, snapshots.fetch(0, 1)).await?
@@ -138,7 +158,7 @@ impl Executor {
         batches: Vec<Transactions>,
         recalled: LookupResults,
     ) {
-        let Validator { context, spread, intake, certifier, snapshots, .. } = &*self.validator;
+        let Executor { context, mempool, admission, certifier, snapshots, .. } = self.executor;
         let before = context.tip();
         let mut ledger = context.ledger.clone().write_owned().await;
         let began = context.now();
@@ -146,13 +166,14 @@ impl Executor {
         let engine_state = self.log.engine_state();
         let claimants = bonded_claimants(&ledger, &batches);
         let relays = ledger.draw().map_or(0, |draw| draw.roster().relays.len());
-        let filed = self.validator.register.filed();
-        let shared = context.clone();
+        let filed = self.executor.nullifiers.filed();
+        let network = context.network.clone();
+        let charges = admission.charges.clone();
         let execute = move || {
             let transactions: Vec<_> = batches.iter().flat_map(|it| it.iter()).cloned().collect();
             let executed =
                 apply(&mut ledger, &engine_state, &block, &payload, &transactions, recalled);
-            shared.charges.settle(shared.network.params(), &ledger, &transactions, &executed);
+            charges.settle(network.params(), &ledger, &transactions, &executed);
             ledger.drop_nullifiers(filed);
             (executed, ledger.downgrade(), payload)
         };
@@ -160,14 +181,14 @@ impl Executor {
         let Executed { outcomes, paid, tree, checkpoint, events } = executed;
         context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
 
-        intake.backlog(|backlog| backlog.saw_claims(&claimants, relays, context.now()));
+        admission.backlog(|backlog| backlog.saw_claims(&claimants, relays, context.now()));
         let digests = outcomes.iter().map(|outcome| outcome.transaction);
-        intake.refund(digests.clone().zip(paid));
-        let replies = intake.claim(digests);
+        admission.refund(digests.clone().zip(paid));
+        let replies = admission.claim(digests);
         certifier.certify(&before, checkpoint, outcomes, tree, replies);
-        let expired = spread.executed(height, &payload.batches);
+        let expired = mempool.executed(height, &payload.batches);
         let lost = expired.iter().flat_map(|batch| batch.iter().map(|checked| checked.digest));
-        drop(intake.claim(lost));
+        drop(admission.claim(lost));
         for event in events {
             self.act_on(event, &ledger);
         }
@@ -178,7 +199,7 @@ impl Executor {
         if snapshots::is_due(context.network.params(), &before, &checkpoint, self.unsaved_bytes) {
             self.unsaved_bytes = 0;
             let engine_state = self.log.engine_state();
-            let draw = self.validator.draws.current();
+            let draw = self.executor.draws.current();
             snapshots.take(
                 Position { engine_state, draw, ledger: ledger.snapshot() },
                 checkpoint.settled,
@@ -187,7 +208,7 @@ impl Executor {
     }
 
     fn act_on(&self, event: Event, ledger: &Ledger) {
-        let Validator { context, archive, draws, .. } = &*self.validator;
+        let Executor { context, archive, draws, .. } = self.executor;
         match event {
             Event::Frozen(_) => draws.set(None, ledger.awaited_beacon()),
             Event::Drawn(proof) => draws.set(Some(Arc::new(proof)), None),
@@ -203,7 +224,7 @@ impl Executor {
     }
 
     async fn jump(&mut self, manifest: Manifest, (position, catalogue): Loaded) {
-        let Validator { context, snapshots, draws, .. } = &*self.validator;
+        let Executor { context, snapshots, draws, .. } = self.executor;
         let Position { engine_state, draw, ledger } = position;
         tracing::info!(height = engine_state.height(), "going on from a peer's snapshot");
         snapshots.adopt(manifest, catalogue).await;
@@ -219,14 +240,14 @@ impl Executor {
 
     /// Brings everything into line with a ledger that was loaded instead of executed.
     async fn resume(&self) {
-        let Validator { context, archive, .. } = &*self.validator;
+        let Executor { context, archive, .. } = self.executor;
         let ledger = context.ledger.read().await;
         archive.expect(tip_of(&ledger).settled).await;
         self.publish(&ledger);
     }
 
     fn publish(&self, ledger: &Ledger) {
-        let Validator { context, intake, .. } = &*self.validator;
+        let Executor { context, admission, .. } = self.executor;
         let tip = tip_of(ledger);
         let admitted = self.admit_peers(ledger);
         let committee = self.log.engine_state().committee().clone();
@@ -235,7 +256,7 @@ impl Executor {
         let closing = tip.closing();
         // An outage in a grace can put the closing epoch's end ahead again, and its cutoff with it.
         let closing = closing.filter(|_| tip.time.plus_ms(params.epoch_ms) >= tip.epoch_ends);
-        intake.backlog(|backlog| {
+        admission.backlog(|backlog| {
             backlog.follow(closing, Duration::from_millis(params.grace_ms), now)
         });
         let list = Arc::new(list_of(ledger, &committee));
@@ -248,17 +269,17 @@ impl Executor {
         peers.retain(|candidate| candidate.membership != Membership::Applicant);
         let admitted = peers.iter().map(|candidate| candidate.id).collect();
         let endpoints = peers.into_iter().filter_map(|candidate| candidate.endpoint);
-        self.validator.context.engine.locate(endpoints.collect());
+        self.executor.context.engine.locate(endpoints.collect());
         admitted
     }
 }
 
 /// The filed nullifiers that the next block may need.
-async fn recall(validator: &Validator, batches: &[Transactions]) -> LookupResults {
-    let params = validator.context.network.params();
-    let epoch = validator.context.tip().epoch;
+async fn recall(executor: &Executor, batches: &[Transactions]) -> LookupResults {
+    let params = executor.context.network.params();
+    let epoch = executor.context.tip().epoch;
     let lookups: Vec<_> = batches.iter().flat_map(|it| Lookup::all(params, epoch, it)).collect();
-    let found = validator.register.look_up(&lookups).await;
+    let found = executor.nullifiers.look_up(&lookups).await;
     lookups.iter().map(|lookup| lookup.fingerprint).zip(found).collect()
 }
 
@@ -276,9 +297,9 @@ fn bonded_claimants(ledger: &Ledger, batches: &[Transactions]) -> Vec<(RelayId, 
 }
 
 /// Ends with a peer's snapshot, if the log alone cannot take this validator further.
-async fn rescue(validator: &Validator) -> (Manifest, Loaded) {
-    let context = &validator.context;
-    let began = validator.context.now();
+async fn rescue(executor: &Executor) -> (Manifest, Loaded) {
+    let context = &executor.context;
+    let began = executor.context.now();
     loop {
         context.host.sleep(WATCH_EVERY).await;
         let status = context.engine.status();
@@ -286,7 +307,7 @@ async fn rescue(validator: &Validator) -> (Manifest, Loaded) {
         // A liar might offer an old one that only it has, and then send it slowly.
         let one_honest = context.committee().max_faults() + 1;
         if (status.needs_snapshot || stuck)
-            && let Some(fetched) = validator.snapshots.fetch(status.acknowledged, one_honest).await
+            && let Some(fetched) = executor.snapshots.fetch(status.acknowledged, one_honest).await
         {
             return fetched;
         }

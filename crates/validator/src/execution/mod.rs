@@ -2,3 +2,5 @@
 
 pub mod beacon;
 pub mod executor;
+pub mod restart;
+pub mod uncertified;

@@ -2,7 +2,7 @@
 //!
 //! A batch's signatures are checked as soon as it arrives, so that executing its block is only
 //! bookkeeping. Its origin checked them before admitting them, and does not do so again. Nobody says
-//! that it holds a batch, names it or votes for it before finding it [sound](crate::admission::batcher::open). So
+//! that it holds a batch, names it or votes for it before finding it [valid](super::validity). So
 //! a liar's forgeries never reach the log, where everyone would have to wait for them. And whoever meets
 //! a batch only in a final block, as in catching up, need not check again what a quorum has.
 
@@ -19,43 +19,43 @@ use tollgate_engine::{Block, Watch};
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::{Checked, Digest, Transaction, ValidatorId, Verified, codec};
 
-use crate::admission::batcher;
 use crate::context::Context;
 use crate::mempool::pool::{Pool, Step};
-use crate::storage::batches::{Store, Stored};
-use crate::sync::batches::Fetcher;
-use crate::sync::nullifiers::Register;
+use crate::mempool::validity;
+use crate::storage::batches::{BatchStore, Stored};
+use crate::sync::batches::BatchFetcher;
+use crate::sync::nullifiers::NullifierStore;
 use crate::sync::peers::Peers;
 use crate::wire::batch::{Batch, Entry, Payload};
-use crate::wire::message::Letter;
+use crate::wire::message::PeerMessage;
 
 /// How long a batch that a block names gets to arrive by itself.
-const STRAGGLER: Duration = Duration::from_millis(50);
+const ARRIVAL_WAIT: Duration = Duration::from_millis(50);
 /// How long an origin's batches are ignored after one that no honest validator would have made.
-const SHUN_FOR: Duration = Duration::from_secs(60);
+const BAN_FOR: Duration = Duration::from_secs(60);
 /// The work that a lying leader can cause with one block, before the first unsound batch ends it.
-const STRAYS_AT_ONCE: usize = 8;
-const REMEMBERED_STRAYS: usize = 64;
+const UNSOLICITED_AT_ONCE: usize = 8;
+const MAX_UNSOLICITED: usize = 64;
 /// From one origin: more than all of Driftway's receipts.
-const STOWED_BYTES_PER_S: u32 = 8 << 20;
+const BUFFERED_BYTES_PER_S: u32 = 8 << 20;
 
 /// A batch's transactions, ready for the ledger.
 pub type Transactions = Arc<Vec<Verified<Checked>>>;
 /// Filled by whoever needs it first. `None` is an unsound batch.
 type Checks = Arc<OnceCell<Option<Transactions>>>;
 
-pub struct Spread {
+pub struct Mempool {
     context: Arc<Context>,
-    fetcher: Arc<Fetcher>,
-    store: Arc<Store>,
-    register: Arc<Register>,
+    fetcher: Arc<BatchFetcher>,
+    store: Arc<BatchStore>,
+    nullifiers: Arc<NullifierStore>,
     pool: Mutex<Pool<Checks>>,
     /// Batches that a block named before their origin's letter came.
-    strays: Mutex<BTreeMap<Digest, Checks>>,
+    unsolicited: Mutex<BTreeMap<Digest, Checks>>,
     /// The engine admits only so many peers, so this is bounded.
-    origins: Mutex<BTreeMap<ValidatorId, Origin>>,
+    origins: Mutex<BTreeMap<ValidatorId, Author>>,
     threads_per_origin: usize,
-    stowed: Limit<ValidatorId>,
+    buffered: Limit<ValidatorId>,
     /// Woken when this validator's window may have opened.
     room: Notify,
     /// Its watchers are also woken when a write is done.
@@ -63,41 +63,41 @@ pub struct Spread {
 }
 
 #[derive(Clone, Copy)]
-enum Standing {
-    Unproven,
+enum Trust {
+    Unverified,
     /// A final block names it, so honest validators found it sound.
     Final,
 }
 
 #[derive(Clone)]
-struct Origin {
+struct Author {
     /// One origin's costly batches queue here, and not in front of everyone else's.
     threads: Arc<Semaphore>,
-    shunned_until: Duration,
+    banned_until: Duration,
 }
 
-impl Spread {
+impl Mempool {
     pub fn start(
         context: Arc<Context>,
         peers: Arc<Peers>,
-        store: Store,
-        register: Arc<Register>,
+        store: Arc<BatchStore>,
+        nullifiers: Arc<NullifierStore>,
     ) -> Arc<Self> {
-        let spread = Arc::new(Self {
-            fetcher: Fetcher::new(context.clone(), peers),
-            store: Arc::new(store),
+        let mempool = Arc::new(Self {
+            fetcher: BatchFetcher::new(context.clone(), peers),
+            store,
             pool: Mutex::new(Pool::new(context.me)),
-            strays: Mutex::default(),
+            unsolicited: Mutex::default(),
             origins: Mutex::default(),
             threads_per_origin: context.workers.available_permits().div_ceil(2),
-            stowed: Limit::new(STOWED_BYTES_PER_S, u32::MAX),
+            buffered: Limit::new(BUFFERED_BYTES_PER_S, u32::MAX),
             room: Notify::new(),
             unwritten: Watch::default(),
             context,
-            register,
+            nullifiers,
         });
-        spread.context.spawn(spread.clone().write());
-        spread
+        mempool.context.spawn(mempool.clone().write());
+        mempool
     }
 
     /// Waits until this validator may seal another batch.
@@ -121,7 +121,7 @@ impl Spread {
 
     /// Spreads this validator's own batch.
     pub async fn publish(&self, batch: Batch, checked: Vec<Verified<Checked>>) {
-        self.register.read_ahead(&checked).await;
+        self.nullifiers.read_ahead(&checked).await;
         let committee = self.context.committee();
         let now = self.context.now();
         let mut pool = self.pool.lock();
@@ -132,8 +132,8 @@ impl Spread {
         pool.insert(&batch, eager, now, Arc::new(Some(Arc::new(checked)).into()));
         pool.mark(batch.digest, Step::Checked);
         drop(pool);
-        let letter = Letter::Batch { eager, bytes: batch.bytes.to_vec() };
-        self.context.send(&self.context.peers(), &letter);
+        let message = PeerMessage::Batch { eager, bytes: batch.bytes.to_vec() };
+        self.context.send(&self.context.peers(), &message);
         self.unwritten.update(|unwritten| unwritten.push(batch));
     }
 
@@ -141,10 +141,10 @@ impl Spread {
     pub fn receive(self: &Arc<Self>, from: ValidatorId, eager: bool, bytes: Bytes) {
         let height = self.context.tip().height;
         let now = self.context.now();
-        let Origin { threads, shunned_until } = self.origin(from, |origin| origin.clone());
+        let Author { threads, banned_until } = self.origin(from, |origin| origin.clone());
         let Some(batch) = Batch::parse(bytes).filter(|batch| batch.origin == from) else { return };
         let mut pool = self.pool.lock();
-        if now < shunned_until
+        if now < banned_until
             || pool.companion(batch.digest).is_some()
             || self.store.get(batch.digest).is_some_and(|stored| stored.executed)
         {
@@ -152,9 +152,9 @@ impl Spread {
         }
         if !Batch::is_live(batch.expires, height + 1) || !pool.accepts(from) {
             drop(pool);
-            return self.stow(batch);
+            return self.buffer(batch);
         }
-        let checks = self.strays.lock().remove(&batch.digest).unwrap_or_default();
+        let checks = self.unsolicited.lock().remove(&batch.digest).unwrap_or_default();
         pool.insert(&batch, eager, now, checks.clone());
         drop(pool);
         self.unwritten.update(|unwritten| unwritten.push(batch.clone()));
@@ -162,16 +162,16 @@ impl Spread {
         let digest = batch.digest;
         self.context.spawn(async move {
             let _thread = threads.acquire().await;
-            let shunned = this.origin(from, |origin| this.context.now() < origin.shunned_until);
-            if !shunned
-                && checks.get_or_init(|| this.check(batch, Standing::Unproven)).await.is_some()
+            let banned = this.origin(from, |origin| this.context.now() < origin.banned_until);
+            if !banned
+                && checks.get_or_init(|| this.check(batch, Trust::Unverified)).await.is_some()
             {
                 return this.advance(vec![digest], Step::Checked);
             }
             this.pool.lock().remove(digest);
-            if !shunned {
+            if !banned {
                 tracing::warn!(validator = %from, "a validator sent a batch of forgeries");
-                this.origin(from, |origin| origin.shunned_until = this.context.now() + SHUN_FOR);
+                this.origin(from, |origin| origin.banned_until = this.context.now() + BAN_FOR);
             }
         });
     }
@@ -190,7 +190,7 @@ impl Spread {
     pub fn offer(&self) {
         let overdue = self.pool.lock().overdue(self.context.now());
         if !overdue.is_empty() {
-            self.context.send(&self.context.peers(), &Letter::Offer(overdue));
+            self.context.send(&self.context.peers(), &PeerMessage::Offer(overdue));
         }
     }
 
@@ -209,11 +209,11 @@ impl Spread {
             }
         }
         if !held.is_empty() {
-            self.context.send(&self.context.peers(), &Letter::Held(held));
+            self.context.send(&self.context.peers(), &PeerMessage::Held(held));
         }
         // A validator that is catching up would only throw them away.
         if !missing.is_empty() && self.context.engine.status().caught_up {
-            self.context.send(&[from], &Letter::Missing(missing));
+            self.context.send(&[from], &PeerMessage::Missing(missing));
         }
     }
 
@@ -227,7 +227,8 @@ impl Spread {
                 && let Some(batch) = self.read(digest, 0).await.pop()
             {
                 sent += batch.bytes.len();
-                self.context.send(&[to], &Letter::Batch { eager: true, bytes: batch.bytes.into() });
+                self.context
+                    .send(&[to], &PeerMessage::Batch { eager: true, bytes: batch.bytes.into() });
             }
         }
     }
@@ -254,12 +255,12 @@ impl Spread {
             let stored = self.durable(entry.digest, block.proposer).await;
             stored.size == entry.size && Batch::is_live(stored.expires, block.height)
         };
-        let sound = async |entry: Entry| {
-            self.open(entry.digest, block.proposer, Standing::Unproven).await.is_some()
+        let valid = async |entry: Entry| {
+            self.open(entry.digest, block.proposer, Trust::Unverified).await.is_some()
         };
-        let verdicts = stream::iter(payload.batches.clone()).map(sound);
+        let verdicts = stream::iter(payload.batches.clone()).map(valid);
         join_all(payload.batches.iter().map(fits)).await.into_iter().all(|fits| fits)
-            && verdicts.buffer_unordered(STRAYS_AT_ONCE).all(std::future::ready).await
+            && verdicts.buffer_unordered(UNSOLICITED_AT_ONCE).all(std::future::ready).await
     }
 
     /// The transactions of a final block's batches, which are durable here on return.
@@ -267,7 +268,7 @@ impl Spread {
         let opened = payload
             .batches
             .iter()
-            .map(|entry| self.open(entry.digest, block.proposer, Standing::Final));
+            .map(|entry| self.open(entry.digest, block.proposer, Trust::Final));
         join_all(opened).await.into_iter().flatten().collect()
     }
 
@@ -279,7 +280,7 @@ impl Spread {
             for entry in named {
                 self.store.mark_executed(entry.digest);
                 pool.remove(entry.digest);
-                self.strays.lock().remove(&entry.digest);
+                self.unsolicited.lock().remove(&entry.digest);
             }
             pool.retain_peers(&committee);
             let expired = pool.expire(height);
@@ -288,11 +289,6 @@ impl Spread {
         };
         self.room.notify_waiters();
         expired.iter().filter_map(|checks| checks.get()?.clone()).collect()
-    }
-
-    pub async fn prune(&self, height: u64) {
-        let store = self.store.clone();
-        self.context.host.compute(move || store.prune(height)).await;
     }
 
     async fn read(&self, digest: Digest, limit: usize) -> Vec<Batch> {
@@ -315,14 +311,14 @@ impl Spread {
 
     /// Keeps a batch that is too far ahead for the pool, if this validator is behind. Otherwise it
     /// would have to fetch all that came while it was catching up, and might never finish.
-    fn stow(&self, batch: Batch) {
+    fn buffer(&self, batch: Batch) {
         let status = self.context.engine.status();
         let size = batch.bytes.len();
         let waiting = self.unwritten.read(|it| it.iter().map(|it| it.bytes.len()).sum::<usize>());
         if self.context.is_behind()
             && Batch::is_live(batch.expires, status.finalized)
             && waiting < Payload::MAX_BYTES
-            && self.stowed.allows(batch.origin, size, self.context.now())
+            && self.buffered.allows(batch.origin, size, self.context.now())
         {
             self.unwritten.update(|unwritten| unwritten.push(batch));
         }
@@ -332,14 +328,14 @@ impl Spread {
     fn advance(&self, mut digests: Vec<Digest>, step: Step) {
         digests.retain(|digest| self.pool.lock().mark(*digest, step));
         if !digests.is_empty() {
-            self.context.send(&self.context.peers(), &Letter::Held(digests));
+            self.context.send(&self.context.peers(), &PeerMessage::Held(digests));
         }
         self.context.engine.wake();
     }
 
-    fn origin<R>(&self, id: ValidatorId, with: impl FnOnce(&mut Origin) -> R) -> R {
+    fn origin<R>(&self, id: ValidatorId, with: impl FnOnce(&mut Author) -> R) -> R {
         let threads = || Arc::new(Semaphore::new(self.threads_per_origin));
-        let new = || Origin { threads: threads(), shunned_until: Duration::ZERO };
+        let new = || Author { threads: threads(), banned_until: Duration::ZERO };
         with(self.origins.lock().entry(id).or_insert_with(new))
     }
 
@@ -348,37 +344,35 @@ impl Spread {
         &self,
         digest: Digest,
         proposer: ValidatorId,
-        standing: Standing,
+        trust: Trust,
     ) -> Option<Transactions> {
         self.durable(digest, proposer).await;
         let pooled = self.pool.lock().companion(digest).cloned();
         let checks = pooled.unwrap_or_else(|| {
-            let mut strays = self.strays.lock();
-            if strays.len() >= REMEMBERED_STRAYS && !strays.contains_key(&digest) {
-                strays.pop_first();
+            let mut unsolicited = self.unsolicited.lock();
+            if unsolicited.len() >= MAX_UNSOLICITED && !unsolicited.contains_key(&digest) {
+                unsolicited.pop_first();
             }
-            strays.entry(digest).or_default().clone()
+            unsolicited.entry(digest).or_default().clone()
         });
         let check = async || loop {
             match self.read(digest, 0).await.pop() {
-                Some(batch) => return self.check(batch, standing).await,
+                Some(batch) => return self.check(batch, trust).await,
                 None => self.durable(digest, proposer).await,
             };
         };
         checks.get_or_init(check).await.clone()
     }
 
-    async fn check(&self, batch: Batch, standing: Standing) -> Option<Transactions> {
+    async fn check(&self, batch: Batch, trust: Trust) -> Option<Transactions> {
         let _worker = self.context.workers.acquire().await;
         let network = self.context.network.clone();
-        let check = move || match standing {
-            Standing::Unproven => batcher::open(&network, &batch),
-            Standing::Final => {
-                Some(Transaction::check_prevalidated(&network, batch.transactions()))
-            }
+        let check = move || match trust {
+            Trust::Unverified => validity::check(&network, &batch),
+            Trust::Final => Some(Transaction::check_prevalidated(&network, batch.transactions())),
         };
         let checked = self.context.host.compute(check).await?;
-        self.register.read_ahead(&checked).await;
+        self.nullifiers.read_ahead(&checked).await;
         Some(Arc::new(checked))
     }
 
@@ -400,7 +394,7 @@ impl Spread {
         let mut wait = !self.context.is_behind();
         loop {
             if std::mem::replace(&mut wait, true) {
-                self.context.host.sleep(STRAGGLER).await;
+                self.context.host.sleep(ARRIVAL_WAIT).await;
             }
             if !self.pool.lock().is_being_written(digest)
                 && let Some(batch) = self.fetcher.fetch(digest, proposer).await

@@ -3,3 +3,4 @@
 
 pub mod dissemination;
 pub mod pool;
+pub mod validity;

@@ -17,7 +17,7 @@ use crate::wire::batch::{Batch, Entry, Payload};
 const WINDOW_BYTES: usize = 16 << 20;
 const WINDOW_BATCHES: usize = 512;
 /// How much of that a quorum may not have yet: 160 Mbit/s to each peer across 200 ms.
-const UNSPREAD_BYTES: usize = 4 << 20;
+const UNAVAILABLE_BYTES: usize = 4 << 20;
 /// With so much in the pool, a new transaction has to wait wherever it goes.
 const BUSY_BYTES: usize = 2 << 20;
 /// A few packets, so that it takes no longer to arrive than a block does.
@@ -25,7 +25,7 @@ const EAGER_BYTES: usize = 32 << 10;
 /// A peer may be a few blocks ahead, and so have moved its window.
 const SLACK: usize = 3;
 const REMEMBERED_HOLDINGS: usize = 8192;
-const SPREADS_WITHIN: Duration = Duration::from_secs(1);
+const AVAILABLE_WITHIN: Duration = Duration::from_secs(1);
 const OFFER_EVERY: Duration = Duration::from_secs(1);
 
 /// Each batch comes with a `T`, which is given back when a block names it.
@@ -84,12 +84,14 @@ impl<T> Pool<T> {
         let load = self.load(self.me);
         load.bytes < WINDOW_BYTES
             && load.batches < WINDOW_BATCHES
-            && (load.bytes < UNSPREAD_BYTES || self.unspread(committee) < UNSPREAD_BYTES)
+            && (load.bytes < UNAVAILABLE_BYTES
+                || self.unavailable_bytes(committee) < UNAVAILABLE_BYTES)
     }
 
     /// Whether this validator's own new batch may be named before a quorum has it.
     pub fn may_hurry(&self, batch: &Batch, committee: &Committee) -> bool {
-        batch.bytes.len() <= EAGER_BYTES && self.unspread(committee) <= Batch::TARGET_BYTES / 2
+        batch.bytes.len() <= EAGER_BYTES
+            && self.unavailable_bytes(committee) <= Batch::TARGET_BYTES / 2
     }
 
     /// Whether a peer is within its window.
@@ -138,8 +140,8 @@ impl<T> Pool<T> {
     pub fn carries(&self, transaction: Digest, committee: &Committee, now: Duration) -> bool {
         self.carriers.get(&transaction).is_some_and(|batch| {
             let it = &self.pending[batch];
-            (it.is_ready() && (it.eager || self.is_spread(*batch, committee)))
-                || (now < it.arrived + SPREADS_WITHIN && self.bytes() >= BUSY_BYTES)
+            (it.is_ready() && (it.eager || self.is_available(*batch, committee)))
+                || (now < it.arrived + AVAILABLE_WITHIN && self.bytes() >= BUSY_BYTES)
         })
     }
 
@@ -191,7 +193,7 @@ impl<T> Pool<T> {
         let mut ready: Vec<_> = (self.pending.iter())
             .filter(|(digest, it)| it.is_ready() && !named.contains(digest))
             .filter(|(_, it)| Batch::is_live(it.expires, height))
-            .filter(|(digest, it)| it.eager || self.is_spread(**digest, committee))
+            .filter(|(digest, it)| it.eager || self.is_available(**digest, committee))
             .map(|(digest, it)| {
                 (0, it.arrival, it.origin, Entry { digest: *digest, size: it.size })
             })
@@ -261,14 +263,14 @@ impl<T> Pool<T> {
         self.loads.get(&origin).copied().unwrap_or_default()
     }
 
-    fn unspread(&self, committee: &Committee) -> usize {
+    fn unavailable_bytes(&self, committee: &Committee) -> usize {
         let own = self.pending.iter().filter(|(_, it)| it.origin == self.me && !it.eager);
-        own.filter(|(digest, _)| !self.is_spread(**digest, committee))
+        own.filter(|(digest, _)| !self.is_available(**digest, committee))
             .map(|(_, it)| it.size as usize)
             .sum()
     }
 
-    fn is_spread(&self, digest: Digest, committee: &Committee) -> bool {
+    fn is_available(&self, digest: Digest, committee: &Committee) -> bool {
         let holds = |member: &&ValidatorId| {
             **member == self.me
                 || self.holdings.get(member).is_some_and(|held| held.digests.contains(&digest))

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use tollgate_engine::Watch;
 use tollgate_protocol::merkle::Tree;
-use tollgate_protocol::{Certified, Checkpoint, Digest, Outcome, Proof, TxResult, rpc};
+use tollgate_protocol::{Certified, Checkpoint, Digest, Outcome, Proof, Refusal, TxResult, rpc};
 
-use crate::admission::service::Reply;
 use crate::context::Context;
 
 /// Well over [`rpc::WAIT_MS`] at the fastest pace, after which nobody waits for a checkpoint.
@@ -21,6 +21,9 @@ const ACKNOWLEDGEMENTS_KEPT: Duration = Duration::from_secs(5);
 /// A certificate that takes longer than this may never come.
 const CERTIFIED_WITHIN: Duration = Duration::from_secs(1);
 const HEARTBEAT_MS: u64 = 1000;
+
+/// Where a transaction's answer goes. Dropping it tells its senders to try again.
+pub type Reply = oneshot::Sender<Result<Answer, Refusal>>;
 
 pub struct Certifier {
     context: Arc<Context>,

@@ -27,7 +27,7 @@ const VERSION: u8 = 2;
 const SAVES_PER_EPOCH: u64 = 20;
 const REMEMBERED_PREFIXES: usize = 1 << 17;
 
-pub struct Addresses {
+pub struct DirectoryService {
     context: Arc<Context>,
     directory: Arc<RwLock<Directory>>,
     unsaved: Notify,
@@ -39,7 +39,7 @@ pub struct Addresses {
     listers: Semaphore,
 }
 
-impl Addresses {
+impl DirectoryService {
     pub fn start(context: Arc<Context>, archive: Arc<Archive>, workers: usize) -> Arc<Self> {
         let this = Arc::new(Self {
             directory: Arc::new(RwLock::new(recall(&context))),

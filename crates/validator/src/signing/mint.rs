@@ -15,7 +15,7 @@ use tollgate_protocol::{
 };
 
 use crate::context::Context;
-use crate::sync::nullifiers::Register;
+use crate::sync::nullifiers::NullifierStore;
 
 /// To make the validators sign a note twice, one must have paid for this many others.
 const REMEMBERED: usize = 1 << 16;
@@ -25,17 +25,17 @@ const MAX_EVIDENCE_BYTES: usize = 16 + size_of::<Generation>() * Transaction::MA
 
 pub struct Mint {
     context: Arc<Context>,
-    register: Arc<Register>,
+    nullifiers: Arc<NullifierStore>,
     signings: Semaphore,
     /// What was signed lately: the newer signatures, and the older.
     signed: Mutex<[BTreeMap<BlindedMessage, BlindSignature>; 2]>,
 }
 
 impl Mint {
-    pub fn new(context: Arc<Context>, register: Arc<Register>) -> Self {
+    pub fn new(context: Arc<Context>, nullifiers: Arc<NullifierStore>) -> Self {
         let signings = Semaphore::new(SIGNINGS_AT_ONCE);
         let signed = Mutex::default();
-        Self { context, register, signings, signed }
+        Self { context, nullifiers, signings, signed }
     }
 
     /// What was paid for each of these notes, as far as the ledger here knows.
@@ -48,7 +48,7 @@ impl Mint {
         let others = notes.iter().zip(&recent).filter(|(_, size)| size.is_none());
         let lookups: Vec<_> =
             others.map(|((generation, it), _)| Lookup::issued(*generation, it)).collect();
-        let mut filed = self.register.look_up(&lookups).await.into_iter();
+        let mut filed = self.nullifiers.look_up(&lookups).await.into_iter();
         let paid = |(&(_, blinded), recent): (_, Option<_>)| {
             let denomination = recent.or_else(|| Some(filed.next()??.1))?;
             Some(NoteRequest { denomination, blinded })

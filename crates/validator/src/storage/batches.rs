@@ -11,14 +11,14 @@ use bytes::{Buf, BufMut, Bytes};
 use parking_lot::Mutex;
 use tollgate_protocol::Digest;
 
-use crate::Disk;
+use crate::storage::disk::Disk;
 use crate::wire::batch::Batch;
 
-const SHELF: &str = "batches";
+const DIR: &str = "batches";
 const SEGMENT_BYTES: u64 = 32 << 20;
 const PREFIX_BYTES: usize = 4 + 32;
 
-pub struct Store {
+pub struct BatchStore {
     disk: Arc<dyn Disk>,
     index: Mutex<BTreeMap<Digest, Stored>>,
     /// Held across a sync, so it is apart from the index, which tasks read.
@@ -44,13 +44,13 @@ struct Tail {
     expiries: BTreeMap<u64, u64>,
 }
 
-impl Store {
+impl BatchStore {
     /// Reads what earlier runs left. One that was killed may not have synced it, but the engine syncs
     /// the whole file system as it starts, and so before any vote.
     pub fn open(disk: Arc<dyn Disk>) -> Self {
         let mut index = BTreeMap::new();
         let mut tail = Tail::default();
-        let mut segments: Vec<u64> = disk.list(SHELF).iter().flat_map(|it| it.parse()).collect();
+        let mut segments: Vec<u64> = disk.list(DIR).iter().flat_map(|it| it.parse()).collect();
         segments.sort_unstable();
         for segment in segments {
             let content = disk.read(&name(segment), 0, usize::MAX).unwrap_or_default();
@@ -148,7 +148,7 @@ impl Tail {
 }
 
 fn name(segment: u64) -> String {
-    format!("{SHELF}/{segment}")
+    format!("{DIR}/{segment}")
 }
 
 /// The whole records in part of a segment, each with its offset.
@@ -170,7 +170,7 @@ mod tests {
     use tollgate_protocol::ValidatorId;
 
     use super::*;
-    use crate::MemoryDisk;
+    use crate::storage::disk::MemoryDisk;
 
     fn batch(height: u64) -> Batch {
         Batch::new(ValidatorId([0; 32]), height, &[[7; 100]])
@@ -180,27 +180,27 @@ mod tests {
     fn a_restart_keeps_whole_records_and_forgets_garbled_and_torn_ones() {
         let disk = Arc::new(MemoryDisk::default());
         let batches = [0, 1, 2, 3].map(batch);
-        Store::open(disk.clone()).put(&batches);
+        BatchStore::open(disk.clone()).put(&batches);
         let mut content = disk.read(&name(0), 0, usize::MAX).unwrap();
         let record = content.len() / 4;
         content[2 * record - 1] ^= 1;
         content.pop();
         disk.write(&name(0), &content);
 
-        let store = Store::open(disk.clone());
+        let store = BatchStore::open(disk.clone());
         let kept =
-            |store: &Store| batches.each_ref().map(|it| !store.read(it.digest, 0).is_empty());
+            |store: &BatchStore| batches.each_ref().map(|it| !store.read(it.digest, 0).is_empty());
         assert_eq!(kept(&store), [true, false, true, false]);
         store.put(&batches);
-        assert_eq!(kept(&Store::open(disk)), [true; 4]);
+        assert_eq!(kept(&BatchStore::open(disk)), [true; 4]);
     }
 
     #[test]
     fn a_run_of_batches_goes_on_into_the_next_segment() {
         let disk = Arc::new(MemoryDisk::default());
         let batches = [0, 1, 2, 3].map(batch);
-        Store::open(disk.clone()).put(&batches[..2]);
-        let store = Store::open(disk);
+        BatchStore::open(disk.clone()).put(&batches[..2]);
+        let store = BatchStore::open(disk);
         store.put(&batches[2..]);
         let run = store.read(batches[1].digest, 2 * (PREFIX_BYTES + batches[0].bytes.len()));
         assert_eq!(
@@ -213,11 +213,11 @@ mod tests {
     fn a_batch_is_kept_for_as_long_as_an_unpruned_block_could_name_it() {
         let disk = Arc::new(MemoryDisk::default());
         let batch = batch(5);
-        let store = Store::open(disk.clone());
+        let store = BatchStore::open(disk.clone());
         store.put(std::slice::from_ref(&batch));
         store.prune(batch.expires - 1);
         assert_eq!(store.read(batch.digest, 0)[0].bytes, batch.bytes);
         store.prune(batch.expires);
-        assert!(store.get(batch.digest).is_none() && disk.list(SHELF).is_empty());
+        assert!(store.get(batch.digest).is_none() && disk.list(DIR).is_empty());
     }
 }

@@ -14,8 +14,12 @@ use tollgate_platform::files::{self, FileError};
 use tollgate_platform::process::halt;
 use tollgate_protocol::Network;
 
-use crate::storage::segment;
-use crate::sync::epochs;
+use crate::wire::message::CHUNK_BYTES;
+
+pub const EPOCHS_DIR: &str = "epochs";
+pub const NOTES_DIR: &str = "notes";
+/// Small syncs along the way keep one huge one from stalling the log's own.
+pub const SYNC_BYTES: usize = 32 * CHUNK_BYTES;
 
 /// Files named `shelf/name`. Every method may block.
 pub trait Disk: Send + Sync + 'static {
@@ -29,7 +33,7 @@ pub trait Disk: Send + Sync + 'static {
     fn read(&self, name: &str, offset: u64, limit: usize) -> Option<Vec<u8>>;
 
     /// The names on a shelf, without the shelf's own, in any order.
-    fn list(&self, shelf: &str) -> Vec<String>;
+    fn list(&self, dir: &str) -> Vec<String>;
 
     /// Puts a file in the place of another on the same shelf, durably and all at once.
     fn rename(&self, from: &str, to: &str);
@@ -68,15 +72,15 @@ impl Folder {
 
     /// Where a shelf or a file is.
     pub(crate) fn path(&self, name: &str) -> PathBuf {
-        let is_history = name.starts_with(epochs::SHELF) || name.starts_with(segment::SHELF);
+        let is_history = name.starts_with(EPOCHS_DIR) || name.starts_with(NOTES_DIR);
         if is_history { self.history.join(name) } else { self.log.join(name) }
     }
 
     fn change(&self, name: &str, change: impl FnOnce(&Path, &Path) -> Result<(), FileError>) {
         let path = self.path(name);
-        let shelf = path.parent().unwrap_or(&self.log);
-        let made = if shelf.exists() { Ok(()) } else { files::create_folder(shelf) };
-        if let Err(error) = made.and_then(|()| change(shelf, &path)) {
+        let dir = path.parent().unwrap_or(&self.log);
+        let made = if dir.exists() { Ok(()) } else { files::create_folder(dir) };
+        if let Err(error) = made.and_then(|()| change(dir, &path)) {
             halt(format_args!("the disk is full or failing: {error}"));
         }
     }
@@ -84,14 +88,14 @@ impl Folder {
 
 impl Disk for Folder {
     fn append(&self, name: &str, bytes: &[u8]) {
-        self.change(name, |shelf, path| {
+        self.change(name, |dir, path| {
             let attempt = || {
                 let mut file = OpenOptions::new().append(true).create(true).open(path)?;
                 let is_new = file.metadata()?.len() == 0;
                 file.write_all(bytes)?;
                 file.sync_data()?;
                 if is_new {
-                    File::open(shelf)?.sync_all()?;
+                    File::open(dir)?.sync_all()?;
                 }
                 io::Result::Ok(())
             };
@@ -112,15 +116,15 @@ impl Disk for Folder {
         Some(bytes)
     }
 
-    fn list(&self, shelf: &str) -> Vec<String> {
-        let entries = fs::read_dir(self.path(shelf)).into_iter().flatten().flatten();
+    fn list(&self, dir: &str) -> Vec<String> {
+        let entries = fs::read_dir(self.path(dir)).into_iter().flatten().flatten();
         entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
     }
 
     fn rename(&self, from: &str, to: &str) {
-        self.change(to, |shelf, path| {
+        self.change(to, |dir, path| {
             let renamed = fs::rename(self.path(from), path);
-            renamed.and_then(|()| File::open(shelf)?.sync_all()).map_err(FileError::at(path))
+            renamed.and_then(|()| File::open(dir)?.sync_all()).map_err(FileError::at(path))
         });
     }
 
@@ -155,8 +159,8 @@ impl Disk for MemoryDisk {
         Some(rest[..rest.len().min(limit)].to_vec())
     }
 
-    fn list(&self, shelf: &str) -> Vec<String> {
-        let within = |name: &String| Some(name.strip_prefix(shelf)?.strip_prefix('/')?.to_owned());
+    fn list(&self, dir: &str) -> Vec<String> {
+        let within = |name: &String| Some(name.strip_prefix(dir)?.strip_prefix('/')?.to_owned());
         self.0.lock().keys().filter_map(within).collect()
     }
 

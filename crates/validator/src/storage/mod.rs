@@ -1,6 +1,7 @@
 //! The formats of a validator's files. Nothing here talks to a peer or reads a clock.
 
 pub mod batches;
+pub mod catalogue;
 pub mod disk;
 pub mod epoch;
 pub mod segment;

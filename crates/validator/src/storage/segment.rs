@@ -1,4 +1,4 @@
-//! One file of the [register](crate::sync::nullifiers): the nullifiers of a span of epochs, in order.
+//! One file of the nullifier store, like an SSTable: the nullifiers of a span of epochs, in order.
 //!
 //! Fingerprints are spread evenly, so a nullifier's own value says which page it is on, and finding it takes
 //! one read and no index in memory. Pages are planned seven eighths full. What does not fit moves on to
@@ -13,11 +13,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_ledger::{Fingerprint, Nullifier};
 use tollgate_protocol::{Digest, Epoch, Generation, Params, codec};
 
-use crate::Disk;
-use crate::storage::snapshot::SYNC_BYTES;
-use crate::wire::message::CHUNK_BYTES;
+use crate::storage::disk::{Disk, NOTES_DIR, SYNC_BYTES};
+use crate::wire::message::{CHUNK_BYTES, Span};
 
-pub const SHELF: &str = "notes";
 /// A peer's file while it is being fetched.
 pub const INCOMING: &str = "notes/incoming";
 const PAGE_BYTES: usize = 4096;
@@ -26,18 +24,9 @@ const NULLIFIER_BYTES: usize = 16;
 const MARKS_AT_MOST: usize = 253;
 const MARKS_PLANNED: u64 = 220;
 
-/// The epochs from `start` until just before `end`, all of one generation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Span {
-    /// The first.
-    pub start: Epoch,
-    /// The one after the last.
-    pub end: Epoch,
-}
-
 /// What a snapshot says of a volume. It is the same on every validator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Volume {
+pub struct Segment {
     pub span: Span,
     pub nullifiers: u64,
     pub pages: u64,
@@ -47,7 +36,7 @@ pub struct Volume {
 
 /// This volume's file is missing, cut short or garbled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Damaged(pub Volume);
+pub struct Damaged(pub Segment);
 
 /// Nullifiers in order.
 pub type Source<'a> = Box<dyn Iterator<Item = Result<Nullifier, Damaged>> + 'a>;
@@ -81,7 +70,7 @@ impl Span {
     }
 
     pub(crate) fn file(self) -> String {
-        format!("{SHELF}/{}-{}", self.start.0, self.end.0)
+        format!("{NOTES_DIR}/{}-{}", self.start.0, self.end.0)
     }
 
     /// The span of a name on the shelf.
@@ -93,7 +82,7 @@ impl Span {
     }
 }
 
-impl Volume {
+impl Segment {
     /// Merges sources that have so many `nullifiers` in all into a new file. It blocks.
     pub fn write(
         disk: &dyn Disk,
@@ -101,9 +90,9 @@ impl Volume {
         nullifiers: u64,
         sources: Vec<Source>,
     ) -> Result<Self, Damaged> {
-        let volume = Self { span, nullifiers, pages: 0, digest: Digest::ZERO };
+        let segment = Self { span, nullifiers, pages: 0, digest: Digest::ZERO };
         let (page, unsynced, hasher) = Default::default();
-        let mut writer = Writer { disk, volume, page, unsynced, hasher };
+        let mut writer = Writer { disk, segment, page, unsynced, hasher };
         disk.remove(&span.file());
         let mut heads = Vec::new();
         for mut source in sources {
@@ -203,7 +192,7 @@ pub fn read_chunk(disk: &dyn Disk, span: Span, chunk: u64) -> Option<Vec<u8>> {
 struct Writer<'a> {
     disk: &'a dyn Disk,
     /// With the pages that are finished.
-    volume: Volume,
+    segment: Segment,
     page: Vec<Nullifier>,
     unsynced: Vec<u8>,
     hasher: blake3::Hasher,
@@ -211,17 +200,17 @@ struct Writer<'a> {
 
 impl Writer<'_> {
     fn push(&mut self, nullifier: Nullifier) {
-        let home = self.volume.home(nullifier.fingerprint);
-        while self.volume.pages < home || self.page.len() == MARKS_AT_MOST {
+        let home = self.segment.home(nullifier.fingerprint);
+        while self.segment.pages < home || self.page.len() == MARKS_AT_MOST {
             self.turn_page();
         }
         self.page.push(nullifier);
     }
 
-    fn finish(mut self) -> Volume {
+    fn finish(mut self) -> Segment {
         self.turn_page();
         self.sync();
-        Volume { digest: Digest(self.hasher.finalize().into()), ..self.volume }
+        Segment { digest: Digest(self.hasher.finalize().into()), ..self.segment }
     }
 
     fn turn_page(&mut self) {
@@ -231,15 +220,15 @@ impl Writer<'_> {
         let mut content = codec::encode(&self.page);
         assert!(content.len() <= PAGE_BYTES - blake3::OUT_LEN, "a page has room for its marks");
         content.resize(PAGE_BYTES - blake3::OUT_LEN, 0);
-        self.unsynced.extend(self.volume.checksum(self.volume.pages, &content).as_bytes());
+        self.unsynced.extend(self.segment.checksum(self.segment.pages, &content).as_bytes());
         self.unsynced.extend(content);
-        self.volume.pages += 1;
+        self.segment.pages += 1;
         self.page.clear();
     }
 
     fn sync(&mut self) {
         self.hasher.update(&self.unsynced);
-        self.disk.append(&self.volume.span.file(), &self.unsynced);
+        self.disk.append(&self.segment.span.file(), &self.unsynced);
         self.unsynced.clear();
     }
 }
@@ -249,7 +238,7 @@ mod tests {
     use tollgate_protocol::Denomination;
 
     use super::*;
-    use crate::MemoryDisk;
+    use crate::storage::disk::MemoryDisk;
 
     const SPAN: Span = Span { start: Epoch(0), end: Epoch(1) };
 
@@ -263,10 +252,10 @@ mod tests {
         Nullifier { fingerprint: Fingerprint(std::array::from_fn(|it| bytes[it])), denomination }
     }
 
-    fn write(disk: &MemoryDisk, span: Span, mut nullifiers: Vec<Nullifier>) -> Volume {
+    fn write(disk: &MemoryDisk, span: Span, mut nullifiers: Vec<Nullifier>) -> Segment {
         nullifiers.sort();
         let count = nullifiers.len() as u64;
-        Volume::write(disk, span, count, vec![Box::new(nullifiers.into_iter().map(Ok))]).unwrap()
+        Segment::write(disk, span, count, vec![Box::new(nullifiers.into_iter().map(Ok))]).unwrap()
     }
 
     #[test]
@@ -275,10 +264,10 @@ mod tests {
         {
             let disk = MemoryDisk::default();
             let nullifiers = (0..2 * count).map(|it| nullifier(it, ground));
-            let volume = write(&disk, SPAN, nullifiers.clone().step_by(2).collect());
+            let segment = write(&disk, SPAN, nullifiers.clone().step_by(2).collect());
             for (number, nullifier) in nullifiers.enumerate() {
                 let expected = (number % 2 == 0).then_some(nullifier);
-                assert_eq!(volume.find(&disk, nullifier.fingerprint), Ok(expected));
+                assert_eq!(segment.find(&disk, nullifier.fingerprint), Ok(expected));
             }
         }
     }
@@ -293,7 +282,7 @@ mod tests {
         let first = write(&disk, SPAN, nullifiers(0..19_000));
         let second = write(&disk, Span { start: Epoch(1), ..both }, nullifiers(19_000..20_000));
         let sources = vec![first.source(&disk), second.source(&disk)];
-        assert_eq!(Volume::write(&disk, both, 20_000, sources), Ok(at_once));
+        assert_eq!(Segment::write(&disk, both, 20_000, sources), Ok(at_once));
         assert!(at_once.is_whole(&disk));
     }
 
@@ -301,7 +290,7 @@ mod tests {
     fn a_page_that_is_garbled_misplaced_or_gone_is_never_taken_for_an_answer() {
         let disk = MemoryDisk::default();
         let nullifiers = Vec::from_iter((0..900).map(|it| nullifier(it, false)));
-        let volume = write(&disk, SPAN, nullifiers.clone());
+        let segment = write(&disk, SPAN, nullifiers.clone());
         let sound = disk.read(&SPAN.file(), 0, usize::MAX).unwrap();
         let harms: [fn(&mut Vec<u8>); 4] = [
             |file| file[PAGE_BYTES + 100] ^= 1,
@@ -314,10 +303,11 @@ mod tests {
             harm(&mut file);
             disk.write(&SPAN.file(), &file);
             let found: Vec<_> =
-                nullifiers.iter().map(|it| volume.find(&disk, it.fingerprint)).collect();
-            assert!(found.contains(&Err(Damaged(volume))) && !found.contains(&Ok(None)));
+                nullifiers.iter().map(|it| segment.find(&disk, it.fingerprint)).collect();
+            assert!(found.contains(&Err(Damaged(segment))) && !found.contains(&Ok(None)));
             assert!(
-                !volume.is_whole(&disk) && volume.source(&disk).any(|nullifier| nullifier.is_err())
+                !segment.is_whole(&disk)
+                    && segment.source(&disk).any(|nullifier| nullifier.is_err())
             );
         }
     }

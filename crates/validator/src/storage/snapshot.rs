@@ -13,14 +13,12 @@ use tollgate_engine::EngineState;
 use tollgate_ledger::Ledger;
 use tollgate_protocol::{Certified, Digest, DrawProof, Network, Statement, codec};
 
-use crate::Disk;
-use crate::sync::nullifiers::Catalogue;
+use crate::storage::catalogue::Catalogue;
+use crate::storage::disk::{Disk, SYNC_BYTES};
 use crate::wire::message::CHUNK_BYTES;
 
-const SHELF: &str = "snapshots";
+const DIR: &str = "snapshots";
 const VERSION: u8 = 4;
-/// Small syncs along the way keep one huge one from stalling the log's own.
-pub const SYNC_BYTES: usize = 32 * CHUNK_BYTES;
 
 /// All that a validator needs to go on from a block, but the settled epochs.
 pub struct Position<L> {
@@ -34,22 +32,22 @@ pub type Loaded = (Position<Ledger>, Catalogue);
 
 /// What validators certify of a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Seal {
+pub struct SnapshotDigest {
     pub height: u64,
     chunks: Digest,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Manifest {
-    pub seal: Certified<Seal>,
+    pub seal: Certified<SnapshotDigest>,
     pub chunks: Vec<Digest>,
 }
 
-impl Statement for Seal {
+impl Statement for SnapshotDigest {
     const DOMAIN: &'static str = "tollgate/snapshot/1";
 }
 
-impl Seal {
+impl SnapshotDigest {
     pub fn new(height: u64, chunks: &[Digest]) -> Self {
         Self { height, chunks: Digest::of(Self::DOMAIN, chunks) }
     }
@@ -67,7 +65,7 @@ impl Manifest {
     /// The manifest in these bytes, if the network certified it.
     pub fn check(network: &Network, bytes: &[u8]) -> Option<Self> {
         let manifest: Self = borsh::from_slice(bytes.strip_prefix(&[VERSION])?).ok()?;
-        let seal = Seal::new(manifest.height(), &manifest.chunks);
+        let seal = SnapshotDigest::new(manifest.height(), &manifest.chunks);
         (manifest.seal.verify(network) == Ok(&seal)).then_some(manifest)
     }
 
@@ -93,7 +91,7 @@ impl Manifest {
 /// The finished snapshots on a disk, oldest first. Unfinished ones are deleted.
 pub fn survey(network: &Network, disk: &dyn Disk) -> Vec<Manifest> {
     let height = |name: &String| name.split('.').next()?.parse::<u64>().ok();
-    let mut heights: Vec<_> = disk.list(SHELF).iter().filter_map(height).collect();
+    let mut heights: Vec<_> = disk.list(DIR).iter().filter_map(height).collect();
     heights.sort_unstable();
     heights.dedup();
     let finished = |height| {
@@ -131,11 +129,11 @@ pub fn read_chunk(disk: &dyn Disk, height: u64, chunk: usize) -> Option<Vec<u8>>
 }
 
 pub fn state_name(height: u64) -> String {
-    format!("{SHELF}/{height}.state")
+    format!("{DIR}/{height}.state")
 }
 
 fn manifest_name(height: u64) -> String {
-    format!("{SHELF}/{height}.manifest")
+    format!("{DIR}/{height}.manifest")
 }
 
 fn hash(chunk: &[u8]) -> Digest {

@@ -17,14 +17,14 @@ use tollgate_protocol::{Digest, ValidatorId, codec};
 use crate::context::Context;
 use crate::sync::peers::Peers;
 use crate::wire::batch::Batch;
-use crate::wire::message::Want;
+use crate::wire::message::Fetch;
 
 /// How long one peer gets before the next is asked as well.
 const HEDGE: Duration = Duration::from_millis(700);
 const FETCHES_AT_ONCE: u32 = 16;
 const LOOKAHEAD_BYTES: u64 = 32 << 20;
 
-pub struct Fetcher {
+pub struct BatchFetcher {
     context: Arc<Context>,
     peers: Arc<Peers>,
     /// A request for a backlog takes them all, since its answer may well have what the others want.
@@ -46,7 +46,7 @@ struct Lookahead {
     trail: Option<(ValidatorId, Digest)>,
 }
 
-impl Fetcher {
+impl BatchFetcher {
     pub fn new(context: Arc<Context>, peers: Arc<Peers>) -> Arc<Self> {
         let turns = Semaphore::new(FETCHES_AT_ONCE as usize);
         let lookahead = Mutex::default();
@@ -57,8 +57,8 @@ impl Fetcher {
     pub async fn fetch(self: &Arc<Self>, digest: Digest, proposer: ValidatorId) -> Option<Batch> {
         let at_hand = || self.lookahead.lock().take(digest);
         let (want, turns, hedge) = match self.context.is_behind() {
-            true => (Want::Backlog(digest), FETCHES_AT_ONCE, 3 * HEDGE),
-            false => (Want::Batches(digest), 1, HEDGE),
+            true => (Fetch::Backlog(digest), FETCHES_AT_ONCE, 3 * HEDGE),
+            false => (Fetch::Batches(digest), 1, HEDGE),
         };
         let batch = match at_hand() {
             Some(batch) => batch,
@@ -76,7 +76,7 @@ impl Fetcher {
 
     async fn ask_around(
         &self,
-        want: Want,
+        want: Fetch,
         digest: Digest,
         proposer: ValidatorId,
         hedge: Duration,
@@ -107,7 +107,7 @@ impl Fetcher {
         let (this, Some((peer, last))) = (self.clone(), trail.flatten()) else { return };
         self.context.spawn(async move {
             let turn = this.turns.acquire_many(FETCHES_AT_ONCE).await;
-            let answer = this.peers.ask(peer, Want::Backlog(last));
+            let answer = this.peers.ask(peer, Fetch::Backlog(last));
             let answer = this.context.host.within(3 * HEDGE, answer).await.flatten();
             this.lookahead.lock().add(peer, last, answer);
             drop(turn);

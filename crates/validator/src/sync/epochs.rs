@@ -15,18 +15,17 @@ use tollgate_ledger::Settlement;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Certified, DrawProof, Epoch, EpochSummary, Network};
 
-use crate::Disk;
 use crate::context::Context;
+use crate::storage::disk::{Disk, EPOCHS_DIR};
 use crate::storage::epoch::{Settled, Table};
-use crate::sync::peers::{Peers, Turn};
-use crate::wire::message::{CHUNK_BYTES, Want};
+use crate::sync::peers::{Attempt, Peers};
+use crate::wire::message::{CHUNK_BYTES, Fetch};
 
-pub const SHELF: &str = "epochs";
 /// Of the newest epochs, and again of the older ones last read. Driftway's take 50 MB each.
 const CACHED: usize = 2;
-const MENDS_AT_ONCE: usize = 4;
+const REPAIRS_AT_ONCE: usize = 4;
 const FETCH_WITHIN: Duration = Duration::from_secs(2);
-const MEND_RETRY: Duration = Duration::from_millis(300);
+const REPAIR_RETRY: Duration = Duration::from_millis(300);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 
 pub struct Archive {
@@ -53,7 +52,7 @@ impl Archive {
     pub fn start(context: Arc<Context>, peers: Arc<Peers>) -> Arc<Self> {
         let (state, older, last_read) = Default::default();
         let archive = Arc::new(Self { context, peers, state, older, last_read });
-        archive.context.spawn(archive.clone().mend());
+        archive.context.spawn(archive.clone().repair());
         archive.context.spawn(archive.clone().scrub());
         archive
     }
@@ -61,7 +60,7 @@ impl Archive {
     /// The ledger was restored to a state in which this epoch and all before it are settled.
     pub async fn expect(&self, settled: Option<Epoch>) {
         let disk = self.context.disk.clone();
-        let names = self.context.host.compute(move || disk.list(SHELF)).await;
+        let names = self.context.host.compute(move || disk.list(EPOCHS_DIR)).await;
         let stored: BTreeSet<u64> = names.iter().flat_map(|name| name.parse()).collect();
         self.state.update(|state| {
             let next = settled.map_or(Epoch(0), Epoch::next);
@@ -132,7 +131,7 @@ impl Archive {
         if let Some(settled) = self.cached(epoch).await? {
             return Ok(settled);
         }
-        let turn = self.older.clone().lock_owned().await;
+        let guard = self.older.clone().lock_owned().await;
         if let Some(settled) = self.cached(epoch).await? {
             return Ok(settled);
         }
@@ -141,7 +140,7 @@ impl Archive {
         let read = move || {
             Settled::from_file(&network, epoch, &disk.read(&name(epoch), 0, Settled::MAX_BYTES)?)
         };
-        let (read, _turn) = self.context.host.compute(move || (read(), turn)).await;
+        let (read, _guard) = self.context.host.compute(move || (read(), guard)).await;
         let settled = Arc::new(read.ok_or_else(|| self.damaged(epoch))?);
         let mut last_read = self.last_read.lock();
         last_read.push_front(settled.clone());
@@ -154,9 +153,9 @@ impl Archive {
         if let Some(settled) = self.cached(epoch).await? {
             return Ok(settled.summary.clone());
         }
-        let turn = self.older.clone().lock_owned().await;
+        let guard = self.older.clone().lock_owned().await;
         let read = self.summary_reader(epoch);
-        let (read, _turn) = self.context.host.compute(move || (read(), turn)).await;
+        let (read, _guard) = self.context.host.compute(move || (read(), guard)).await;
         read.ok_or_else(|| self.damaged(epoch))
     }
 
@@ -170,7 +169,7 @@ impl Archive {
         }
     }
 
-    /// Answers [`Want::Epoch`].
+    /// Answers [`Fetch::Epoch`].
     pub async fn serve(&self, epoch: Epoch, chunk: u32) -> Option<Vec<u8>> {
         let disk = self.context.disk.clone();
         let offset = u64::from(chunk) * CHUNK_BYTES as u64;
@@ -205,27 +204,29 @@ impl Archive {
         RpcError::CatchingUp
     }
 
-    async fn mend(self: Arc<Self>) {
+    async fn repair(self: Arc<Self>) {
         loop {
             let missing = |state: &State| state.missing.iter().rev().copied().collect::<Vec<_>>();
             self.state.until(|state| !state.missing.is_empty()).await;
-            let mend = async |epoch| {
-                for turn in self.peers.turns(FETCH_WITHIN) {
-                    if self.fetch(turn, epoch).await.is_some() {
+            let repair = async |epoch| {
+                for attempt in self.peers.attempts(FETCH_WITHIN) {
+                    if self.fetch(attempt, epoch).await.is_some() {
                         self.state.update(|state| state.missing.remove(&epoch));
                         break;
                     }
                 }
             };
-            stream::iter(self.state.read(missing)).for_each_concurrent(MENDS_AT_ONCE, mend).await;
-            self.context.host.sleep(MEND_RETRY).await;
+            stream::iter(self.state.read(missing))
+                .for_each_concurrent(REPAIRS_AT_ONCE, repair)
+                .await;
+            self.context.host.sleep(REPAIR_RETRY).await;
         }
     }
 
-    async fn fetch(&self, turn: Turn, epoch: Epoch) -> Option<()> {
+    async fn fetch(&self, attempt: Attempt, epoch: Epoch) -> Option<()> {
         let mut file = Vec::new();
         for chunk in 0..(Settled::MAX_BYTES / CHUNK_BYTES) as u32 {
-            let piece = self.peers.ask_in(turn, Want::Epoch { epoch, chunk }).await?;
+            let piece = self.peers.ask_in(attempt, Fetch::Epoch { epoch, chunk }).await?;
             file.extend_from_slice(&piece);
             if piece.len() != CHUNK_BYTES {
                 break;
@@ -287,5 +288,5 @@ pub fn is_stored(network: &Network, disk: &dyn Disk, epoch: Epoch) -> bool {
 }
 
 fn name(epoch: Epoch) -> String {
-    format!("{SHELF}/{epoch}")
+    format!("{EPOCHS_DIR}/{epoch}")
 }

@@ -2,7 +2,7 @@
 //! it against a digest or a certificate.
 //!
 //! A liar can also answer, but slowly. So peers that lag far behind the quickest are asked last, and
-//! a file that can be checked only as a whole is fetched in [turns](Turns) of limited length.
+//! a file that can be checked only as a whole is fetched in [turns](Attempts) of limited length.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -13,10 +13,10 @@ use tokio::sync::oneshot;
 use tollgate_protocol::ValidatorId;
 
 use crate::context::Context;
-use crate::wire::message::{Letter, Want};
+use crate::wire::message::{Fetch, PeerMessage};
 
 /// Enough for a window of chunks on a slow link.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 /// A laggard takes this long for a chunk, and four times the quickest peer's time as well.
 const LAG: Duration = Duration::from_millis(100);
 const MAX_DOUBLINGS: u32 = 8;
@@ -31,18 +31,18 @@ pub struct Peers {
 /// One peer after another gets a time in which to send a whole file. Whoever runs out of it goes to
 /// the back, and the time is doubled, in case it is the link that is slow. Who is there to ask is
 /// looked at afresh for each turn, or a liar that was the first to connect would get them all.
-pub struct Turns<'a> {
+pub struct Attempts<'a> {
     peers: &'a Peers,
     tried: Vec<ValidatorId>,
     /// Those that ran out of time, and get another turn when nobody is left untried.
     again: VecDeque<ValidatorId>,
     length: Duration,
     doublings: u32,
-    last: Option<Turn>,
+    last: Option<Attempt>,
 }
 
 #[derive(Clone, Copy)]
-pub struct Turn {
+pub struct Attempt {
     pub peer: ValidatorId,
     ends: Duration,
 }
@@ -77,28 +77,28 @@ impl Peers {
         peers.sort_by_key(|peer| paces.get(peer).is_some_and(|pace| Some(*pace) > limit));
     }
 
-    /// Turns at a file that should take so long.
-    pub fn turns(&self, length: Duration) -> Turns<'_> {
+    /// Attempts at a file that should take so long.
+    pub fn attempts(&self, length: Duration) -> Attempts<'_> {
         let (tried, again) = Default::default();
-        Turns { peers: self, tried, again, length, doublings: 0, last: None }
+        Attempts { peers: self, tried, again, length, doublings: 0, last: None }
     }
 
     /// A chunk of a file, unless the turn ends first.
-    pub async fn ask_in(&self, turn: Turn, want: Want) -> Option<Vec<u8>> {
-        let left = turn.ends.saturating_sub(self.context.now());
-        self.context.host.within(left, self.ask_chunk(turn.peer, want)).await?
+    pub async fn ask_in(&self, attempt: Attempt, want: Fetch) -> Option<Vec<u8>> {
+        let left = attempt.ends.saturating_sub(self.context.now());
+        self.context.host.within(left, self.ask_chunk(attempt.peer, want)).await?
     }
 
     /// A chunk of a file, by which the peer's pace is judged.
-    pub async fn ask_chunk(&self, peer: ValidatorId, want: Want) -> Option<Vec<u8>> {
+    pub async fn ask_chunk(&self, peer: ValidatorId, want: Fetch) -> Option<Vec<u8>> {
         let began = self.context.now();
         let chunk = self.ask(peer, want).await;
-        self.note_pace(peer, if chunk.is_some() { self.context.now() - began } else { PATIENCE });
+        self.note_pace(peer, if chunk.is_some() { self.context.now() - began } else { TIMEOUT });
         chunk
     }
 
     /// One peer's answer, unless it has none or is too slow.
-    pub async fn ask(&self, peer: ValidatorId, want: Want) -> Option<Vec<u8>> {
+    pub async fn ask(&self, peer: ValidatorId, want: Fetch) -> Option<Vec<u8>> {
         let (sender, answer) = oneshot::channel();
         let serial = {
             let mut asked = self.asked.lock();
@@ -108,8 +108,8 @@ impl Peers {
             asked.open.insert((peer, serial), sender);
             serial
         };
-        self.context.send(&[peer], &Letter::Ask(serial, want));
-        self.context.host.within(PATIENCE, answer).await?.ok()?
+        self.context.send(&[peer], &PeerMessage::Ask(serial, want));
+        self.context.host.within(TIMEOUT, answer).await?.ok()?
     }
 
     pub fn answered(&self, peer: ValidatorId, serial: u64, answer: Option<Vec<u8>>) {
@@ -127,14 +127,14 @@ impl Peers {
     }
 }
 
-impl Iterator for Turns<'_> {
-    type Item = Turn;
+impl Iterator for Attempts<'_> {
+    type Item = Attempt;
 
     /// The next turn, since the last has failed.
-    fn next(&mut self) -> Option<Turn> {
+    fn next(&mut self) -> Option<Attempt> {
         let now = self.peers.context.now();
-        if let Some(Turn { peer, ends }) = self.last {
-            self.peers.note_pace(peer, PATIENCE);
+        if let Some(Attempt { peer, ends }) = self.last {
+            self.peers.note_pace(peer, TIMEOUT);
             if now >= ends && self.doublings < MAX_DOUBLINGS {
                 self.doublings += 1;
                 self.again.push_back(peer);
@@ -149,7 +149,7 @@ impl Iterator for Turns<'_> {
             .first()
             .copied()
             .or_else(|| self.again.pop_front())
-            .map(|peer| Turn { peer, ends });
+            .map(|peer| Attempt { peer, ends });
         self.last
     }
 }

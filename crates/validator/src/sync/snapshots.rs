@@ -16,12 +16,14 @@ use tollgate_ledger::Snapshot;
 use tollgate_protocol::{Checkpoint, Epoch, Params, ValidatorId};
 
 use crate::context::Context;
-use crate::mempool::dissemination::Spread;
-use crate::storage::snapshot::{self, Loaded, Manifest, Position, Seal};
+use crate::storage::batches::BatchStore;
+use crate::storage::catalogue::Catalogue;
+use crate::storage::disk::SYNC_BYTES;
+use crate::storage::snapshot::{self, Loaded, Manifest, Position, SnapshotDigest};
 use crate::sync::epochs::Archive;
-use crate::sync::nullifiers::{Catalogue, Register};
+use crate::sync::nullifiers::NullifierStore;
 use crate::sync::peers::Peers;
-use crate::wire::message::Want;
+use crate::wire::message::Fetch;
 
 const KEPT: usize = 2;
 /// Five million receipts, which eight cores replay in five seconds.
@@ -37,7 +39,7 @@ const CHUNKS_AT_ONCE: usize = 8;
 pub struct Snapshots {
     context: Arc<Context>,
     peers: Arc<Peers>,
-    register: Arc<Register>,
+    nullifiers: Arc<NullifierStore>,
     /// The next to write. If the disk is slower than they come, some are skipped.
     due: Watch<Option<(Position<Snapshot>, Option<Epoch>)>>,
     /// Oldest first.
@@ -58,14 +60,14 @@ impl Snapshots {
         context: Arc<Context>,
         peers: Arc<Peers>,
         archive: Arc<Archive>,
-        spread: Arc<Spread>,
-        register: Arc<Register>,
+        batches: Arc<BatchStore>,
+        nullifiers: Arc<NullifierStore>,
         kept: Vec<Manifest>,
     ) -> Arc<Self> {
         let due = Watch::new(None);
         let kept = Mutex::new(kept);
-        let this = Arc::new(Self { context, peers, register, due, kept });
-        this.context.spawn(this.clone().keep(archive, spread));
+        let this = Arc::new(Self { context, peers, nullifiers, due, kept });
+        this.context.spawn(this.clone().keep(archive, batches));
         this
     }
 
@@ -75,16 +77,16 @@ impl Snapshots {
     }
 
     /// Whether this validator has the same snapshot.
-    pub fn endorses(&self, seal: Seal) -> bool {
+    pub fn endorses(&self, seal: SnapshotDigest) -> bool {
         self.kept.lock().iter().any(|manifest| *manifest.seal.unverified() == seal)
     }
 
-    /// Answers [`Want::Manifest`].
+    /// Answers [`Fetch::Manifest`].
     pub fn serve_manifest(&self) -> Option<Vec<u8>> {
         self.kept.lock().last().map(Manifest::encode)
     }
 
-    /// Answers [`Want::Snapshot`].
+    /// Answers [`Fetch::Snapshot`].
     pub async fn serve_chunk(&self, height: u64, chunk: u32) -> Option<Vec<u8>> {
         let disk = self.context.disk.clone();
         let read = move || snapshot::read_chunk(&*disk, height, chunk as usize);
@@ -107,7 +109,7 @@ impl Snapshots {
         let network = context.network.clone();
         let load = move || Some((manifest.load(&network, &*disk)?, manifest));
         let (loaded, manifest) = context.host.compute(load).await?;
-        self.register.fetch(&loaded.1).await?;
+        self.nullifiers.fetch(&loaded.1).await?;
         unfinished.keep();
         Some((manifest, loaded))
     }
@@ -116,7 +118,7 @@ impl Snapshots {
     pub async fn adopt(&self, manifest: Manifest, catalogue: Catalogue) {
         self.due.set(None);
         let filed = catalogue.filed;
-        self.register.adopt(catalogue);
+        self.nullifiers.adopt(catalogue);
         self.finish(manifest, filed).await;
     }
 
@@ -129,7 +131,7 @@ impl Snapshots {
         let context = &self.context;
         let mut offers = BTreeMap::new();
         let ask = async |peer| {
-            let offer = self.peers.ask(peer, Want::Manifest).await?;
+            let offer = self.peers.ask(peer, Fetch::Manifest).await?;
             let manifest = Manifest::check(&context.network, &offer)?;
             (manifest.height() > above).then_some((peer, manifest))
         };
@@ -165,7 +167,7 @@ impl Snapshots {
             for peer in &turns {
                 match self
                     .peers
-                    .ask_chunk(*peer, Want::Snapshot { height, chunk: chunk as u32 })
+                    .ask_chunk(*peer, Fetch::Snapshot { height, chunk: chunk as u32 })
                     .await
                 {
                     Some(bytes) if manifest.covers(chunk, &bytes) => return Some(bytes),
@@ -182,7 +184,7 @@ impl Snapshots {
         let mut chunks = stream::iter(0..count).map(fetch).buffered(CHUNKS_AT_ONCE).enumerate();
         while let Some((chunk, bytes)) = chunks.next().await {
             unsynced.extend(bytes?);
-            if unsynced.len() >= snapshot::SYNC_BYTES || chunk + 1 == count {
+            if unsynced.len() >= SYNC_BYTES || chunk + 1 == count {
                 let disk = self.context.disk.clone();
                 let bytes = std::mem::take(&mut unsynced);
                 let append = move || disk.append(&snapshot::state_name(height), &bytes);
@@ -192,7 +194,7 @@ impl Snapshots {
         Some(())
     }
 
-    async fn keep(self: Arc<Self>, archive: Arc<Archive>, spread: Arc<Spread>) {
+    async fn keep(self: Arc<Self>, archive: Arc<Archive>, batches: Arc<BatchStore>) {
         let context = &self.context;
         let host = &self.context.host;
         loop {
@@ -203,7 +205,7 @@ impl Snapshots {
             let began = context.now();
             let file = move || (position.ledger.flush_nullifiers(), position);
             let (filing, position) = host.compute(file).await;
-            let Some(catalogue) = self.register.file(filing).await else { continue };
+            let Some(catalogue) = self.nullifiers.file(filing).await else { continue };
             let filed = catalogue.filed;
             let write = move || {
                 snapshot::delete(&*disk, height);
@@ -215,7 +217,7 @@ impl Snapshots {
             let certify = async {
                 // The blocks that settled them are about to be pruned.
                 archive.durable_through(settled).await;
-                context.engine.sign(Seal::new(height, &chunks)).await
+                context.engine.sign(SnapshotDigest::new(height, &chunks)).await
             };
             let seal = tokio::select! {
                 biased;
@@ -225,7 +227,8 @@ impl Snapshots {
             unfinished.keep();
             if let Some(oldest) = self.finish(Manifest { seal, chunks }, filed).await {
                 context.engine.prune(oldest);
-                spread.prune(oldest).await;
+                let batches = batches.clone();
+                host.compute(move || batches.prune(oldest)).await;
             }
         }
     }
@@ -248,7 +251,7 @@ impl Snapshots {
         let disk = self.context.disk.clone();
         let delete = move || dropped.into_iter().for_each(|it| snapshot::delete(&*disk, it));
         self.context.host.compute(delete).await;
-        self.register.prune(filed).await;
+        self.nullifiers.prune(filed).await;
         oldest
     }
 }

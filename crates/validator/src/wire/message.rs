@@ -6,8 +6,6 @@ use tollgate_engine::MAX_MESSAGE_BYTES;
 use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{Digest, Epoch};
 
-use crate::storage::segment::Span;
-
 const VERSION: u8 = 2;
 
 /// Snapshots and epochs travel in pieces of this size, between which votes can pass.
@@ -16,7 +14,7 @@ pub const CHUNK_BYTES: usize = 256 << 10;
 /// One message on the engine's side channel.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "each variant describes its fields")]
-pub enum Letter {
+pub enum PeerMessage {
     /// The sender's own batch. An eager one may be ordered without waiting to hear who holds it.
     Batch { eager: bool, bytes: Vec<u8> },
     /// These batches are on the sender's disk.
@@ -28,7 +26,7 @@ pub enum Letter {
     /// Whether the sender still has claims that came in time for this epoch.
     Behind(Epoch, bool),
     /// A request, under a number of the sender's choosing.
-    Ask(u64, Want),
+    Ask(u64, Fetch),
     /// What was asked for, unless the sender does not have it.
     Answer(u64, Option<Vec<u8>>),
 }
@@ -36,7 +34,7 @@ pub enum Letter {
 /// What one validator can fetch from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "each variant describes its fields")]
-pub enum Want {
+pub enum Fetch {
     /// A list of batches: this one, and a few that were stored after it.
     Batches(Digest),
     /// The same with many more, for a validator that is far behind.
@@ -51,7 +49,16 @@ pub enum Want {
     Notes { span: Span, chunk: u64 },
 }
 
-impl Letter {
+/// The epochs from `start` until just before `end`, all of one generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Span {
+    /// The first.
+    pub start: Epoch,
+    /// The one after the last.
+    pub end: Epoch,
+}
+
+impl PeerMessage {
     /// Its bytes on the wire.
     pub fn encode(&self) -> Bytes {
         codec::encode(&(VERSION, self)).into()
@@ -60,7 +67,7 @@ impl Letter {
     /// Reads one from the wire.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         match bytes.split_first() {
-            Some((&VERSION, letter)) => codec::decode(letter, MAX_MESSAGE_BYTES),
+            Some((&VERSION, message)) => codec::decode(message, MAX_MESSAGE_BYTES),
             other => Err(DecodeError::Version(other.map_or(0, |(version, _)| *version))),
         }
     }

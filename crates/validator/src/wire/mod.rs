@@ -4,6 +4,4 @@ pub(crate) mod batch;
 pub(crate) mod message;
 
 pub use batch::{Batch, Entry, Payload};
-pub use message::{Letter, Want};
-
-pub use crate::storage::segment::Span;
+pub use message::{Fetch, PeerMessage, Span};

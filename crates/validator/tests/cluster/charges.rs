@@ -9,7 +9,7 @@ use tollgate_protocol::{
     Signed, Transaction,
 };
 use tollgate_uplink::{Direct, Route};
-use tollgate_validator::Allowance;
+use tollgate_validator::RateLimits;
 
 use crate::rig::Rig;
 
@@ -17,7 +17,11 @@ use crate::rig::Rig;
 async fn exhausted() -> (Rig, SecretKey) {
     let mut rig = Rig::new(600_000, 0);
     let least = NonZeroU32::MIN;
-    rig.allow(Allowance { work_us_per_s: least, all_work_us_per_s: least, ..Allowance::default() });
+    rig.allow(RateLimits {
+        work_us_per_s: least,
+        all_work_us_per_s: least,
+        ..RateLimits::default()
+    });
     (0..4).for_each(|validator| rig.start(validator));
     // An uplink pays when it is asked to, so an honest user notices nothing.
     rig.bond_relay().await;

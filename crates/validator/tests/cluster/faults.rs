@@ -18,7 +18,7 @@ use tollgate_protocol::{
 };
 use tollgate_uplink::{CallError, Uplink};
 use tollgate_validator::Hooks;
-use tollgate_validator::wire::{Batch, Letter, Want};
+use tollgate_validator::wire::{Batch, Fetch, PeerMessage};
 
 use crate::rig::{Rig, eventually};
 
@@ -192,7 +192,7 @@ async fn a_validator_that_spreads_forgeries_gets_none_into_the_log() {
         let claims = Claims { receipts: vec![rig.receipt(&channel, total)], close: Vec::new() };
         let forged = Transaction::Claims(Signed::new(NetworkId([0; 32]), &rig.relay, claims));
         let bytes = Batch::new(status.id, status.height, &[codec::encode(&forged)]).bytes.into();
-        liar.engine().send(&status.committee, Letter::Batch { eager: true, bytes }.encode());
+        liar.engine().send(&status.committee, PeerMessage::Batch { eager: true, bytes }.encode());
     }
     for total in [200, 300] {
         let claims = rig.claims(&rig.relay, vec![rig.receipt(&channel, total)]);
@@ -207,7 +207,8 @@ struct Dripping(tokio::runtime::Handle);
 
 impl Interceptor for Dripping {
     fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
-        let (Topic::Application, Ok(Letter::Answer(serial, _))) = (topic, Letter::decode(&body))
+        let (Topic::Application, Ok(PeerMessage::Answer(serial, _))) =
+            (topic, PeerMessage::decode(&body))
         else {
             return wire.send(topic, to, body);
         };
@@ -215,7 +216,7 @@ impl Interceptor for Dripping {
         let wire = wire.clone();
         self.0.spawn(async move {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            wire.send(topic, &to, Letter::Answer(serial, Some(vec![0; 256 << 10])).encode());
+            wire.send(topic, &to, PeerMessage::Answer(serial, Some(vec![0; 256 << 10])).encode());
         });
     }
 }
@@ -247,8 +248,8 @@ struct Cornered(ValidatorId, AtomicBool);
 
 impl Interceptor for Cornered {
     fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
-        if let (Topic::Application, Ok(Letter::Ask(_, Want::Epoch { .. }))) =
-            (topic, Letter::decode(&body))
+        if let (Topic::Application, Ok(PeerMessage::Ask(_, Fetch::Epoch { .. }))) =
+            (topic, PeerMessage::decode(&body))
         {
             self.1.store(true, Relaxed);
         }
@@ -375,8 +376,10 @@ struct Unanswering(Mutex<Vec<ValidatorId>>);
 
 impl Interceptor for Unanswering {
     fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
-        if let (Topic::Application, Ok(Letter::Ask(_, Want::Manifest | Want::Snapshot { .. }))) =
-            (topic, Letter::decode(&body))
+        if let (
+            Topic::Application,
+            Ok(PeerMessage::Ask(_, Fetch::Manifest | Fetch::Snapshot { .. })),
+        ) = (topic, PeerMessage::decode(&body))
         {
             let mut asked = self.0.lock();
             asked.extend(to);

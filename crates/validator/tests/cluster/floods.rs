@@ -19,7 +19,7 @@ use tollgate_protocol::{
     BlindedMessage, Challenge, Digest, Discover, Epoch, Generation, IpPrefix, Outcome, ProofOfWork,
     Signed, Transaction, TxResult,
 };
-use tollgate_validator::Allowance;
+use tollgate_validator::RateLimits;
 
 use crate::rig::{Rig, eventually};
 
@@ -30,11 +30,11 @@ async fn started(port_us_per_s: NonZeroU32) -> Rig {
     let mut rig = Rig::new(600_000, 0);
     // These floods are of the port and of the queues, so none of them is asked for work.
     let free = NonZeroU32::MAX;
-    rig.allow(Allowance {
+    rig.allow(RateLimits {
         port_us_per_s,
         work_us_per_s: free,
         all_work_us_per_s: free,
-        ..Allowance::default()
+        ..RateLimits::default()
     });
     rig.set_workers(2);
     (0..4).for_each(|validator| rig.start(validator));
@@ -170,7 +170,7 @@ async fn one_line_cannot_fill_the_queue_for_the_mint() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_line_that_reads_no_page_is_soon_given_no_more_and_others_still_are() {
     let mut rig = Rig::new(600_000, 0);
-    rig.allow(Allowance { port_us_per_s: NonZeroU32::MAX, ..Allowance::default() });
+    rig.allow(RateLimits { port_us_per_s: NonZeroU32::MAX, ..RateLimits::default() });
     rig.start(0);
     let mut deaf = h2::client::Builder::new();
     let handshake = deaf.initial_window_size(0).handshake::<_, &[u8]>(call(&rig, FLOODER).await);
@@ -193,7 +193,7 @@ async fn a_line_that_reads_no_page_is_soon_given_no_more_and_others_still_are() 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn answers_that_cannot_be_charged_do_not_pile_up_on_a_connection_for_ever() {
     let mut rig = Rig::new(600_000, 0);
-    rig.allow(Allowance { port_us_per_s: NonZeroU32::MAX, ..Allowance::default() });
+    rig.allow(RateLimits { port_us_per_s: NonZeroU32::MAX, ..RateLimits::default() });
     rig.start(0);
     for (method, path, is_charged) in
         [("GET", "nothing", false), ("HEAD", "page.css", false), ("GET", "page.css", true)]

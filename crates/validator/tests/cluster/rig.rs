@@ -16,7 +16,7 @@ use tollgate_protocol::{
     SecretKey, Signed, Spend, Transaction,
 };
 use tollgate_uplink::{Answer, CallError, Uplink};
-use tollgate_validator::{Allowance, Config, Handle, Hooks, Validator};
+use tollgate_validator::{Config, Handle, Hooks, RateLimits, Validator};
 
 /// Far longer than anything takes, even on a loaded machine.
 const GIVE_UP: Duration = Duration::from_secs(120);
@@ -102,8 +102,8 @@ impl Rig {
     }
 
     /// Sets what validators give for nothing, from their next start.
-    pub fn allow(&mut self, allowance: Allowance) {
-        self.configs.iter_mut().for_each(|config| config.allowance = allowance);
+    pub fn allow(&mut self, rate_limits: RateLimits) {
+        self.configs.iter_mut().for_each(|config| config.rate_limits = rate_limits);
     }
 
     /// Sets how many threads each checks signatures on, likewise.

@@ -84,7 +84,7 @@ impl Town {
                 host: boot.host.clone(),
                 disk: Arc::new(Files(boot.disk.clone())),
                 workers: 1,
-                allowance: Default::default(),
+                rate_limits: Default::default(),
             };
             let launch = |application, resume| {
                 let config = Config {

@@ -8,7 +8,7 @@ use tollgate_protocol::{
     BlindedNote, Denomination, Generation, Note, PublicKey, Purpose, Signature, Spend,
     ThresholdSignature, Transaction, codec,
 };
-use tollgate_validator::wire::{Batch, Letter};
+use tollgate_validator::wire::{Batch, PeerMessage};
 
 use super::Liar;
 use crate::scenario::Lie;
@@ -35,7 +35,7 @@ pub(super) fn forge(liar: &Liar, height: u64) -> Vec<Bytes> {
     let batch = |_| {
         liar.told(Lie::ForgeBatches);
         let batch = Batch::new(liar.key.id(), height, &(0..SPENDS).map(spend).collect::<Vec<_>>());
-        Letter::Batch { eager: false, bytes: batch.bytes.into() }.encode()
+        PeerMessage::Batch { eager: false, bytes: batch.bytes.into() }.encode()
     };
     (0..BATCHES).map(batch).collect()
 }

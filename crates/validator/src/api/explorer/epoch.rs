@@ -8,27 +8,27 @@ use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, exact, html, section, table, text, tiles};
 
 use super::{bytes, frame_or_excuse, money, score, speed};
-use crate::Settled;
 use crate::api::history::Totals;
 use crate::api::json::Selection;
-use crate::api::state::Desk;
+use crate::api::state::ApiState;
+use crate::storage::epoch::Settled;
 
 const PAGE_ROWS: usize = 50;
 
 pub async fn payouts(
-    desk: State<Desk>,
+    api: State<ApiState>,
     Path(epoch): Path<Epoch>,
     Query(selection): Query<Selection>,
 ) -> Response {
-    let validator = &desk.validator;
+    let validator = &api.validator;
     let settled = validator.if_settled(epoch, validator.archive.get(epoch)).await;
     let is_newest = validator.archive.newest() == Some(epoch);
     let body = |it: &Settled| html! { (heading(it, is_newest)) (rows(it, &selection)) };
     frame_or_excuse(validator, settled.map(|settled| body(&settled)))
 }
 
-pub async fn relay(desk: State<Desk>, Path((epoch, relay)): Path<(Epoch, RelayId)>) -> Response {
-    let validator = &desk.validator;
+pub async fn relay(api: State<ApiState>, Path((epoch, relay)): Path<(Epoch, RelayId)>) -> Response {
+    let validator = &api.validator;
     let settled = validator.if_settled(epoch, validator.archive.get(epoch)).await;
     let is_newest = validator.archive.newest() == Some(epoch);
     let body = settled.and_then(|settled| {

@@ -8,13 +8,13 @@ use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, badge, exact, html, section, table, text, tiles};
 
 use super::{bytes, frame, money, speed};
-use crate::Status;
 use crate::api::history::Totals;
-use crate::api::state::Desk;
+use crate::api::state::ApiState;
+use crate::validator::Status;
 
-pub async fn show(desk: State<Desk>) -> Html<String> {
-    let validator = &desk.validator;
-    let epochs = desk.history.epochs();
+pub async fn show(api: State<ApiState>) -> Html<String> {
+    let validator = &api.validator;
+    let epochs = api.history.epochs();
     let status = validator.status();
     if !status.caught_up {
         let advice = format!("It has reached block {}, and shows nothing yet.", status.height);

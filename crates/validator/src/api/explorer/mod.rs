@@ -14,10 +14,10 @@ use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Amount, ByteCount, Rate};
 use tollgate_web::page::{self, Markup, Tone, badge};
 
-use crate::Validator;
-use crate::api::state::Desk;
+use crate::api::state::ApiState;
+use crate::validator::Validator;
 
-pub fn routes() -> Router<Desk> {
+pub fn routes() -> Router<ApiState> {
     Router::new()
         .route("/", get(home::show))
         .route("/epochs/{epoch}", get(epoch::payouts))

@@ -14,23 +14,23 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_engine::Replay;
 use tollgate_ledger::{BadSnapshot, Event, Ledger, Lookup, Settlement, Snapshot};
-use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
-    Checkpoint, Digest, DrawProof, Epoch, EpochSummary, Genesis, Measurement, Network, Payout,
-    Predecessor, Transaction, ValidatorId,
+    Checkpoint, Digest, DrawProof, Epoch, Genesis, Network, Predecessor, Transaction, ValidatorId,
 };
 
-use crate::Disk;
 use crate::execution::executor;
-use crate::storage::batches::Store;
+use crate::execution::uncertified::Uncertified;
+use crate::storage::batches::BatchStore;
+use crate::storage::catalogue::Catalogue;
+use crate::storage::disk::Disk;
+use crate::storage::segment::Damaged;
 use crate::sync::epochs;
-use crate::sync::nullifiers::Catalogue;
 use crate::wire::batch::Payload;
 
 const HEADER: [u8; 19] = *b"tollgate/handover/1";
 
 /// The state from which a network's log begins.
-pub struct Origin {
+pub struct InitialState {
     pub(crate) ledger: Ledger,
     pub(crate) carried: Carried,
 }
@@ -43,16 +43,6 @@ pub(crate) struct Carried {
     pub catalogue: Catalogue,
     /// Oldest first.
     pub uncertified: Vec<Uncertified>,
-}
-
-/// An epoch that had settled when the quorum was lost, and whose certificate is not on the disk. The
-/// new committee certifies it.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Uncertified {
-    summary: EpochSummary,
-    payouts: Vec<Payout>,
-    measurements: Vec<Measurement>,
-    draw: Option<Arc<DrawProof>>,
 }
 
 /// The head of a handover file, which the ledger's snapshot follows.
@@ -77,13 +67,13 @@ pub enum ExportError {
     Damaged(String),
 }
 
-impl From<Ledger> for Origin {
+impl From<Ledger> for InitialState {
     fn from(ledger: Ledger) -> Self {
         Self { ledger, carried: Carried::default() }
     }
 }
 
-impl Origin {
+impl InitialState {
     /// Reads the handover file that a restarted network's genesis names.
     pub(crate) fn inherit(network: &Network, from: impl Read) -> Result<Self, BadSnapshot> {
         let mut from = BufReader::new(from);
@@ -142,28 +132,15 @@ impl Handover {
     }
 }
 
-impl Uncertified {
-    pub fn epoch(&self) -> Epoch {
-        self.summary.epoch
-    }
-
-    pub fn into_parts(self) -> (Settlement, Option<Arc<DrawProof>>) {
-        let Self { summary, payouts, measurements, draw } = self;
-        let payout_tree = Tree::new(&payouts);
-        let measurement_tree = Tree::new(&measurements);
-        (Settlement { summary, payouts, measurements, payout_tree, measurement_tree }, draw)
-    }
-}
-
 /// Executes every block of `log` whose batches are on the disk. A block without them was never
 /// executed or signed for here.
 pub(crate) fn export(
     network: &Network,
     disk: &Arc<dyn Disk>,
-    Origin { mut ledger, mut carried }: Origin,
+    InitialState { mut ledger, mut carried }: InitialState,
     mut log: Replay,
 ) -> Result<(Handover, Snapshot), ExportError> {
-    let store = Store::open(disk.clone());
+    let store = BatchStore::open(disk.clone());
     let params = network.params();
     while let Some(block) = log.peek() {
         let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
@@ -215,8 +192,8 @@ pub(crate) fn export(
     Ok((handover, snapshot))
 }
 
-impl From<crate::storage::segment::Damaged> for ExportError {
-    fn from(crate::storage::segment::Damaged(volume): crate::storage::segment::Damaged) -> Self {
-        Self::Damaged(volume.span.file())
+impl From<Damaged> for ExportError {
+    fn from(Damaged(segment): Damaged) -> Self {
+        Self::Damaged(segment.span.file())
     }
 }

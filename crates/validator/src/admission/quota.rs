@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tollgate_protocol::IpPrefix;
 
 #[derive(Clone)]
-pub struct Budget(Arc<Mutex<Accounts>>);
+pub struct Quota(Arc<Mutex<Accounts>>);
 
 struct Accounts {
     capacity: usize,
@@ -20,23 +20,23 @@ struct Accounts {
 
 /// Given back when it is dropped.
 pub struct Grant {
-    budget: Budget,
-    line: IpPrefix,
+    quota: Quota,
+    prefix: IpPrefix,
     amount: usize,
 }
 
-impl Budget {
+impl Quota {
     pub fn new(capacity: usize) -> Self {
         Self(Arc::new(Mutex::new(Accounts { capacity, free: capacity, held: BTreeMap::new() })))
     }
 
     /// A grant of nothing yet.
-    pub fn open(&self, line: IpPrefix) -> Grant {
-        Grant { budget: self.clone(), line, amount: 0 }
+    pub fn open(&self, prefix: IpPrefix) -> Grant {
+        Grant { quota: self.clone(), prefix, amount: 0 }
     }
 
-    pub fn take(&self, line: IpPrefix, amount: usize) -> Option<Grant> {
-        let mut grant = self.open(line);
+    pub fn take(&self, prefix: IpPrefix, amount: usize) -> Option<Grant> {
+        let mut grant = self.open(prefix);
         grant.grow(amount).then_some(grant)
     }
 
@@ -50,11 +50,11 @@ impl Budget {
 impl Grant {
     /// Takes more, unless the line has had its share.
     pub fn grow(&mut self, more: usize) -> bool {
-        let mut accounts = self.budget.0.lock();
-        let held = accounts.held.get(&self.line).copied().unwrap_or(0);
+        let mut accounts = self.quota.0.lock();
+        let held = accounts.held.get(&self.prefix).copied().unwrap_or(0);
         let fits = held + 2 * more <= accounts.free;
         if fits {
-            accounts.held.insert(self.line, held + more);
+            accounts.held.insert(self.prefix, held + more);
             accounts.free -= more;
             self.amount += more;
         }
@@ -64,11 +64,11 @@ impl Grant {
 
 impl Drop for Grant {
     fn drop(&mut self) {
-        let mut accounts = self.budget.0.lock();
+        let mut accounts = self.quota.0.lock();
         accounts.free += self.amount;
-        match accounts.held.get_mut(&self.line) {
+        match accounts.held.get_mut(&self.prefix) {
             Some(held) if *held > self.amount => *held -= self.amount,
-            _ => drop(accounts.held.remove(&self.line)),
+            _ => drop(accounts.held.remove(&self.prefix)),
         }
     }
 }
@@ -79,14 +79,14 @@ mod tests {
 
     #[test]
     fn greedy_lines_leave_room_for_a_newcomer_and_give_all_back() {
-        let budget = Budget::new(1000);
-        let line = |last: u8| IpPrefix::of([10, 0, 0, last].into());
+        let quota = Quota::new(1000);
+        let prefix = |last: u8| IpPrefix::of([10, 0, 0, last].into());
         let grants: Vec<_> =
-            (0..9000).filter_map(|it| budget.take(line((it % 9) as u8), 1)).collect();
-        assert!(budget.is_tight() && budget.take(line(0), 1).is_none());
-        assert!(budget.take(line(9), 40).is_some());
+            (0..9000).filter_map(|it| quota.take(prefix((it % 9) as u8), 1)).collect();
+        assert!(quota.is_tight() && quota.take(prefix(0), 1).is_none());
+        assert!(quota.take(prefix(9), 40).is_some());
         drop(grants);
-        let accounts = budget.0.lock();
+        let accounts = quota.0.lock();
         assert_eq!((accounts.free, accounts.held.len()), (1000, 0));
     }
 }

@@ -1,0 +1,174 @@
+//! Puts a validator's parts together, on any [`Host`] and [`Disk`].
+
+use std::sync::Arc;
+
+use tokio::sync::{RwLock, Semaphore};
+use tokio_util::sync::CancellationToken;
+use tollgate_engine::{Application, Engine, EngineState, Host, Inbox, Log, Watch};
+use tollgate_protocol::{Endpoint, Network, ValidatorId};
+
+use crate::admission::charges::Charges;
+use crate::admission::rate_limits::RateLimits;
+use crate::admission::rate_limits::ReadLimits;
+use crate::admission::read_barrier::ReadBarrier;
+use crate::admission::service::Admission;
+use crate::application::EngineAdapter;
+use crate::context::{Context, Progress};
+use crate::execution::beacon::Draws;
+use crate::execution::executor::{self, Executor};
+use crate::execution::restart::{Carried, InitialState};
+use crate::inbox;
+use crate::mempool::dissemination::Mempool;
+use crate::metrics::Metrics;
+use crate::signing::checkpoints::Certifier;
+use crate::signing::directory::DirectoryService;
+use crate::signing::gateway::GatewayKeys;
+use crate::signing::mint::Mint;
+use crate::signing::validator_list::ListSigner;
+use crate::storage::batches::BatchStore;
+use crate::storage::disk::Disk;
+use crate::storage::snapshot::{self, Loaded, Manifest, Position};
+use crate::sync::epochs::Archive;
+use crate::sync::nullifiers::NullifierStore;
+use crate::sync::peers::Peers;
+use crate::sync::snapshots::Snapshots;
+use crate::validator::Validator;
+
+/// Who a validator is, and where it runs.
+pub struct Setup {
+    /// The network that it serves.
+    pub network: Network,
+    /// Its name.
+    pub id: ValidatorId,
+    /// Where validators were last known to be.
+    pub endpoints: Vec<Endpoint>,
+    /// Its clock and threads.
+    pub host: Arc<dyn Host>,
+    /// Its files.
+    pub disk: Arc<dyn Disk>,
+    /// How many threads may check signatures at once.
+    pub workers: usize,
+    /// How much one line may ask for free.
+    pub rate_limits: RateLimits,
+}
+
+impl Validator {
+    /// Reads the disk, which blocks, and goes on from the newest sound snapshot there or else from
+    /// `genesis`. `launch` starts the engine, for this application and from that engine state.
+    pub fn start<O: Into<InitialState>, E>(
+        setup: Setup,
+        genesis: impl FnOnce() -> Result<O, E>,
+        launch: impl FnOnce(
+            Arc<dyn Application>,
+            Option<EngineState>,
+        ) -> Result<(Engine, Log, Inbox), E>,
+    ) -> Result<Arc<Self>, E> {
+        let Setup { network, id, endpoints, host, disk, workers, rate_limits } = setup;
+        let (kept, loaded) = newest_sound(&network, &*disk);
+        let (resume, InitialState { ledger, carried }) = resume_from(loaded, genesis)?;
+        let Carried { draw, catalogue, uncertified } = carried;
+        let store = Arc::new(BatchStore::open(disk.clone()));
+        let adapter = Arc::new(EngineAdapter::default());
+        let (engine, log, inbox) = launch(adapter.clone(), resume)?;
+
+        let tip = executor::tip_of(&ledger);
+        let awaited = ledger.awaited_beacon();
+        let committee = log.engine_state().committee().clone();
+        let admitted = committee.members().into();
+        let list = Arc::new(executor::list_of(&ledger, &committee));
+        let progress = Progress { tip, committee, admitted, list, executed_at: host.uptime() };
+        let charges = Charges::new(rate_limits, network.params(), host.random());
+        let context = Arc::new(Context {
+            progress: Watch::new(progress),
+            ledger: Arc::new(RwLock::new(ledger)),
+            workers: Semaphore::new(workers.max(1)),
+            metrics: Metrics::default(),
+            stop: CancellationToken::new(),
+            me: id,
+            network,
+            host,
+            disk,
+            engine,
+        });
+        let peers = Arc::new(Peers::new(context.clone()));
+        let nullifiers = NullifierStore::start(context.clone(), peers.clone(), catalogue);
+        let mempool =
+            Mempool::start(context.clone(), peers.clone(), store.clone(), nullifiers.clone());
+        let certifier = Certifier::new(context.clone());
+        let admission =
+            Admission::start(context.clone(), mempool.clone(), certifier.clone(), charges, workers);
+        let archive = Archive::start(context.clone(), peers.clone());
+        let snapshots = Snapshots::start(
+            context.clone(),
+            peers.clone(),
+            archive.clone(),
+            store,
+            nullifiers.clone(),
+            kept,
+        );
+        let validator = Arc::new(Self {
+            draws: Draws::start(&context, admission.clone()),
+            directory: DirectoryService::start(context.clone(), archive.clone(), workers),
+            gateway: GatewayKeys::start(context.clone()),
+            list_signer: ListSigner::start(context.clone()),
+            mint: Mint::new(context.clone(), nullifiers.clone()),
+            barrier: ReadBarrier::new(context.clone(), admission.clone()),
+            limits: ReadLimits::new(rate_limits),
+            context: context.clone(),
+            endpoints,
+            peers,
+            mempool,
+            admission,
+            certifier,
+            archive,
+            nullifiers,
+            snapshots,
+        });
+        validator.draws.set(draw, awaited);
+        adapter.attach(&validator);
+        context.spawn(inbox::receive(validator.clone(), inbox));
+        context.spawn(inbox::tick(validator.clone()));
+        let executor = Executor {
+            context: context.clone(),
+            mempool: validator.mempool.clone(),
+            admission: validator.admission.clone(),
+            certifier: validator.certifier.clone(),
+            archive: validator.archive.clone(),
+            nullifiers: validator.nullifiers.clone(),
+            snapshots: validator.snapshots.clone(),
+            draws: validator.draws.clone(),
+        };
+        let stop = context.stop.clone();
+        context.spawn(async move {
+            executor.run(log, uncertified).await;
+            stop.cancel();
+        });
+        Ok(validator)
+    }
+}
+
+/// Where execution goes on from: a snapshot, or else the genesis.
+pub(crate) fn resume_from<O: Into<InitialState>, E>(
+    loaded: Option<Loaded>,
+    genesis: impl FnOnce() -> Result<O, E>,
+) -> Result<(Option<EngineState>, InitialState), E> {
+    let Some((Position { engine_state, draw, ledger }, catalogue)) = loaded else {
+        return Ok((None, genesis()?.into()));
+    };
+    let carried = Carried { draw, catalogue, uncertified: Vec::new() };
+    Ok((Some(engine_state), InitialState { ledger, carried }))
+}
+
+/// The snapshots worth keeping, and the last one's state.
+pub(crate) fn newest_sound(network: &Network, disk: &dyn Disk) -> (Vec<Manifest>, Option<Loaded>) {
+    let mut kept = snapshot::survey(network, disk);
+    while let Some(newest) = kept.last() {
+        if let Some(position) = newest.load(network, disk) {
+            return (kept, Some(position));
+        }
+        tracing::warn!(height = newest.height(), "a snapshot is damaged, and is deleted");
+        snapshot::delete(disk, newest.height());
+        kept.pop();
+    }
+    (kept, None)
+}

@@ -1,0 +1,53 @@
+//! Which batches are valid. Every validator must decide this alike.
+
+use tollgate_protocol::{Action, Checked, Network, Query, Transaction, Verified};
+
+use crate::wire::batch::Batch;
+
+/// A batch of this cost takes about as long to check as a full one of receipts.
+pub const BATCH_COST_US: u64 = 18_000;
+
+/// Checks another validator's batch. It is valid if an honest validator could have made it: it is no
+/// more work than a queue gives at once, and has no transaction that would have been refused.
+pub fn check(network: &Network, batch: &Batch) -> Option<Vec<Verified<Checked>>> {
+    let transactions = batch.transactions();
+    let before_last: u64 = transactions.iter().rev().skip(1).map(cost_us).sum();
+    if before_last >= BATCH_COST_US {
+        return None;
+    }
+    let checked = Transaction::check_all(network, transactions);
+    checked.iter().all(|checked| checked.body.is_ok()).then_some(checked)
+}
+
+/// Roughly the microseconds that a transaction costs each validator. It bounds a batch, so all
+/// validators must reckon it alike. That is why it is not [`Transaction::cost_us`], which prices
+/// what the one validator that takes a transaction in has to do: its request, its proof, and the
+/// signing of its notes. Counting those here would shrink batches of small reads and withdrawals
+/// four to seven times, and each batch costs every validator a sync.
+pub fn cost_us(transaction: &Transaction) -> u64 {
+    const SIGNATURE: usize = 7;
+    const NOTE: usize = 200;
+    const ITEM: usize = 4;
+    /// A few reads of the register.
+    const MARK: usize = 30;
+    const PAIRING: usize = 1200;
+    let cost = match transaction {
+        Transaction::Claims(claims) => {
+            SIGNATURE * claims.unverified().receipts.len() + claims.unverified().close.len()
+        }
+        Transaction::Spend(spend) => NOTE * spend.notes.len(),
+        Transaction::Account(order) => match &order.unverified().action {
+            Action::Withdraw(notes) => MARK * notes.len(),
+            _ => 0,
+        },
+        Transaction::Reports(reports) => {
+            let reports = reports.unverified();
+            ITEM * reports.reports.len() + 3 * SIGNATURE * reports.channels.len()
+        }
+        Transaction::Beacon(_) => PAIRING,
+        Transaction::Query { query: Query::Accounts(ids), .. } => ITEM * ids.len(),
+        Transaction::Query { query: Query::Channels(ids), .. } => ITEM * ids.len(),
+        Transaction::Query { query: Query::Notes(ids), .. } => MARK * ids.len(),
+    };
+    (2 * SIGNATURE + cost) as u64
+}
