@@ -1,26 +1,26 @@
 //! What an account can do.
 //!
-//! Only an order that succeeds uses up its nonce. One that was refused could still run later, if
-//! someone sent it again, until it expires or another order takes that nonce.
+//! Only an account transaction that succeeds uses up its nonce. One that was refused could still run later, if
+//! someone sent it again, until it expires or another transaction takes that nonce.
 
 use tollgate_protocol::{
     AccountId, AccountTx, Action, Amount, Digest, Epoch, Refusal, Role, TxResult,
 };
 
-use crate::execute::Run;
+use crate::execute::BlockRun;
 use crate::stakes::Entry;
 
-impl Run<'_> {
-    pub fn order(
+impl BlockRun<'_> {
+    pub fn account_tx(
         &mut self,
         name: Digest,
         id: AccountId,
-        order: &AccountTx,
+        tx: &AccountTx,
     ) -> Result<TxResult, Refusal> {
         if !self.state.accounts.has_executed(name) {
-            self.state.accounts.check_turn(self.now, id, order)?;
-            self.act(id, &order.action)?;
-            self.state.accounts.end_turn(self.now, id, name);
+            self.state.accounts.check_nonce(self.now, id, tx)?;
+            self.act(id, &tx.action)?;
+            self.state.accounts.record_executed(self.now, id, name);
         }
         Ok(TxResult::Accounts(vec![self.state.account(id)]))
     }
@@ -30,7 +30,7 @@ impl Run<'_> {
         let now = self.now;
         let state = &mut *self.state;
         match *action {
-            // Orders that take no money would let anyone fill the ledger with accounts.
+            // Account transactions that take no money would let anyone fill the ledger with accounts.
             Action::Transfer { amount: Amount::ZERO, .. } => Err(Refusal::Malformed),
             Action::Withdraw(ref requests) if requests.is_empty() => Err(Refusal::Malformed),
             Action::Transfer { to, amount } => {

@@ -1,8 +1,8 @@
-//! Balances, and the memory that stops an order from running twice.
+//! Balances, and the memory that stops an account transaction from running twice.
 //!
-//! An order runs only with its account's next nonce, and only until an epoch that it names, at most
+//! An account transaction runs only with its account's next nonce, and only until an epoch that it names, at most
 //! [`AccountTx::LIFE_EPOCHS`] ahead. So an account that has been empty for that long is forgotten, nonce
-//! and all: every order that it ever ran has expired. One that holds less than the smallest note
+//! and all: every transaction that it ever ran has expired. One that holds less than the smallest note
 //! is forgotten too, after lying untouched for that share of a note's life: otherwise single units
 //! would buy weeks of every validator's memory.
 //!
@@ -20,7 +20,7 @@ state! {
     #[derive(Default)]
     pub struct Accounts {
         accounts: Table<Account>,
-        /// Orders that ran and have not expired, so that a repeat is told from a rival.
+        /// Account transactions that ran and have not expired, so that a repeat is told from a rival.
         executed: Table<Digest>,
         total: Amount,
     }
@@ -70,7 +70,7 @@ impl Accounts {
         self.accounts.get(&id).map_or(Amount::ZERO, |account| account.balance)
     }
 
-    /// The nonce that an account's next order must have.
+    /// The nonce that an account's next transaction must have.
     pub fn next_nonce(&self, id: AccountId) -> u64 {
         self.accounts.get(&id).map_or(0, |account| account.next_nonce)
     }
@@ -124,30 +124,34 @@ impl Accounts {
         Ok(())
     }
 
-    /// Whether the transaction with this digest is an order that ran, and has not expired.
+    /// Whether the transaction with this digest is an account transaction that ran, and has not expired.
     pub fn has_executed(&self, transaction: Digest) -> bool {
         self.executed.find(&transaction).is_some()
     }
 
-    /// Checks that it is this order's turn.
-    pub fn check_turn(&self, now: Now, id: AccountId, order: &AccountTx) -> Result<(), Refusal> {
-        if !(now.epoch..=now.epoch.plus(AccountTx::LIFE_EPOCHS)).contains(&order.valid_through) {
+    /// Checks that a transaction has the account's next nonce, and has not expired.
+    pub fn check_nonce(&self, now: Now, id: AccountId, tx: &AccountTx) -> Result<(), Refusal> {
+        if !(now.epoch..=now.epoch.plus(AccountTx::LIFE_EPOCHS)).contains(&tx.valid_through) {
             return Err(Refusal::TxExpired);
         }
         let expected = self.next_nonce(id);
-        if order.nonce == expected { Ok(()) } else { Err(Refusal::WrongNonce { expected }) }
+        if tx.nonce == expected { Ok(()) } else { Err(Refusal::WrongNonce { expected }) }
     }
 
-    /// Notes that an order has run.
-    pub fn end_turn(&mut self, now: Now, id: AccountId, transaction: Digest) {
+    /// Notes that an account transaction has run.
+    pub fn record_executed(&mut self, now: Now, id: AccountId, transaction: Digest) {
         self.update(now, id, |account| account.next_nonce += 1);
         self.executed.insert(now.epoch.plus(AccountTx::LIFE_EPOCHS).into(), transaction);
     }
 
-    /// Forgets so many of the accounts and of the orders that are due once an epoch has settled, and
+    /// Forgets so many of the accounts and of the account transactions that are due once an epoch has settled, and
     /// returns the dust that was left in them.
     pub fn expire(&mut self, settled: Epoch, most: usize) -> Amount {
-        std::iter::from_fn(|| self.executed.pop_due(settled)).take(most).for_each(drop);
+        for _ in 0..most {
+            if self.executed.pop_due(settled).is_none() {
+                break;
+            }
+        }
         let forgotten = std::iter::from_fn(|| self.accounts.pop_due(settled)).take(most);
         let dust = forgotten.map(|account| account.balance).sum();
         self.total -= dust;
@@ -155,9 +159,9 @@ impl Accounts {
     }
 
     /// Builds the indexes.
-    pub fn warm(&self) {
-        self.accounts.warm();
-        self.executed.warm();
+    pub fn build_index(&self) {
+        self.accounts.build_index();
+        self.executed.build_index();
     }
 
     fn update(&mut self, now: Now, id: AccountId, change: impl FnOnce(&mut Account)) {
@@ -165,7 +169,7 @@ impl Accounts {
             let account = self.accounts.at_mut(place);
             change(account);
             let deadline = account.deadline(now);
-            self.accounts.refile(place, deadline);
+            self.accounts.set_deadline(place, deadline);
         } else {
             let mut account =
                 Account { id, balance: Amount::ZERO, next_nonce: 0, may_empty_for_free: false };
@@ -177,12 +181,12 @@ impl Accounts {
 
 impl Account {
     fn deadline(&self, Now { params, epoch }: Now) -> Deadline {
-        let orders_expire = epoch.plus(AccountTx::LIFE_EPOCHS);
+        let transactions_expire = epoch.plus(AccountTx::LIFE_EPOCHS);
         match self.balance {
             dust if dust < Denomination::SMALLEST.value() => {
                 let note = Denomination::SMALLEST.value();
                 let share = params.generation_epochs.saturating_mul(2 * dust.0) / note.0;
-                orders_expire.plus(share).into()
+                transactions_expire.plus(share).into()
             }
             _ => Deadline::NEVER,
         }

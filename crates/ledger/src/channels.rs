@@ -1,7 +1,7 @@
-//! Escrows, from opening until they are forgotten.
+//! Unidirectional payment channels (as in Spilman, 2013), from opening until they are forgotten.
 //!
 //! A channel's saved total only rises, and never past its deposit. Each rise moves that much from
-//! escrow to its relay's book. The channel closes when it is spent, when its relay says so, or when
+//! escrow to its relay's earnings. The channel closes when it is spent, when its relay says so, or when
 //! the last epoch of its claim window has settled; its client has no way to hasten that.
 
 use tollgate_protocol::{
@@ -9,8 +9,8 @@ use tollgate_protocol::{
     RelayId,
 };
 
-use crate::books::{Books, Folio};
-use crate::table::{Deadline, Place, Record, Table};
+use crate::earnings::{Earnings, RelayIndex};
+use crate::table::{Deadline, Position, Record, Table};
 
 state! {
     /// Every channel that takes claims, or closed lately.
@@ -24,9 +24,9 @@ state! {
         id: ChannelId,
         deposit: ByteCount,
         saved: ByteCount,
-        /// Bytes saved in the epoch `touched` that no report has named yet. No turn takes 4 GiB.
+        /// Bytes saved in the epoch `touched` that no report has named yet. No probe takes 4 GiB.
         fresh: u32,
-        relay: Folio,
+        relay: RelayIndex,
         expires: Deadline,
         /// The epoch's lowest bits, which repeat only long after any channel is gone.
         touched: u16,
@@ -51,7 +51,7 @@ pub struct Change {
 /// What naming a channel took from its relay.
 #[derive(Default)]
 pub struct Named {
-    /// Saved in the epoch that is taking claims, and now out of the relay's book.
+    /// Saved in the epoch that is taking claims, and now out of the relay's earnings.
     pub fresh: ByteCount,
     /// Counted in epochs that have settled.
     pub counted: ByteCount,
@@ -86,21 +86,21 @@ impl Channels {
     }
 
     /// A channel as it is now.
-    pub fn state(&self, books: &Books, id: ChannelId) -> Option<ChannelState> {
+    pub fn state(&self, earnings: &Earnings, id: ChannelId) -> Option<ChannelState> {
         let &Channel { deposit, saved, relay, expires, closed, .. } = self.table.get(&id)?;
         let terms =
-            ChannelTerms { id, relay: books.relay(relay), deposit, expires: expires.into() };
+            ChannelTerms { id, relay: earnings.relay(relay), deposit, expires: expires.into() };
         Some(ChannelState { terms, saved, closed })
     }
 
     /// Opens a channel whose id is not in use.
-    pub fn open(&mut self, params: &Params, books: &mut Books, terms: ChannelTerms) {
+    pub fn open(&mut self, params: &Params, earnings: &mut Earnings, terms: ChannelTerms) {
         let channel = Channel {
             id: terms.id,
             deposit: terms.deposit,
             saved: ByteCount::ZERO,
             fresh: 0,
-            relay: books.add_channel(terms.relay),
+            relay: earnings.add_channel(terms.relay),
             expires: terms.expires.into(),
             touched: 0,
             closed: false,
@@ -114,12 +114,12 @@ impl Channels {
     pub fn claim(
         &mut self,
         params: &Params,
-        books: &mut Books,
+        earnings: &mut Earnings,
         epoch: Epoch,
         receipt: &Receipt,
     ) -> Result<Claimed, Refusal> {
-        let place = self.table.find(&receipt.channel).ok_or(Refusal::UnknownChannel)?;
-        let &Channel { deposit, saved, closed, .. } = self.table.at(place);
+        let position = self.table.find(&receipt.channel).ok_or(Refusal::UnknownChannel)?;
+        let &Channel { deposit, saved, closed, .. } = self.table.at(position);
         if receipt.total <= saved {
             return Ok(Claimed::Before);
         } else if receipt.total > deposit {
@@ -127,16 +127,16 @@ impl Channels {
         } else if closed {
             return Err(Refusal::ClosedChannel);
         }
-        let channel = self.table.at_mut(place);
+        let channel = self.table.at_mut(position);
         let rise = receipt.total - saved;
         let fresh = u64::from(channel.fresh_in(epoch)).saturating_add(rise.0);
         channel.fresh = u32::try_from(fresh).unwrap_or(u32::MAX);
         channel.touched = epoch.0 as u16;
         channel.saved = receipt.total;
         self.escrow -= rise.price();
-        books.add_signed(channel.relay, rise);
+        earnings.add_signed(channel.relay, rise);
         if receipt.total == deposit {
-            self.shut(params, epoch, place);
+            self.mark_closed(params, epoch, position);
         }
         Ok(Claimed::Anew)
     }
@@ -150,64 +150,66 @@ impl Channels {
     pub fn close(
         &mut self,
         params: &Params,
-        books: &Books,
+        earnings: &Earnings,
         epoch: Epoch,
-        (relay, id): (RelayId, ChannelId),
+        relay: RelayId,
+        id: ChannelId,
     ) -> Option<Change> {
-        let place = self.table.find(&id)?;
-        let channel = self.table.at(place);
-        let allowed = !channel.closed && books.relay(channel.relay) == relay;
+        let position = self.table.find(&id)?;
+        let channel = self.table.at(position);
+        if channel.closed || earnings.relay(channel.relay) != relay {
+            return None;
+        }
         let change = channel.change();
-        allowed.then(|| {
-            self.escrow -= change.amount;
-            self.shut(params, epoch, place);
-            change
-        })
+        self.escrow -= change.amount;
+        self.mark_closed(params, epoch, position);
+        Some(change)
     }
 
     /// Whether anything was saved on a channel in this epoch that has not been taken for a probe's.
     pub fn has_risen(&self, epoch: Epoch, id: ChannelId) -> bool {
-        self.table.find(&id).is_some_and(|place| self.table.at(place).fresh_in(epoch) > 0)
+        self.table.find(&id).is_some_and(|position| self.table.at(position).fresh_in(epoch) > 0)
     }
 
     /// Takes up to `most` of what was saved on a channel out of its relay's earnings. No byte is
     /// taken twice.
     pub fn name_as_probe(
         &mut self,
-        books: &mut Books,
+        earnings: &mut Earnings,
         epoch: Epoch,
         id: ChannelId,
         most: ByteCount,
     ) -> Named {
-        let Some(place) = self.table.find(&id) else { return Named::default() };
-        let channel = self.table.at_mut(place);
+        let Some(position) = self.table.find(&id) else { return Named::default() };
+        let channel = self.table.at_mut(position);
         let first = !std::mem::replace(&mut channel.named, true);
         let earlier = channel.saved - ByteCount(channel.fresh_in(epoch).into());
         let named = channel.fresh_in(epoch).min(u32::try_from(most.0).unwrap_or(u32::MAX));
         channel.fresh -= named;
         let fresh = ByteCount(named.into());
-        books.add_probe(channel.relay, fresh);
+        earnings.add_probe(channel.relay, fresh);
         let counted = if first { earlier.min(most - fresh) } else { ByteCount::ZERO };
         Named { fresh, counted, first }
     }
 
     /// Forgets one channel whose time ran out with this epoch, while there is one.
-    pub fn expire(&mut self, books: &mut Books, settled: Epoch) -> Option<Change> {
+    pub fn expire(&mut self, earnings: &mut Earnings, settled: Epoch) -> Option<Change> {
         let channel = self.table.pop_due(settled)?;
-        books.remove_channel(channel.relay);
+        earnings.remove_channel(channel.relay);
         let change = channel.change();
         self.escrow -= change.amount;
         Some(change)
     }
 
     /// Builds the index.
-    pub fn warm(&self) {
-        self.table.warm();
+    pub fn build_index(&self) {
+        self.table.build_index();
     }
 
-    fn shut(&mut self, params: &Params, epoch: Epoch, place: Place) {
-        self.table.at_mut(place).closed = true;
-        self.table.refile(place, place.deadline.min(epoch.plus(params.closed_epochs).into()));
+    fn mark_closed(&mut self, params: &Params, epoch: Epoch, position: Position) {
+        self.table.at_mut(position).closed = true;
+        self.table
+            .set_deadline(position, position.deadline.min(epoch.plus(params.closed_epochs).into()));
     }
 }
 

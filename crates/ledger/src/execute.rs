@@ -17,7 +17,7 @@ use crate::ledger::State;
 use crate::{Block, Event, Executed, Ledger, LookupResults};
 
 impl Ledger {
-    /// Runs the next block of the log, for a ledger that has filed no nullifiers.
+    /// Runs the next block of the log, for a ledger that has flushed no nullifiers.
     pub fn execute(&mut self, block: &Block) -> Executed {
         self.execute_with(block, LookupResults::new())
     }
@@ -27,7 +27,7 @@ impl Ledger {
     /// # Panics
     ///
     /// If its height is not above the last, an answer is missing, or money has appeared or vanished.
-    pub fn execute_with(&mut self, block: &Block, recalled: LookupResults) -> Executed {
+    pub fn execute_with(&mut self, block: &Block, results: LookupResults) -> Executed {
         let params = self.network.params();
         let state = &mut self.state;
         let last = state.checkpoint;
@@ -35,9 +35,10 @@ impl Ledger {
         let time = state.clock.advance(params, block.time);
         let now = Now { params, epoch: state.clock.running().epoch };
         state.notes.nullifiers.expire(params, now.generation());
-        state.notes.nullifiers.recall(recalled);
+        state.notes.nullifiers.set_results(results);
 
-        let mut run = Run { params, now, state, events: Vec::new(), saved: 0, paid: Amount::ZERO };
+        let mut run =
+            BlockRun { params, now, state, events: Vec::new(), saved: 0, paid: Amount::ZERO };
         let mut outcomes = Vec::with_capacity(block.transactions.len());
         let mut paid = Vec::with_capacity(block.transactions.len());
         for transaction in block.transactions {
@@ -52,8 +53,8 @@ impl Ledger {
             run.forget(settled);
         }
 
-        let Run { state, events, .. } = run;
-        state.notes.nullifiers.recall(LookupResults::new());
+        let BlockRun { state, events, .. } = run;
+        state.notes.nullifiers.set_results(LookupResults::new());
         assert_eq!(state.supply().total(), state.issued, "money is not conserved");
         let tree = Tree::new(&outcomes);
         let checkpoint = *state.checkpoint.insert(Checkpoint {
@@ -69,7 +70,7 @@ impl Ledger {
 }
 
 /// One block while it runs.
-pub(crate) struct Run<'a> {
+pub(crate) struct BlockRun<'a> {
     pub params: &'a Params,
     pub now: Now<'a>,
     pub state: &'a mut State,
@@ -80,7 +81,7 @@ pub(crate) struct Run<'a> {
     pub paid: Amount,
 }
 
-impl Run<'_> {
+impl BlockRun<'_> {
     fn transaction(&mut self, Checked { digest, body }: &Checked) -> Outcome {
         let result = match body {
             Err(refusal) => Err(*refusal),
@@ -88,7 +89,7 @@ impl Run<'_> {
                 Ok(self.claims(*sender, receipts, close))
             }
             Ok(Body::Spend { notes, purpose }) => self.spend(notes, *purpose),
-            Ok(Body::Account { account, order }) => self.order(*digest, *account, order),
+            Ok(Body::Account { account, tx }) => self.account_tx(*digest, *account, tx),
             Ok(Body::Reports { prober, reports }) => Ok(self.reports(*prober, reports)),
             Ok(Body::Beacon(beacon)) => self.state.scorer.draw(self.params, beacon).map(|drawn| {
                 self.events.extend(drawn.map(Event::Drawn));
@@ -116,17 +117,17 @@ impl Run<'_> {
         let rise = u128::from((escrow - self.state.channels.escrow()).0);
         self.paid += Amount((rise * u128::from(self.params.fee_ppm) / 1_000_000) as u64);
         for &id in close {
-            let State { channels, books, .. } = self.state;
-            if let Some(change) = channels.close(self.params, books, epoch, (sender, id)) {
+            let State { channels, earnings, .. } = self.state;
+            if let Some(change) = channels.close(self.params, earnings, epoch, sender, id) {
                 self.refund(change);
             }
         }
-        TxResult::Saved { epoch, refused, total: self.state.books.signed(sender) }
+        TxResult::Saved { epoch, refused, total: self.state.earnings.signed(sender) }
     }
 
     pub fn save(&mut self, receipt: &Receipt) -> Result<(), Refusal> {
-        let State { channels, books, clock, .. } = self.state;
-        let claimed = channels.claim(self.params, books, clock.claiming(), receipt)?;
+        let State { channels, earnings, clock, .. } = self.state;
+        let claimed = channels.claim(self.params, earnings, clock.claiming(), receipt)?;
         self.saved += usize::from(claimed == Claimed::Anew);
         Ok(())
     }
@@ -152,13 +153,15 @@ impl Run<'_> {
         }
         let scorer = &mut self.state.scorer;
         let refused = refusals(reports, |report| scorer.report(self.params, prober, epoch, report));
-        channels.iter().for_each(|channel| self.name(prober, channel));
+        for channel in channels {
+            self.name(prober, channel);
+        }
         TxResult::Saved { epoch, refused, total: ByteCount::ZERO }
     }
 
     fn spend(&mut self, notes: &[Note], purpose: Purpose) -> Result<TxResult, Refusal> {
         let now = self.now;
-        let repeat = |state: &State| state.notes.have_bought(now, notes, purpose);
+        let repeat = |state: &State| state.notes.were_spent_on(now, notes, purpose);
         match purpose {
             Purpose::Channel(relay) => self.open(notes, relay),
             Purpose::Pass => {
@@ -190,7 +193,7 @@ impl Run<'_> {
             let worth: Amount = notes.iter().map(|note| note.denomination.value()).sum();
             // Once the notes' generation is forgotten, the terms are all that is left to go by.
             let bought = !notes[0].generation.is_redeemable_in(self.now.generation(), self.params)
-                || self.state.notes.have_bought(self.now, notes, Purpose::Channel(relay));
+                || self.state.notes.were_spent_on(self.now, notes, Purpose::Channel(relay));
             let same = channel.terms.relay == relay
                 && channel.terms.deposit.price() + fee == worth
                 && bought;
@@ -202,20 +205,20 @@ impl Run<'_> {
         }
         if self.state.stakes.active(Role::Relay, relay.account()).is_none() {
             // A wallet takes this refusal to mean that it still has its notes.
-            self.state.notes.appraise(self.now, notes, Purpose::Channel(relay))?;
+            self.state.notes.check_spendable(self.now, notes, Purpose::Channel(relay))?;
             return Err(Refusal::UnknownRelay);
         }
         let worth = self.redeem(notes, Purpose::Channel(relay), fee.saturating_add(Amount(1)))?;
         let expires = self.params.expiry(self.now.epoch);
         let terms = ChannelTerms { id, relay, deposit: (worth - fee).buys(), expires };
         self.collect(fee);
-        self.state.channels.open(self.params, &mut self.state.books, terms);
+        self.state.channels.open(self.params, &mut self.state.earnings, terms);
         Ok(TxResult::Channels(vec![self.state.channel(id)]))
     }
 
     /// Takes back notes worth at least `needed`, and returns their worth.
     fn redeem(&mut self, notes: &[Note], on: Purpose, needed: Amount) -> Result<Amount, Refusal> {
-        let available = self.state.notes.appraise(self.now, notes, on)?;
+        let available = self.state.notes.check_spendable(self.now, notes, on)?;
         if available < needed {
             return Err(Refusal::InsufficientFunds { needed, available });
         }

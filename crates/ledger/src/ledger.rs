@@ -9,9 +9,9 @@ use tollgate_protocol::{
 };
 
 use crate::accounts::{Accounts, Now};
-use crate::books::Books;
 use crate::channels::Channels;
 use crate::clock::Clock;
+use crate::earnings::Earnings;
 use crate::measurement::Scorer;
 use crate::notes::Notes;
 use crate::probes::Probes;
@@ -33,7 +33,7 @@ pub struct RecordCounts {
     pub accounts: usize,
     /// Channels, open or lately closed.
     pub channels: usize,
-    /// Nullifiers of notes issued and of notes spent that are not filed.
+    /// Nullifiers of notes issued and of notes spent that are not flushed.
     pub nullifiers: usize,
 }
 
@@ -51,7 +51,7 @@ state! {
         pub stakes: Stakes,
         pub scorer: Scorer,
         pub probes: Probes,
-        pub books: Books,
+        pub earnings: Earnings,
         pub accounts: Accounts,
         pub notes: Notes,
         pub channels: Channels,
@@ -99,8 +99,8 @@ impl Ledger {
 
     /// Says who votes on the next block, and who has been dealt shares to take over from them, if
     /// anyone has. Every validator must say the same before the same block.
-    pub fn follow_committee(&mut self, sitting: &[ValidatorId], incoming: &[ValidatorId]) {
-        self.state.validators.follow(sitting, incoming);
+    pub fn follow_committee(&mut self, committee: &[ValidatorId], incoming: &[ValidatorId]) {
+        self.state.validators.follow(committee, incoming);
     }
 
     /// Who should be the committee, in order of id.
@@ -114,7 +114,7 @@ impl Ledger {
         self.state.validators.in_committee(id)
     }
 
-    /// The validators that sit, are approved, or have been voted for, in order of id.
+    /// The validators that are in the committee, are approved, or have been voted for, in order of id.
     pub fn validators(&self) -> Vec<Candidate> {
         self.state.validators.candidates(&self.state.stakes)
     }
@@ -129,9 +129,9 @@ impl Ledger {
         self.state.stakes.active(role, key.into())
     }
 
-    /// Whether the transaction with this digest is an order that ran, and has not expired.
-    pub fn has_executed(&self, order: Digest) -> bool {
-        self.state.accounts.has_executed(order)
+    /// Whether the transaction with this digest is an account transaction that ran, and has not expired.
+    pub fn has_executed(&self, tx: Digest) -> bool {
+        self.state.accounts.has_executed(tx)
     }
 
     /// A channel, unless it never existed or is forgotten.
@@ -140,7 +140,7 @@ impl Ledger {
     }
 
     /// The size in which the mint should sign this blinded note, if it has been paid for and its
-    /// nullifier is not filed. [`Lookup::issued`] finds one that is.
+    /// nullifier is not flushed. [`Lookup::issued`] finds one that is.
     pub fn issued_note(
         &self,
         generation: Generation,
@@ -150,9 +150,9 @@ impl Ledger {
         self.state.notes.nullifiers.find_recent(self.network.params(), &lookup)
     }
 
-    /// Lets go of the nullifiers from before this epoch, which a snapshot has filed.
+    /// Lets go of the nullifiers from before this epoch, which a snapshot has flushed.
     pub fn drop_nullifiers(&mut self, before: Epoch) {
-        self.state.notes.nullifiers.forget(before);
+        self.state.notes.nullifiers.drop_before(before);
     }
 
     /// Where the money is.
@@ -202,7 +202,7 @@ impl State {
     }
 
     pub fn channel(&self, id: ChannelId) -> Option<ChannelState> {
-        self.channels.state(&self.books, id)
+        self.channels.state(&self.earnings, id)
     }
 
     pub fn supply(&self) -> Supply {
@@ -210,7 +210,7 @@ impl State {
             accounts: self.accounts.total(),
             notes: self.notes.outstanding(),
             escrow: self.channels.escrow(),
-            held: self.books.owed(),
+            held: self.earnings.owed(),
             staked: self.stakes.total(),
             fees: self.fees,
             burned: self.burned,
@@ -218,14 +218,14 @@ impl State {
     }
 
     /// Whether every running total equals the sum of its records, and all of them what was issued.
-    pub fn adds_up(&self) -> bool {
+    pub fn is_balanced(&self) -> bool {
         let Supply { accounts, notes, escrow, held, staked, fees, burned } = self.supply();
         let wide = |amount: Amount| u128::from(amount.0);
         let parts = [accounts, notes, escrow, held, staked, fees, burned];
         parts.into_iter().map(wide).sum::<u128>() == wide(self.issued)
             && self.accounts.recount() == wide(accounts)
             && self.channels.recount() == wide(escrow)
-            && self.books.recount() == wide(held)
+            && self.earnings.recount() == wide(held)
             && self.stakes.recount() == wide(staked)
     }
 }

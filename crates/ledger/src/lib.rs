@@ -11,7 +11,7 @@
 //!   staked ◀──▶ accounts ◀──▶ notes ──▶ escrow ──▶ held ──▶ accounts   (paid, or a probe's refund)
 //!     │          ▲    ▲         │        │  │       │ │
 //!     │          │    └─────────┼────────┘  ▼       ▼ │                (change)
-//!     │          └─ probers' pay ─┴────────────  fees   ▼
+//!     │          └ probers' pay ┴────────────  fees   ▼
 //!     └──────────────────────────────────────────▶ burned
 //! ```
 //!
@@ -30,9 +30,9 @@ macro_rules! state {
 mod account_txs;
 mod accounts;
 mod block;
-mod books;
 mod channels;
 mod clock;
+mod earnings;
 mod execute;
 mod ledger;
 mod measurement;

@@ -52,7 +52,12 @@ impl Notes {
     }
 
     /// What these notes are worth, if they can be spent together on this now.
-    pub fn appraise(&self, now: Now, notes: &[Note], on: Purpose) -> Result<Amount, Refusal> {
+    pub fn check_spendable(
+        &self,
+        now: Now,
+        notes: &[Note],
+        on: Purpose,
+    ) -> Result<Amount, Refusal> {
         let is_good = |note: &Note| match on {
             Purpose::Deposit(_) => note.generation.is_redeemable_in(now.generation(), now.params),
             Purpose::Channel(_) | Purpose::Pass => note.generation.is_live_in(now.generation()),
@@ -61,7 +66,9 @@ impl Notes {
             return Err(Refusal::ExpiredNote);
         }
         let serials = notes.iter().map(|note| (note.generation, note.key));
-        if repeats(serials) || notes.iter().any(|it| self.is_spent(now, it.generation, it.key)) {
+        if repeats(serials)
+            || notes.iter().any(|note| self.is_spent(now, note.generation, note.key))
+        {
             return Err(Refusal::SpentNote);
         }
         let worth = notes.iter().map(|note| note.denomination.value()).sum();
@@ -69,7 +76,7 @@ impl Notes {
         if worth > self.outstanding { Err(Refusal::ForgedNote) } else { Ok(worth) }
     }
 
-    /// Takes back notes that were appraised.
+    /// Takes back notes that passed [`Self::check_spendable`].
     pub fn spend(&mut self, now: Now, notes: &[Note], purpose: Purpose) {
         for note in notes {
             self.add(now, Lookup::spent(note.generation, note.key), note.denomination);
@@ -82,10 +89,10 @@ impl Notes {
 
     /// Whether exactly these notes were spent on this. For a channel of one note, that holds only if
     /// the channel is there.
-    pub fn have_bought(&self, now: Now, notes: &[Note], purpose: Purpose) -> bool {
+    pub fn were_spent_on(&self, now: Now, notes: &[Note], purpose: Purpose) -> bool {
         self.is_spent(now, notes[0].generation, notes[0].key)
             && Lookup::purchase(notes, purpose)
-                .is_none_or(|it| self.nullifiers.has(now.params, &it))
+                .is_none_or(|purchase| self.nullifiers.has(now.params, &purchase))
     }
 
     /// Counts notes that were signed before the log began.
@@ -110,10 +117,11 @@ impl Lookup {
                     all.extend(Self::purchase(notes, *purpose));
                 }
                 Body::Account {
-                    order: AccountTx { action: Action::Withdraw(requests), .. },
-                    ..
+                    tx: AccountTx { action: Action::Withdraw(requests), .. }, ..
                 } => {
-                    all.extend(requests.iter().map(|it| Self::issued_lately(now, &it.blinded)));
+                    all.extend(
+                        requests.iter().map(|request| Self::issued_lately(now, &request.blinded)),
+                    );
                 }
                 Body::Query(Query::Notes(serials)) => {
                     all.extend(
@@ -123,7 +131,7 @@ impl Lookup {
                 _ => {}
             }
         }
-        all.retain(|it| it.made_in.start().is_redeemable_in(now.generation(), params));
+        all.retain(|lookup| lookup.made_in.start().is_redeemable_in(now.generation(), params));
         all
     }
 

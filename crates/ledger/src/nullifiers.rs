@@ -1,10 +1,12 @@
-//! The record of every note issued and spent, of which only the newest part is in memory.
+//! The nullifier set: a record of every note issued and spent, of which only the newest part is in memory.
 //!
-//! Each is a 16-byte [`Nullifier`], written once and read about once. A busy network writes billions in a
-//! note's life, so a snapshot can *file* those of past epochs: hand them to whoever runs the ledger,
-//! to keep on disk. Which nullifiers a block may need follows from its transactions, and the ledger is given
-//! the answers along with it. So it still does no I/O, and what it decides does not depend on how
-//! much was filed. A ledger that nobody files keeps them all.
+//! As in Chaum's e-cash, a spent note leaves a *nullifier*, so that it cannot be spent again. Issued
+//! notes and purchases leave one too. A busy network writes billions in a note's life, so a snapshot
+//! *flushes* those of past epochs, as an LSM tree flushes its memtable, and the caller keeps them on disk.
+//!
+//! The nullifiers that a block may need follow from its transactions, and the caller passes their
+//! [`LookupResults`] along with the block. So the ledger does no I/O, and its results do not depend on
+//! how much was flushed. A ledger that is never flushed keeps every nullifier.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -30,17 +32,17 @@ state! {
 
     #[derive(Default)]
     pub(crate) struct Nullifiers {
-        /// The nullifiers of earlier epochs are filed.
-        filed_before: Epoch,
+        /// The nullifiers of earlier epochs are flushed.
+        flushed_before: Epoch,
         /// By the epoch in which they were made.
         recent: BTreeMap<Epoch, Table<Nullifier>>,
         /// For the block that is running.
         #[borsh(skip)]
-        recalled: LookupResults,
+        results: LookupResults,
     }
 }
 
-/// A question about the filed nullifiers.
+/// A question about the flushed nullifiers.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Lookup {
     /// Which nullifier.
@@ -57,7 +59,7 @@ pub type LookupResults = BTreeMap<Fingerprint, Option<(Generation, Denomination)
 pub struct FlushedNullifiers {
     /// It has none from before this epoch any more.
     pub before: Epoch,
-    /// Those that were not filed already, by the epoch in which they were made.
+    /// Those that were not flushed already, by the epoch in which they were made.
     pub nullifiers: BTreeMap<Epoch, Vec<Nullifier>>,
 }
 
@@ -84,16 +86,16 @@ impl Nullifiers {
         self.recent.entry(now).or_default().insert(Deadline::NEVER, nullifier);
     }
 
-    /// Whether there is such a nullifier, in memory or among those recalled.
+    /// Whether there is such a nullifier, in memory or in the lookup results.
     ///
     /// # Panics
     ///
-    /// If it may be filed and was not looked up. To go on could let a note be spent twice.
+    /// If it may be flushed and was not looked up. To go on could let a note be spent twice.
     pub fn has(&self, params: &Params, lookup: &Lookup) -> bool {
-        let recalled = || self.recalled.get(&lookup.fingerprint).expect("a lookup was left out");
+        let results = || self.results.get(&lookup.fingerprint).expect("a lookup was left out");
         self.find_recent(params, lookup).is_some()
-            || (self.may_be_filed(params, lookup)
-                && recalled().is_some_and(|(made, _)| lookup.made_in.contains(&made)))
+            || (self.may_be_flushed(params, lookup)
+                && results().is_some_and(|(made, _)| lookup.made_in.contains(&made)))
     }
 
     /// Looks in memory only.
@@ -103,27 +105,27 @@ impl Nullifiers {
             .find_map(|(_, table)| Some(table.get(&lookup.fingerprint)?.denomination))
     }
 
-    fn may_be_filed(&self, params: &Params, lookup: &Lookup) -> bool {
-        let last = self.filed_before.previous();
+    fn may_be_flushed(&self, params: &Params, lookup: &Lookup) -> bool {
+        let last = self.flushed_before.previous();
         last.is_some_and(|last| params.generation(last) >= *lookup.made_in.start())
     }
 
-    pub fn recall(&mut self, recalled: LookupResults) {
-        self.recalled = recalled;
+    pub fn set_results(&mut self, results: LookupResults) {
+        self.results = results;
     }
 
     /// Gives up the nullifiers from before this epoch.
-    pub fn file(&mut self, before: Epoch) -> FlushedNullifiers {
-        let filed = self.recent.range(..before);
+    pub fn flush(&mut self, before: Epoch) -> FlushedNullifiers {
+        let flushed = self.recent.range(..before);
         let nullifiers =
-            filed.map(|(epoch, table)| (*epoch, table.iter().copied().collect())).collect();
-        self.forget(before);
+            flushed.map(|(epoch, table)| (*epoch, table.iter().copied().collect())).collect();
+        self.drop_before(before);
         FlushedNullifiers { before, nullifiers }
     }
 
     /// The same, for nullifiers that somebody has already.
-    pub fn forget(&mut self, before: Epoch) {
-        self.filed_before = self.filed_before.max(before);
+    pub fn drop_before(&mut self, before: Epoch) {
+        self.flushed_before = self.flushed_before.max(before);
         self.recent.retain(|epoch, _| *epoch >= before);
     }
 
@@ -133,8 +135,10 @@ impl Nullifiers {
     }
 
     /// Builds the indexes.
-    pub fn warm(&self) {
-        self.recent.values().for_each(Table::warm);
+    pub fn build_index(&self) {
+        for table in self.recent.values() {
+            table.build_index();
+        }
     }
 }
 

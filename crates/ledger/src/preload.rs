@@ -36,7 +36,7 @@ impl Preload {
     pub fn channel(&mut self, terms: ChannelTerms) {
         let Ledger { network, state } = &mut self.0;
         if state.channel(terms.id).is_none() {
-            state.channels.open(network.params(), &mut state.books, terms);
+            state.channels.open(network.params(), &mut state.earnings, terms);
         }
     }
 

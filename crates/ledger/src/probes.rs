@@ -22,7 +22,7 @@ use tollgate_protocol::{
     Measurement, Params, Payout, ProbeChannel, ProberId, RelayId, Reports, Role, Roster,
 };
 
-use crate::execute::Run;
+use crate::execute::BlockRun;
 use crate::ledger::State;
 use crate::measurement::Scorer;
 use crate::prober_pay::Shares;
@@ -155,7 +155,7 @@ impl Allowance {
     }
 }
 
-impl Run<'_> {
+impl BlockRun<'_> {
     /// Saves a channel's receipt, and takes its bytes from the relay, as far as `prober` may.
     pub fn name(
         &mut self,
@@ -200,12 +200,12 @@ impl Run<'_> {
         epoch: Epoch,
         delivered: ByteCount,
     ) {
-        let State { scorer, probes, channels, books, accounts, fees, .. } = self.state;
+        let State { scorer, probes, channels, earnings, accounts, fees, .. } = self.state;
         let ChannelTerms { id, relay, deposit, expires } = channel.terms;
         let opened = self.params.opening(expires);
         let allowance = probes.allowance(self.params, scorer, relay, prober, opened);
         let Some(allowance) = allowance.filter(|it| it.channels > 0) else { return };
-        let named = channels.name_as_probe(books, epoch, id, allowance.bytes);
+        let named = channels.name_as_probe(earnings, epoch, id, allowance.bytes);
         allowance.bytes -= named.fresh + named.counted;
         if named.first {
             allowance.channels -= 1;
@@ -259,12 +259,12 @@ impl Run<'_> {
 
     /// Tells each relay of the channels that were named before this epoch, and are still open.
     pub fn list_unclosed(&mut self, epoch: Epoch, rows: &mut [Measurement]) {
-        let State { probes, channels, books, .. } = self.state;
+        let State { probes, channels, earnings, .. } = self.state;
         probes.unclosed.retain(|&(named, relay, id)| {
             if named == epoch {
                 return true;
             }
-            let open = channels.state(books, id).is_some_and(|channel| !channel.closed);
+            let open = channels.state(earnings, id).is_some_and(|channel| !channel.closed);
             if open
                 && let Ok(place) = rows.binary_search_by_key(&relay, |row| row.relay)
                 && rows[place].open_probe_channels.len() < Probes::MAX_LISTED

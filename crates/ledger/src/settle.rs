@@ -10,20 +10,21 @@ use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{Digest, Epoch, EpochSummary, Payout, Role};
 
 use crate::clock::Span;
-use crate::execute::Run;
+use crate::execute::BlockRun;
 use crate::ledger::State;
 use crate::{Event, Settlement};
 
-impl Run<'_> {
+impl BlockRun<'_> {
     pub fn settle(&mut self, mut span: Span) {
         self.take_back_the_rest(span.epoch);
-        let State { clock, scorer, books, probes, stakes, accounts, fees, burned, .. } = self.state;
+        let State { clock, scorer, earnings, probes, stakes, accounts, fees, burned, .. } =
+            self.state;
         let draw = scorer.committees().cloned();
         let scored = scorer.settle(self.params);
         let shares =
             probes.end_epoch(self.params, span.epoch, draw.as_deref(), &scored.measurements);
         if scored.is_patchy() {
-            clock.bequeath(self.params, &mut span);
+            clock.carry_over(self.params, &mut span);
         }
         for (prober, pay) in shares.divide(fees.saturating_sub(probes.reserve(self.params))) {
             *fees -= pay;
@@ -33,7 +34,7 @@ impl Run<'_> {
         }
         let length_ms = span.length_ms();
         let mut payouts =
-            books.settle(self.params, length_ms, &scored.scores, &probes.debtors(), |id| {
+            earnings.settle(self.params, length_ms, &scored.scores, &probes.debtors(), |id| {
                 stakes.bond(Role::Relay, id.account()).is_some()
             });
         for &Payout { relay, amount, fee, paid_bytes, burned_bytes, .. } in &payouts {
@@ -86,8 +87,8 @@ impl Run<'_> {
     pub fn forget(&mut self, settled: Epoch) {
         const AT_ONCE: usize = 8192;
         for _ in 0..AT_ONCE {
-            let State { channels, books, .. } = self.state;
-            let Some(change) = channels.expire(books, settled) else { break };
+            let State { channels, earnings, .. } = self.state;
+            let Some(change) = channels.expire(earnings, settled) else { break };
             self.refund(change);
         }
         self.state.burned += self.state.accounts.expire(settled, AT_ONCE);

@@ -42,7 +42,7 @@ impl Snapshot {
     /// Gives up the nullifiers of past epochs. What is left is then the same on every validator, however
     /// many of them its ledger had forgotten before.
     pub fn flush_nullifiers(&mut self) -> FlushedNullifiers {
-        self.0.notes.nullifiers.file(self.0.clock.running().epoch)
+        self.0.notes.nullifiers.flush(self.0.clock.running().epoch)
     }
 
     /// Writes it out, and returns its digest. Syncing is the caller's to do.
@@ -67,12 +67,12 @@ impl Ledger {
             return Err(BadSnapshot::Format);
         }
         let state: State = borsh::from_reader(&mut from)?;
-        if !state.adds_up() {
+        if !state.is_balanced() {
             return Err(BadSnapshot::Unbalanced);
         }
-        state.accounts.warm();
-        state.notes.nullifiers.warm();
-        state.channels.warm();
+        state.accounts.build_index();
+        state.notes.nullifiers.build_index();
+        state.channels.build_index();
         Ok((Self { network: network.clone(), state }, from.get_ref().digest()))
     }
 

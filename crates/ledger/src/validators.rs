@@ -1,12 +1,12 @@
-//! Who may validate: admission and eviction by a quorum of the sitting committee.
+//! Who may validate: admission and eviction by a quorum of the committee.
 //!
 //! Each validator has one vote, so stake alone buys nothing. With `n` members, `f = (n - 1) / 3` may
 //! be faulty and a quorum is `n - f`.
 //!
-//! - A bonded candidate is *approved* once a quorum of sitting members has voted for it. It stays
+//! - A bonded candidate is *approved* once a quorum of committee members has voted for it. It stays
 //!   approved until it unbonds, or until a quorum votes to evict it.
-//! - The ledger only *nominates*. The engine deals key shares to the nominees, seats them when they
-//!   have accepted, and reports who really sits through [`Validators::follow`].
+//! - The ledger only *nominates*. The engine deals key shares to the nominees, installs them when they
+//!   have accepted, and reports who is in the committee through [`Validators::follow`].
 //! - A member may leave by itself only while the committee keeps the `f` that it had at the quorum's
 //!   last decision. Otherwise honest departures could hand a third of the votes to those who stay.
 
@@ -26,7 +26,7 @@ state! {
     /// The committee, and its members' decisions about who belongs in it.
     pub struct Validators {
         /// Who votes on the next block.
-        sitting: BTreeSet<ValidatorId>,
+        committee: BTreeSet<ValidatorId>,
         /// Who has been dealt shares, and takes over when the term ends. Usually empty.
         incoming: BTreeSet<ValidatorId>,
         /// Founders, and those whom a quorum has approved, until they unbond or are evicted.
@@ -38,7 +38,7 @@ state! {
     }
 }
 
-/// A validator that sits, is approved, or has been voted for.
+/// A validator that is in the committee, is approved, or has been voted for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Candidate {
     /// Who.
@@ -58,7 +58,7 @@ pub struct Candidate {
 pub enum Membership {
     /// Bonded, and not approved by a quorum. Other validators do not talk to it.
     Applicant,
-    /// Approved. It sits once it has caught up and accepted its key shares.
+    /// Approved. It joins the committee once it has caught up and accepted its key shares.
     Nominee,
     /// In the committee.
     Member,
@@ -69,35 +69,35 @@ pub enum Membership {
 impl Validators {
     /// A committee of these founders.
     pub fn founded(founders: &[ValidatorId]) -> Self {
-        let sitting: BTreeSet<_> = founders.iter().copied().collect();
+        let committee: BTreeSet<_> = founders.iter().copied().collect();
         Self {
-            least_size: least_size(sitting.len()),
-            approved: sitting.clone(),
-            sitting,
+            least_size: least_size(committee.len()),
+            approved: committee.clone(),
+            committee,
             incoming: BTreeSet::new(),
             votes: BTreeMap::new(),
         }
     }
 
     /// Takes note of the engine's committee, and of the one that has been dealt shares to follow it.
-    pub fn follow(&mut self, sitting: &[ValidatorId], incoming: &[ValidatorId]) {
-        self.sitting = sitting.iter().copied().collect();
+    pub fn follow(&mut self, committee: &[ValidatorId], incoming: &[ValidatorId]) {
+        self.committee = committee.iter().copied().collect();
         self.incoming = incoming.iter().copied().collect();
         // A member's votes leave with it.
         self.votes.retain(|_, voters| {
-            voters.retain(|voter| sitting.contains(voter));
+            voters.retain(|voter| committee.contains(voter));
             !voters.is_empty()
         });
     }
 
     /// Whether this validator is in the committee.
     pub fn in_committee(&self, id: ValidatorId) -> bool {
-        self.sitting.contains(&id)
+        self.committee.contains(&id)
     }
 
     /// Those whose votes are needed now or from the next term, and whose stake must stay bonded.
     pub fn needed(&self) -> impl Iterator<Item = ValidatorId> {
-        self.sitting.union(&self.incoming).copied()
+        self.committee.union(&self.incoming).copied()
     }
 
     /// Records a member's vote for `subject`, in place of any vote against it.
@@ -113,9 +113,9 @@ impl Validators {
         }
         if self.approved.contains(&subject) {
             self.withdraw_vote(voter, subject);
-        } else if self.carries(voter, subject) {
+        } else if self.add_vote(voter, subject) {
             self.approved.insert(subject);
-            self.least_size = least_size(self.sitting.len() + 1);
+            self.least_size = least_size(self.committee.len() + 1);
         }
         Ok(())
     }
@@ -136,11 +136,11 @@ impl Validators {
             self.withdraw_vote(voter, subject);
             return Ok(false);
         }
-        let others = self.kept().filter(|&member| member != subject).count();
+        let others = self.staying().filter(|&member| member != subject).count();
         if others == 0 {
             return Err(Refusal::TooFewValidators);
         }
-        let is_evicted = self.carries(voter, subject);
+        let is_evicted = self.add_vote(voter, subject);
         if is_evicted {
             self.approved.remove(&subject);
             self.least_size = least_size(others);
@@ -151,8 +151,8 @@ impl Validators {
     /// Gives up a validator's approval, unless the committee cannot spare it. Bonding again does not
     /// bring that back, or one member could keep restarting every dealing by changing its mind.
     pub fn resign(&mut self, id: ValidatorId) -> Result<(), Refusal> {
-        let is_kept = self.kept().any(|member| member == id);
-        if is_kept && self.kept().count() as u64 <= self.least_size {
+        let is_kept = self.staying().any(|member| member == id);
+        if is_kept && self.staying().count() as u64 <= self.least_size {
             return Err(Refusal::TooFewValidators);
         }
         self.approved.remove(&id);
@@ -167,21 +167,21 @@ impl Validators {
     /// turns. A nominee that never starts then delays the rest, and cannot block them.
     pub fn nominees(&self, now: Timestamp) -> Vec<ValidatorId> {
         let mut changes = Vec::new();
-        let remaining: BTreeSet<_> = self.kept().collect();
-        if remaining != self.sitting {
+        let remaining: BTreeSet<_> = self.staying().collect();
+        if remaining != self.committee {
             changes.push(remaining);
         }
-        if self.sitting.len() < Genesis::MAX_VALIDATORS {
-            for &newcomer in self.approved.difference(&self.sitting) {
-                changes.push(self.sitting.iter().copied().chain([newcomer]).collect());
+        if self.committee.len() < Genesis::MAX_VALIDATORS {
+            for &newcomer in self.approved.difference(&self.committee) {
+                changes.push(self.committee.iter().copied().chain([newcomer]).collect());
             }
         }
         let turn = (now.0 / NOMINATION_MS).checked_rem(changes.len() as u64);
-        let nominees = turn.map_or(&self.sitting, |turn| &changes[turn as usize]);
+        let nominees = turn.map_or(&self.committee, |turn| &changes[turn as usize]);
         nominees.iter().copied().collect()
     }
 
-    /// Everyone who sits, is approved, or has a vote for it, in order of id. Only members can make
+    /// Everyone who is in the committee, is approved, or has a vote for it, in order of id. Only members can make
     /// this list longer.
     pub fn candidates(&self, stakes: &Stakes) -> Vec<Candidate> {
         let mut ids: BTreeSet<_> = self.needed().collect();
@@ -207,8 +207,8 @@ impl Validators {
     }
 
     /// The members who have neither unbonded nor been evicted.
-    fn kept(&self) -> impl Iterator<Item = ValidatorId> {
-        self.sitting.intersection(&self.approved).copied()
+    fn staying(&self) -> impl Iterator<Item = ValidatorId> {
+        self.committee.intersection(&self.approved).copied()
     }
 
     fn check_voter(&self, voter: ValidatorId) -> Result<(), Refusal> {
@@ -216,10 +216,10 @@ impl Validators {
     }
 
     /// Adds a vote to change `subject`'s approval, and returns whether a quorum now wants that.
-    fn carries(&mut self, voter: ValidatorId, subject: ValidatorId) -> bool {
+    fn add_vote(&mut self, voter: ValidatorId, subject: ValidatorId) -> bool {
         let voters = self.votes.entry(subject).or_default();
         voters.insert(voter);
-        let is_carried = voters.len() >= self.sitting.len() - max_faults(self.sitting.len());
+        let is_carried = voters.len() >= self.committee.len() - max_faults(self.committee.len());
         if is_carried {
             self.votes.remove(&subject);
         }

@@ -14,12 +14,12 @@ byte_string! {
     AddressTag, 16
 }
 byte_string! {
-    /// Shown to a relay, inside TLS, to get past its decoy.
+    /// A bearer token, shown to a relay inside TLS to get past its decoy, like an obfs4 bridge's secret.
     BridgeSecret, 16
 }
 
 message! {
-    /// One subscriber's line: an IPv4 address, or an IPv6 /56.
+    /// One subscriber's addresses: an IPv4 /32, or an IPv6 /56 (RFC 6177). Rate limits are keyed by it.
     #[derive(Copy, PartialOrd, Ord, Hash)]
     pub struct IpPrefix(IpAddr);
 
@@ -38,7 +38,7 @@ message! {
         pub pin: Digest,
         /// Without this it is an ordinary web server.
         pub bridge_secret: BridgeSecret,
-        /// Set if it is behind NAT. `address` then only tells its line, and takes no connections.
+        /// Set if it is behind NAT. `address` then only tells its IP prefix, and takes no connections.
         pub via: Option<Rendezvous>,
     }
 
@@ -49,7 +49,7 @@ message! {
         pub address: SocketAddr,
         /// The digest of its TLS public key.
         pub pin: Digest,
-        /// Its knock.
+        /// Its bridge secret.
         pub bridge_secret: BridgeSecret,
     }
 
@@ -79,7 +79,7 @@ message! {
         pub pass: Proof,
     }
 
-    /// Asks for a few relays that can be reached, to test a relay's own door or to meet at. Only a
+    /// Asks for a few relays that can be reached, to test a relay's own listener or to serve as its rendezvous. Only a
     /// bonded relay may ask, and it always gets the same few.
     pub struct FindRendezvous;
 
@@ -93,7 +93,7 @@ message! {
 }
 
 impl IpPrefix {
-    /// The line that an address is on.
+    /// The prefix that an address is in.
     pub fn of(address: IpAddr) -> Self {
         Self(match address.to_canonical() {
             IpAddr::V6(v6) => Ipv6Addr::from_bits(v6.to_bits() >> 72 << 72).into(),
@@ -101,12 +101,12 @@ impl IpPrefix {
         })
     }
 
-    /// The lowest address on it, which for IPv4 is the only one.
+    /// The lowest address in it, which for IPv4 is the only one.
     pub fn first_address(self) -> IpAddr {
         self.0
     }
 
-    /// The prefix that it is in.
+    /// The routed prefix that it is in.
     pub fn routed(self) -> RoutedPrefix {
         RoutedPrefix::of(self.0)
     }

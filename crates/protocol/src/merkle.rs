@@ -87,7 +87,8 @@ impl Path {
                     node(sibling, &hash)
                 };
             }
-            (index, width) = (index / 2, width.div_ceil(2));
+            index /= 2;
+            width = width.div_ceil(2);
         }
         self.index < self.leaves && siblings.next().is_none() && root(self.leaves, hash) == to
     }

@@ -130,25 +130,27 @@ impl Network {
 
     /// Checks that a genesis makes sense.
     pub fn new(genesis: Genesis) -> Result<Self, BadGenesis> {
-        let flaw = |rule| Err(BadGenesis(rule));
-        if let Some(rule) = genesis.params.flaw() {
-            return flaw(rule);
+        let broken_rule = |rule| Err(BadGenesis(rule));
+        if let Some(rule) = genesis.params.broken_rule() {
+            return broken_rule(rule);
         }
         let distinct: HashSet<_> = genesis.mint.iter().chain([&genesis.key]).collect();
         if genesis.mint.len() != Denomination::COUNT || distinct.len() != Denomination::COUNT + 1 {
             // A mint that shared the certificates' key would blindly sign forged certificates.
-            return flaw("there must be one mint key for each denomination, and no key used twice");
+            return broken_rule(
+                "there must be one mint key for each denomination, and no key used twice",
+            );
         }
         let founders: HashSet<_> = genesis.validators.iter().collect();
         if founders.is_empty() || founders.len() != genesis.validators.len() {
-            return flaw("there must be validators, each listed once");
+            return broken_rule("there must be validators, each listed once");
         }
         if genesis.money().try_fold(Amount::ZERO, Amount::checked_add).is_none() {
-            return flaw("the money issued must fit in 64 bits");
+            return broken_rule("the money issued must fit in 64 bits");
         }
         let mint = genesis.mint.iter().map(ThresholdKey::point).collect();
         let (Some(key), Some(mint)) = (genesis.key.point(), mint) else {
-            return flaw("every key must be a point of BLS12-381");
+            return broken_rule("every key must be a point of BLS12-381");
         };
         let hash = genesis.hash();
         Ok(Self(Arc::new(Inner { hash, genesis, key, mint, checked: Mutex::default() })))

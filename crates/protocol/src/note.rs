@@ -1,4 +1,4 @@
-//! Blind notes: money that cannot be traced to the account that bought it.
+//! Blind notes: Chaumian e-cash (Chaum, 1982), which cannot be traced to the account that bought it.
 //!
 //! A wallet makes a one-time key, hashes it to a curve point and multiplies that by a secret. The
 //! validators sign the product with the mint key of its denomination, the wallet divides the secret
@@ -203,7 +203,7 @@ impl Note {
                     Some(Candidate { place, serial: serial.point(network.id()), signature })
                 })
                 .collect();
-            mark_signed(network, denomination, &candidates, &mut valid);
+            verify_batch(network, denomination, &candidates, &mut valid);
         }
         valid
     }
@@ -215,7 +215,7 @@ struct Candidate {
     signature: G1,
 }
 
-fn mark_signed(network: &Network, size: Denomination, notes: &[Candidate], valid: &mut [bool]) {
+fn verify_batch(network: &Network, size: Denomination, notes: &[Candidate], valid: &mut [bool]) {
     if notes.is_empty() {
         return;
     }
@@ -227,10 +227,12 @@ fn mark_signed(network: &Network, size: Denomination, notes: &[Candidate], valid
     let serials = sum(|note| note.serial);
     let signatures = sum(|note| note.signature);
     if MinSig::verify(network.mint_key(size), &serials, &signatures).is_ok() {
-        notes.iter().for_each(|note| valid[note.place] = true);
+        for note in notes {
+            valid[note.place] = true;
+        }
     } else if notes.len() > 1 {
         for half in notes.chunks(notes.len().div_ceil(2)) {
-            mark_signed(network, size, half, valid);
+            verify_batch(network, size, half, valid);
         }
     }
 }

@@ -50,9 +50,9 @@ message! {
             /// All that has been newly saved for the sender in that epoch so far. Zero for reports.
             total: ByteCount,
         },
-        /// Answers an opening, or a query in its order. `None` never existed or is forgotten.
+        /// Answers an opening, or a query in its transaction. `None` never existed or is forgotten.
         Channels(Vec<Option<ChannelState>>),
-        /// Answers an order or a deposit, or a query in its order.
+        /// Answers an account transaction or a deposit, or a query in its transaction.
         Accounts(Vec<AccountState>),
         /// Answers a query: whether each note is spent.
         Notes(Vec<bool>),
@@ -76,7 +76,7 @@ document! {
     pub struct AccountState {
         /// What it can spend.
         pub balance: Amount,
-        /// The nonce that its next order must have.
+        /// The nonce that its next transaction must have.
         pub next_nonce: u64,
         /// What it has at stake.
         pub bonds: Vec<Bond>,
@@ -124,9 +124,9 @@ document! {
         OverDeposit { deposit: ByteCount },
         #[error("there is no such relay, or it has left")]
         UnknownRelay,
-        #[error("the order is out of turn: the account's next nonce is {expected}")]
+        #[error("wrong nonce: the account's next nonce is {expected}")]
         WrongNonce { expected: u64 },
-        #[error("the order has expired, or reaches too far ahead")]
+        #[error("the transaction has expired, or its expiry is too far ahead")]
         TxExpired,
         #[error("that role takes a stake of at least {least}")]
         TooLittleStake { least: Amount },
@@ -138,9 +138,9 @@ document! {
         NotDrawn,
         #[error("the lottery ticket is not this prober's for this epoch")]
         FalseTicket,
-        #[error("too few validators would stay: another must sit first, or a quorum vote to evict")]
+        #[error("too few validators would stay: another must join first, or a quorum vote to evict")]
         TooFewValidators,
-        #[error("only a validator that sits in the committee may vote")]
+        #[error("only a member of the committee may vote")]
         NotInCommittee,
     }
 }

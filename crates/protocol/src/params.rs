@@ -116,7 +116,7 @@ impl Params {
     }
 
     /// The first rule that makes no sense, if there is one.
-    pub(crate) fn flaw(&self) -> Option<&'static str> {
+    pub(crate) fn broken_rule(&self) -> Option<&'static str> {
         let lives = [
             self.channel_epochs,
             self.claim_epochs,

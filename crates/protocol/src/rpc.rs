@@ -50,7 +50,7 @@ message! {
         Measurements(Epoch),
         /// An epoch's roster and beacon. It waits for the next draw.
         Draw(Epoch),
-        /// The line that this request comes from, and the certificate for its IP prefix.
+        /// The IP prefix that this request comes from, and the certificate for its routed prefix.
         IpPrefix,
         /// Gives this validator a relay's address. Relays tell every validator, every so often.
         Announce(Signed<Descriptor>),
@@ -58,7 +58,7 @@ message! {
         Discover(Signed<Discover>),
         /// The relays that a prober is drawn for.
         Locate(Signed<Locate>),
-        /// Meeting points for a relay.
+        /// Rendezvous relays for a relay.
         FindRendezvous(Signed<FindRendezvous>),
         /// The key to seal requests to.
         GatewayKey,

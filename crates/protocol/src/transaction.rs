@@ -68,7 +68,7 @@ message! {
         /// The account's [`next_nonce`](crate::AccountState::next_nonce).
         pub nonce: u64,
         /// The last epoch in which it may take effect, at most [`AccountTx::LIFE_EPOCHS`] ahead. The
-        /// ledger can then forget an empty account without letting its orders be replayed.
+        /// ledger can then forget an empty account without letting its account transactions be replayed.
         pub valid_through: Epoch,
         /// What to do.
         pub action: Action,
@@ -103,7 +103,7 @@ message! {
             /// What its measurers can pull together.
             link: Rate,
         },
-        /// Applies to be a validator, or changes its entry. It sits only if a quorum approves.
+        /// Applies to be a validator, or changes its entry. It joins the committee only if a quorum approves.
         Validator {
             /// The whole bond.
             stake: Amount,
@@ -112,9 +112,9 @@ message! {
         },
         /// Leaves a role. The stake comes back after the unbonding delay.
         Unbond(Role),
-        /// A sitting validator's vote to admit a bonded candidate, or not to evict a validator after all.
+        /// A committee member's vote to admit a bonded candidate, or not to evict a validator after all.
         Approve(ValidatorId),
-        /// A sitting validator's vote to remove a validator, or not to admit a candidate after all.
+        /// A committee member's vote to remove a validator, or not to admit a candidate after all.
         Evict(ValidatorId),
         /// Moves what a prober has earned from its bond to its balance.
         Collect,
@@ -230,7 +230,7 @@ impl Transaction {
                 }
                 notes.len()
             }
-            Self::Account(order) => match &order.unverified().action {
+            Self::Account(tx) => match &tx.unverified().action {
                 Action::Withdraw(notes) => notes.len(),
                 Action::Validator { endpoint, .. } => endpoint.peers.len() + endpoint.api.len(),
                 _ => 0,
@@ -264,7 +264,8 @@ impl Transaction {
         let mut notes = Note::verify_all(network, &notes).into_iter();
         let check = |(transaction, shape): (Self, Result<(), Refusal>)| {
             let digest = transaction.digest();
-            let body = shape.and_then(|()| transaction.judge(network, &mut signatures, &mut notes));
+            let body =
+                shape.and_then(|()| transaction.into_body(network, &mut signatures, &mut notes));
             Verified(Checked { digest, body })
         };
         transactions.into_iter().zip(shapes).map(check).collect()
@@ -286,7 +287,7 @@ impl Transaction {
             let claimed = transaction.claimed().len();
             let mut signatures =
                 once(true).chain(receipts.by_ref().take(claimed)).chain(repeat(true));
-            let body = transaction.judge(network, &mut signatures, &mut repeat(true));
+            let body = transaction.into_body(network, &mut signatures, &mut repeat(true));
             Verified(Checked { digest, body })
         };
         transactions.into_iter().map(check).collect()
@@ -311,7 +312,7 @@ impl Transaction {
                 }
                 notes.extend(&spend.notes);
             }
-            Self::Account(order) => order.verify_in(batch),
+            Self::Account(tx) => tx.verify_in(batch),
             Self::Reports(reports) => {
                 reports.verify_in(batch);
                 reports.unverified().gather(reports.signer(), batch);
@@ -321,7 +322,7 @@ impl Transaction {
     }
 
     /// Takes from the verdicts exactly what [`Self::gather`] put in, whatever it finds.
-    fn judge(
+    fn into_body(
         self,
         network: &Network,
         signatures: &mut impl Iterator<Item = bool>,
@@ -332,7 +333,8 @@ impl Transaction {
             Self::Claims(claims) => {
                 let authentic = signed(1);
                 let Claims { receipts, close } = claims.unverified();
-                let receipts = receipts.iter().map(|it| signed(1).then_some(Verified(*it)));
+                let receipts =
+                    receipts.iter().map(|receipt| signed(1).then_some(Verified(*receipt)));
                 let sender = claims.signer();
                 let receipts = receipts.collect();
                 let close = close.clone();
@@ -345,10 +347,10 @@ impl Transaction {
                 }
                 (authentic, Body::Spend { notes: spent, purpose })
             }
-            Self::Account(order) => {
-                let account = order.signer();
-                let order = order.unverified().clone();
-                (signed(1), Body::Account { account, order })
+            Self::Account(tx) => {
+                let account = tx.signer();
+                let tx = tx.unverified().clone();
+                (signed(1), Body::Account { account, tx })
             }
             Self::Reports(reports) => {
                 let prober = reports.signer();
@@ -392,7 +394,7 @@ pub enum Body {
     },
     Account {
         account: AccountId,
-        order: AccountTx,
+        tx: AccountTx,
     },
     Reports {
         prober: ProberId,
@@ -431,7 +433,7 @@ mod tests {
                 claims(vec![Receipt { total: ByteCount(6), ..receipt }, receipt]),
             ],
         );
-        let refusals: Vec<_> = checked.iter().map_while(|it| it.body.clone().err()).collect();
+        let refusals: Vec<_> = checked.iter().map_while(|tx| tx.body.clone().err()).collect();
         use Refusal::*;
         assert_eq!(refusals, [BadSignature, ForgedNote, Malformed, Oversized]);
         let Ok(Body::Claims { receipts, .. }) = &checked[5].body else { panic!("{checked:?}") };

@@ -3,7 +3,7 @@
 use crate::{Endpoint, Epoch, Statement, ValidatorId};
 
 message! {
-    /// The sitting committee. It is certified in every epoch, and whenever it changes.
+    /// The committee. It is certified in every epoch, and whenever it changes.
     #[derive(Default)]
     pub struct ValidatorList {
         /// A list from a later epoch replaces it.

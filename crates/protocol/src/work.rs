@@ -127,7 +127,7 @@ impl Transaction {
                 // two nullifiers on disk, and can then be withdrawn afresh.
                 Purpose::Deposit(_) => RECORD + (NOTE + RECORD / 8) * spend.notes.len(),
             },
-            Self::Account(order) => match &order.unverified().action {
+            Self::Account(tx) => match &tx.unverified().action {
                 Action::Withdraw(notes) => SIGNATURE + NOTE * notes.len(),
                 Action::Transfer { .. } => TRANSFER,
                 _ => RECORD,

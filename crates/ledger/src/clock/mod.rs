@@ -1,14 +1,14 @@
 //! When an epoch ends, and when it has waited long enough for its claims.
 //!
 //! **An outage** is a gap of over five seconds between blocks. It ends no epoch, and the oldest one that
-//! is not settled goes into *overtime*, so that the reports and receipts that queued up all count in it
+//! is not settled goes into an *extension*, so that the reports and receipts that queued up all count in it
 //! and its cap covers the whole outage. It gets time for everyone to find the ledger again, and more for
-//! the visits that it lost: three eighths of a long epoch in all, or half of a short one, if it lost them
+//! the probes that it lost: three eighths of a long epoch in all, or half of a short one, if it lost them
 //! all. That holds even if it had ended, and was in its grace.
 //!
-//! However many outages follow, an epoch's overtime is over once the ledger has run for half an epoch.
+//! However many outages follow, an epoch's extension is over once the ledger has run for half an epoch.
 //! An outage for which there is no room in that leaves the end where it was. Its hours and its backlog fall
-//! to the next epoch, which has an overtime of its own; if that one's end is far off, the grace waits for
+//! to the next epoch, which has an extension of its own; if that one's end is far off, the grace waits for
 //! the backlog instead, once. No epoch is ever shorter than usual, and no hour is in two.
 //!
 //! **The grace** lasts `grace_ms` at the least. It is over when more proposers than may lie have
@@ -44,14 +44,14 @@ state! {
         pub end: Timestamp,
         /// How much of its time for measuring outages have taken.
         lost_ms: u64,
-        overtime: Option<Overtime>,
+        extension: Option<Extension>,
     }
 
     #[derive(Copy)]
-    struct Overtime {
+    struct Extension {
         /// The latest end that the epoch may be given. Each further outage moves it along.
         limit: Timestamp,
-        stretches: u8,
+        extensions: u8,
     }
 
     struct Grace {
@@ -126,16 +126,16 @@ impl Clock {
         let may_lie = block.committee.saturating_sub(1) / 3;
         let over = grace.satisfied.len() > may_lie || now >= self.running.end;
         let concluded = self.grace.take_if(|_| over)?.of;
-        // Only now can the next be drawn, so only now does its overtime begin.
-        self.running.overtime = self.running.overtime.map(|_| Overtime::new(params, now));
-        self.running.stretch(params, now, Span::measuring_ms(params));
+        // Only now can the next be drawn, so only now does its extension begin.
+        self.running.extension = self.running.extension.map(|_| Extension::new(params, now));
+        self.running.extend(params, now, Span::measuring_ms(params));
         Some(concluded)
     }
 
     /// Gives the extra hours of an epoch that has just been concluded to the running one, if they are
     /// many and its own outages brought them. Hours that it was itself left go no further.
-    pub fn bequeath(&mut self, params: &Params, concluded: &mut Span) {
-        if concluded.overtime.is_some() && concluded.is_long(params) {
+    pub fn carry_over(&mut self, params: &Params, concluded: &mut Span) {
+        if concluded.extension.is_some() && concluded.is_long(params) {
             concluded.end = concluded.start.plus_ms(params.epoch_ms);
             self.running.start = concluded.end;
         }
@@ -171,7 +171,7 @@ impl Clock {
                 grace.resume(params, now);
             }
             grace.waited_for_leader = true;
-            self.running.stretch(params, now, Span::measuring_ms(params));
+            self.running.extend(params, now, Span::measuring_ms(params));
         }
     }
 }
@@ -181,10 +181,10 @@ impl Span {
     const LONGEST_RETURN_MS: u64 = 10_000;
     /// A committee's turns at one relay come one after another, and each takes about a second.
     const SHORTEST_MEASURING_MS: u64 = 10_000;
-    /// At least so much of a silence comes after the fault has healed, and so counts as overtime.
+    /// At least so much of a silence comes after the fault has healed, and so counts toward the extension.
     const RESTART_MS: u64 = 1_000;
-    /// Lest a network that stumbles at every block, and so uses no overtime, never settle.
-    const MAX_STRETCHES: u8 = 3;
+    /// Lest a network that stumbles at every block, and so uses no extension, never settle.
+    const MAX_EXTENSIONS: u8 = 3;
 
     /// How long it is.
     pub fn length_ms(&self) -> u64 {
@@ -197,7 +197,7 @@ impl Span {
     }
 
     fn new(params: &Params, epoch: Epoch, start: Timestamp) -> Self {
-        Self { epoch, start, end: start.plus_ms(params.epoch_ms), lost_ms: 0, overtime: None }
+        Self { epoch, start, end: start.plus_ms(params.epoch_ms), lost_ms: 0, extension: None }
     }
 
     /// How long relays and probers get to find the ledger again.
@@ -205,13 +205,13 @@ impl Span {
         (params.epoch_ms / 4).min(Self::LONGEST_RETURN_MS)
     }
 
-    /// The least in which probers can make all their visits.
+    /// The least in which probers can make all their probes.
     fn measuring_ms(params: &Params) -> u64 {
         Self::SHORTEST_MEASURING_MS.clamp(params.epoch_ms / 8 * 3, params.epoch_ms / 2)
     }
 
     fn stand_still(&mut self, silence_ms: u64) {
-        if let Some(Overtime { limit, .. }) = &mut self.overtime {
+        if let Some(Extension { limit, .. }) = &mut self.extension {
             *limit = limit.plus_ms(silence_ms.saturating_sub(Self::RESTART_MS));
         }
     }
@@ -221,30 +221,31 @@ impl Span {
         let least_ms = Self::return_ms(params);
         let most_ms = Self::measuring_ms(params);
         self.lost_ms = match now.min(self.end).ms_since(before) {
-            // It had ended, so its visits are made.
+            // It had ended, so its probes are made.
             0 => 0,
             lost_ms => self.lost_ms.saturating_add(lost_ms),
         };
         let visits_ms = self.lost_ms.saturating_mul(most_ms - least_ms) / params.epoch_ms;
-        self.stretch(params, now, least_ms.saturating_add(visits_ms).min(most_ms))
+        self.extend(params, now, least_ms.saturating_add(visits_ms).min(most_ms))
     }
 
-    /// Puts its end off for so long from `now`, as far as its overtime allows. Returns whether it moved.
-    fn stretch(&mut self, params: &Params, now: Timestamp, wanted_ms: u64) -> bool {
-        let Overtime { limit, stretches } = self.overtime.unwrap_or(Overtime::new(params, now));
+    /// Puts its end off for so long from `now`, as far as its extension allows. Returns whether it moved.
+    fn extend(&mut self, params: &Params, now: Timestamp, wanted_ms: u64) -> bool {
+        let Extension { limit, extensions } = self.extension.unwrap_or(Extension::new(params, now));
         let end = now.plus_ms(wanted_ms).min(limit);
         let is_enough = end.ms_since(now) >= Self::return_ms(params);
-        let moves = end > self.end && is_enough && stretches < Self::MAX_STRETCHES;
+        let moves = end > self.end && is_enough && extensions < Self::MAX_EXTENSIONS;
         if moves {
-            (self.end, self.overtime) = (end, Some(Overtime { limit, stretches: stretches + 1 }));
+            self.end = end;
+            self.extension = Some(Extension { limit, extensions: extensions + 1 });
         }
         moves
     }
 }
 
-impl Overtime {
+impl Extension {
     fn new(params: &Params, from: Timestamp) -> Self {
-        Self { limit: from.plus_ms(params.epoch_ms / 2), stretches: 0 }
+        Self { limit: from.plus_ms(params.epoch_ms / 2), extensions: 0 }
     }
 }
 

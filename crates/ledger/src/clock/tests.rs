@@ -38,7 +38,7 @@ fn night(params: &Params, outages: &[(u64, u64)]) -> Night {
             if ran * tick_ms >= RETURN_MS {
                 backlogs.iter_mut().for_each(|(_, it)| _ = it.get_or_insert(clock.claiming()));
             }
-            to_measure += u64::from(clock.grace.as_ref().is_none_or(|it| time < it.of.end));
+            to_measure += u64::from(clock.grace.as_ref().is_none_or(|grace| time < grace.of.end));
             let proposer = ValidatorId([(height % 4) as u8; 32]);
             let block =
                 Block { height, time, proposer, committee: 4, backlog: false, transactions: &[] };
@@ -47,7 +47,8 @@ fn night(params: &Params, outages: &[(u64, u64)]) -> Night {
                 night.catch_ups.extend(paid.map(|(healed, _)| height - healed));
                 night.settled.push((span, std::mem::take(&mut to_measure)));
             }
-            (height, time) = (height + 1, time.plus_ms(tick_ms));
+            height += 1;
+            time = time.plus_ms(tick_ms);
         }
         time = time.plus_ms(stops * tick_ms);
         backlogs.push((height, None));
@@ -72,7 +73,8 @@ fn series(epoch_ms: u64, count: usize, spacing: u64, step: usize) -> Vec<Vec<(u6
     let mut all: Vec<_> = first.map(|outage| vec![outage]).collect();
     for _ in 1..count {
         let longer = |it: &Vec<_>, next| [&it[..], &[next]].concat();
-        all = all.iter().flat_map(|it| each(1..spacing).map(|next| longer(it, next))).collect();
+        all =
+            all.iter().flat_map(|start| each(1..spacing).map(|next| longer(start, next))).collect();
     }
     all
 }
@@ -90,14 +92,15 @@ fn catch_up(epoch_ms: u64, series: &[Vec<(u64, u64)>]) -> (u64, u64) {
         }
         catch_ups.into_iter().max()
     };
-    let mut all: Vec<_> = series.iter().filter_map(slowest).map(|it| 100 * it / EPOCH).collect();
+    let mut all: Vec<_> =
+        series.iter().filter_map(slowest).map(|ticks| 100 * ticks / EPOCH).collect();
     all.sort_unstable();
     (all[all.len() / 2], all[all.len() - 1])
 }
 
 #[test]
 fn wherever_an_outage_falls_its_backlog_is_paid_within_three_fifths_of_an_epoch() {
-    assert_eq!(EPOCHS_MS.map(|it| catch_up(it, &series(it, 1, 0, 1))), [(43, 58), (17, 38)]);
+    assert_eq!(EPOCHS_MS.map(|ms| catch_up(ms, &series(ms, 1, 0, 1))), [(43, 58), (17, 38)]);
 }
 
 #[test]
@@ -112,7 +115,7 @@ fn an_outage_that_heals_early_in_an_epoch_makes_no_payout_late() {
 #[test]
 fn a_second_outage_before_the_first_is_settled_leaves_both_paid_within_an_epoch() {
     assert_eq!(
-        EPOCHS_MS.map(|it| catch_up(it, &series(it, 2, 3 * EPOCH / 4, 5))),
+        EPOCHS_MS.map(|ms| catch_up(ms, &series(ms, 2, 3 * EPOCH / 4, 5))),
         [(56, 95), (31, 73)]
     );
 }
@@ -120,15 +123,15 @@ fn a_second_outage_before_the_first_is_settled_leaves_both_paid_within_an_epoch(
 #[test]
 fn a_third_outage_adds_little_unless_it_leaves_relays_no_time_to_return() {
     assert_eq!(
-        EPOCHS_MS.map(|it| catch_up(it, &series(it, 3, 3 * EPOCH / 4, 17))),
+        EPOCHS_MS.map(|ms| catch_up(ms, &series(ms, 3, 3 * EPOCH / 4, 17))),
         [(61, 121), (39, 80)]
     );
 }
 
 #[test]
-fn outages_that_follow_closely_share_one_overtime() {
+fn outages_that_follow_closely_share_one_extension() {
     assert_eq!(
-        EPOCHS_MS.map(|it| catch_up(it, &series(it, 4, EPOCH / 4, 37))),
+        EPOCHS_MS.map(|ms| catch_up(ms, &series(ms, 4, EPOCH / 4, 37))),
         [(61, 86), (48, 75)]
     );
 }

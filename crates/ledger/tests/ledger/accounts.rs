@@ -1,4 +1,4 @@
-//! Orders, and stake.
+//! Account transactions, and stake.
 
 use tollgate_ledger::Event;
 use tollgate_protocol::*;
@@ -10,7 +10,7 @@ fn pay(to: &SecretKey, amount: u64) -> Action {
 }
 
 #[test]
-fn a_repeated_order_is_answered_again_and_a_rival_for_its_nonce_is_refused() {
+fn a_repeated_account_tx_is_answered_again_and_a_rival_for_its_nonce_is_refused() {
     let mut world = World::new();
     let friend = user(9);
     let [first, rival] = [5, 6].map(|amount| world.order(&user(0), pay(&friend, amount)));
@@ -49,7 +49,7 @@ fn a_transfer_costs_its_sender_a_fee_which_also_pays_for_emptying_the_account_on
 }
 
 #[test]
-fn an_empty_account_is_forgotten_and_its_old_order_never_runs_again() {
+fn an_empty_account_is_forgotten_and_its_old_tx_never_runs_again() {
     let mut world = World::new();
     let friend = user(9);
     world.act(&user(0), pay(&friend, 100));

@@ -119,7 +119,7 @@ fn an_outages_hours_go_to_the_next_epoch_if_the_probers_were_down_too() {
     let mut world = after_an_outage();
     assert_eq!(paid_held_burned(world.row(false)), [0, 4 * CAP, 0]);
     assert_eq!(paid_held_burned(world.row(true)), [4 * CAP, 0, 0]);
-    let [_, withheld, next] = [0, 1, 2].map(|it| &world.settled[it].summary);
+    let [_, withheld, next] = [0, 1, 2].map(|epoch| &world.settled[epoch].summary);
     assert_eq!(
         (withheld.end_ms.ms_since(withheld.start_ms), next.start_ms),
         (EPOCH_MS, withheld.end_ms)
@@ -139,6 +139,6 @@ fn an_outages_hours_are_handed_on_only_once() {
 fn a_relay_that_joins_after_an_outage_gets_no_cap_for_it() {
     let mut world = after_an_outage();
     world.act(&user(1), world.relay_entry(RELAYS));
-    let is_measured = |_| world.settle().measurements.iter().any(|it| it.relay == user(1).id());
+    let is_measured = |_| world.settle().measurements.iter().any(|row| row.relay == user(1).id());
     assert_eq!([(); 3].map(is_measured), [false, false, true]);
 }

@@ -104,8 +104,9 @@ fn an_outage_stretches_one_epoch_and_the_next_is_as_long_as_ever() {
     let mut world = World::new();
     world.measure();
     world.time = world.time.plus_ms(10 * EPOCH_MS - 500);
-    let lengths =
-        [(); 2].map(|()| world.settle().summary).map(|it| it.end_ms.ms_since(it.start_ms));
+    let lengths = [(); 2]
+        .map(|()| world.settle().summary)
+        .map(|summary| summary.end_ms.ms_since(summary.start_ms));
     assert_eq!(lengths, [10 * EPOCH_MS + EPOCH_MS / 2, EPOCH_MS]);
 }
 

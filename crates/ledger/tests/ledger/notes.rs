@@ -89,21 +89,21 @@ fn paying_for_an_old_blinded_note_again_does_not_shrink_it() {
 #[test]
 fn a_note_that_has_expired_buys_nothing_and_can_be_paid_into_an_account_once() {
     let mut world = World::new();
-    let [spent, kept] = [(); 2].map(|()| [world.note(size(3))]);
+    let [spent, staying] = [(); 2].map(|()| [world.note(size(3))]);
     world.submit(world.spend(&spent, Purpose::Pass));
     world.skip(2 * params().generation_epochs);
     for purpose in [Purpose::Pass, Purpose::Channel(relay(0).id())] {
         assert_eq!(
-            world.submit(world.spend(&kept, purpose)),
+            world.submit(world.spend(&staying, purpose)),
             TxResult::Refused(Refusal::ExpiredNote)
         );
     }
     let [mine, rival] = [9, 8].map(|owner| Purpose::Deposit(user(owner).id()));
     assert_eq!(world.submit(world.spend(&spent, mine)), TxResult::Refused(Refusal::SpentNote));
-    let result = world.submit(world.spend(&kept, mine));
+    let result = world.submit(world.spend(&staying, mine));
     world.skip(params().generation_epochs);
-    assert_eq!(world.submit(world.spend(&kept, mine)), result);
-    assert_eq!(world.submit(world.spend(&kept, rival)), TxResult::Refused(Refusal::SpentNote));
+    assert_eq!(world.submit(world.spend(&staying, mine)), result);
+    assert_eq!(world.submit(world.spend(&staying, rival)), TxResult::Refused(Refusal::SpentNote));
     assert_eq!(world.balance(&user(9)), size(3).value());
 }
 

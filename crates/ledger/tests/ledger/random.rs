@@ -100,9 +100,16 @@ struct Trial {
 impl Trial {
     fn new() -> Self {
         let params = Params { channel_epochs: 3, hold_epochs: 2, generation_epochs: 3, ..params() };
-        let (model, channels, notes, sent, done, spent) = Default::default();
-        let mut trial =
-            Self { world: World::with(params), model, channels, notes, sent, done, spent };
+
+        let mut trial = Self {
+            world: World::with(params),
+            model: Default::default(),
+            channels: Default::default(),
+            notes: Default::default(),
+            sent: Default::default(),
+            done: Default::default(),
+            spent: Default::default(),
+        };
         trial.take(Step::Open { relay: 0, power: 5 });
         trial
     }
@@ -127,7 +134,8 @@ impl Trial {
                     Receipt { total: ByteCount(total ^ u64::from(forged)), ..receipt }
                 };
                 let receipts = receipts.into_iter().map(receipt).collect();
-                let close: Vec<_> = close.iter().map(|it| it.get(&self.channels).0.id()).collect();
+                let close: Vec<_> =
+                    close.iter().map(|pick| pick.get(&self.channels).0.id()).collect();
                 self.send(self.world.claims(&relay(by), receipts, &close));
             }
             Step::Measure { relay, mbps, probe } => {
@@ -216,7 +224,7 @@ impl Trial {
                 let Claims { receipts, close } = claims.unverified();
                 let refusal = |(place, receipt): (u16, &Receipt)| {
                     let genuine = receipt.verify(self.world.id()).or(Err(Refusal::BadSignature));
-                    Some((place, genuine.and_then(|it| model.claim(params, &it)).err()?))
+                    Some((place, genuine.and_then(|receipt| model.claim(params, &receipt)).err()?))
                 };
                 let expected: Vec<_> = (0..).zip(receipts).filter_map(refusal).collect();
                 let TxResult::Saved { epoch, refused, .. } = result else { panic!("{result:?}") };

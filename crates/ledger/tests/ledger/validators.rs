@@ -12,7 +12,7 @@ const KEYS: u32 = 40;
 struct Chamber {
     network: Network,
     ledger: Ledger,
-    sitting: Vec<ValidatorId>,
+    committee: Vec<ValidatorId>,
     incoming: Vec<ValidatorId>,
     time: Timestamp,
     height: u64,
@@ -32,22 +32,22 @@ impl Chamber {
     fn new(founders: u32) -> Self {
         let funds = |number| Allocation { account: id(number).account(), amount: RICH };
         let authority = Authority::new(params(), (0..KEYS).map(funds).collect());
-        let sitting = ids(0..founders);
+        let committee = ids(0..founders);
         let genesis =
-            Genesis { validators: sitting.clone(), ..authority.network().genesis().clone() };
+            Genesis { validators: committee.clone(), ..authority.network().genesis().clone() };
         let network = Network::new(genesis).unwrap();
         let ledger = Ledger::new(&network);
-        Self { network, ledger, sitting, incoming: Vec::new(), time: Timestamp(0), height: 0 }
+        Self { network, ledger, committee, incoming: Vec::new(), time: Timestamp(0), height: 0 }
     }
 
     fn block(&mut self, transactions: Vec<Transaction>) -> Vec<Outcome> {
         self.height += 1;
-        self.ledger.follow_committee(&self.sitting, &self.incoming);
+        self.ledger.follow_committee(&self.committee, &self.incoming);
         let block = Block {
             height: self.height,
             time: self.time,
-            proposer: self.sitting[self.height as usize % self.sitting.len()],
-            committee: self.sitting.len(),
+            proposer: self.committee[self.height as usize % self.committee.len()],
+            committee: self.committee.len(),
             backlog: false,
             transactions: &Transaction::check_all(&self.network, transactions),
         };
@@ -95,7 +95,7 @@ impl Chamber {
 
     /// The engine hands over to the nominees.
     fn seat(&mut self) {
-        self.sitting = self.ledger.nominees();
+        self.committee = self.ledger.nominees();
         self.block(Vec::new());
     }
 
@@ -152,7 +152,7 @@ fn a_nominee_that_never_starts_blocks_neither_another_nor_an_eviction() {
 }
 
 #[test]
-fn an_evicted_validator_gets_its_stake_back_and_cannot_buy_its_seat_again() {
+fn an_evicted_validator_gets_its_stake_back_and_cannot_buy_its_way_back() {
     let mut chamber = Chamber::new(4);
     chamber.vote([0, 1], Action::Evict(id(3)));
     assert_eq!(chamber.ledger.nominees(), ids(0..4));
@@ -199,7 +199,7 @@ fn two_of_seven_do_not_become_a_third_by_an_honest_validators_leaving() {
     // A quorum may consent to a smaller committee.
     chamber.vote(0..5, Action::Evict(id(5)));
     chamber.seat();
-    assert_eq!(chamber.sitting, ids([0, 1, 2, 3, 4, 7]));
+    assert_eq!(chamber.committee, ids([0, 1, 2, 3, 4, 7]));
 }
 
 #[test]
@@ -214,10 +214,10 @@ fn stake_stays_bonded_until_the_delay_has_run_from_the_last_vote() {
     chamber.idle(10 * EPOCH_MS);
     assert!(chamber.is_staked(4) && chamber.is_staked(5));
 
-    chamber.sitting = std::mem::take(&mut chamber.incoming);
+    chamber.committee = std::mem::take(&mut chamber.incoming);
     chamber.idle(500);
     chamber.seat();
-    assert_eq!(chamber.sitting, ids(0..4));
+    assert_eq!(chamber.committee, ids(0..4));
     chamber.idle((params().unbond_epochs - 1) * EPOCH_MS);
     assert!(chamber.is_staked(4) && chamber.is_staked(5));
     chamber.idle(3 * EPOCH_MS);

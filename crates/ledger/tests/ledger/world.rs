@@ -60,8 +60,8 @@ pub struct World {
     /// Runs every block too, once a test has set it, and must agree on each.
     pub twin: Option<Ledger>,
     /// Runs every block with no nullifiers in memory but those of the present epoch, and must agree too.
-    filer: Ledger,
-    filed: BTreeMap<(Fingerprint, Generation), Denomination>,
+    flusher: Ledger,
+    flushed: BTreeMap<(Fingerprint, Generation), Denomination>,
     height: u64,
     keys_made: u32,
 }
@@ -78,8 +78,8 @@ impl World {
         let authority = Authority::new(params.clone(), accounts);
         let mut world = Self {
             ledger: Ledger::new(authority.network()),
-            filer: Ledger::new(authority.network()),
-            filed: BTreeMap::new(),
+            flusher: Ledger::new(authority.network()),
+            flushed: BTreeMap::new(),
             authority,
             time: Timestamp(1_000_000),
             settled: Vec::new(),
@@ -147,21 +147,24 @@ impl World {
     fn execute_filed(&mut self, block: &Block) -> Checkpoint {
         let params = self.authority.network().params();
         let epoch = self.epoch();
-        let recall = |Lookup { fingerprint, made_in }| {
+        let set_results = |Lookup { fingerprint, made_in }| {
             let (first, last) = made_in.into_inner();
-            let newest = self.filed.range((fingerprint, first)..=(fingerprint, last)).next_back();
+            let newest = self.flushed.range((fingerprint, first)..=(fingerprint, last)).next_back();
             (fingerprint, newest.map(|(&(_, made), &size)| (made, size)))
         };
-        let recalled = Lookup::all(params, epoch, block.transactions).into_iter().map(recall);
-        let checkpoint = self.filer.execute_with(block, recalled.collect()).checkpoint;
+        let results = Lookup::all(params, epoch, block.transactions).into_iter().map(set_results);
+        let checkpoint = self.flusher.execute_with(block, results.collect()).checkpoint;
         if checkpoint.epoch != epoch {
-            let filing = self.filer.snapshot().flush_nullifiers();
-            for (epoch, nullifiers) in filing.nullifiers {
+            let batch = self.flusher.snapshot().flush_nullifiers();
+            for (epoch, nullifiers) in batch.nullifiers {
                 let made = params.generation(epoch);
-                self.filed
-                    .extend(nullifiers.iter().map(|it| ((it.fingerprint, made), it.denomination)));
+                self.flushed.extend(
+                    nullifiers
+                        .iter()
+                        .map(|nullifier| ((nullifier.fingerprint, made), nullifier.denomination)),
+                );
             }
-            self.filer.drop_nullifiers(filing.before);
+            self.flusher.drop_nullifiers(batch.before);
         }
         checkpoint
     }
@@ -322,7 +325,7 @@ impl World {
     pub fn claim(&mut self, channel: &SecretKey, total: u64) -> Result<Epoch, Refusal> {
         match self.submit(self.claims(&relay(0), vec![self.receipt(channel, total)], &[])) {
             TxResult::Saved { epoch, refused, .. } => {
-                refused.first().map_or(Ok(epoch), |it| Err(it.1))
+                refused.first().map_or(Ok(epoch), |&(_, refusal)| Err(refusal))
             }
             other => panic!("{other:?}"),
         }

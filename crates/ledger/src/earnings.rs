@@ -2,7 +2,7 @@
 //!
 //! Each scored epoch gives a relay a cap of its score times the epoch's length. Pay is the lesser of
 //! what it is owed and the cap that it has; the rest of either waits, and the oldest is used first.
-//! Spare cap lapses after `cap_epochs`, and held pay is burned after `hold_epochs`.
+//! Spare cap expires after `cap_epochs`, and held pay is burned after `hold_epochs`.
 //!
 //! Both are counted on the relay's own clock, which stands still while its score is withheld, so a
 //! committee's silence costs it nothing. And since the oldest pay goes first, a relay that is always
@@ -13,21 +13,21 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tollgate_protocol::{Amount, ByteCount, Epoch, Params, Payout, Rate, RelayId};
 
 state! {
-    /// A book for each relay that has stake, a channel, or pay waiting.
+    /// An entry for each relay that has stake, a channel, or pay waiting.
     #[derive(Default)]
-    pub struct Books {
-        folios: BTreeMap<RelayId, Folio>,
-        books: Vec<Book>,
-        vacant: BTreeSet<Folio>,
+    pub struct Earnings {
+        indexes: BTreeMap<RelayId, RelayIndex>,
+        relays: Vec<RelayEarnings>,
+        vacant: BTreeSet<RelayIndex>,
         /// Signed, and not yet paid, burned or returned to a prober.
         owed: Amount,
     }
 
-    /// A relay's place in the books, which a channel stores in place of its 32-byte id.
+    /// A relay's position in `relays`, which a channel stores in place of its 32-byte id.
     #[derive(Copy, PartialEq, Eq, PartialOrd, Ord)]
-    pub struct Folio(u32);
+    pub struct RelayIndex(u32);
 
-    struct Book {
+    struct RelayEarnings {
         relay: RelayId,
         channels: u64,
         /// Saved in the epoch that is taking claims.
@@ -36,16 +36,16 @@ state! {
         probe: ByteCount,
         /// How many epochs have settled in which it had a score, or no stake.
         age: u64,
-        held: Lots,
-        spare_cap: Lots,
+        held: Buckets,
+        spare_cap: Buckets,
     }
 
-    /// Bytes, oldest first, each with the last age of the book at which they can be used.
+    /// A FIFO of buckets of bytes, each with the last [age](RelayEarnings::age) at which it can be used.
     #[derive(Default)]
-    struct Lots(VecDeque<(u64, ByteCount)>);
+    struct Buckets(VecDeque<(u64, ByteCount)>);
 }
 
-impl Books {
+impl Earnings {
     /// All that relays are owed.
     pub fn owed(&self) -> Amount {
         self.owed
@@ -53,46 +53,48 @@ impl Books {
 
     /// The same, counted afresh.
     pub fn recount(&self) -> u128 {
-        let lots = self.books.iter().flat_map(|book| &book.held.0).map(|&(_, bytes)| bytes);
-        let fresh = self.books.iter().map(|book| book.signed.saturating_sub(book.probe));
-        lots.chain(fresh).map(|bytes| u128::from(bytes.price().0)).sum()
+        let buckets = self.relays.iter().flat_map(|entry| &entry.held.0).map(|&(_, bytes)| bytes);
+        let fresh = self.relays.iter().map(|entry| entry.signed.saturating_sub(entry.probe));
+        buckets.chain(fresh).map(|bytes| u128::from(bytes.price().0)).sum()
     }
 
     /// What has been saved for a relay in the epoch that is taking claims.
     pub fn signed(&self, relay: RelayId) -> ByteCount {
-        self.folios.get(&relay).map_or(ByteCount::ZERO, |folio| self.books[folio.0 as usize].signed)
+        self.indexes
+            .get(&relay)
+            .map_or(ByteCount::ZERO, |index| self.relays[index.0 as usize].signed)
     }
 
-    /// Whose book this is.
-    pub fn relay(&self, folio: Folio) -> RelayId {
-        self.books[folio.0 as usize].relay
+    /// The relay at this index.
+    pub fn relay(&self, index: RelayIndex) -> RelayId {
+        self.relays[index.0 as usize].relay
     }
 
-    /// Keeps a relay's book, at the place returned, until [`Self::remove_channel`].
-    pub fn add_channel(&mut self, relay: RelayId) -> Folio {
-        let folio = self.folio(relay);
-        self.books[folio.0 as usize].channels += 1;
-        folio
+    /// Keeps a relay's entry, at the index returned, until [`Self::remove_channel`].
+    pub fn add_channel(&mut self, relay: RelayId) -> RelayIndex {
+        let index = self.index_of(relay);
+        self.relays[index.0 as usize].channels += 1;
+        index
     }
 
     /// Notes that a channel is forgotten.
-    pub fn remove_channel(&mut self, folio: Folio) {
-        self.books[folio.0 as usize].channels -= 1;
+    pub fn remove_channel(&mut self, index: RelayIndex) {
+        self.relays[index.0 as usize].channels -= 1;
     }
 
     /// Enters newly saved bytes.
-    pub fn add_signed(&mut self, folio: Folio, bytes: ByteCount) {
-        self.books[folio.0 as usize].signed += bytes;
+    pub fn add_signed(&mut self, index: RelayIndex, bytes: ByteCount) {
+        self.relays[index.0 as usize].signed += bytes;
         self.owed += bytes.price();
     }
 
     /// Takes out bytes that were entered in this epoch, and turn out to be a probe's.
-    pub fn add_probe(&mut self, folio: Folio, bytes: ByteCount) {
-        self.books[folio.0 as usize].probe += bytes;
+    pub fn add_probe(&mut self, index: RelayIndex, bytes: ByteCount) {
+        self.relays[index.0 as usize].probe += bytes;
         self.owed -= bytes.price();
     }
 
-    /// Closes an epoch of `length_ms` in every book, and returns its rows in order of relay.
+    /// Closes an epoch of `length_ms` for every relay, and returns its rows in order of relay.
     pub fn settle(
         &mut self,
         params: &Params,
@@ -102,47 +104,57 @@ impl Books {
         has_stake: impl Fn(RelayId) -> bool,
     ) -> Vec<Payout> {
         for &relay in scores.keys().chain(debtors) {
-            self.folio(relay);
+            self.index_of(relay);
         }
         let mut rows = Vec::with_capacity(scores.len());
-        self.folios.retain(|relay, folio| {
-            let book = &mut self.books[folio.0 as usize];
+        self.indexes.retain(|relay, index| {
+            let entry = &mut self.relays[index.0 as usize];
             let score = scores.get(relay).copied();
             let staked = has_stake(*relay);
-            let idle = score.is_none() && book.signed == ByteCount::ZERO && book.held.0.is_empty();
+            let idle =
+                score.is_none() && entry.signed == ByteCount::ZERO && entry.held.0.is_empty();
             // What is taken from a debtor's account must show in a row.
             let idle = idle && !debtors.contains(relay);
             if !idle {
-                let row = book.settle(params, length_ms, score, staked);
+                let row = entry.settle(params, length_ms, score, staked);
                 self.owed -= (row.paid_bytes + row.burned_bytes).price();
                 rows.push(row);
             }
-            let finished = idle && !staked && book.channels == 0;
+            let finished = idle && !staked && entry.channels == 0;
             if finished {
-                self.vacant.insert(*folio);
+                self.vacant.insert(*index);
             }
             !finished
         });
         rows
     }
 
-    fn folio(&mut self, relay: RelayId) -> Folio {
-        *self.folios.entry(relay).or_insert_with(|| {
-            let (signed, probe, held, spare_cap) = Default::default();
-            let book = Book { relay, channels: 0, signed, probe, age: 0, held, spare_cap };
-            if let Some(folio) = self.vacant.pop_first() {
-                self.books[folio.0 as usize] = book;
-                return folio;
+    fn index_of(&mut self, relay: RelayId) -> RelayIndex {
+        *self.indexes.entry(relay).or_insert_with(|| {
+            let entry = RelayEarnings {
+                relay,
+                channels: 0,
+                signed: ByteCount::ZERO,
+                probe: ByteCount::ZERO,
+                age: 0,
+                held: Buckets::default(),
+                spare_cap: Buckets::default(),
+            };
+            if let Some(index) = self.vacant.pop_first() {
+                self.relays[index.0 as usize] = entry;
+                return index;
             }
-            self.books.push(book);
-            Folio(u32::try_from(self.books.len() - 1).expect("memory runs out before 2^32 relays"))
+            self.relays.push(entry);
+            RelayIndex(
+                u32::try_from(self.relays.len() - 1).expect("memory runs out before 2^32 relays"),
+            )
         })
     }
 }
 
-impl Book {
-    /// Held pay is grouped so that a book has about this many lots, however long the horizon.
-    const HELD_LOTS: u64 = 8;
+impl RelayEarnings {
+    /// Held pay is grouped so that a relay has about this many buckets, however long the horizon.
+    const HELD_BUCKETS: u64 = 8;
 
     fn settle(
         &mut self,
@@ -157,17 +169,16 @@ impl Book {
             let lasts = self.age.saturating_add(params.cap_epochs);
             self.spare_cap.add(lasts, capacity.over_ms(length_ms));
         }
-        let signed_bytes = self.signed;
-        let probe_bytes = self.probe;
-        (self.signed, self.probe) = Default::default();
-        let grouped = self.age.next_multiple_of(params.hold_epochs.div_ceil(Self::HELD_LOTS));
+        let signed_bytes = std::mem::take(&mut self.signed);
+        let probe_bytes = std::mem::take(&mut self.probe);
+        let grouped = self.age.next_multiple_of(params.hold_epochs.div_ceil(Self::HELD_BUCKETS));
         self.held.add(grouped.saturating_add(params.hold_epochs), signed_bytes - probe_bytes);
 
         let paid_bytes = self.held.total().min(self.spare_cap.total());
         self.held.take(paid_bytes);
         self.spare_cap.take(paid_bytes);
-        self.spare_cap.lapse(self.age);
-        let burned_bytes = self.held.lapse(self.age);
+        self.spare_cap.expire(self.age);
+        let burned_bytes = self.held.expire(self.age);
         let fee = u128::from(paid_bytes.price().0) * u128::from(params.fee_ppm) / 1_000_000;
         let fee = Amount(u64::try_from(fee).expect("the fee is at most the whole"));
         Payout {
@@ -187,31 +198,32 @@ impl Book {
     }
 }
 
-impl Lots {
+impl Buckets {
     fn total(&self) -> ByteCount {
         self.0.iter().fold(ByteCount::ZERO, |sum, &(_, bytes)| sum.saturating_add(bytes))
     }
 
     fn add(&mut self, lasts: u64, bytes: ByteCount) {
         match self.0.back_mut() {
-            Some((last, lot)) if *last == lasts => *lot = lot.saturating_add(bytes),
+            Some((last, bucket)) if *last == lasts => *bucket = bucket.saturating_add(bytes),
             _ if bytes == ByteCount::ZERO => {}
             _ => self.0.push_back((lasts, bytes)),
         }
     }
 
     fn take(&mut self, mut wanted: ByteCount) {
-        while let Some((_, lot)) = self.0.front_mut() {
-            if *lot > wanted {
-                return *lot -= wanted;
+        while let Some((_, bucket)) = self.0.front_mut() {
+            if *bucket > wanted {
+                *bucket -= wanted;
+                return;
             }
-            wanted -= *lot;
+            wanted -= *bucket;
             self.0.pop_front();
         }
     }
 
     /// Drops and returns what cannot be used after this age.
-    fn lapse(&mut self, age: u64) -> ByteCount {
+    fn expire(&mut self, age: u64) -> ByteCount {
         let due = self.0.partition_point(|&(lasts, _)| lasts <= age);
         Self(self.0.drain(..due).collect()).total()
     }
