@@ -50,9 +50,9 @@ message! {
             /// All that has been newly saved for the sender in that epoch so far. Zero for reports.
             total: ByteCount,
         },
-        /// Answers an opening, or a query in its transaction. `None` never existed or is forgotten.
+        /// Answers an opening, or a query in the order asked. `None` never existed or is forgotten.
         Channels(Vec<Option<ChannelState>>),
-        /// Answers an account transaction or a deposit, or a query in its transaction.
+        /// Answers an account transaction or a deposit, or a query in the order asked.
         Accounts(Vec<AccountState>),
         /// Answers a query: whether each note is spent.
         Notes(Vec<bool>),
