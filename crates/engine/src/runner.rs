@@ -46,6 +46,7 @@ pub fn start(
         .map_err(|cause| StartError::Folder { path: folder.into(), cause })?;
     claim_panics();
     let shared = Shared::start(config, application)?;
+    shared.spawn(crate::keys::reshare(shared.clone()));
     let inner = shared.clone();
     let folder = folder.to_owned();
     let thread = std::thread::Builder::new().name(THREAD_NAME.into()).spawn(move || {

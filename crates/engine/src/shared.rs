@@ -99,7 +99,6 @@ impl Shared {
         });
         shared.spawn(shared.clone().keep_shares_open());
         shared.spawn(shared.signer.clone().serve());
-        shared.spawn(crate::keys::reshare(shared.clone()));
         Ok(shared)
     }
 
@@ -142,7 +141,7 @@ impl Shared {
     }
 
     /// Runs a task until the engine stops, and stops the engine if the task panics.
-    fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
+    pub fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
         let shared = self.clone();
         self.host.spawn(Box::pin(async move {
             tokio::select! {
