@@ -35,14 +35,14 @@ pub enum Entry {
     /// A read of channels left for the log, whether or not it arrived.
     Asked(QueryId),
     /// A read, sent at `asked` and answered in `epoch`, of what is saved on a channel. One that
-    /// went through the log names its question.
+    /// went through the log names its query.
     Read {
         channel: ChannelId,
         saved: Option<ByteCount>,
         epoch: Epoch,
         asked: Timestamp,
         by: ReadSource,
-        question: Option<QueryId>,
+        query_id: Option<QueryId>,
     },
     /// The ledger took this note for the spend with this digest.
     Spent { note: PublicKey, on: Digest },

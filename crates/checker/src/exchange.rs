@@ -19,15 +19,20 @@ pub(crate) fn sent(request: &Request) -> Vec<Entry> {
             let named = signed.unverified().channels.iter();
             let reports = signed.unverified().reports.iter();
             reports
-                .map(|it| Entry::Reported { epoch, prober, relay: it.relay, bps: it.bps })
-                .chain(named.map(|it| Entry::ProbeDisclosed(it.receipt.channel)))
+                .map(|report| Entry::Reported {
+                    epoch,
+                    prober,
+                    relay: report.relay,
+                    bps: report.bps,
+                })
+                .chain(named.map(|probe| Entry::ProbeDisclosed(probe.receipt.channel)))
                 .collect()
         }
         Some(Transaction::Claims(claims)) => (claims.unverified().close.iter())
             .map(|&channel| Entry::Released { channel, by: claims.signer() })
             .collect(),
-        Some(Transaction::Account(order)) => match order.unverified().action {
-            Action::Unbond(role) => vec![Entry::Unbonded { account: order.signer(), role }],
+        Some(Transaction::Account(signed)) => match signed.unverified().action {
+            Action::Unbond(role) => vec![Entry::Unbonded { account: signed.signer(), role }],
             Action::Transfer { to, .. } => vec![Entry::Credited(to)],
             _ => Vec::new(),
         },
@@ -92,10 +97,10 @@ fn outcomes(
             let receipts = &claims.unverified().receipts;
             let too_late = (refused.iter().filter(|(_, why)| *why == Refusal::ClosedChannel))
                 .filter_map(|(at, _)| receipts.get(usize::from(*at)))
-                .map(|it| Entry::Closed { channel: it.channel, epoch: block.epoch });
+                .map(|receipt| Entry::Closed { channel: receipt.channel, epoch: block.epoch });
             (receipts.iter().enumerate())
                 .filter(|(place, _)| kept(*place))
-                .map(|(_, it)| (it.channel, it.total))
+                .map(|(_, receipt)| (receipt.channel, receipt.total))
                 .map(|(channel, total)| Entry::Saved { channel, total, epoch: *epoch, height })
                 .chain(too_late)
                 .collect()
@@ -105,21 +110,22 @@ fn outcomes(
             let mut entries: Vec<_> =
                 spend.notes.iter().map(|note| Entry::Spent { note: note.key, on }).collect();
             if let TxResult::Channels(channels) = result {
-                entries.extend(channels.iter().flatten().map(|it| Entry::Opened(it.terms)));
+                entries.extend(channels.iter().flatten().map(|state| Entry::Opened(state.terms)));
             }
             entries
         }
         (Transaction::Query { query: Query::Channels(ids), .. }, TxResult::Channels(channels)) => {
             let epoch = block.epoch;
             let by = ReadSource::Log(height);
-            let question = Some(QueryId::of(sent));
+            let query_id = Some(QueryId::of(sent));
             let mut entries = Vec::new();
             for (&channel, state) in ids.iter().zip(channels) {
-                let saved = state.map(|it| it.saved);
-                entries.extend(state.map(|it| Entry::Opened(it.terms)));
-                entries
-                    .extend(state.filter(|it| it.closed).map(|_| Entry::Closed { channel, epoch }));
-                entries.push(Entry::Read { channel, saved, epoch, asked, by, question });
+                let saved = state.map(|state| state.saved);
+                entries.extend(state.map(|state| Entry::Opened(state.terms)));
+                entries.extend(
+                    state.filter(|state| state.closed).map(|_| Entry::Closed { channel, epoch }),
+                );
+                entries.push(Entry::Read { channel, saved, epoch, asked, by, query_id });
             }
             entries
         }

@@ -17,17 +17,17 @@ use crate::{Entry, EpochPart, QueryId, ReadSource, Span};
 pub(crate) struct History {
     pub dishonest: HashSet<PublicKey>,
     pub partitions: Vec<Span>,
-    pub desertions: Vec<Span>,
+    pub all_down: Vec<Span>,
     pub outages: HashMap<RelayId, Vec<Span>>,
-    pub channels: HashMap<ChannelId, Channel>,
+    pub channels: HashMap<ChannelId, ChannelHistory>,
     /// The channels most recently acknowledged, which are the likeliest to be lost in a crash.
     pub fresh: VecDeque<ChannelId>,
-    pub questions: HashMap<QueryId, Sightings>,
+    pub queries: HashMap<QueryId, Sightings>,
     /// The seconds in which some receipt was signed.
     pub busy_seconds: BTreeSet<u64>,
     pub cut_offs: Vec<(Timestamp, ChannelId, String)>,
     /// The first epoch in which each was seen closed, unless its relay was known to have asked.
-    pub shut: HashMap<ChannelId, Epoch>,
+    pub closed: HashMap<ChannelId, Epoch>,
     /// Who asked to close channels whose terms were not yet known.
     early_releases: HashSet<(ChannelId, RelayId)>,
     pub notes: HashMap<PublicKey, Digest>,
@@ -37,13 +37,13 @@ pub(crate) struct History {
     pub credited: HashSet<AccountId>,
     pub accounts: HashMap<AccountId, BTreeMap<u64, AccountState>>,
     pub checkpoints: BTreeMap<u64, Vec<Checkpoint>>,
-    pub epochs: BTreeMap<Epoch, Settlement>,
+    pub epochs: BTreeMap<Epoch, EpochHistory>,
     pub supplies: BTreeSet<(ValidatorId, Amount, Vec<Amount>)>,
-    pub garbled: BTreeSet<(ValidatorId, String, String)>,
+    pub malformed: BTreeSet<(ValidatorId, String, String)>,
 }
 
 #[derive(Default)]
-pub(crate) struct Channel {
+pub(crate) struct ChannelHistory {
     pub terms: Option<ChannelTerms>,
     /// Saved before the first epoch.
     pub preloaded: ByteCount,
@@ -71,13 +71,13 @@ pub(crate) struct Read {
     pub asked: Timestamp,
     pub heard: Timestamp,
     pub by: ReadSource,
-    pub question: Option<QueryId>,
-    pub pen: RecorderId,
+    pub query_id: Option<QueryId>,
+    pub recorder: RecorderId,
 }
 
 /// All that was heard of one epoch. Each list should hold one thing.
 #[derive(Default)]
-pub(crate) struct Settlement {
+pub(crate) struct EpochHistory {
     pub summaries: Vec<EpochSummary>,
     pub payouts: Option<Vec<Payout>>,
     pub measurements: Option<Vec<Measurement>>,
@@ -89,11 +89,11 @@ pub(crate) struct Settlement {
 impl History {
     const FRESH_CHANNELS: usize = 256;
 
-    pub fn add(&mut self, pen: RecorderId, heard: Timestamp, entry: Entry) {
+    pub fn add(&mut self, recorder: RecorderId, heard: Timestamp, entry: Entry) {
         match entry {
             Entry::Dishonest(key) => _ = self.dishonest.insert(key),
             Entry::Partition(span) => self.partitions.push(span),
-            Entry::AllDown(span) => self.desertions.push(span),
+            Entry::AllDown(span) => self.all_down.push(span),
             Entry::Outage(relay, span) => self.outages.entry(relay).or_default().push(span),
             Entry::Preloaded(state) => {
                 let channel = self.open(state.terms);
@@ -104,7 +104,8 @@ impl History {
             Entry::Signed { channel, total } => {
                 let channel = self.channel(channel);
                 if (total, Reverse(heard)) > (channel.signed, Reverse(channel.signed_at)) {
-                    (channel.signed, channel.signed_at) = (total, heard);
+                    channel.signed = total;
+                    channel.signed_at = heard;
                 }
                 self.busy_seconds.insert(heard.0 / 1000);
             }
@@ -114,13 +115,15 @@ impl History {
                 self.fresh.truncate(Self::FRESH_CHANNELS - 1);
                 self.fresh.push_front(channel);
             }
-            Entry::Asked(question) => self.questions.entry(question).or_default().sent(pen, heard),
-            Entry::Read { channel, saved, epoch, asked, by, question } => {
-                if let Some(seen) = question.map(|it| self.questions.entry(it).or_default()) {
-                    seen.sent(pen, asked);
-                    seen.answered(pen, heard);
+            Entry::Asked(query_id) => {
+                self.queries.entry(query_id).or_default().sent(recorder, heard)
+            }
+            Entry::Read { channel, saved, epoch, asked, by, query_id } => {
+                if let Some(seen) = query_id.map(|query| self.queries.entry(query).or_default()) {
+                    seen.sent(recorder, asked);
+                    seen.answered(recorder, heard);
                 }
-                let read = Read { saved, epoch, asked, heard, by, question, pen };
+                let read = Read { saved, epoch, asked, heard, by, query_id, recorder };
                 push(&mut self.channel(channel).reads, read);
             }
             Entry::Spent { note, on } => {
@@ -138,7 +141,9 @@ impl History {
             Entry::Account { account, state, height } => {
                 self.accounts.entry(account).or_default().insert(height, state);
             }
-            Entry::Checkpoint(it) => distinct(self.checkpoints.entry(it.height).or_default(), it),
+            Entry::Checkpoint(block) => {
+                distinct(self.checkpoints.entry(block.height).or_default(), block)
+            }
             Entry::Summary(summary) => distinct(&mut self.epoch(summary.epoch).summaries, summary),
             Entry::Payouts(epoch, rows) => self.epoch(epoch).payouts = Some(rows),
             Entry::Measurements(epoch, rows) => self.epoch(epoch).measurements = Some(rows),
@@ -146,16 +151,16 @@ impl History {
                 self.epoch(epoch).shown.insert((part, by, digest));
             }
             Entry::Supply { by, issued, parts } => _ = self.supplies.insert((by, issued, parts)),
-            Entry::Malformed { by, path, why } => _ = self.garbled.insert((by, path, why)),
+            Entry::Malformed { by, path, why } => _ = self.malformed.insert((by, path, why)),
             Entry::Released { channel: id, by } => match self.channels.get_mut(&id) {
-                Some(Channel { terms: Some(terms), released, .. }) => {
+                Some(ChannelHistory { terms: Some(terms), released, .. }) => {
                     *released |= terms.relay == by
                 }
                 _ => _ = self.early_releases.insert((id, by)),
             },
             Entry::Closed { channel, epoch } => {
                 if !self.channel(channel).released {
-                    let first = self.shut.entry(channel).or_insert(epoch);
+                    let first = self.closed.entry(channel).or_insert(epoch);
                     *first = epoch.min(*first);
                 }
             }
@@ -172,14 +177,14 @@ impl History {
 
     /// Whether a channel's own relay asked to close it.
     pub fn was_released(&self, terms: ChannelTerms) -> bool {
-        self.channels.get(&terms.id).is_some_and(|it| it.released)
+        self.channels.get(&terms.id).is_some_and(|channel| channel.released)
             || self.early_releases.contains(&(terms.id, terms.relay))
     }
 
     /// How much there is to check, for people.
     pub fn size(&self) -> String {
-        let acks: usize = self.channels.values().map(|it| it.acks.len()).sum();
-        let reads: usize = self.channels.values().map(|it| it.reads.len()).sum();
+        let acks: usize = self.channels.values().map(|channel| channel.acks.len()).sum();
+        let reads: usize = self.channels.values().map(|channel| channel.reads.len()).sum();
         let accounts: usize = self.accounts.values().map(BTreeMap::len).sum();
         let channels = self.channels.len();
         let notes = self.notes.len();
@@ -193,8 +198,8 @@ impl History {
 
     /// The moment that a read's answer has to be newer than.
     pub fn began(&self, read: &Read) -> Timestamp {
-        let seen = read.question.and_then(|it| self.questions.get(&it));
-        seen.map_or(read.asked, |it| it.began(read.pen, read.asked))
+        let seen = read.query_id.and_then(|query| self.queries.get(&query));
+        seen.map_or(read.asked, |seen| seen.began(read.recorder, read.asked))
     }
 
     /// The epochs whose payouts are known, from the first until one is missing.
@@ -205,18 +210,18 @@ impl History {
         })
     }
 
-    fn open(&mut self, terms: ChannelTerms) -> &mut Channel {
+    fn open(&mut self, terms: ChannelTerms) -> &mut ChannelHistory {
         if *self.channel(terms.id).terms.get_or_insert(terms) != terms {
             self.reopened.insert(terms.id);
         }
         self.channel(terms.id)
     }
 
-    fn channel(&mut self, id: ChannelId) -> &mut Channel {
+    fn channel(&mut self, id: ChannelId) -> &mut ChannelHistory {
         self.channels.entry(id).or_default()
     }
 
-    fn epoch(&mut self, epoch: Epoch) -> &mut Settlement {
+    fn epoch(&mut self, epoch: Epoch) -> &mut EpochHistory {
         self.epochs.entry(epoch).or_default()
     }
 }

@@ -2,9 +2,9 @@
 //!
 //! A query carries a random nonce, so its certified answer is newer than the moment at which the
 //! asker made it up, and that is all that the asker is promised. A retry, or a relay's forwarding,
-//! is the same question on its way, and may rightly get the answer that the log already has.
+//! is the same query on its way, and may rightly get the answer that the log already has.
 //!
-//! Whoever made a question up, got its answer, and then asks it *again* wants news. That read is
+//! Whoever made a query up, got its answer, and then asks it *again* wants news. That read is
 //! timed from its own sending, so a node that reuses a nonce is still caught with a stale answer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,7 +18,7 @@ pub struct QueryId([u8; 8]);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RecorderId(pub u32);
 
-/// All that was seen of one question.
+/// All that was seen of one query.
 #[derive(Default)]
 pub(crate) struct Sightings {
     first: Option<(Timestamp, RecorderId)>,
@@ -38,7 +38,7 @@ impl Sightings {
     }
 
     pub fn answered(&mut self, to: RecorderId, at: Timestamp) {
-        match self.answers.iter_mut().find(|(pen, _)| *pen == to) {
+        match self.answers.iter_mut().find(|(recorder, _)| *recorder == to) {
             Some((_, first)) => *first = at.min(*first),
             None => self.answers.push((to, at)),
         }
@@ -47,7 +47,8 @@ impl Sightings {
     /// What the answer to this sending of it has to be newer than.
     pub fn began(&self, by: RecorderId, sent: Timestamp) -> Timestamp {
         let Some((first, author)) = self.first else { return sent };
-        let had_answer = self.answers.iter().any(|&(pen, heard)| pen == by && heard < sent);
+        let had_answer =
+            self.answers.iter().any(|&(recorder, heard)| recorder == by && heard < sent);
         if by == author && had_answer { sent } else { first }
     }
 }

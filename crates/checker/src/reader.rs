@@ -32,7 +32,7 @@ use crate::{Entry, EpochPart, ReadSource, Recorder};
 
 const PAUSE: Duration = Duration::from_millis(500);
 /// Long enough for a whole epoch of 40,000 relays on a busy machine.
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 const CHANNELS_A_ROUND: usize = 8;
 const QUERIES_AT_ONCE: usize = 32;
 
@@ -59,7 +59,7 @@ impl Reader {
 
     /// Reads until it is dropped, or the record cannot be read.
     pub async fn watch(&self) -> io::Result<()> {
-        try_join_all(self.validators.iter().map(|it| self.follow(it))).await.map(drop)
+        try_join_all(self.validators.iter().map(|validator| self.follow(validator))).await.map(drop)
     }
 
     /// Reads every epoch from every validator, and every channel and bond through the log. Call it
@@ -72,16 +72,20 @@ impl Reader {
                 self.read_epoch(validator, epoch).await;
             }
         }
-        let (channels, accounts) = self.recorder.study(|history| {
-            let used = history.channels.iter().filter(|(_, it)| it.signed > it.preloaded);
+        let (channels, accounts) = self.recorder.with_history(|history| {
+            let used =
+                history.channels.iter().filter(|(_, channel)| channel.signed > channel.preloaded);
             (used.map(|(id, _)| *id).collect::<Vec<_>>(), self.stakers(history))
         })?;
-        let channels = channels.chunks(Transaction::MAX_ITEMS).map(|it| Query::Channels(it.into()));
-        let accounts = accounts.chunks(Transaction::MAX_ITEMS).map(|it| Query::Accounts(it.into()));
+        let channels =
+            channels.chunks(Transaction::MAX_ITEMS).map(|ids| Query::Channels(ids.into()));
+        let accounts =
+            accounts.chunks(Transaction::MAX_ITEMS).map(|ids| Query::Accounts(ids.into()));
         let queries: Vec<_> = channels.chain(accounts).enumerate().collect();
-        let ask = |(turn, query)| async move {
+        let ask = |(first, query)| async move {
             let request = Request::Submit(Transaction::query(query));
-            for validator in self.validators.iter().cycle().skip(turn).take(self.validators.len()) {
+            for validator in self.validators.iter().cycle().skip(first).take(self.validators.len())
+            {
                 if self.call(validator, &request).await {
                     break;
                 }
@@ -98,7 +102,7 @@ impl Reader {
             // A validator that is catching up must refuse these, so they are asked regardless.
             let settled = self.settled(validator).await;
             let epoch = settled.map_or(Epoch(0), Epoch::next).max(next).next();
-            let (channels, stakers) = self.recorder.study(|history| {
+            let (channels, stakers) = self.recorder.with_history(|history| {
                 let fresh = history.fresh.iter().copied();
                 let stakers = (settled >= Some(next)).then(|| self.stakers(history));
                 (fresh.sample(&mut rand::rng(), CHANNELS_A_ROUND), stakers)
@@ -127,7 +131,7 @@ impl Reader {
             .epochs
             .values()
             .rev()
-            .find_map(|it| it.measurements.as_ref())
+            .find_map(|settlement| settlement.measurements.as_ref())
             .into_iter()
             .flatten()
         {
@@ -155,7 +159,7 @@ impl Reader {
         if let Some(shown) = self.json::<Shown>(validator, &format!("/v1/channels/{channel}")).await
         {
             let saved = shown.map(|shown| shown.saved_bytes);
-            self.recorder.record(Entry::Read { channel, saved, epoch, asked, by, question: None });
+            self.recorder.record(Entry::Read { channel, saved, epoch, asked, by, query_id: None });
         }
     }
 
@@ -173,9 +177,11 @@ impl Reader {
 
     /// Fetches an epoch's certified tables, unless the record has them.
     async fn read_tables(&self, validator: &Endpoint, epoch: Epoch) -> io::Result<()> {
-        let (payouts, measurements) = self.recorder.study(|history| {
+        let (payouts, measurements) = self.recorder.with_history(|history| {
             let known = history.epochs.get(&epoch);
-            known.map(|it| (it.payouts.is_some(), it.measurements.is_some())).unwrap_or_default()
+            known
+                .map(|settlement| (settlement.payouts.is_some(), settlement.measurements.is_some()))
+                .unwrap_or_default()
         })?;
         let request = if payouts { Request::Epoch(epoch) } else { Request::Payouts(epoch) };
         self.call(validator, &request).await;
@@ -206,7 +212,7 @@ impl Reader {
     /// Whether the validator answered. It is paid if it asks, so that no flood blinds the reader.
     async fn call(&self, validator: &Endpoint, request: &Request) -> bool {
         let call = self.uplinks[&validator.id].ask(request, Some);
-        matches!(tokio::time::timeout(PATIENCE, call).await, Ok(Ok(_)))
+        matches!(tokio::time::timeout(TIMEOUT, call).await, Ok(Ok(_)))
     }
 
     async fn json<T: DeserializeOwned>(&self, from: &Endpoint, path: &str) -> Option<Option<T>> {
@@ -237,6 +243,6 @@ impl Reader {
             let body = Limited::new(body, rpc::MAX_RESPONSE_BYTES).collect().await.ok()?;
             Some((head.status, body.to_bytes()))
         };
-        tokio::time::timeout(PATIENCE, exchange).await.ok()?
+        tokio::time::timeout(TIMEOUT, exchange).await.ok()?
     }
 }

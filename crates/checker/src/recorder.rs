@@ -24,7 +24,7 @@ const WAITING_AT_MOST: usize = 1 << 18;
 /// How much of others' one caller adds to the history before it gets on with its own work.
 const ADDED_AT_ONCE: usize = 256;
 
-/// One process's pen. Clones share it.
+/// One process's handle on the record. Clones share it.
 #[derive(Clone)]
 pub struct Recorder(Arc<Inner>);
 
@@ -33,11 +33,11 @@ struct Inner {
     disk: Option<Disk>,
     /// Callers leave their entries here, and whoever finds the history free adds them. If they all
     /// queued for it, one that lost its processor while holding it would stop a whole run.
-    waiting: SyncSender<Heard>,
-    history: Mutex<(History, Receiver<Heard>)>,
+    waiting: SyncSender<Frame>,
+    history: Mutex<(History, Receiver<Frame>)>,
 }
 
-type Heard = (Timestamp, Vec<Entry>);
+type Frame = (Timestamp, Vec<Entry>);
 
 struct Disk {
     folder: PathBuf,
@@ -93,7 +93,8 @@ impl Recorder {
     /// Records what the reply to a request proves. `asked` is when the request left.
     pub fn reply(&self, network: &Network, asked: Timestamp, request: &Request, reply: &Reply) {
         let response = reply.as_ref().ok();
-        let entries = response.and_then(|it| exchange::answered(network, asked, request, it));
+        let entries =
+            response.and_then(|response| exchange::answered(network, asked, request, response));
         self.record_all(entries.unwrap_or_default());
     }
 
@@ -135,15 +136,15 @@ impl Recorder {
 
     /// Holds all that every process has recorded so far to the promises.
     pub fn check(&self, network: &Network) -> io::Result<Vec<Violation>> {
-        self.study(|history| promises::check(history, network))
+        self.with_history(|history| promises::check(history, network))
     }
 
     /// Says how much that is, since silence about a thin record means little.
     pub fn size(&self) -> io::Result<String> {
-        self.study(History::size)
+        self.with_history(History::size)
     }
 
-    pub(crate) fn study<T>(&self, look: impl FnOnce(&History) -> T) -> io::Result<T> {
+    pub(crate) fn with_history<T>(&self, look: impl FnOnce(&History) -> T) -> io::Result<T> {
         let (history, waiting) = &mut *self.0.history.lock();
         add(history, waiting.try_iter().take(WAITING_AT_MOST));
         if let Some(disk) = &self.0.disk {
@@ -163,9 +164,11 @@ impl Recorder {
     }
 }
 
-fn add(history: &mut History, all: impl Iterator<Item = Heard>) {
+fn add(history: &mut History, all: impl Iterator<Item = Frame>) {
     for (heard, entries) in all {
-        entries.into_iter().for_each(|entry| history.add(RecorderId::default(), heard, entry));
+        for entry in entries {
+            history.add(RecorderId::default(), heard, entry);
+        }
     }
 }
 
@@ -177,8 +180,8 @@ impl Disk {
             if path.extension().is_some_and(|extension| extension == EXTENSION) {
                 let file = File::open(&path)?;
                 let next = RecorderId(read.len() as u32);
-                let (pen, offset) = read.entry(path).or_insert((next, 0));
-                read_frames(file, *pen, offset, history)?;
+                let (recorder, offset) = read.entry(path).or_insert((next, 0));
+                read_frames(file, *recorder, offset, history)?;
             }
         }
         Ok(())
@@ -188,7 +191,7 @@ impl Disk {
 /// Stops before a frame that is still being written, or whose writer was killed.
 fn read_frames(
     mut file: File,
-    pen: RecorderId,
+    recorder: RecorderId,
     offset: &mut u64,
     history: &mut History,
 ) -> io::Result<()> {
@@ -206,7 +209,9 @@ fn read_frames(
         let mut frame = vec![0; length as usize];
         file.read_exact(&mut frame)?;
         let (heard, entries): (Timestamp, Vec<Entry>) = borsh::from_slice(&frame)?;
-        entries.into_iter().for_each(|entry| history.add(pen, heard, entry));
+        for entry in entries {
+            history.add(recorder, heard, entry);
+        }
         *offset = next;
     }
     Ok(())
@@ -220,9 +225,9 @@ mod tests {
     fn processes_share_a_folder_and_a_torn_last_frame_waits_until_it_is_whole() {
         let folder = tempfile::tempdir().unwrap();
         let [writer, reader] =
-            ["a", "a"].map(|it| Recorder::create(folder.path(), it, system_time).unwrap());
+            ["a", "a"].map(|name| Recorder::create(folder.path(), name, system_time).unwrap());
         let channel = ChannelId([1; 32]);
-        let signed = || reader.study(|history| history.channels[&channel].signed).unwrap();
+        let signed = || reader.with_history(|history| history.channels[&channel].signed).unwrap();
         writer.signed(channel, ByteCount(5));
 
         let entries = vec![Entry::Signed { channel, total: ByteCount(9) }];

@@ -67,7 +67,11 @@ pub(crate) fn of_measurements(rows: &[Measurement]) -> Digest {
     let show = |row: &Measurement| ProbeRow {
         relay: row.relay,
         committee: row.committee.clone(),
-        reports: row.reports.iter().map(|it| Figure { prober: it.prober, bps: it.bps }).collect(),
+        reports: row
+            .reports
+            .iter()
+            .map(|report| ReportRow { prober: report.prober, bps: report.bps })
+            .collect(),
         capacity_bps: row.capacity_bps,
     };
     digest(&rows.iter().map(show).collect::<Vec<_>>())
@@ -101,12 +105,12 @@ struct PayoutRow {
 struct ProbeRow {
     relay: RelayId,
     committee: Vec<ProberId>,
-    reports: Vec<Figure>,
+    reports: Vec<ReportRow>,
     capacity_bps: Option<Rate>,
 }
 
 #[derive(Deserialize, BorshSerialize)]
-struct Figure {
+struct ReportRow {
     #[serde(rename = "seat")]
     prober: ProberId,
     bps: Rate,

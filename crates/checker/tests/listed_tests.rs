@@ -22,7 +22,8 @@ fn every_test_that_guards_a_promise_exists() {
     sources(&root.join("crates"), &mut code);
     let page = fs::read_to_string(root.join("docs/promises.md")).unwrap();
     let quoted = page.split('`').skip(1).step_by(2);
-    let named: Vec<_> = quoted.filter(|it| it.matches('_').count() > 2).collect();
-    let missing: Vec<_> = named.iter().filter(|it| !code.contains(&format!("fn {it}("))).collect();
+    let named: Vec<_> = quoted.filter(|name| name.matches('_').count() > 2).collect();
+    let missing: Vec<_> =
+        named.iter().filter(|name| !code.contains(&format!("fn {name}("))).collect();
     assert!(named.len() > 50 && missing.is_empty(), "docs/promises.md names {missing:?}");
 }

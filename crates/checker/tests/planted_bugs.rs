@@ -46,7 +46,7 @@ planted! {
     a_validator_that_shows_other_payouts_changes_an_epoch: ShowsOtherPayouts => [ChangedEpoch];
     a_known_liar_may_show_what_it_likes: LiarShowsOtherPayouts => [];
     two_blocks_at_one_height_are_a_fork: Forks => [ChangedEpoch];
-    scoring_by_the_best_vote_lacks_a_majority: TakesBestVote => [ScoreWithoutMajority];
+    scoring_by_the_best_report_lacks_a_majority: TakesBestReport => [ScoreWithoutMajority];
     votes_that_no_prober_signed_are_no_majority: InventsVotes => [ScoreWithoutMajority];
     a_committee_of_one_is_no_majority: ShrinksCommittee => [ScoreWithoutMajority];
     a_score_kept_after_a_missed_quorum_is_a_guess: KeepsOldScore => [ScoreWithoutMajority];
@@ -54,7 +54,7 @@ planted! {
     the_newest_epoch_may_be_half_read: LastIsHalfRead => [];
     a_relay_that_needs_the_ledger_cuts_off_a_channel: RefusesInPartition => [CutOff];
     a_partition_with_no_traffic_cut_everyone_off: StallsInPartition => [CutOff];
-    nothing_is_carried_while_every_user_is_away: DesertedInPartition => [];
+    nothing_is_carried_while_every_user_is_away: AllDownInPartition => [];
     users_who_come_back_in_a_partition_must_be_served: StallsAfterDesertion => [CutOff];
     a_relay_that_was_down_is_excused: DownInPartition => [];
     a_channel_that_was_spent_is_excused: SpentBeforeRefusal => [];
@@ -197,7 +197,7 @@ impl World {
         if epoch == Epoch(2) {
             self.recorder.record_at(
                 asked,
-                vec![Entry::Read { channel, saved, epoch, asked, by, question: None }],
+                vec![Entry::Read { channel, saved, epoch, asked, by, query_id: None }],
             );
         }
 
@@ -218,7 +218,7 @@ impl World {
             (Bug::TrustsShortProbes, 2) => Rate::mbps(5),
             _ => Rate::mbps(1),
         };
-        let mut votes = Vec::new();
+        let mut counted = Vec::new();
         for (prober, figure) in self.probers.iter().zip(1..) {
             let bps = Rate(unit.0 * figure);
             let report = Report { bps, ..Report::failed(relay, ProbeStatus::Measured) };
@@ -226,7 +226,7 @@ impl World {
             let reports = Transaction::Reports(Signed::new(self.network(), prober, reports));
             self.recorder.request(&Request::Submit(reports));
             let bps = if self.bug == Bug::InventsVotes { Rate::mbps(9) } else { bps };
-            votes.push(ProberReport {
+            counted.push(ProberReport {
                 prober: prober.id(),
                 bps,
                 status: ProbeStatus::Measured,
@@ -234,9 +234,9 @@ impl World {
             });
         }
         let capacity_bps = match self.bug {
-            Bug::TakesBestVote => Some(votes[5].bps),
+            Bug::TakesBestReport => Some(counted[5].bps),
             Bug::KeepsOldScore if epoch == Epoch(2) => None,
-            _ => Some(votes[4].bps),
+            _ => Some(counted[4].bps),
         };
         let dropped = if self.bug == Bug::ShrinksCommittee { 8 } else { 0 };
         let committee = self.probers.iter().skip(dropped).map(SecretKey::id).collect();
@@ -244,7 +244,7 @@ impl World {
         Measurement {
             relay,
             committee,
-            reports: votes,
+            reports: counted,
             tickets: Vec::new(),
             sustained_bps: Rate::mbps(10),
             capacity_bps,
@@ -344,7 +344,7 @@ impl World {
         let mut late = vec![Entry::Partition(span)];
         match self.bug {
             Bug::StallsInPartition => {}
-            Bug::DesertedInPartition => late.push(Entry::AllDown(span)),
+            Bug::AllDownInPartition => late.push(Entry::AllDown(span)),
             Bug::StallsAfterDesertion => {
                 late.push(Entry::AllDown(Span { from, until: from.plus_ms(45_000) }));
             }

@@ -12,39 +12,39 @@ use tollgate_protocol::*;
 #[test]
 fn a_read_that_a_relay_forwards_late_dates_from_when_its_user_asked() {
     let run = Run::new();
-    let question = question();
-    send(&run.user, &question, ACKNOWLEDGED_MS - 2_500);
-    run.read(&run.relay, &question, ACKNOWLEDGED_MS + 600);
-    run.read(&run.relay, &question, ACKNOWLEDGED_MS + 1_000);
-    run.read(&run.user, &question, ACKNOWLEDGED_MS + 1_500);
+    let query = query();
+    send(&run.user, &query, ACKNOWLEDGED_MS - 2_500);
+    run.read(&run.relay, &query, ACKNOWLEDGED_MS + 600);
+    run.read(&run.relay, &query, ACKNOWLEDGED_MS + 1_000);
+    run.read(&run.user, &query, ACKNOWLEDGED_MS + 1_500);
     assert!(!run.lost_a_receipt());
 }
 
 #[test]
 fn a_new_question_that_gets_the_old_answer_has_lost_a_receipt() {
     let run = Run::new();
-    send(&run.user, &question(), ACKNOWLEDGED_MS - 2_500);
-    run.read(&run.relay, &question(), ACKNOWLEDGED_MS + 600);
+    send(&run.user, &query(), ACKNOWLEDGED_MS - 2_500);
+    run.read(&run.relay, &query(), ACKNOWLEDGED_MS + 600);
     assert!(run.lost_a_receipt());
 }
 
 #[test]
 fn a_node_that_reuses_an_answered_question_has_lost_a_receipt() {
     let run = Run::new();
-    let question = question();
-    run.read(&run.user, &question, ACKNOWLEDGED_MS - 100);
+    let query = query();
+    run.read(&run.user, &query, ACKNOWLEDGED_MS - 100);
     assert!(!run.lost_a_receipt());
-    run.read(&run.user, &question, ACKNOWLEDGED_MS + 600);
+    run.read(&run.user, &query, ACKNOWLEDGED_MS + 600);
     assert!(run.lost_a_receipt());
 }
 
 #[test]
 fn an_early_question_answered_low_from_a_later_block_has_lost_a_receipt() {
     let mut run = Run::new();
-    let question = question();
-    send(&run.user, &question, ACKNOWLEDGED_MS - 2_500);
+    let query = query();
+    send(&run.user, &query, ACKNOWLEDGED_MS - 2_500);
     run.answers_at += 1;
-    run.read(&run.relay, &question, ACKNOWLEDGED_MS + 600);
+    run.read(&run.relay, &query, ACKNOWLEDGED_MS + 600);
     assert!(run.lost_a_receipt());
 }
 
@@ -66,8 +66,8 @@ struct Run {
 impl Run {
     fn new() -> Self {
         let folder = tempfile::tempdir().expect("there is room");
-        let pen = |name| Recorder::create(folder.path(), name, || Timestamp(NOW_MS.get()));
-        let [user, relay] = ["user", "relay"].map(|name| pen(name).expect("there is room"));
+        let recorder = |name| Recorder::create(folder.path(), name, || Timestamp(NOW_MS.get()));
+        let [user, relay] = ["user", "relay"].map(|name| recorder(name).expect("there is room"));
         let channel = CHANNEL;
         let total = ByteCount(2_000);
         let height = 831;
@@ -79,7 +79,7 @@ impl Run {
     }
 
     /// Sends the question, and is told the total from before the acknowledgement.
-    fn read(&self, by: &Recorder, question: &Transaction, at_ms: u64) {
+    fn read(&self, by: &Recorder, query: &Transaction, at_ms: u64) {
         let id = CHANNEL;
         let relay = RelayId([2; 32]);
         let terms = ChannelTerms { id, relay, deposit: ByteCount(5_000), expires: Epoch(144) };
@@ -93,25 +93,25 @@ impl Run {
             settled: None,
             outcomes: Digest::ZERO,
         };
-        let outcome = Outcome { transaction: question.digest(), result };
+        let outcome = Outcome { transaction: query.digest(), result };
         let reply = Ok(Response::Proof(self.authority.prove(outcome, checkpoint)));
-        let request = send(by, question, at_ms);
+        let request = send(by, query, at_ms);
         NOW_MS.set(at_ms + 200);
         by.reply(self.authority.network(), Timestamp(at_ms), &request, &reply);
     }
 
     fn lost_a_receipt(&self) -> bool {
         let violations = self.user.check(self.authority.network()).expect("it was just written");
-        violations.iter().any(|it| it.breach == Breach::LostReceipt)
+        violations.iter().any(|violation| violation.breach == Breach::LostReceipt)
     }
 }
 
-fn question() -> Transaction {
+fn query() -> Transaction {
     Transaction::query(Query::Channels(vec![CHANNEL]))
 }
 
-fn send(by: &Recorder, question: &Transaction, at_ms: u64) -> Request {
-    let request = Request::Submit(question.clone());
+fn send(by: &Recorder, query: &Transaction, at_ms: u64) -> Request {
+    let request = Request::Submit(query.clone());
     NOW_MS.set(at_ms);
     by.request(&request);
     request

@@ -132,7 +132,7 @@ struct Outcome {
 struct Run {
     world: World,
     ring: Ring,
-    dice: StdRng,
+    rng: StdRng,
     dealer: Dealer,
     links: Vec<f64>,
     relays: Vec<Relay>,
@@ -141,9 +141,9 @@ struct Run {
     durations: Vec<f64>,
 }
 
-fn lognormal(dice: &mut StdRng, (median, sigma): (f64, f64)) -> f64 {
-    let radius = (-2.0 * (1.0 - dice.random::<f64>()).ln()).sqrt();
-    median * (sigma * radius * (std::f64::consts::TAU * dice.random::<f64>()).cos()).exp()
+fn lognormal(rng: &mut StdRng, (median, sigma): (f64, f64)) -> f64 {
+    let radius = (-2.0 * (1.0 - rng.random::<f64>()).ln()).sqrt();
+    median * (sigma * radius * (std::f64::consts::TAU * rng.random::<f64>()).cos()).exp()
 }
 
 fn id_of(relay: usize) -> RelayId {
@@ -186,9 +186,9 @@ impl User {
 
 impl Run {
     fn new(world: World, ring: Ring, seed: u64) -> Self {
-        let mut dice = StdRng::seed_from_u64(seed);
+        let mut rng = StdRng::seed_from_u64(seed);
         let (least, most) = world.link_range;
-        let link = |_| lognormal(&mut dice, world.links).clamp(least, most);
+        let link = |_| lognormal(&mut rng, world.links).clamp(least, most);
         let mut links: Vec<_> = (0..world.relays).map(link).collect();
         links.sort_by(f64::total_cmp);
         let mut dealer = Dealer::new(Digest::of("secret", &seed));
@@ -214,8 +214,8 @@ impl Run {
         }
         let count = (world.relays * world.users_per_relay) as f64 * (world.load / 0.1).max(1.0);
         let user = |_| User {
-            link: lognormal(&mut dice, world.user_links).max(2.0),
-            round_trip: lognormal(&mut dice, (0.09, 0.5)).clamp(0.02, 0.4),
+            link: lognormal(&mut rng, world.user_links).max(2.0),
+            round_trip: lognormal(&mut rng, (0.09, 0.5)).clamp(0.02, 0.4),
             paths: Vec::new(),
             known: Vec::new(),
             current: 0,
@@ -224,11 +224,11 @@ impl Run {
         let users = (0..count as usize).map(user).collect();
         let transfers = Vec::new();
         let durations = Vec::new();
-        Self { world, ring, dice, dealer, links, relays, users, transfers, durations }
+        Self { world, ring, rng, dealer, links, relays, users, transfers, durations }
     }
 
     fn run(mut self, demand: f64) -> Outcome {
-        let appetites = (0..self.users.len()).map(|_| lognormal(&mut self.dice, (1.0, 1.0)));
+        let appetites = (0..self.users.len()).map(|_| lognormal(&mut self.rng, (1.0, 1.0)));
         let Ok(appetites) = WeightedIndex::new(appetites) else { return Outcome::default() };
         let mut carried = vec![0.0; self.relays.len()];
         let mut next_request = 0.0;
@@ -240,9 +240,9 @@ impl Run {
             for step in epoch * steps..(epoch + 1) * steps {
                 let now = step as f64 * STEP_S;
                 while next_request < now + STEP_S {
-                    let user = appetites.sample(&mut self.dice);
+                    let user = appetites.sample(&mut self.rng);
                     self.request(user, next_request);
-                    let gap = -(1.0 - self.dice.random::<f64>()).ln();
+                    let gap = -(1.0 - self.rng.random::<f64>()).ln();
                     next_request += gap * MEAN_TRANSFER_MBIT / demand;
                 }
                 self.step(now, &mut carried);
@@ -268,14 +268,14 @@ impl Run {
     }
 
     fn buy_pass(&mut self) -> Vec<usize> {
-        let dealt = self.dealer.deal(PublicKey(self.dice.random()), |_| true);
+        let dealt = self.dealer.deal(PublicKey(self.rng.random()), |_| true);
         dealt.into_iter().map(number_of).collect()
     }
 
     /// Some users start afresh, and the others replace a path that is under half as fast as their best.
     fn renew_paths(&mut self) {
         for number in 0..self.users.len() {
-            if self.users[number].paths.is_empty() || self.dice.random_bool(TURNOVER) {
+            if self.users[number].paths.is_empty() || self.rng.random_bool(TURNOVER) {
                 let mut known = self.buy_pass();
                 let paths = known.split_off(1);
                 let user = &mut self.users[number];
@@ -300,13 +300,13 @@ impl Run {
 
     fn request(&mut self, number: usize, asked: f64) {
         let user = &mut self.users[number];
-        if self.dice.random_bool(1.0 / TRANSFERS_PER_CONNECTION) || user.is_slow(user.current) {
+        if self.rng.random_bool(1.0 / TRANSFERS_PER_CONNECTION) || user.is_slow(user.current) {
             user.current = user.best_path();
         }
         let relay = user.paths[user.current].relay;
         user.busy.push(relay);
-        let size = lognormal(&mut self.dice, (MEAN_TRANSFER_MBIT * (-0.5f64).exp(), 1.0));
-        let site_rate = lognormal(&mut self.dice, (2.4 * self.world.user_links.0, 1.0));
+        let size = lognormal(&mut self.rng, (MEAN_TRANSFER_MBIT * (-0.5f64).exp(), 1.0));
+        let site_rate = lognormal(&mut self.rng, (2.4 * self.world.user_links.0, 1.0));
         self.transfers.push(Transfer { user: number, relay, asked, size, left: size, site_rate });
     }
 

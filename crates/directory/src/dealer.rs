@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 
 use tollgate_protocol::{Digest, Payout, PublicKey, Rate, RelayId, RoutedPrefix};
 
-use crate::sample::{Candidate, Ring};
-use crate::weights::{Knee, Member};
+use crate::sample::{Candidate, HashRing};
+use crate::weights::{Knee, RelayLoad};
 
 /// Every relay's weight, and the secret order in which passes meet them.
 #[derive(Debug)]
 pub struct Dealer {
-    ring: Ring,
-    relays: BTreeMap<RelayId, Listed>,
+    ring: HashRing,
+    relays: BTreeMap<RelayId, Weighted>,
     /// Each scored relay's score and traffic in the newest settled epoch.
-    standings: BTreeMap<RelayId, (Rate, Rate)>,
+    scored: BTreeMap<RelayId, (Rate, Rate)>,
     knee: Knee,
     /// Every path ends in an exit, so where exits are scarce they are fuller than the rest.
     exit_knee: Knee,
@@ -22,7 +22,7 @@ pub struct Dealer {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Listed {
+struct Weighted {
     prefix: RoutedPrefix,
     is_exit: bool,
     weight: f64,
@@ -37,9 +37,9 @@ impl Dealer {
     /// A dealer with no relays. `secret` decides what each pass reveals.
     pub fn new(secret: Digest) -> Self {
         Self {
-            ring: Ring::new(secret),
+            ring: HashRing::new(secret),
             relays: BTreeMap::new(),
-            standings: BTreeMap::new(),
+            scored: BTreeMap::new(),
             knee: Knee::default(),
             exit_knee: Knee::default(),
             unweighed: 0,
@@ -48,8 +48,10 @@ impl Dealer {
 
     /// Deals by another secret from now on.
     pub(crate) fn set_secret(&mut self, secret: Digest) {
-        self.ring = Ring::new(secret);
-        self.relays.keys().for_each(|relay| self.ring.insert(*relay));
+        self.ring = HashRing::new(secret);
+        for relay in self.relays.keys() {
+            self.ring.insert(*relay);
+        }
     }
 
     /// Adds a relay, or updates one.
@@ -60,7 +62,7 @@ impl Dealer {
         }
         // One that has moved keeps its weight meanwhile, so that its users' passes still show it.
         let (weight, exit_weight) = old.map_or((0.0, 0.0), |old| (old.weight, old.exit_weight));
-        self.relays.insert(relay, Listed { prefix, is_exit, weight, exit_weight });
+        self.relays.insert(relay, Weighted { prefix, is_exit, weight, exit_weight });
         self.ring.insert(relay);
         self.unweighed += 1;
         if self.unweighed * Self::REWEIGH_ONE_IN >= self.relays.len() {
@@ -72,15 +74,15 @@ impl Dealer {
     pub fn settle(&mut self, payouts: &[Payout], length_ms: u64, keep: impl Fn(RelayId) -> bool) {
         self.relays.retain(|relay, _| keep(*relay));
         self.ring.retain(|relay| self.relays.contains_key(&relay));
-        self.standings.clear();
+        self.scored.clear();
         for row in payouts {
             let Some(score) = row.capacity_bps else { continue };
             let bytes = row.signed_bytes.saturating_sub(row.probe_bytes);
             let traffic = Rate(bytes.0.saturating_mul(8_000) / length_ms.max(1));
-            self.standings.insert(row.relay, (score, traffic));
+            self.scored.insert(row.relay, (score, traffic));
         }
         self.knee.update(&self.members(|_| true));
-        self.exit_knee.update(&self.members(|listed| listed.is_exit));
+        self.exit_knee.update(&self.members(|weighted| weighted.is_exit));
         self.reweigh();
     }
 
@@ -92,7 +94,7 @@ impl Dealer {
     /// The relays that a pass reveals. One that is not fresh is dealt only when there are no others.
     pub fn deal(&self, pass: PublicKey, is_fresh: impl Fn(RelayId) -> bool) -> Vec<RelayId> {
         self.ring.pick(pass, |relay| {
-            let Listed { is_exit, weight, exit_weight, .. } = *self.relays.get(&relay)?;
+            let Weighted { is_exit, weight, exit_weight, .. } = *self.relays.get(&relay)?;
             let exit_weight = is_exit.then_some(exit_weight);
             Some(Candidate { weight, exit_weight, fresh: is_fresh(relay) })
         })
@@ -105,20 +107,20 @@ impl Dealer {
         describe: impl Fn(RelayId) -> Option<bool>,
     ) -> Vec<RelayId> {
         self.ring.pick(asker, |relay| {
-            // A score shows that strangers have got through, and speed does not matter here.
-            let weight = if self.standings.contains_key(&relay) { 16.0 } else { 1.0 };
+            // A score shows that probers can reach it, and speed does not matter here.
+            let weight = if self.scored.contains_key(&relay) { 16.0 } else { 1.0 };
             Some(Candidate { weight, exit_weight: None, fresh: describe(relay)? })
         })
     }
 
-    fn members(&self, is_wanted: impl Fn(&Listed) -> bool) -> Vec<Member> {
+    fn members(&self, is_wanted: impl Fn(&Weighted) -> bool) -> Vec<RelayLoad> {
         let mut members = Vec::new();
-        for (relay, listed) in self.relays.iter().filter(|(_, listed)| is_wanted(listed)) {
-            let standing = self.standings.get(relay);
-            members.push(Member {
-                prefix: listed.prefix,
-                score: standing.map(|(score, _)| *score),
-                traffic: standing.map_or(Rate::ZERO, |(_, traffic)| *traffic),
+        for (relay, weighted) in self.relays.iter().filter(|(_, weighted)| is_wanted(weighted)) {
+            let scored = self.scored.get(relay);
+            members.push(RelayLoad {
+                prefix: weighted.prefix,
+                score: scored.map(|(score, _)| *score),
+                traffic: scored.map_or(Rate::ZERO, |(_, traffic)| *traffic),
             });
         }
         members
@@ -126,14 +128,14 @@ impl Dealer {
 
     fn reweigh(&mut self) {
         let weights = self.knee.weigh(&self.members(|_| true));
-        for (listed, weight) in self.relays.values_mut().zip(weights) {
-            listed.weight = weight;
+        for (weighted, weight) in self.relays.values_mut().zip(weights) {
+            weighted.weight = weight;
         }
-        let weights = self.exit_knee.weigh(&self.members(|listed| listed.is_exit));
-        for (listed, weight) in
-            self.relays.values_mut().filter(|listed| listed.is_exit).zip(weights)
+        let weights = self.exit_knee.weigh(&self.members(|weighted| weighted.is_exit));
+        for (weighted, weight) in
+            self.relays.values_mut().filter(|weighted| weighted.is_exit).zip(weights)
         {
-            listed.exit_weight = weight;
+            weighted.exit_weight = weight;
         }
         self.unweighed = 0;
     }

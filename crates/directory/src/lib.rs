@@ -32,7 +32,7 @@ impl Statement for DirectorySecret {
 #[derive(Debug)]
 pub struct Directory {
     network: Network,
-    entries: BTreeMap<RelayId, Listing>,
+    entries: BTreeMap<RelayId, Announcement>,
     dealer: Dealer,
     /// Whether the dealer has the validators' secret yet.
     is_unlocked: bool,
@@ -40,10 +40,10 @@ pub struct Directory {
 
 /// All that a directory has heard, for the same validator to read back after a restart.
 #[derive(Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub struct SavedListings(BTreeMap<RelayId, Listing>);
+pub struct SavedAnnouncements(BTreeMap<RelayId, Announcement>);
 
 #[derive(Clone, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
-struct Listing {
+struct Announcement {
     descriptor: Signed<Descriptor>,
     heard: Timestamp,
 }
@@ -64,16 +64,18 @@ impl Directory {
         }
     }
 
-    /// A directory that goes on from what was [heard](Self::save), which is not checked again.
-    pub fn resume(network: Network, SavedListings(entries): SavedListings) -> Self {
+    /// A directory that goes on from what was [saved](Self::save), which is not checked again.
+    pub fn resume(network: Network, SavedAnnouncements(entries): SavedAnnouncements) -> Self {
         let mut directory = Self::new(network);
-        entries.into_values().for_each(|entry| directory.insert(entry));
+        for entry in entries.into_values() {
+            directory.insert(entry);
+        }
         directory
     }
 
     /// A copy of the addresses, to be saved.
-    pub fn save(&self) -> SavedListings {
-        SavedListings(self.entries.clone())
+    pub fn save(&self) -> SavedAnnouncements {
+        SavedAnnouncements(self.entries.clone())
     }
 
     /// Supplies the validators' shared secret.
@@ -98,14 +100,14 @@ impl Directory {
         match known {
             // Anyone who was given a descriptor can repeat it, so only a new one is a sign of life.
             Some(known) if known.serial >= new.serial => return Ok(()),
-            // Most announcements change nothing, and the line's certificate is the costly check.
+            // Most announcements change nothing, and the prefix's certificate is the costly check.
             Some(known) if known.contact == new.contact && known.prefix == new.prefix => {
                 descriptor.verify(self.network.id()).map_err(|_| BadListing::Descriptor)
             }
             _ => descriptor.verify_descriptor(&self.network),
         }
         .map_err(|error| RpcError::Malformed(error.to_string()))?;
-        self.insert(Listing { descriptor, heard: now });
+        self.insert(Announcement { descriptor, heard: now });
         Ok(())
     }
 
@@ -190,14 +192,14 @@ impl Directory {
         self.is_unlocked.then_some(&self.dealer).ok_or(RpcError::CatchingUp)
     }
 
-    fn insert(&mut self, entry: Listing) {
+    fn insert(&mut self, entry: Announcement) {
         let Descriptor { contact, exit, prefix, .. } = entry.descriptor.unverified();
         let is_exit = exit.as_ref().is_some_and(ExitPolicy::is_general);
         self.dealer.insert(contact.relay, *prefix.unverified(), is_exit);
         self.entries.insert(contact.relay, entry);
     }
 
-    fn is_fresh(&self, entry: &Listing, now: Timestamp) -> bool {
+    fn is_fresh(&self, entry: &Announcement, now: Timestamp) -> bool {
         now.ms_since(entry.heard) < Self::FRESH_EPOCHS * self.network.params().epoch_ms
     }
 

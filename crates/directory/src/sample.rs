@@ -5,7 +5,8 @@
 //! would be a free way to list the network.
 //!
 //! Relays sit on a ring in a secret order. A pass looks at the [`WINDOW`] relays after its own secret
-//! point, and takes the best of those by weighted rendezvous hashing: each gets a waiting time that is
+//! point, and takes the best of those by weighted rendezvous hashing (Schindelhauer and Schomaker,
+//! "Weighted distributed hash tables", 2005): each gets a waiting time that is
 //! exponential with its weight as the rate, and the earliest win.
 
 use std::collections::BTreeMap;
@@ -28,12 +29,12 @@ pub(crate) struct Candidate {
 }
 
 #[derive(Debug)]
-pub(crate) struct Ring {
+pub(crate) struct HashRing {
     secret: Digest,
     relays: BTreeMap<u64, RelayId>,
 }
 
-impl Ring {
+impl HashRing {
     pub fn new(secret: Digest) -> Self {
         Self { secret, relays: BTreeMap::new() }
     }
@@ -100,9 +101,11 @@ mod tests {
         name
     }
 
-    fn ring(relays: u32) -> Ring {
-        let mut ring = Ring::new(Digest::ZERO);
-        (0..relays).for_each(|number| ring.insert(RelayId(name(number))));
+    fn ring(relays: u32) -> HashRing {
+        let mut ring = HashRing::new(Digest::ZERO);
+        for number in 0..relays {
+            ring.insert(RelayId(name(number)));
+        }
         ring
     }
 

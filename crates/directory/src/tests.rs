@@ -144,6 +144,8 @@ fn only_a_bonded_relay_is_told_of_meeting_points_and_always_of_the_same_reachabl
     assert_eq!(ask(false), Err(RpcError::Forbidden));
     let told = ask(true).unwrap();
     assert_eq!(ask(true).unwrap(), told);
-    let is_told = |relay: &SecretKey| told.iter().any(|it| it.signer::<RelayId>() == relay.id());
+    let is_told = |relay: &SecretKey| {
+        told.iter().any(|descriptor| descriptor.signer::<RelayId>() == relay.id())
+    };
     assert!(told.len() == 4 && world.relays[1..5].iter().all(is_told));
 }

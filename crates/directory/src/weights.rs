@@ -8,7 +8,7 @@
 //!    over prefixes. Capping traffic too means that a ring which pays itself counts only for its share
 //!    of prefixes, however much it spends.
 //! 3. A prefix weighs `min(score, K)`, which its relays divide by score.
-//! 4. Identities that cost next to nothing are bounded as a group: all unscored relays together, and
+//! 4. Sybil identities that cost next to nothing are bounded as a group: all unscored relays together, and
 //!    the relays of each IPv6 /32, which holds 65,536 prefixes.
 
 use std::collections::BTreeMap;
@@ -32,7 +32,7 @@ const GROUP_PARTS: f64 = 16.0;
 
 /// A relay, as far as its weight depends on it.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Member {
+pub(crate) struct RelayLoad {
     pub prefix: RoutedPrefix,
     pub score: Option<Rate>,
     /// What it carried for users in the last settled epoch.
@@ -62,7 +62,7 @@ impl Knee {
     }
 
     /// Follows one more epoch's traffic.
-    pub fn update(&mut self, members: &[Member]) {
+    pub fn update(&mut self, members: &[RelayLoad]) {
         let prefixes: Vec<_> = by_prefix(members).into_values().collect();
         let highest = prefixes.iter().map(|prefix| prefix.score).fold(0.0, f64::max);
         let is_too_low = |knee: f64| {
@@ -78,7 +78,7 @@ impl Knee {
     }
 
     /// Each member's weight, in the same order.
-    pub fn weigh(self, members: &[Member]) -> Vec<f64> {
+    pub fn weigh(self, members: &[RelayLoad]) -> Vec<f64> {
         let capped = |score: f64| score.min(self.0);
         let prefixes = by_prefix(members);
         let scores = prefixes.values().map(|prefix| prefix.score).filter(|score| *score > 0.0);
@@ -99,7 +99,7 @@ impl Knee {
     }
 }
 
-fn by_prefix(members: &[Member]) -> BTreeMap<RoutedPrefix, Totals> {
+fn by_prefix(members: &[RelayLoad]) -> BTreeMap<RoutedPrefix, Totals> {
     let mut prefixes = BTreeMap::<_, Totals>::new();
     for member in members {
         let totals = prefixes.entry(member.prefix).or_default();
@@ -121,7 +121,7 @@ fn limit_groups<G: Ord>(weights: &mut [f64], groups: Vec<Option<G>>, median: f64
         *sums.entry(group).or_default() += weight;
     }
     let ungrouped = sums.remove(&None).unwrap_or(0.0);
-    // The limit is one part of the total after limiting, so that two crowds cannot lift each other's.
+    // The limit is one part of the total after limiting, so that two groups of Sybils cannot lift each other's.
     let mut smallest_first: Vec<f64> = sums.values().copied().collect();
     smallest_first.sort_by(f64::total_cmp);
     let mut unlimited = ungrouped;

@@ -28,7 +28,7 @@ pub fn from_client(bytes: &[u8]) {
     let time = LedgerTime::new(checkpoint().time, &checkpoint());
     let mut now = Instant::now();
     let mut ids = [sessions.open(now), sessions.open(now)];
-    let owner = |channel: ChannelId| (1..=8).find(|&it| key(it).id::<ChannelId>() == channel);
+    let owner = |channel: ChannelId| (1..=8).find(|&index| key(index).id::<ChannelId>() == channel);
     let mut attached = BTreeSet::new();
     let mut carried = ByteCount::ZERO;
     for message in messages(bytes) {
@@ -81,8 +81,9 @@ pub fn from_relay(bytes: &[u8]) {
     const SENT: ByteCount = ByteCount(3 << 19);
     let mut payer = Payer::default();
     let now = Instant::now();
-    (1..=2)
-        .for_each(|it| payer.attach(network().id(), key(it).clone(), terms(it), ByteCount::ZERO));
+    (1..=2).for_each(|index| {
+        payer.attach(network().id(), key(index).clone(), terms(index), ByteCount::ZERO)
+    });
     payer.handle_sent(SENT);
     for message in messages(bytes) {
         match message {
@@ -116,14 +117,14 @@ pub fn messages<T: BorshDeserialize>(bytes: &[u8]) -> Vec<T> {
 }
 
 pub fn client_sessions() -> Vec<Vec<u8>> {
-    let attach = |it| {
-        let Receipt { channel, signature, .. } = receipt(it, 0);
-        let proof = channel_proof(it);
+    let attach = |index| {
+        let Receipt { channel, signature, .. } = receipt(index, 0);
+        let proof = channel_proof(index);
         FromClient::Attach(Box::new(Attach { channel, proof, signature, receipt: None }))
     };
-    let pay = |it, total| {
+    let pay = |index, total| {
         let taken = vec![(1, ByteCount(total))];
-        FromClient::Payment(Payment { receipts: vec![receipt(it, total)], taken })
+        FromClient::Payment(Payment { receipts: vec![receipt(index, total)], taken })
     };
     let release = FromClient::Release(key(2).id());
     let session = [

@@ -22,7 +22,7 @@ pub fn messages() -> Vec<Vec<u8>> {
     let block = Block { height: 3, time, proposer, payload: vec![1; 9].into() };
     let framed =
         Framed { block, parent: [2; 32].into(), nonces: vec![[3; 16]], dealing: vec![4].into() };
-    let founders: Vec<_> = (0..4).map(|it| key(it).clone()).collect();
+    let founders: Vec<_> = (0..4).map(|index| key(index).clone()).collect();
     let founding = Founding::among(&founders).expect("four keys can found a network");
     vec![framed.encode().into(), founding.to_bytes(), vec![0; 120], vec![0; 72]]
 }

@@ -57,17 +57,18 @@ pub fn sample() -> Run {
         let mut driver = Driver { ledger: Ledger::new(network()), run, awaited: None, drawn: None };
         let params = network().params();
         let claim = Rate::mbps(50);
-        let bond = |it: u8| match it {
+        let bond = |index: u8| match index {
             0..3 => {
-                Action::Relay { stake: params.relay_stake, claim, tag: AddressTag([it / 2; 16]) }
+                Action::Relay { stake: params.relay_stake, claim, tag: AddressTag([index / 2; 16]) }
             }
             _ => Action::Prober { stake: params.prober_stake, link: claim },
         };
-        let bonds = (0..KEYS).map(|it| driver.order(it, bond(it))).collect();
+        let bonds = (0..KEYS).map(|index| driver.account_tx(index, bond(index))).collect();
         driver.block(0, bonds);
         let size = Denomination::LARGEST;
-        let request = |it| NoteRequest { denomination: size, blinded: BlindedMessage([it; 48]) };
-        let withdraw = driver.order(0, Action::Withdraw((0..64).map(request).collect()));
+        let request =
+            |byte| NoteRequest { denomination: size, blinded: BlindedMessage([byte; 48]) };
+        let withdraw = driver.account_tx(0, Action::Withdraw((0..64).map(request).collect()));
         let claims = Claims { receipts: vec![channel_receipt(KEYS, 5_000)], close: Vec::new() };
         let open = spend(&[0], Generation(0), Purpose::Channel(key(0).id()));
         driver.block(1, vec![withdraw, open, Transaction::Claims(signed(0, claims))]);
@@ -85,7 +86,7 @@ pub fn sample() -> Run {
 impl Driver {
     fn resume(run: Run) -> Self {
         let (ledger, _) =
-            Ledger::restore(network(), &run.snapshot[..]).expect("it wrote this itself");
+            Ledger::restore(network(), &run.snapshot[..]).expect("index wrote this itself");
         Self { awaited: ledger.awaited_beacon(), drawn: None, ledger, run }
     }
 
@@ -101,21 +102,21 @@ impl Driver {
         let amount = Amount(number(input)?);
         let rate = Rate(number(input)?);
         let transaction = match input.int_in_range(0..=13)? {
-            0 => self.order(who, Action::Transfer { to: key(other).id(), amount }),
+            0 => self.account_tx(who, Action::Transfer { to: key(other).id(), amount }),
             1 => {
                 let tag = AddressTag([other % 3; 16]);
-                self.order(who, Action::Relay { stake: amount, claim: rate, tag })
+                self.account_tx(who, Action::Relay { stake: amount, claim: rate, tag })
             }
-            2 => self.order(who, Action::Prober { stake: amount, link: rate }),
+            2 => self.account_tx(who, Action::Prober { stake: amount, link: rate }),
             3 => {
                 let endpoint =
                     Endpoint { id: key(who).id(), peers: input.arbitrary()?, api: String::new() };
-                self.order(who, Action::Validator { stake: amount, endpoint })
+                self.account_tx(who, Action::Validator { stake: amount, endpoint })
             }
-            4 if other % 3 == 1 => self.order(who, Action::Approve(key(other / 3).id())),
-            4 if other % 3 == 2 => self.order(who, Action::Evict(key(other / 3).id())),
-            4 if amount.0 % 2 == 1 => self.order(who, Action::Collect),
-            4 => self.order(
+            4 if other % 3 == 1 => self.account_tx(who, Action::Approve(key(other / 3).id())),
+            4 if other % 3 == 2 => self.account_tx(who, Action::Evict(key(other / 3).id())),
+            4 if amount.0 % 2 == 1 => self.account_tx(who, Action::Collect),
+            4 => self.account_tx(
                 who,
                 Action::Unbond(*input.choose(&[Role::Relay, Role::Prober, Role::Validator])?),
             ),
@@ -163,10 +164,10 @@ impl Driver {
     }
 
     fn epoch(&self) -> Epoch {
-        self.ledger.checkpoint().map_or(Epoch(0), |it| it.epoch)
+        self.ledger.checkpoint().map_or(Epoch(0), |block| block.epoch)
     }
 
-    fn order(&self, who: u8, action: Action) -> Transaction {
+    fn account_tx(&self, who: u8, action: Action) -> Transaction {
         let nonce = self.ledger.account(key(who).id()).next_nonce;
         Transaction::Account(signed(
             who,
@@ -180,7 +181,7 @@ impl Driver {
         let probe = ProbeDisclosure { prober: key(prober).id(), epoch };
         let own = |&receipt: &Receipt| {
             let owner = (0..KEYS + NOTES)
-                .find(|&it| channel_key(it).id::<ChannelId>() == receipt.channel)?;
+                .find(|&index| channel_key(index).id::<ChannelId>() == receipt.channel)?;
             let signature = channel_key(owner).sign(id, &probe);
             let sent = Delivery { channel: receipt.channel, bytes: receipt.total };
             Some(ProbeChannel { receipt, signature, delivery: Some(signed(prober % 3, sent)) })
@@ -197,28 +198,29 @@ impl Driver {
     }
 
     fn end_epoch(&mut self) {
-        let settled = self.ledger.checkpoint().and_then(|it| it.settled);
-        while self.ledger.checkpoint().and_then(|it| it.settled) == settled {
+        let settled = self.ledger.checkpoint().and_then(|block| block.settled);
+        while self.ledger.checkpoint().and_then(|block| block.settled) == settled {
             self.block(1_000, Vec::new());
         }
         self.block(1, Vec::new());
     }
 
     fn block(&mut self, after_ms: u64, mut transactions: Vec<Transaction>) {
-        transactions
-            .extend(self.awaited.take().map(|it| Transaction::Beacon(AUTHORITY.certify(it))));
+        transactions.extend(
+            self.awaited.take().map(|beacon| Transaction::Beacon(AUTHORITY.certify(beacon))),
+        );
         self.run.sent.extend(transactions.iter().cloned());
         let last = self.ledger.checkpoint();
-        let height = last.map_or(1, |it| it.height + 1);
-        // The founders have no keys, so three accounts are seated beside them to vote.
+        let height = last.map_or(1, |block| block.height + 1);
+        // The founders have no keys, so three accounts join the committee to vote.
         let voters = (0..3).map(|number| key(number).id());
-        let sitting: Vec<_> =
+        let committee: Vec<_> =
             network().genesis().validators[..1].iter().copied().chain(voters).collect();
-        self.ledger.follow_committee(&sitting, &[]);
+        self.ledger.follow_committee(&committee, &[]);
         self.ledger.nominees();
         let executed = self.ledger.execute(&Block {
             height,
-            time: last.map_or(Timestamp(0), |it| it.time).plus_ms(after_ms),
+            time: last.map_or(Timestamp(0), |block| block.time).plus_ms(after_ms),
             proposer: ValidatorId([height as u8 % 4; 32]),
             committee: 4,
             backlog: false,
@@ -249,13 +251,14 @@ fn channel_receipt(note: u8, total: u64) -> Receipt {
 fn spend(notes: &[u8], generation: Generation, purpose: Purpose) -> Transaction {
     static MINTED: LazyLock<Vec<Note>> = LazyLock::new(|| {
         let size = Denomination::LARGEST;
-        let note = |it: u8| AUTHORITY.note(key(KEYS + it / 2), Generation((it % 2).into()), size);
+        let note =
+            |index: u8| AUTHORITY.note(key(KEYS + index / 2), Generation((index % 2).into()), size);
         (0..2 * NOTES).map(note).collect()
     });
-    let note = |it: &u8| {
+    let note = |index: &u8| {
         (
-            MINTED[usize::from(2 * (it % NOTES)) + generation.0 as usize],
-            key(KEYS + it % NOTES).clone(),
+            MINTED[usize::from(2 * (index % NOTES)) + generation.0 as usize],
+            key(KEYS + index % NOTES).clone(),
         )
     };
     Transaction::Spend(Spend::new(

@@ -1,6 +1,6 @@
 //! One fuzz target for each decoder that faces the network, and for the code right behind it.
 //!
-//! A target takes any bytes and must not panic. Signatures would stop a fuzzer at the door, so the
+//! A target takes any bytes and must not panic. Signatures would stop a fuzzer at the first check, so the
 //! targets behind one sign what the fuzzer makes up, as a hostile peer would. `crates/fuzz/run` runs
 //! them under libFuzzer. The test suite replays `findings/` and some mutations of the seeds.
 
@@ -34,9 +34,9 @@ pub const TARGETS: &[Target] = &[
     Target { name: "ledger", run: ledger::transactions, seeds: world::noise },
     Target { name: "snapshot", run: ledger::snapshot, seeds: ledger::snapshots },
     Target { name: "engine", run: engine::message, seeds: engine::messages },
-    Target { name: "letter", run: validator::message, seeds: validator::messages },
+    Target { name: "peer_message", run: validator::message, seeds: validator::messages },
     Target { name: "epoch", run: validator::epoch, seeds: validator::epochs },
-    Target { name: "relay", run: relay::visit, seeds: world::noise },
+    Target { name: "relay", run: relay::connections, seeds: world::noise },
     Target { name: "punch", run: punch::datagram, seeds: punch::datagrams },
     Target { name: "proxy", run: proxy::connection, seeds: proxy::connections },
     Target { name: "links", run: links::text, seeds: links::texts },

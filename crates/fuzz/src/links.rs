@@ -1,4 +1,4 @@
-//! Text that a stranger pastes in a chat. The checksum is made right, so that the value is reached.
+//! Text that anyone can paste in a chat. The checksum is made right, so that the value is reached.
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;

@@ -1,4 +1,4 @@
-//! A whole running relay, cut off from the ledger, visited by two connections that hold real channels
+//! A whole running relay, cut off from the ledger, reached by two connections that hold real channels
 //! and make no sense. It must not panic, and afterwards must still answer a newcomer.
 
 use std::sync::atomic::AtomicU64;
@@ -31,7 +31,7 @@ static RELAY: LazyLock<(Runtime, Relay, tempfile::TempDir)> = LazyLock::new(|| {
     (runtime, relay, data)
 });
 
-pub fn visit(bytes: &[u8]) {
+pub fn connections(bytes: &[u8]) {
     let (runtime, relay, _) = &*RELAY;
     runtime.block_on(async {
         _ = misbehave(relay, Unstructured::new(bytes)).await;
@@ -43,10 +43,10 @@ pub fn visit(bytes: &[u8]) {
 }
 
 async fn misbehave(relay: &Relay, mut input: Unstructured<'_>) -> Result<()> {
-    static VISITS: AtomicU64 = AtomicU64::new(0);
+    static RUNS: AtomicU64 = AtomicU64::new(0);
     let id = network().id();
-    let visit = VISITS.fetch_add(1, Relaxed);
-    let keys = [0u8, 1, 2].map(|it| SecretKey::from_seed(key(it).derive("visit", &visit)));
+    let run = RUNS.fetch_add(1, Relaxed);
+    let keys = [0u8, 1, 2].map(|index| SecretKey::from_seed(key(index).derive("run", &run)));
     let mut ends = Vec::new();
     let mut streams = Vec::new();
     for _ in 0..2 {

@@ -45,7 +45,10 @@ pub fn reply(bytes: &[u8]) {
         Ok(Response::Proof(proof)) => _ = proof.verify(network()),
         Ok(Response::Minted(signatures)) => {
             let blinded_note = BlindedNote::new(key(0), Generation(0));
-            let notes = signatures.iter().flatten().filter_map(|it| blinded_note.unblind(it).ok());
+            let notes = signatures
+                .iter()
+                .flatten()
+                .filter_map(|signature| blinded_note.unblind(signature).ok());
             Note::verify_all(network(), &notes.collect::<Vec<_>>());
         }
         Ok(Response::Payout(row)) => _ = row.verify(network()),
@@ -53,7 +56,7 @@ pub fn reply(bytes: &[u8]) {
         Ok(Response::Payouts(_, rows)) => _ = Tree::new(&rows).root(),
         Ok(Response::Measurements(_, rows)) => rows.iter().for_each(|row| _ = row.remedy()),
         Ok(Response::Draw(draw)) => drop(draw.verify(network())),
-        Ok(Response::Listings(all)) => all.iter().for_each(|it| _ = it.verify(network())),
+        Ok(Response::Listings(all)) => all.iter().for_each(|listing| _ = listing.verify(network())),
         Ok(_) => {}
         Err(error) => drop(error.to_string()),
     }

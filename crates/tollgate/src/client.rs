@@ -12,7 +12,7 @@ use tollgate_platform::files;
 use tollgate_platform::process;
 
 use crate::output::Output;
-use crate::parking::park;
+use crate::sweep::sweep_notes;
 
 /// Run a SOCKS5 and HTTP proxy that pays relays for what they carry.
 #[derive(Args)]
@@ -111,7 +111,8 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let joining = home.config.is_none() && (invite.is_some() || home.network.is_some());
     kept.invite = invite.map(|link| link.parse()).transpose()?.or(kept.invite);
     let mut config = kept.clone().within(&folder);
-    (config.socks, config.http) = (socks.or(config.socks), http.or(config.http));
+    config.socks = socks.or(config.socks);
+    config.http = http.or(config.http);
     config.api = api.or(config.api);
     config.hops = match hops {
         Some(HopsFlag::Auto) => Hops::Auto,
@@ -133,7 +134,7 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         Err(error) = announce(&client, output) => return Err(error),
         () = stop => {}
     }
-    park(client.wallet()).await;
+    sweep_notes(client.wallet()).await;
     Ok(client.stop().await?)
 }
 
@@ -146,10 +147,10 @@ async fn announce(client: &Client, output: Output) -> anyhow::Result<()> {
     let Addresses { socks, http, api } = client.addresses();
     let mut lines =
         vec![format!("Connected, with {} of credit.", client.wallet().balance().total())];
-    lines.extend(socks.map(|it| {
-        format!("  SOCKS5 proxy  {it}   curl --socks5-hostname {it} https://example.org")
+    lines.extend(socks.map(|address| {
+        format!("  SOCKS5 proxy  {address}   curl --socks5-hostname {address} https://example.org")
     }));
-    lines.extend(http.map(|it| format!("  HTTP proxy    {it}")));
-    lines.extend(api.map(|it| format!("  Your page     http://{it}/")));
+    lines.extend(http.map(|address| format!("  HTTP proxy    {address}")));
+    lines.extend(api.map(|address| format!("  Your page     http://{address}/")));
     output.show(&client.addresses(), lines.join("\n"))
 }

@@ -4,11 +4,11 @@
 //! others bond and find each other through the ledger, and each node runs from an ordinary
 //! configuration file that can be read as an example.
 
-mod fleet;
+mod epochs;
 mod layout;
 mod ports;
+mod processes;
 mod sample;
-mod ticker;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -19,9 +19,9 @@ use tollgate_platform::files::{self, FolderLock};
 use tollgate_platform::process;
 use tollgate_uplink::Uplink;
 
-use self::fleet::{Fleet, Node};
 use self::layout::Layout;
 use self::ports::Ports;
+use self::processes::{Node, Processes};
 use crate::output::{Output, spinner};
 
 /// Run a whole network on this machine, until interrupted.
@@ -54,13 +54,13 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let stop = process::stop_signal()?;
     let (folder, _lock) = claim_folder(&arguments.dir)?;
-    let mut fleet = Fleet::default();
+    let mut processes = Processes::default();
     let mut ports = Ports::default();
     let result = tokio::select! {
         () = stop => Ok(()),
-        result = operate(&arguments, &folder, &mut ports, &mut fleet, output) => result,
+        result = operate(&arguments, &folder, &mut ports, &mut processes, output) => result,
     };
-    fleet.stop().await;
+    processes.stop().await;
     result
 }
 
@@ -68,7 +68,7 @@ async fn operate(
     arguments: &Arguments,
     folder: &Path,
     ports: &mut Ports,
-    fleet: &mut Fleet,
+    processes: &mut Processes,
     output: Output,
 ) -> anyhow::Result<()> {
     let progress = spinner("holding the key ceremony");
@@ -77,46 +77,49 @@ async fn operate(
     // Each stage needs the one before. Starting all at once would work, through noisy retries.
     for stage in layout.nodes.chunk_by(|a, b| a.role == b.role) {
         progress.set_message(format!("starting {}s", stage[0].role));
-        stage.iter().try_for_each(|node| fleet.start(node.clone()))?;
+        for node in stage {
+            processes.start(node.clone())?;
+        }
         tokio::select! {
-            death = fleet.death() => bail!(death),
+            death = processes.death() => bail!(death),
             ready = all_healthy(stage) => ready?,
         }
     }
     progress.finish_and_clear();
 
-    let nodes = fleet.nodes().to_vec();
+    let nodes = processes.nodes().to_vec();
     let listing = serde_json::json!({ "nodes": nodes });
     files::write(&folder.join("devnet.json"), &serde_json::to_vec_pretty(&listing)?)?;
     output.show(&listing, welcome(arguments, &nodes, &sample::serve(ports.next()?)?))?;
 
     let (network, endpoints) = tollgate_config::load_network(&layout.network_file)?;
     let uplink = Uplink::direct(network, &endpoints, None);
-    let mourn = async {
+    let report_deaths = async {
         loop {
-            let death = fleet.death().await;
+            let death = processes.death().await;
             output.show(&serde_json::json!({ "died": death }), &death)?;
         }
     };
     tokio::select! {
-        result = ticker::follow(&uplink, &nodes, output) => result,
-        result = mourn => result,
+        result = epochs::follow(&uplink, &nodes, output) => result,
+        result = report_deaths => result,
     }
 }
 
 /// Takes a folder that is empty, or holds only an earlier devnet, which it clears away.
 fn claim_folder(folder: &Path) -> anyhow::Result<(PathBuf, FolderLock)> {
-    const MARK: &str = ".devnet";
+    const MARKER: &str = ".devnet";
     files::create_folder(folder)?;
     let folder = folder.canonicalize()?;
     let entries = fs::read_dir(&folder)?.collect::<Result<Vec<_>, _>>()?;
     ensure!(
-        entries.is_empty() || folder.join(MARK).exists(),
+        entries.is_empty() || folder.join(MARKER).exists(),
         "{} is not empty, and is not a devnet's; choose another --dir",
         folder.display(),
     );
-    let lock = FolderLock::take(&folder.join(MARK))?;
-    for entry in entries.iter().filter(|it| Layout::writes(&it.file_name().to_string_lossy())) {
+    let lock = FolderLock::take(&folder.join(MARKER))?;
+    for entry in entries.iter().filter(|entry| Layout::writes(&entry.file_name().to_string_lossy()))
+    {
         let path = entry.path();
         if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
     }

@@ -94,7 +94,10 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let Some(plan) = plan else {
         if !output.json {
             // Standard output has the id alone, for scripts.
-            crate::output::aside(format_args!("This key's account: {}", me.account().to_bech32m()));
+            crate::output::error_line(format_args!(
+                "This key's account: {}",
+                me.account().to_bech32m()
+            ));
         }
         return output.show(&serde_json::json!({ "id": me }), me);
     };
@@ -193,7 +196,8 @@ impl Plan {
     }
 
     fn listen_address(&self, me: ValidatorId) -> anyhow::Result<SocketAddr> {
-        let peers = self.founders.iter().find(|founder| founder.id == me).map(|it| &it.peers[..]);
+        let peers =
+            self.founders.iter().find(|founder| founder.id == me).map(|founder| &founder.peers[..]);
         let (host, port) = peers.and_then(|peers| peers.rsplit_once(':')).unwrap_or_default();
         let any = if host.starts_with('[') { "[::]" } else { "0.0.0.0" };
         format!("{any}:{port}").parse().context("this founder's `peers` must be host:port")

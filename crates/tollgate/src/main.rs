@@ -4,9 +4,9 @@ mod client;
 mod devnet;
 mod found;
 mod output;
-mod parking;
 mod prober;
 mod relay;
+mod sweep;
 mod validator;
 mod verify;
 mod wallet;
@@ -67,7 +67,7 @@ fn main() -> ExitCode {
     match run(command, Output { json }) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            output::aside(format_args!("error: {error:#}"));
+            output::error_line(format_args!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }

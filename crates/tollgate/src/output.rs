@@ -31,7 +31,7 @@ pub fn line(text: impl Display) {
 }
 
 /// Prints a line on standard error. Unlike `eprintln!`, it does not panic when that is a full disk.
-pub fn aside(text: impl Display) {
+pub fn error_line(text: impl Display) {
     let _ = writeln!(std::io::stderr(), "{text}");
 }
 

@@ -12,7 +12,7 @@ use tollgate_protocol::ProberId;
 use tollgate_uplink::Uplink;
 
 use crate::output::Output;
-use crate::parking::park;
+use crate::sweep::sweep_notes;
 
 /// Measure relays, for a share of the network's fees.
 #[derive(Args)]
@@ -80,7 +80,7 @@ pub async fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Re
             stop.await;
             let wallet = prober.wallet().clone();
             prober.stop().await?;
-            park(&wallet).await;
+            sweep_notes(&wallet).await;
             Ok(wallet.stop().await?)
         }
         Command::Host { config } => {
@@ -115,7 +115,8 @@ fn init(
     let key = files::read_or_create_key(&path.with_file_name(&config.key))?;
     files::write_key(&path.with_file_name("host.key"), &host_key(&key))?;
     tollgate_config::save_changes(&path, &config)?;
-    let (prober, path): (ProberId, _) = (key.id(), path.display());
+    let prober: ProberId = key.id();
+    let path = path.display();
     output.show(
         &json!({ "prober": prober, "least_stake": stake }),
         format_args!(

@@ -1,6 +1,6 @@
 //! `tollgate verify`: checks every settled epoch from the network file alone.
 
-mod books;
+mod audit;
 
 use std::path::PathBuf;
 
@@ -11,7 +11,7 @@ use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{Amount, ByteCount, Digest, Epoch};
 use tollgate_uplink::Uplink;
 
-use self::books::Books;
+use self::audit::Audit;
 use crate::output::Output;
 
 /// Check the settled epochs, trusting no validator.
@@ -41,7 +41,7 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let (network, endpoints) = tollgate_uplink::find_validators(&arguments.network, None).await?;
     let uplink = Uplink::direct(network.clone(), &endpoints, None);
     let epochs = settled_epochs(&uplink).await?;
-    let mut books = Books::new(network.clone());
+    let mut audit = Audit::new(network.clone());
     let mut verdict = Verdict { epochs, ..Verdict::default() };
     let progress = ProgressBar::new(epochs);
     for epoch in (0..epochs).map(Epoch) {
@@ -49,12 +49,13 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         let ((payouts, summary), (measurements, _)) =
             tokio::try_join!(uplink.payouts(epoch), uplink.measurements(epoch))
                 .with_context(missing)?;
-        let draw = match measurements.iter().any(|it| !it.committee.is_empty()) {
-            true => Some(uplink.draw(epoch).await.with_context(missing)?),
-            false => None,
+        let draw = if measurements.iter().any(|row| !row.committee.is_empty()) {
+            Some(uplink.draw(epoch).await.with_context(missing)?)
+        } else {
+            None
         };
         let draw = draw.map(|proof| proof.verify(&network)).transpose()?;
-        let entered = books.enter(&summary, &payouts, &measurements, draw.as_ref());
+        let entered = audit.enter(&summary, &payouts, &measurements, draw.as_ref());
         entered.with_context(|| format!("epoch {epoch} is certified, but breaks a rule"))?;
 
         verdict.scores += payouts.iter().filter(|row| row.capacity_bps.is_some()).count();

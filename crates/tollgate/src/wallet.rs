@@ -1,7 +1,7 @@
 //! `tollgate wallet`: an account's money. All but `restore` can run beside the client that uses it.
 
+mod account_tx;
 mod amount;
-mod order;
 mod recipient;
 
 use std::io::IsTerminal;
@@ -87,12 +87,12 @@ enum Command {
         /// Which.
         role: RoleName,
     },
-    /// As a sitting validator, vote to admit one that has staked. It takes over two thirds.
+    /// As a validator in the committee, agree to admit one that has staked. It takes over two thirds.
     Approve {
         #[command(subcommand)]
         subject: Subject,
     },
-    /// As a sitting validator, vote to remove one that is dead or lying. It takes over two thirds.
+    /// As a validator in the committee, agree to remove one that is dead or lying. It takes over two thirds.
     Evict {
         #[command(subcommand)]
         subject: Subject,
@@ -101,7 +101,7 @@ enum Command {
 
 #[derive(Subcommand)]
 enum Subject {
-    /// A validator. This vote replaces your last one about it.
+    /// A validator. This replaces your last decision about it.
     Validator {
         /// Its id, as `tollgate found --key` prints it.
         id: ValidatorId,
@@ -110,7 +110,7 @@ enum Subject {
 
 #[derive(Subcommand)]
 enum Stake {
-    /// As a relay. Run this on the relay's own line.
+    /// As a relay. Run this on the relay's own internet connection.
     Relay {
         #[command(flatten)]
         bond: Bond,
@@ -127,7 +127,7 @@ enum Stake {
         #[arg(long)]
         link_mbps: u64,
     },
-    /// As a validator, which sits once over two thirds of the sitting ones approve it.
+    /// As a validator, which is admitted once over two thirds of the committee approve it.
     Validator {
         #[command(flatten)]
         bond: Bond,
@@ -216,7 +216,7 @@ impl Owner {
     /// `data` is the client's folder, whose book has the notes and channels.
     async fn balance(&self, data: Option<&Path>) -> anyhow::Result<()> {
         let id: AccountId = self.key.id();
-        let account = persist("Reading the account", || self.uplink().account(id)).await?;
+        let account = retry("Reading the account", || self.uplink().account(id)).await?;
         let balance = match data {
             Some(data) => Wallet::saved_balance(data, account.balance)?,
             None => Balance { account: account.balance, ..Balance::default() },
@@ -231,9 +231,11 @@ impl Owner {
             (balance.channels, "prepaid at relays"),
             (balance.returning, "coming back from relays"),
         ];
-        lines.extend(
-            parts.iter().filter(|it| it.0.0 > 0).map(|(it, place)| format!("{it:>10}  {place}")),
-        );
+        for (amount, place) in parts {
+            if amount > Amount::ZERO {
+                lines.push(format!("{amount:>10}  {place}"));
+            }
+        }
         lines.extend(describe_bonds(&account));
         let value = json!({ "account": id, "total": balance.total(), "where": balance, "bonds": account.bonds });
         self.output.show(&value, lines.join("\n"))
@@ -241,8 +243,9 @@ impl Owner {
 
     async fn send(&self, to: Recipient, amount: Amount) -> anyhow::Result<()> {
         let to = to.check(self.uplink(), self.output).await?;
-        let left =
-            order::place(self.uplink(), &self.key, Action::Transfer { to, amount }).await?.balance;
+        let left = account_tx::submit(self.uplink(), &self.key, Action::Transfer { to, amount })
+            .await?
+            .balance;
         let text = format!(
             "Sent {amount} to {}. After any fee, the account has {left} left.",
             to.to_bech32m()
@@ -252,9 +255,10 @@ impl Owner {
 
     async fn gift(&self, config: &Config, amount: Amount, invite: bool) -> anyhow::Result<()> {
         let gift = Gift::new(amount);
-        let link = match invite {
-            true => Invitation { gift: Some(gift), ..self.invitation()? }.to_string(),
-            false => gift.to_string(),
+        let link = if invite {
+            Invitation { gift: Some(gift), ..self.invitation()? }.to_string()
+        } else {
+            gift.to_string()
         };
         // The seed phrase does not cover gifts, so the link is on disk before it is worth anything.
         let record = config.key.with_extension("gifts");
@@ -263,8 +267,12 @@ impl Owner {
             earlier => earlier?,
         };
         files::write(&record, format!("{earlier}{gift} {amount}\n").as_bytes())?;
-        order::place(self.uplink(), &self.key, Action::Transfer { to: gift.account(), amount })
-            .await?;
+        account_tx::submit(
+            self.uplink(),
+            &self.key,
+            Action::Transfer { to: gift.account(), amount },
+        )
+        .await?;
         let text = format!(
             "{link}\n\nWhoever opens this first gets {amount}. A copy is in {}.",
             record.display()
@@ -278,10 +286,14 @@ impl Owner {
 
     async fn redeem(&self, gift: Gift) -> anyhow::Result<()> {
         let amount =
-            persist("Reading the gift", || self.uplink().account(gift.account())).await?.balance;
+            retry("Reading the gift", || self.uplink().account(gift.account())).await?.balance;
         ensure!(amount > Amount::ZERO, WalletError::SpentGift);
-        order::place(self.uplink(), &gift.key(), Action::Transfer { to: self.key.id(), amount })
-            .await?;
+        account_tx::submit(
+            self.uplink(),
+            &gift.key(),
+            Action::Transfer { to: self.key.id(), amount },
+        )
+        .await?;
         self.output.show(&json!({ "amount": amount }), format_args!("Redeemed {amount}."))
     }
 
@@ -290,8 +302,7 @@ impl Owner {
         let action = match role {
             Stake::Relay { bond, claim_mbps } => {
                 let prefix =
-                    persist("Finding this machine's address", || self.uplink().prefix(None))
-                        .await?;
+                    retry("Finding this machine's address", || self.uplink().prefix(None)).await?;
                 let stake = bond.stake.unwrap_or(params.relay_stake);
                 Action::Relay { stake, claim: Rate::mbps(claim_mbps), tag: prefix.tag() }
             }
@@ -302,8 +313,8 @@ impl Owner {
             Stake::Validator { bond, peers, api } => {
                 let endpoint = Endpoint { id: self.key.id(), peers, api };
                 if !self.output.json {
-                    crate::output::aside(format_args!(
-                        "To seat a newcomer, over two thirds of the sitting validators must each run:\n  \
+                    crate::output::error_line(format_args!(
+                        "To admit a newcomer, over two thirds of the committee must each run:\n  \
                          tollgate wallet approve validator {}",
                         endpoint.id
                     ));
@@ -311,15 +322,15 @@ impl Owner {
                 Action::Validator { stake: bond.stake.unwrap_or(params.validator_stake), endpoint }
             }
         };
-        self.show_bonds(&order::place(self.uplink(), &self.key, action).await?)
+        self.show_bonds(&account_tx::submit(self.uplink(), &self.key, action).await?)
     }
 
     async fn collect(&self) -> anyhow::Result<()> {
         let id = self.key.id();
-        let before = persist("Reading the account", || self.uplink().account(id)).await?;
+        let before = retry("Reading the account", || self.uplink().account(id)).await?;
         let has_earned = before.bonds.iter().any(|bond| bond.earned > Amount::ZERO);
         ensure!(has_earned, "this account has no prober's pay to collect");
-        let account = order::place(self.uplink(), &self.key, Action::Collect).await?;
+        let account = account_tx::submit(self.uplink(), &self.key, Action::Collect).await?;
         self.output.show(&account, format_args!("Collected. The account has {}.", account.balance))
     }
 
@@ -329,11 +340,11 @@ impl Owner {
             RoleName::Prober => Role::Prober,
             RoleName::Validator => Role::Validator,
         };
-        self.show_bonds(&order::place(self.uplink(), &self.key, Action::Unbond(role)).await?)
+        self.show_bonds(&account_tx::submit(self.uplink(), &self.key, Action::Unbond(role)).await?)
     }
 
     async fn vote(&self, action: Action, verb: &str, validator: ValidatorId) -> anyhow::Result<()> {
-        order::place(self.uplink(), &self.key, action).await?;
+        account_tx::submit(self.uplink(), &self.key, action).await?;
         let text = format!(
             "Voted to {verb} validator {validator:.12}. Any validator's /v1/validators has the count."
         );
@@ -351,12 +362,14 @@ impl Owner {
 
 async fn restore(config: &Config, is_clients: bool, output: Output) -> anyhow::Result<()> {
     if std::io::stdin().is_terminal() {
-        crate::output::aside("Type the 24 words, then press Enter and Ctrl-D.");
+        crate::output::error_line("Type the 24 words, then press Enter and Ctrl-D.");
     }
     let key = key_of(&std::io::read_to_string(std::io::stdin())?)?;
     match files::read_key(&config.key) {
         Err(error) if error.is_missing() => {
-            config.key.parent().map(files::create_folder).transpose()?;
+            if let Some(folder) = config.key.parent() {
+                files::create_folder(folder)?;
+            }
             files::write_key(&config.key, &key)?;
         }
         Ok(old) if old.public() == key.public() => {}
@@ -409,16 +422,16 @@ fn describe_bonds(account: &AccountState) -> impl Iterator<Item = String> {
 }
 
 /// Repeats a call for a while, unless the ledger itself refuses it.
-async fn persist<T, F>(doing: &'static str, call: impl Fn() -> F) -> Result<T, CallError>
+async fn retry<T, F>(doing: &'static str, call: impl Fn() -> F) -> Result<T, CallError>
 where
     F: Future<Output = Result<T, CallError>>,
 {
-    const PATIENCE: Duration = Duration::from_secs(20);
+    const TIMEOUT: Duration = Duration::from_secs(20);
     let progress = spinner(doing);
     let mut backoff = Backoff::default();
     loop {
         match call().await {
-            Err(CallError::Unanswered(_) | CallError::Forged) if progress.elapsed() < PATIENCE => {
+            Err(CallError::Unanswered(_) | CallError::Forged) if progress.elapsed() < TIMEOUT => {
                 backoff.pause().await;
             }
             outcome => return outcome,

@@ -1,6 +1,6 @@
 //! A payout is money: what a relay's rows say that it was paid reaches its account, once.
 //!
-//! Between two reads of an honest relay's account, with no order of its own run in between, the
+//! Between two reads of an honest relay's account, with no transaction of its own run in between, the
 //! balance must have moved by exactly the rows of the epochs that settled. It may have risen by more
 //! only if somebody was seen to send it money. A balance under the smallest note may be burned, but
 //! only whole.
@@ -11,11 +11,11 @@ use tollgate_protocol::{
     AccountId, AccountState, Amount, Denomination, Epoch, Params, Payout, Role,
 };
 
-use super::Findings;
+use super::Violations;
 use crate::Breach;
 use crate::history::History;
 
-pub(super) fn check(history: &History, params: &Params, findings: &mut Findings) {
+pub(super) fn check(history: &History, params: &Params, violations: &mut Violations) {
     let mut rows = HashMap::<AccountId, Vec<_>>::new();
     let mut known = Epoch(0);
     for (summary, table) in history.paid_epochs() {
@@ -24,15 +24,22 @@ pub(super) fn check(history: &History, params: &Params, findings: &mut Findings)
             rows.entry(row.relay.account()).or_default().push((summary.epoch, row));
         }
     }
-    for (account, rows) in rows.iter().filter(|it| !history.dishonest.contains(&it.0.key())) {
+    for (account, rows) in &rows {
+        if history.dishonest.contains(&account.key()) {
+            continue;
+        }
         let reads = history.accounts.get(account).into_iter().flatten();
         let dated = reads.filter_map(|(&height, state)| Some((unsettled(history, height)?, state)));
         let reads: Vec<_> = dated.filter(|(unsettled, _)| *unsettled <= known).collect();
         for (&(from, before), &(until, after)) in reads.iter().zip(reads.iter().skip(1)) {
             let between = rows.iter().filter(|(epoch, _)| (from..until).contains(epoch));
-            let (due, rounding) = between
-                .map(|(_, row)| net_pay(row, params))
-                .fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+            let mut due = 0;
+            let mut rounding = 0;
+            for (_, row) in between {
+                let (pay, slack) = net_pay(row, params);
+                due += pay;
+                rounding += slack;
+            }
             let got = i128::from(after.balance.0) - i128::from(before.balance.0);
             let is_right =
                 got >= due && (got <= due + rounding || history.credited.contains(account));
@@ -41,7 +48,7 @@ pub(super) fn check(history: &History, params: &Params, findings: &mut Findings)
                 let detail = format_args!(
                     "{account:.12} was due {due} from epoch {from} until {until}, and got {got}"
                 );
-                findings.add(Breach::Unconserved, detail);
+                violations.add(Breach::Unconserved, detail);
             }
         }
     }
@@ -59,7 +66,8 @@ fn net_pay(row: &Payout, params: &Params) -> (i128, i128) {
 /// The first epoch that was not settled at a read in this block. A block that may itself have
 /// settled one does not say which came first.
 fn unsettled(history: &History, height: u64) -> Option<Epoch> {
-    let mut blocks = history.checkpoints.range(..=height).rev().filter_map(|(_, it)| it.first());
+    let mut blocks =
+        history.checkpoints.range(..=height).rev().filter_map(|(_, blocks)| blocks.first());
     let this = blocks.next()?;
     let earlier = blocks.next()?;
     (this.settled == earlier.settled).then(|| this.settled.map_or(Epoch(0), Epoch::next))

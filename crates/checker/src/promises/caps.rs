@@ -9,53 +9,53 @@ use std::collections::{HashMap, VecDeque};
 
 use tollgate_protocol::{ByteCount, Params, Payout, RelayId, Role};
 
-use super::Findings;
+use super::Violations;
 use crate::Breach;
 use crate::history::History;
 
-pub(super) fn check(history: &History, params: &Params, findings: &mut Findings) {
-    let mut relays = HashMap::<RelayId, Standing>::new();
+pub(super) fn check(history: &History, params: &Params, violations: &mut Violations) {
+    let mut relays = HashMap::<RelayId, RelayCaps>::new();
     for (summary, rows) in history.paid_epochs() {
         let epoch = summary.epoch;
         let length_ms = summary.end_ms.ms_since(summary.start_ms);
         for &Payout { relay, capacity_bps, paid_bytes, held_bytes, burned_bytes, .. } in rows {
-            let it = relays.entry(relay).or_default();
+            let caps = relays.entry(relay).or_default();
             let cap =
                 u128::from(capacity_bps.unwrap_or_default().0) * u128::from(length_ms) / 8_000;
-            it.scored_epochs += u64::from(capacity_bps.is_some());
+            caps.scored_epochs += u64::from(capacity_bps.is_some());
             let paid = u128::from(paid_bytes.0);
-            let most = it.at_most.spend(it.scored_epochs, params.cap_epochs, cap, paid);
-            let least = it.at_least.spend(epoch.0, params.cap_epochs, cap, paid);
+            let most = caps.at_most.spend(caps.scored_epochs, params.cap_epochs, cap, paid);
+            let least = caps.at_least.spend(epoch.0, params.cap_epochs, cap, paid);
             let honest = !history.dishonest.contains(&relay.key());
             if paid > most {
                 let detail =
                     format_args!("epoch {epoch}: {relay:.12} was paid {paid} on a cap of {most}");
-                findings.add(Breach::OverCap, detail);
+                violations.add(Breach::OverCap, detail);
             }
             if honest && paid < least && held_bytes.max(burned_bytes) > ByteCount::ZERO {
                 let detail = format_args!(
                     "epoch {epoch}: {relay:.12} had a cap of {least}, was paid {paid}, and is owed more"
                 );
-                findings.add(Breach::Underpayment, detail);
+                violations.add(Breach::Underpayment, detail);
             }
             let leaving = history.unbonded.contains(&(relay.account(), Role::Relay));
-            it.waited_epochs += u64::from(capacity_bps.is_some() || leaving);
-            if honest && burned_bytes > ByteCount::ZERO && it.waited_epochs < params.hold_epochs {
-                let waited = it.waited_epochs;
+            caps.waited_epochs += u64::from(capacity_bps.is_some() || leaving);
+            if honest && burned_bytes > ByteCount::ZERO && caps.waited_epochs < params.hold_epochs {
+                let waited = caps.waited_epochs;
                 let detail = format_args!(
                     "epoch {epoch}: {relay:.12} had {burned_bytes} burned after {waited} epochs"
                 );
-                findings.add(Breach::Underpayment, detail);
+                violations.add(Breach::Underpayment, detail);
             }
             if held_bytes == ByteCount::ZERO {
-                it.waited_epochs = 0;
+                caps.waited_epochs = 0;
             }
         }
     }
 }
 
 #[derive(Default)]
-struct Standing {
+struct RelayCaps {
     scored_epochs: u64,
     /// How long it has had pay held without a break.
     waited_epochs: u64,
@@ -77,7 +77,8 @@ impl Caps {
         let had = self.0.iter().map(|(_, left)| left).sum();
         for (_, left) in &mut self.0 {
             let taken = paid.min(*left);
-            (*left, paid) = (*left - taken, paid - taken);
+            *left -= taken;
+            paid -= taken;
         }
         had
     }

@@ -4,14 +4,14 @@ use std::collections::HashMap;
 
 use tollgate_protocol::{Amount, ByteCount, Epoch, Network, Payout, RelayId, Supply};
 
-use super::Findings;
+use super::Violations;
 use crate::history::History;
 use crate::{Breach, ReadSource};
 
-pub(super) fn check(history: &History, network: &Network, findings: &mut Findings) {
+pub(super) fn check(history: &History, network: &Network, violations: &mut Violations) {
     let genesis = network.genesis();
     let stakes = genesis.validators.iter().map(|_| genesis.params.validator_stake);
-    let allocated = sum(genesis.accounts.iter().map(|it| it.amount).chain(stakes));
+    let allocated = sum(genesis.accounts.iter().map(|allocation| allocation.amount).chain(stakes));
     // What a snapshot holds is not in the network file, so then the first figure stands.
     let mut issued = genesis.snapshot.is_none().then_some(allocated);
     for summary in history.epochs.values().flat_map(|epoch| &epoch.summaries) {
@@ -21,7 +21,7 @@ pub(super) fn check(history: &History, network: &Network, findings: &mut Finding
         let epoch = summary.epoch;
         if total != issued {
             let detail = format_args!("epoch {epoch} accounts for {total} of {issued} issued");
-            findings.add(Breach::Unconserved, detail);
+            violations.add(Breach::Unconserved, detail);
         }
     }
     for (by, said, parts) in &history.supplies {
@@ -31,42 +31,54 @@ pub(super) fn check(history: &History, network: &Network, findings: &mut Finding
         if !right && history.believes(ReadSource::Validator(*by)) {
             let detail =
                 format_args!("{by:.12} accounted for {total}, and said {said} were issued");
-            findings.add(Breach::Unconserved, detail);
+            violations.add(Breach::Unconserved, detail);
         }
     }
     for note in &history.respent {
-        findings.add(Breach::Unconserved, format_args!("note {note:.12} was spent twice"));
+        violations.add(Breach::Unconserved, format_args!("note {note:.12} was spent twice"));
     }
-    check_rows(history, network.params().fee_ppm, findings);
+    check_rows(history, network.params().fee_ppm, violations);
 }
 
-fn check_rows(history: &History, fee_ppm: u64, findings: &mut Findings) {
+fn check_rows(history: &History, fee_ppm: u64, violations: &mut Violations) {
     let mut held = HashMap::<RelayId, ByteCount>::new();
     for (summary, rows) in history.paid_epochs() {
         let epoch = summary.epoch;
         let mut before = std::mem::take(&mut held);
         for row in rows {
-            check_row(epoch, row, before.remove(&row.relay).unwrap_or_default(), fee_ppm, findings);
+            check_row(
+                epoch,
+                row,
+                before.remove(&row.relay).unwrap_or_default(),
+                fee_ppm,
+                violations,
+            );
             if held.insert(row.relay, row.held_bytes).is_some() {
                 let detail = format_args!("epoch {epoch} has two rows for {:.12}", row.relay);
-                findings.add(Breach::DoubleCount, detail);
+                violations.add(Breach::DoubleCount, detail);
             }
         }
-        let owed = sum(held.values().map(|it| it.price()));
+        let owed = sum(held.values().map(|bytes| bytes.price()));
         let kept = summary.supply.held.0;
         if owed != u128::from(kept) {
             let detail =
                 format_args!("epoch {epoch} owes relays {owed}, and keeps {kept} for them");
-            findings.add(Breach::Unconserved, detail);
+            violations.add(Breach::Unconserved, detail);
         }
         for (relay, bytes) in before.into_iter().filter(|(_, bytes)| bytes.0 > 0) {
             let detail = format_args!("epoch {epoch} drops the {bytes} held for {relay:.12}");
-            findings.add(Breach::Unconserved, detail);
+            violations.add(Breach::Unconserved, detail);
         }
     }
 }
 
-fn check_row(epoch: Epoch, row: &Payout, held: ByteCount, fee_ppm: u64, findings: &mut Findings) {
+fn check_row(
+    epoch: Epoch,
+    row: &Payout,
+    held: ByteCount,
+    fee_ppm: u64,
+    violations: &mut Violations,
+) {
     let came = sum([held, row.signed_bytes].map(ByteCount::price));
     let went = [row.probe_bytes, row.paid_bytes, row.burned_bytes, row.held_bytes];
     let price = u128::from(row.paid_bytes.price().0);
@@ -75,7 +87,7 @@ fn check_row(epoch: Epoch, row: &Payout, held: ByteCount, fee_ppm: u64, findings
         || u128::from(row.fee.0) > (price * u128::from(fee_ppm)).div_ceil(1_000_000)
     {
         let detail = format_args!("epoch {epoch}: with {} held, {row:?} does not add up", held.0);
-        findings.add(Breach::Unconserved, detail);
+        violations.add(Breach::Unconserved, detail);
     }
 }
 

@@ -4,51 +4,67 @@
 
 use tollgate_protocol::{Digest, Epoch, Params};
 
-use super::Findings;
-use crate::history::{History, Settlement};
+use super::Violations;
+use crate::history::{EpochHistory, History};
 use crate::{Breach, EpochPart, ReadSource, shown};
 
-pub(super) fn check(history: &History, params: &Params, findings: &mut Findings) {
+pub(super) fn check(history: &History, params: &Params, violations: &mut Violations) {
     for (height, _) in history.checkpoints.iter().filter(|(_, all)| all.len() > 1) {
-        findings.add(Breach::ChangedEpoch, format_args!("two blocks are certified at {height}"));
+        violations.add(Breach::ChangedEpoch, format_args!("two blocks are certified at {height}"));
     }
     for (&epoch, settlement) in &history.epochs {
         if settlement.summaries.len() > 1 {
-            findings.add(Breach::ChangedEpoch, format_args!("epoch {epoch} was certified twice"));
+            violations.add(Breach::ChangedEpoch, format_args!("epoch {epoch} was certified twice"));
         }
-        let lengths = settlement.summaries.iter().map(|it| it.end_ms.ms_since(it.start_ms));
+        let lengths =
+            settlement.summaries.iter().map(|summary| summary.end_ms.ms_since(summary.start_ms));
         if let Some(ms) = lengths.min().filter(|&ms| ms < params.epoch_ms) {
-            findings.add(Breach::ShortEpoch, format_args!("epoch {epoch} lasted {ms} ms"));
+            violations.add(Breach::ShortEpoch, format_args!("epoch {epoch} lasted {ms} ms"));
         }
-        check_link(history, epoch, settlement, findings);
-        check_shown(history, epoch, settlement, findings);
+        check_link(history, epoch, settlement, violations);
+        check_shown(history, epoch, settlement, violations);
     }
-    for (by, path, why) in &history.garbled {
+    for (by, path, why) in &history.malformed {
         if history.believes(ReadSource::Validator(*by)) {
-            findings.add(Breach::ChangedEpoch, format_args!("{by:.12} garbled {path}: {why}"));
+            violations.add(Breach::ChangedEpoch, format_args!("{by:.12} garbled {path}: {why}"));
         }
     }
     if history.paid_epochs().next().is_none() {
-        findings.add(Breach::Unproven, format_args!("no epoch was read"));
+        violations.add(Breach::Unproven, format_args!("no epoch was read"));
     }
 }
 
-fn check_link(history: &History, epoch: Epoch, settlement: &Settlement, findings: &mut Findings) {
+fn check_link(
+    history: &History,
+    epoch: Epoch,
+    settlement: &EpochHistory,
+    violations: &mut Violations,
+) {
     let Some(summary) = settlement.summaries.first() else { return };
-    let before = epoch.previous().and_then(|it| history.epochs.get(&it)?.summaries.first());
-    if before.is_some_and(|it| (it.root(), it.end_ms) != (summary.previous, summary.start_ms)) {
+    let before =
+        epoch.previous().and_then(|earlier| history.epochs.get(&earlier)?.summaries.first());
+    if before.is_some_and(|before| {
+        (before.root(), before.end_ms) != (summary.previous, summary.start_ms)
+    }) {
         let detail = format_args!("epoch {epoch} does not follow from the one before");
-        findings.add(Breach::ChangedEpoch, detail);
+        violations.add(Breach::ChangedEpoch, detail);
     }
-    let whole = |it: &Settlement| it.payouts.is_some() && it.measurements.is_some();
+    let whole = |settlement: &EpochHistory| {
+        settlement.payouts.is_some() && settlement.measurements.is_some()
+    };
     let overtaken = history.epochs.range(epoch.next()..).any(|(_, later)| whole(later));
     if overtaken && !whole(settlement) {
         let detail = format_args!("no validator could give the tables of epoch {epoch}");
-        findings.add(Breach::Unproven, detail);
+        violations.add(Breach::Unproven, detail);
     }
 }
 
-fn check_shown(history: &History, epoch: Epoch, settlement: &Settlement, findings: &mut Findings) {
+fn check_shown(
+    history: &History,
+    epoch: Epoch,
+    settlement: &EpochHistory,
+    violations: &mut Violations,
+) {
     for part in EpochPart::ALL {
         let mut right: Option<Digest> = match part {
             EpochPart::Summary => settlement.summaries.first().map(shown::of_summary),
@@ -59,7 +75,8 @@ fn check_shown(history: &History, epoch: Epoch, settlement: &Settlement, finding
             if history.believes(ReadSource::Validator(by)) && *right.get_or_insert(digest) != digest
             {
                 let path = part.path(epoch);
-                findings.add(Breach::ChangedEpoch, format_args!("{by:.12} showed another {path}"));
+                violations
+                    .add(Breach::ChangedEpoch, format_args!("{by:.12} showed another {path}"));
             }
         }
     }

@@ -21,46 +21,46 @@ use crate::history::History;
 use crate::{Breach, Violation};
 
 pub(crate) fn check(history: &History, network: &Network) -> Vec<Violation> {
-    let mut findings = Findings::default();
-    receipts::check(history, network.params(), &mut findings);
-    payouts::check(history, &mut findings);
-    refunds::check(history, network.params(), &mut findings);
-    finality::check(history, network.params(), &mut findings);
-    scores::check(history, network, &mut findings);
-    caps::check(history, network.params(), &mut findings);
-    partition::check(history, &mut findings);
-    conservation::check(history, network, &mut findings);
-    accounts::check(history, network.params(), &mut findings);
-    stake::check(history, &mut findings);
-    findings.into_violations()
+    let mut violations = Violations::default();
+    receipts::check(history, network.params(), &mut violations);
+    payouts::check(history, &mut violations);
+    refunds::check(history, network.params(), &mut violations);
+    finality::check(history, network.params(), &mut violations);
+    scores::check(history, network, &mut violations);
+    caps::check(history, network.params(), &mut violations);
+    partition::check(history, &mut violations);
+    conservation::check(history, network, &mut violations);
+    accounts::check(history, network.params(), &mut violations);
+    stake::check(history, &mut violations);
+    violations.into_list()
 }
 
 /// One bug can break a promise a million times, so only the first few of a kind are spelled out.
 #[derive(Default)]
-struct Findings {
+struct Violations {
     counts: BTreeMap<Breach, usize>,
-    violations: Vec<Violation>,
+    spelled_out: Vec<Violation>,
 }
 
-impl Findings {
+impl Violations {
     const SPELLED_OUT: usize = 10;
 
     fn add(&mut self, breach: Breach, detail: Arguments) {
         let count = self.counts.entry(breach).or_default();
         *count += 1;
         if *count <= Self::SPELLED_OUT {
-            self.violations.push(Violation { breach, detail: detail.to_string() });
+            self.spelled_out.push(Violation { breach, detail: detail.to_string() });
         }
     }
 
-    fn into_violations(mut self) -> Vec<Violation> {
+    fn into_list(mut self) -> Vec<Violation> {
         for (breach, count) in self.counts {
             if count > Self::SPELLED_OUT {
                 let detail = format!("and {} more", count - Self::SPELLED_OUT);
-                self.violations.push(Violation { breach, detail });
+                self.spelled_out.push(Violation { breach, detail });
             }
         }
-        self.violations.sort_by_key(|violation| violation.breach);
-        self.violations
+        self.spelled_out.sort_by_key(|violation| violation.breach);
+        self.spelled_out
     }
 }

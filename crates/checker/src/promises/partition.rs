@@ -6,7 +6,7 @@
 
 use tollgate_protocol::{ChannelId, Timestamp};
 
-use super::Findings;
+use super::Violations;
 use crate::history::History;
 use crate::{Breach, Span};
 
@@ -15,11 +15,11 @@ const NOTICE_MS: u64 = 15_000;
 /// A client signs for what it has taken within this long, so its last receipt may trail its leaving.
 const LAST_RECEIPT_MS: u64 = 250;
 
-pub(super) fn check(history: &History, findings: &mut Findings) {
+pub(super) fn check(history: &History, violations: &mut Violations) {
     for (at, id, why) in &history.cut_offs {
-        if history.partitions.iter().any(|it| it.contains(*at)) && !excused(history, *id, *at) {
+        if history.partitions.iter().any(|span| span.contains(*at)) && !excused(history, *id, *at) {
             let detail = format_args!("channel {id:.12} had money left at {}, and: {why}", at.0);
-            findings.add(Breach::CutOff, detail);
+            violations.add(Breach::CutOff, detail);
         }
     }
     for &Span { from, until } in &history.partitions {
@@ -28,11 +28,12 @@ pub(super) fn check(history: &History, findings: &mut Findings) {
         let half = end.saturating_sub(start) / 2;
         let busy = |seconds| history.busy_seconds.range(seconds).next().is_some();
         let late = Timestamp((end - half) * 1000);
-        let deserted = history.desertions.iter().any(|it| it.contains(late) && it.contains(until));
+        let is_all_down =
+            history.all_down.iter().any(|span| span.contains(late) && span.contains(until));
         let stopped = busy(start.saturating_sub(half)..start) && !busy(end - half..end);
-        if half >= 5 && stopped && !deserted {
+        if half >= 5 && stopped && !is_all_down {
             let detail = format_args!("nothing was carried in the last {half} s of a partition");
-            findings.add(Breach::CutOff, detail);
+            violations.add(Breach::CutOff, detail);
         }
     }
 }

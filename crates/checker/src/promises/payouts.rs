@@ -9,49 +9,49 @@ use std::collections::HashMap;
 
 use tollgate_protocol::{ByteCount, Epoch, RelayId};
 
-use super::Findings;
-use crate::history::{Channel, History};
+use super::Violations;
+use crate::history::{ChannelHistory, History};
 use crate::{Breach, ReadSource};
 
-pub(super) fn check(history: &History, findings: &mut Findings) {
+pub(super) fn check(history: &History, violations: &mut Violations) {
     let epochs: Vec<_> = history.paid_epochs().collect();
-    let mut relays = HashMap::<RelayId, Account>::new();
-    let mut strays = 0;
+    let mut relays = HashMap::<RelayId, RelayTotals>::new();
+    let mut unopened = 0;
     for channel in history.channels.values() {
         match channel.terms {
             Some(terms) => relays.entry(terms.relay).or_default().add(channel, epochs.len()),
-            None => strays += usize::from(!channel.acks.is_empty()),
+            None => unopened += usize::from(!channel.acks.is_empty()),
         }
     }
-    if strays > 0 {
-        let detail = format_args!("{strays} channels took receipts, and nobody saw them opened");
-        findings.add(Breach::Unproven, detail);
+    if unopened > 0 {
+        let detail = format_args!("{unopened} channels took receipts, and nobody saw them opened");
+        violations.add(Breach::Unproven, detail);
     }
     for (place, (summary, rows)) in epochs.into_iter().enumerate() {
         for row in rows {
-            let account = relays.entry(row.relay).or_default();
-            account.counted += u128::from(row.signed_bytes.0);
-            account.paid += u128::from(row.paid_bytes.0) + u128::from(row.probe_bytes.0);
-            account.netted += u128::from(row.probe_bytes.0) + u128::from(row.returned_bytes.0);
+            let totals = relays.entry(row.relay).or_default();
+            totals.counted += u128::from(row.signed_bytes.0);
+            totals.paid += u128::from(row.paid_bytes.0) + u128::from(row.probe_bytes.0);
+            totals.netted += u128::from(row.probe_bytes.0) + u128::from(row.returned_bytes.0);
         }
-        for (&relay, account) in &mut relays {
-            account.compare(relay, summary.epoch, place, findings);
+        for (&relay, totals) in &mut relays {
+            totals.compare(relay, summary.epoch, place, violations);
         }
     }
-    for (relay, Account { paid, signed, netted, named, .. }) in relays {
+    for (relay, RelayTotals { paid, signed, netted, named, .. }) in relays {
         if netted > named {
             let detail = format_args!("relay {relay:.12} gave back {netted} for {named} of probes");
-            findings.add(Breach::LostReceipt, detail);
+            violations.add(Breach::LostReceipt, detail);
         }
         if paid > signed {
             let detail = format_args!("relay {relay:.12} was paid for {paid} of {signed} signed");
-            findings.add(Breach::Overpayment, detail);
+            violations.add(Breach::Overpayment, detail);
         }
     }
 }
 
 #[derive(Default)]
-struct Account {
+struct RelayTotals {
     signed: u128,
     /// For each epoch, the least and the most that can have been counted by its end.
     bounds: Vec<(u128, u128)>,
@@ -63,8 +63,8 @@ struct Account {
     reported: bool,
 }
 
-impl Account {
-    fn add(&mut self, channel: &Channel, epochs: usize) {
+impl RelayTotals {
+    fn add(&mut self, channel: &ChannelHistory, epochs: usize) {
         let new = |total: ByteCount| u128::from(total.saturating_sub(channel.preloaded).0);
         self.signed += new(channel.signed);
         self.named += if channel.named { new(channel.signed) } else { 0 };
@@ -80,7 +80,7 @@ impl Account {
         }
     }
 
-    fn compare(&mut self, relay: RelayId, epoch: Epoch, place: usize, findings: &mut Findings) {
+    fn compare(&mut self, relay: RelayId, epoch: Epoch, place: usize, violations: &mut Violations) {
         let (least, most) = self.bounds.get(place).copied().unwrap_or_default();
         let (breach, bound, what) = match self.counted {
             // Every later epoch would repeat the same difference.
@@ -94,6 +94,6 @@ impl Account {
         let detail = format_args!(
             "through epoch {epoch}, relay {relay:.12}'s rows count {counted} bytes; {bound} {what}"
         );
-        findings.add(breach, detail);
+        violations.add(breach, detail);
     }
 }

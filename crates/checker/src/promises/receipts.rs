@@ -7,8 +7,8 @@
 
 use tollgate_protocol::{ByteCount, ChannelId, Params, Timestamp};
 
-use super::Findings;
-use crate::history::{Channel, History, Read};
+use super::Violations;
+use crate::history::{ChannelHistory, History, Read};
 use crate::{Breach, ReadSource};
 
 /// How far hosts' clocks may differ.
@@ -16,22 +16,22 @@ const SKEW_MS: u64 = 250;
 /// A quorum certifies without the slowest validator, whose own word may trail it by this much.
 const LAG_MS: u64 = 5_000;
 
-pub(super) fn check(history: &History, params: &Params, findings: &mut Findings) {
+pub(super) fn check(history: &History, params: &Params, violations: &mut Violations) {
     for id in &history.reopened {
-        findings.add(Breach::Overdraft, format_args!("the terms of channel {id:.12} changed"));
+        violations.add(Breach::Overdraft, format_args!("the terms of channel {id:.12} changed"));
     }
     for (&id, channel) in &history.channels {
-        let reads: Vec<_> = channel.reads.iter().filter(|it| history.believes(it.by)).collect();
+        let reads: Vec<_> = channel.reads.iter().filter(|read| history.believes(read.by)).collect();
         let floors = floors(channel, &reads);
         if let Some(highest) = floors.iter().map(|floor| floor.total).max() {
-            check_ceilings(id, channel, highest, findings);
+            check_ceilings(id, channel, highest, violations);
         }
         // The earliest that a channel can be forgotten is this long after it last took a receipt.
         let kept_epochs = params.closed_epochs.min(params.claim_epochs);
         let kept_until = channel.acks.iter().map(|ack| ack.epoch.plus(kept_epochs)).min();
         for read in reads {
             if read.saved.is_some() || kept_until.is_some_and(|until| read.epoch < until) {
-                check_read(id, read, history.began(read), &floors, findings);
+                check_read(id, read, history.began(read), &floors, violations);
             }
         }
     }
@@ -44,25 +44,36 @@ struct Floor {
     by: ReadSource,
 }
 
-fn floors(channel: &Channel, reads: &[&Read]) -> Vec<Floor> {
+fn floors(channel: &ChannelHistory, reads: &[&Read]) -> Vec<Floor> {
     let acks = channel.acks.iter();
-    let acks =
-        acks.map(|it| Floor { total: it.total, heard: it.heard, by: ReadSource::Log(it.height) });
+    let acks = acks.map(|ack| Floor {
+        total: ack.total,
+        heard: ack.heard,
+        by: ReadSource::Log(ack.height),
+    });
     let reads = reads.iter();
-    let reads = reads.filter_map(|it| Some(Floor { total: it.saved?, heard: it.heard, by: it.by }));
+    let reads =
+        reads.filter_map(|read| Some(Floor { total: read.saved?, heard: read.heard, by: read.by }));
     acks.chain(reads).collect()
 }
 
-fn check_ceilings(id: ChannelId, channel: &Channel, saved: ByteCount, findings: &mut Findings) {
+fn check_ceilings(
+    id: ChannelId,
+    channel: &ChannelHistory,
+    saved: ByteCount,
+    violations: &mut Violations,
+) {
     let saved = saved.0;
     let signed = channel.signed.0;
     if saved > signed {
         let detail = format_args!("channel {id:.12} has {saved} saved, and only {signed} signed");
-        findings.add(Breach::Overpayment, detail);
+        violations.add(Breach::Overpayment, detail);
     }
-    if let Some(deposit) = channel.terms.map(|it| it.deposit.0).filter(|&it| saved > it) {
+    if let Some(deposit) = channel.terms.map(|terms| terms.deposit.0)
+        && saved > deposit
+    {
         let detail = format_args!("channel {id:.12} has {saved} saved, on a deposit of {deposit}");
-        findings.add(Breach::Overdraft, detail);
+        violations.add(Breach::Overdraft, detail);
     }
 }
 
@@ -71,7 +82,7 @@ fn check_read(
     read: &Read,
     began: Timestamp,
     floors: &[Floor],
-    findings: &mut Findings,
+    violations: &mut Violations,
 ) {
     let precedes = |floor: &&Floor| {
         let waited = began.ms_since(floor.heard);
@@ -95,6 +106,6 @@ fn check_read(
             read.by,
             read.saved.map(|saved| saved.0),
         );
-        findings.add(Breach::LostReceipt, detail);
+        violations.add(Breach::LostReceipt, detail);
     }
 }

@@ -6,31 +6,38 @@ use std::collections::{BTreeSet, HashMap};
 
 use tollgate_protocol::{Epoch, Measurement, Network, Params, Payout, Rate};
 
-use super::Findings;
+use super::Violations;
 use crate::Breach;
-use crate::history::{History, Settlement};
+use crate::history::{EpochHistory, History};
 
-pub(super) fn check(history: &History, network: &Network, findings: &mut Findings) {
+pub(super) fn check(history: &History, network: &Network, violations: &mut Violations) {
     let mut scores = HashMap::new();
     let mut found = HashMap::new();
     for (&epoch, settlement) in &history.epochs {
         for row in settlement.measurements.iter().flatten() {
-            check_majority(epoch, row, settlement, network.params(), findings);
-            check_pulls(epoch, row, found.entry(row.relay).or_default(), network, findings);
+            check_majority(epoch, row, settlement, network.params(), violations);
+            check_pulls(epoch, row, found.entry(row.relay).or_default(), network, violations);
             scores.insert((epoch, row.relay), row.capacity_bps);
         }
     }
-    let newest = history.epochs.iter().rfind(|(_, it)| !it.summaries.is_empty()).map(|it| *it.0);
+    let newest = history
+        .epochs
+        .iter()
+        .rfind(|(_, heard)| !heard.summaries.is_empty())
+        .map(|(&epoch, _)| epoch);
     for (summary, rows) in history.paid_epochs() {
         let epoch = summary.epoch;
         // The ledger runs on while the record is checked, so its newest epoch may be half read.
         let half_read = history.epochs[&epoch].measurements.is_none() && Some(epoch) == newest;
         for &Payout { relay, capacity_bps, measured_epoch, .. } in rows {
-            let live = |it: &Epoch| *it == epoch;
-            let measured = measured_epoch.filter(live).and_then(|it| *scores.get(&(it, relay))?);
+            let measured = if measured_epoch == Some(epoch) {
+                scores.get(&(epoch, relay)).copied().flatten()
+            } else {
+                None
+            };
             if capacity_bps > measured && !half_read {
                 let detail = format_args!("epoch {epoch}: no committee gave {relay:.12} its score");
-                findings.add(Breach::ScoreWithoutMajority, detail);
+                violations.add(Breach::ScoreWithoutMajority, detail);
             }
         }
     }
@@ -39,17 +46,19 @@ pub(super) fn check(history: &History, network: &Network, findings: &mut Finding
 fn check_majority(
     epoch: Epoch,
     row: &Measurement,
-    record: &Settlement,
+    record: &EpochHistory,
     params: &Params,
-    findings: &mut Findings,
+    violations: &mut Violations,
 ) {
     let Some(score) = row.capacity_bps else { return };
     let committee: BTreeSet<_> = row.committee.iter().collect();
     let signed =
         |prober| record.reported.get(&(row.relay, prober)).is_some_and(|&bps| bps >= score);
     let agree: BTreeSet<_> = (row.reports.iter())
-        .filter(|vote| vote.bps >= score && committee.contains(&vote.prober) && signed(vote.prober))
-        .map(|vote| vote.prober)
+        .filter(|report| {
+            report.bps >= score && committee.contains(&report.prober) && signed(report.prober)
+        })
+        .map(|report| report.prober)
         .collect();
     // A small network has small committees, but never one that is a minority of a whole one.
     let is_whole = 2 * committee.len() > params.committee_size as usize;
@@ -60,7 +69,7 @@ fn check_majority(
         let detail = format_args!(
             "epoch {epoch}: {agree} of {probers} probers signed for {relay:.12}'s score of {score}"
         );
-        findings.add(Breach::ScoreWithoutMajority, detail);
+        violations.add(Breach::ScoreWithoutMajority, detail);
     }
 }
 
@@ -70,10 +79,10 @@ fn check_pulls(
     row: &Measurement,
     pulls: &mut Vec<Rate>,
     network: &Network,
-    findings: &mut Findings,
+    violations: &mut Violations,
 ) {
     const KEPT: usize = 5;
-    for pull in row.reports.iter().filter_map(|vote| vote.pull_bps) {
+    for pull in row.reports.iter().filter_map(|report| report.pull_bps) {
         pulls.insert(0, pull);
     }
     pulls.truncate(KEPT);
@@ -87,6 +96,6 @@ fn check_pulls(
         let detail = format_args!(
             "epoch {epoch}: {relay:.12} scored {score}, with {claim} claimed and pulls of {pulls:?}"
         );
-        findings.add(Breach::UnconfirmedScore, detail);
+        violations.add(Breach::UnconfirmedScore, detail);
     }
 }

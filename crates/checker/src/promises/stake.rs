@@ -3,11 +3,11 @@
 
 use tollgate_protocol::Bond;
 
-use super::Findings;
+use super::Violations;
 use crate::Breach;
 use crate::history::History;
 
-pub(super) fn check(history: &History, findings: &mut Findings) {
+pub(super) fn check(history: &History, violations: &mut Violations) {
     for (&account, heights) in &history.accounts {
         if history.dishonest.contains(&account.key()) {
             continue;
@@ -22,7 +22,7 @@ pub(super) fn check(history: &History, findings: &mut Findings) {
                     let detail = format_args!(
                         "{account:.12} had {was} at stake as {role:?}, and {now} at height {height}"
                     );
-                    findings.add(Breach::LostStake, detail);
+                    violations.add(Breach::LostStake, detail);
                 }
             }
         }

@@ -13,8 +13,8 @@ use tollgate_protocol::{Allocation, Amount, Endpoint, Params, SecretKey};
 use tollgate_relay::ExitConfig;
 
 use super::Arguments;
-use super::fleet::Node;
 use super::ports::Ports;
+use super::processes::Node;
 use crate::found::Plan;
 
 const CLIENT_CREDIT: Amount = Amount(100_000_000_000);
@@ -52,10 +52,18 @@ impl Layout {
                 restart_from: None,
             },
         };
-        (0..wanted.validators).try_for_each(|_| layout.validator(ports))?;
-        (0..wanted.relays).try_for_each(|_| layout.relay(wanted, &params, ports))?;
-        (0..wanted.probers).try_for_each(|_| layout.prober(wanted, &params, ports))?;
-        (0..wanted.clients).try_for_each(|_| layout.client(ports))?;
+        for _ in 0..wanted.validators {
+            layout.validator(ports)?;
+        }
+        for _ in 0..wanted.relays {
+            layout.relay(wanted, &params, ports)?;
+        }
+        for _ in 0..wanted.probers {
+            layout.prober(wanted, &params, ports)?;
+        }
+        for _ in 0..wanted.clients {
+            layout.client(ports)?;
+        }
         tollgate_config::save(&folder.join("plan.toml"), &layout.plan)?;
         Ok(layout)
     }
@@ -152,7 +160,8 @@ impl Layout {
             ..Default::default()
         };
         let node = self.add("client", &config, &config.key, api, CLIENT_CREDIT)?;
-        (node.socks, node.http) = (config.socks, config.http);
+        node.socks = config.socks;
+        node.http = config.http;
         Ok(())
     }
 

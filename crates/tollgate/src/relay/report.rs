@@ -76,8 +76,10 @@ pub async fn statement(config: &Config, csv: bool, output: Output) -> anyhow::Re
 
 pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> anyhow::Result<()> {
     let epochs: Vec<EpochRecord> = ask(config, "/v1/epochs").await?;
-    let wanted = epochs.iter().rev().filter(|it| epoch.is_none_or(|epoch| it.epoch.0 == epoch));
-    let mut measured = wanted.filter_map(|it| Some((it.epoch, it.measurement.as_ref()?)));
+    let wanted =
+        epochs.iter().rev().filter(|record| epoch.is_none_or(|epoch| record.epoch.0 == epoch));
+    let mut measured =
+        wanted.filter_map(|record| Some((record.epoch, record.measurement.as_ref()?)));
     let (epoch, measurement) = measured.next().context(
         "the relay has no such measurement: it keeps the last 24, and gets its first when a whole \
          epoch has passed since it registered",
@@ -91,16 +93,16 @@ pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> any
     );
     writeln!(text, "{}", measurement.pull_summary())?;
     for prober in &measurement.committee {
-        match measurement.reports.iter().find(|vote| vote.prober == *prober) {
+        match measurement.reports.iter().find(|report| report.prober == *prober) {
             None => write!(text, "\n  prober {prober:.8} {:>12}  no report", "")?,
-            Some(vote) => {
+            Some(report) => {
                 write!(
                     text,
                     "\n  prober {prober:.8} {:>12}  {}",
-                    vote.bps,
-                    vote.status.explanation()
+                    report.bps,
+                    report.status.explanation()
                 )?;
-                if let Some(pull) = vote.pull_bps {
+                if let Some(pull) = report.pull_bps {
                     write!(text, "; {pull} in its long download")?;
                 }
             }

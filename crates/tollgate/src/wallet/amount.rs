@@ -7,10 +7,13 @@ pub fn parse(text: &str) -> Result<Amount, &'static str> {
     const EXPECTED: &str = "expected a number and a unit, such as 500MB or 2.5GB";
     let (number, unit) = text.split_at(text.find(char::is_alphabetic).ok_or(EXPECTED)?);
     let units = ["b", "kb", "mb", "gb", "tb"];
-    let places = 3 * units.iter().position(|it| it.eq_ignore_ascii_case(unit)).ok_or(EXPECTED)?;
+    let places =
+        3 * units.iter().position(|known| known.eq_ignore_ascii_case(unit)).ok_or(EXPECTED)?;
     let (whole, fraction) = number.trim().split_once('.').unwrap_or((number.trim(), ""));
     let digits = format!("{whole}{fraction:0<places$}");
-    if whole.is_empty() || fraction.len() > places || !digits.bytes().all(|it| it.is_ascii_digit())
+    if whole.is_empty()
+        || fraction.len() > places
+        || !digits.bytes().all(|digit| digit.is_ascii_digit())
     {
         return Err(EXPECTED);
     }

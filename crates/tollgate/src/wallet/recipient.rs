@@ -6,8 +6,8 @@ use anyhow::ensure;
 use tollgate_protocol::{AccountId, AccountState, BadAccount};
 use tollgate_uplink::Uplink;
 
-use super::persist;
-use crate::output::{Output, aside};
+use super::retry;
+use crate::output::{Output, error_line};
 
 /// An account as it was typed.
 #[derive(Clone, Copy)]
@@ -26,15 +26,15 @@ impl Recipient {
     pub async fn check(self, uplink: &Uplink, output: Output) -> anyhow::Result<AccountId> {
         let Self { account, is_hex } = self;
         let read = || uplink.account(account);
-        if !is_hex || persist("Reading the account", read).await? != AccountState::default() {
+        if !is_hex || retry("Reading the account", read).await? != AccountState::default() {
             return Ok(account);
         }
-        aside(format_args!(
+        error_line(format_args!(
             "warning: the ledger has no record of account {account}. Hexadecimal has no checksum, \
              and credit sent to a mistyped account is lost. The `tollgate1…` form is safe."
         ));
         if !output.json && std::io::stdin().is_terminal() && std::io::stdout().is_terminal() {
-            aside("Type `yes` to send it anyway.");
+            error_line("Type `yes` to send it anyway.");
             let mut answer = String::new();
             std::io::stdin().read_line(&mut answer)?;
             ensure!(answer.trim() == "yes", "nothing was sent");

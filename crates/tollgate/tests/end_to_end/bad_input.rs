@@ -54,10 +54,10 @@ fn garbage_and_a_port_in_use_are_refused_and_users_carry_on() {
     client.read("/v1/channels");
     let validator = net.all("validator").remove(1).api;
     let rpc = |length: usize| format!("POST /v1/rpc HTTP/1.0\r\nContent-Length: {length}\r\n\r\n");
-    let doors = [&validator[7..], client.socks.as_ref().unwrap(), client.http.as_ref().unwrap()];
-    for door in doors {
+    let ports = [&validator[7..], client.socks.as_ref().unwrap(), client.http.as_ref().unwrap()];
+    for port in ports {
         for opening in [String::new(), "\x05\x7f".into(), rpc(64), rpc(1 << 40)] {
-            let mut stream = TcpStream::connect(door).unwrap();
+            let mut stream = TcpStream::connect(port).unwrap();
             stream.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
             // Being hung up on halfway is a fine answer.
             let _ = stream.write_all(&[opening.as_bytes(), &[0xfe; 100_000]].concat());

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use tempfile::TempDir;
 
-/// Short, to keep the tests short, and still room for nine probers' turns.
+/// Short, to keep the tests short, and still room for nine probers' probes.
 pub const EPOCH_S: u64 = 15;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -51,12 +51,12 @@ pub struct Devnet {
     nodes: Vec<Node>,
     /// The devnet itself, then each node that was started again.
     children: Vec<Child>,
-    _turn: Turn,
+    _permit: Permit,
 }
 
 impl Devnet {
     pub fn start(flags: &[&str]) -> Self {
-        let turn = Turn::take();
+        let permit = Permit::take();
         let folder = tempfile::tempdir().unwrap();
         let devnet = Command::new(env!("CARGO_BIN_EXE_tollgate"))
             .args(["devnet", "--epoch", &format!("{EPOCH_S}s"), "--dir"])
@@ -65,7 +65,7 @@ impl Devnet {
             .stdout(Stdio::null())
             .spawn();
         let mut net =
-            Self { folder, nodes: Vec::new(), children: vec![devnet.unwrap()], _turn: turn };
+            Self { folder, nodes: Vec::new(), children: vec![devnet.unwrap()], _permit: permit };
         let path = net.path("devnet.json");
         let listing = wait("devnet.json", || {
             assert_eq!(net.children[0].try_wait().unwrap(), None, "the devnet stopped");
@@ -94,7 +94,7 @@ impl Devnet {
     }
 
     pub fn signal(&self, node: &Node, signal: Signal) {
-        let node = self.nodes.iter().find(|it| it.name == node.name).unwrap();
+        let node = self.nodes.iter().find(|other| other.name == node.name).unwrap();
         kill_process(Pid::from_raw(node.pid).unwrap(), signal).unwrap();
     }
 
@@ -113,7 +113,7 @@ impl Devnet {
 
     /// Takes a node that has stopped for good off the list.
     pub fn forget(&mut self, node: &Node) {
-        self.nodes.retain(|it| it.name != node.name);
+        self.nodes.retain(|other| other.name != node.name);
     }
 
     pub fn restart(&mut self, node: &Node) {
@@ -122,7 +122,7 @@ impl Devnet {
         let child = command.args(&node.command[1..]).stdout(Stdio::null()).stderr(log).spawn();
         self.children.push(child.unwrap());
         let pid = self.children.last().unwrap().id().cast_signed();
-        self.nodes.iter_mut().find(|it| it.name == node.name).unwrap().pid = pid;
+        self.nodes.iter_mut().find(|other| other.name == node.name).unwrap().pid = pid;
     }
 
     /// Waits until every validator has settled so many more epochs, and returns the last.
@@ -159,11 +159,11 @@ impl Drop for Devnet {
 }
 
 /// Leave to run a network. Each has twenty processes, and starved ones would measure the machine.
-struct Turn;
+struct Permit;
 
 static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
-impl Turn {
+impl Permit {
     fn take() -> Self {
         let most = std::thread::available_parallelism().unwrap().get().max(2);
         let running = RUNNING.0.lock().unwrap_or_else(PoisonError::into_inner);
@@ -172,7 +172,7 @@ impl Turn {
     }
 }
 
-impl Drop for Turn {
+impl Drop for Permit {
     fn drop(&mut self) {
         *RUNNING.0.lock().unwrap_or_else(PoisonError::into_inner) -= 1;
         RUNNING.1.notify_one();

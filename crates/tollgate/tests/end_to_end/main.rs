@@ -8,11 +8,11 @@ mod promises;
 
 mod bad_input;
 mod behind_nat;
-mod crowds;
+mod committee_change;
+mod connection_flood;
 mod faults;
 mod guides;
 mod main_job;
 mod pages;
 mod restart;
-mod succession;
 mod user;

@@ -21,7 +21,8 @@ fn every_byte_through_either_proxy_is_signed_for_once_and_paid() {
     let signed = total(&channels, "signed_bytes");
     assert!((moved..moved + 4 * Origin::HEADER_BYTES).contains(&signed), "{signed} for {moved}");
     for relay in net.all("relay") {
-        let due = total(channels.iter().filter(|it| it["relay"] == relay.id), "signed_bytes");
+        let due =
+            total(channels.iter().filter(|channel| channel["relay"] == relay.id), "signed_bytes");
         let own = || rows.iter().filter(|row| row["relay"] == relay.id);
         assert_eq!(total(own(), "paid_bytes"), due, "{} earns from users alone", relay.name);
         assert!(total(own(), "amount") * 100 >= due * 98, "the fee is 2%");
@@ -38,7 +39,10 @@ fn a_download_longer_than_a_channel_crosses_to_its_successors() {
     let rows = promises::hold_through(&net, net.settle(2));
 
     let channels = net.channels();
-    assert!(channels.iter().filter(|it| it["signed_bytes"] != 0).count() > 1, "{channels:?}");
+    assert!(
+        channels.iter().filter(|channel| channel["signed_bytes"] != 0).count() > 1,
+        "{channels:?}"
+    );
     assert!((moved..moved + Origin::HEADER_BYTES).contains(&earned(&rows)));
 }
 

@@ -74,7 +74,8 @@ fn every_page_agrees_with_the_ledger() {
 
     for relay in net.all("relay") {
         let page = wait("the relay to show its payout", || {
-            Some(Figures::of(&relay, "/")).filter(|it| it.0.contains_key(&format!("amount:{last}")))
+            Some(Figures::of(&relay, "/"))
+                .filter(|page| page.0.contains_key(&format!("amount:{last}")))
         });
         let own = |row: &&Value| row["relay"] == relay.id;
         assert_eq!(page.one("earned"), total(rows.iter().filter(own), "amount"));

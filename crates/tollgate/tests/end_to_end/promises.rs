@@ -62,9 +62,11 @@ fn the_same_everywhere(validators: &[Node], path: &str) -> Value {
 
 fn a_majority_measured(probe: &Value, score: u64) -> bool {
     let committee = list(probe["committee"].clone());
-    let votes = list(probe["reports"].clone());
+    let reports = list(probe["reports"].clone());
     let reached = |prober: &&Value| {
-        votes.iter().any(|vote| vote["seat"] == **prober && vote["bps"].as_u64() >= Some(score))
+        reports
+            .iter()
+            .any(|report| report["seat"] == **prober && report["bps"].as_u64() >= Some(score))
     };
     2 * committee.iter().filter(reached).count() > committee.len()
 }

@@ -23,7 +23,7 @@ fn a_newcomer_joins_browses_gives_loses_the_device_and_restores_from_the_phrase(
     let net = Devnet::start(&["--probers", "0"]);
     let origin = Origin::start();
     let friend = friend(&net);
-    let [phone, thief, laptop] = ["phone", "thief", "laptop"].map(|it| home(&net, it));
+    let [phone, thief, laptop] = ["phone", "thief", "laptop"].map(|name| home(&net, name));
     let link = &text(&wallet(&friend, &["gift", "2GB", "--invite"])["link"]);
 
     let user = User::start(&net, &phone, &["--invite", link]);
@@ -144,11 +144,11 @@ impl Drop for User {
 /// The devnet's own client, once it has saved some relays.
 fn friend(net: &Devnet) -> Home {
     let command = net.client().command;
-    let home = command[command.iter().position(|it| it == "--config").unwrap()..]
+    let home = command[command.iter().position(|word| word == "--config").unwrap()..]
         .first_chunk::<2>()
         .unwrap();
     wait("relays to be known", || {
-        program(&["wallet", "invite"], home).output().ok().filter(|it| it.status.success())
+        program(&["wallet", "invite"], home).output().ok().filter(|output| output.status.success())
     });
     home.clone()
 }

@@ -1,4 +1,4 @@
-//! Strangers fill both of a validator's ports with connections.
+//! Unauthenticated peers fill both of a validator's ports with connections.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -12,7 +12,7 @@ use crate::devnet::{Devnet, wait};
 
 const FILES: usize = 3_500;
 
-async fn crowd(port: SocketAddr, calls: usize) -> Vec<TcpStream> {
+async fn flood(port: SocketAddr, calls: usize) -> Vec<TcpStream> {
     let mut held = Vec::new();
     for call in 0..calls {
         let socket = TcpSocket::new_v4().unwrap();
@@ -37,7 +37,7 @@ async fn a_validator_with_both_ports_full_still_has_files_for_its_disk() {
 
     let files = format!("/proc/{}/fd", net.all("validator")[0].pid);
     let open = || fs::read_dir(&files).unwrap().count();
-    let held = (crowd(config.api, FILES).await, crowd(config.peers, 1_000).await);
+    let held = (flood(config.api, FILES).await, flood(config.peers, 1_000).await);
     let mut seen = 0;
     let most = wait("it to take all that it will", || {
         let before = std::mem::replace(&mut seen, open());

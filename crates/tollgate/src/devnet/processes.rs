@@ -51,13 +51,13 @@ impl Node {
 
 /// The nodes that have been started. Dropping it kills them.
 #[derive(Default)]
-pub struct Fleet {
+pub struct Processes {
     nodes: Vec<Node>,
     /// `None` once it has been reported dead.
     children: Vec<Option<Child>>,
 }
 
-impl Fleet {
+impl Processes {
     const TIME_TO_STOP: Duration = Duration::from_secs(4);
 
     pub fn start(&mut self, node: Node) -> anyhow::Result<()> {

@@ -6,7 +6,7 @@ use std::fmt::Write;
 use tollgate_protocol::{ByteCount, Epoch, Payout};
 use tollgate_uplink::{Backoff, Uplink};
 
-use super::fleet::Node;
+use super::processes::Node;
 use crate::output::Output;
 
 /// Prints each epoch as it settles, having verified it like any other reader.

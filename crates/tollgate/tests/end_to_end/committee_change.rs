@@ -64,13 +64,13 @@ fn a_relay_goes_on_claiming_when_the_only_validator_in_its_file_has_left() {
     net.stop(&relay, Signal::TERM);
     net.restart(&relay);
 
-    let sits = |node: &Node| {
+    let is_active = |node: &Node| {
         let committee = list(newcomer.read("/v1/status")["committee"].take());
         committee.contains(&Value::from(node.id.as_str()))
     };
-    wait("the newcomer to sit", || sits(&newcomer).then_some(()));
+    wait("the newcomer to be active", || is_active(&newcomer).then_some(()));
     wallet(&leaver_key, &["unstake", "validator"]);
-    wait("the founder to leave", || (!sits(&leaver)).then_some(()));
+    wait("the founder to leave", || (!is_active(&leaver)).then_some(()));
     net.stop(&leaver, Signal::KILL);
     net.stop(&relay, Signal::KILL);
     fs::remove_dir_all(&relay.data).unwrap();
@@ -88,7 +88,7 @@ fn a_relay_goes_on_claiming_when_the_only_validator_in_its_file_has_left() {
     wait("the newcomer to save it", || {
         let path = |channel: &Value| format!("/v1/channels/{}", channel["id"].as_str().unwrap());
         let states: Vec<_> =
-            net.channels().iter().filter_map(|it| newcomer.get(&path(it))).collect();
+            net.channels().iter().filter_map(|channel| newcomer.get(&path(channel))).collect();
         (total(&states, "saved_bytes") >= moved).then_some(())
     });
 }

@@ -1,21 +1,21 @@
-//! Putting an order through the log exactly once, beside a client that uses the same account.
+//! Putting an account transaction through the log exactly once, beside a client that uses the same account.
 
 use anyhow::bail;
 use tollgate_protocol::{AccountState, Action, Refusal, SecretKey, TxResult};
 use tollgate_uplink::{CallError, Uplink};
 
-use super::persist;
+use super::retry;
 
-/// Sends one signed order as often as it takes, and signs another only when that one can never run.
-pub(super) async fn place(
+/// Sends one signed transaction as often as it takes, and signs another only when that one can never run.
+pub(super) async fn submit(
     uplink: &Uplink,
     key: &SecretKey,
     action: Action,
 ) -> anyhow::Result<AccountState> {
     let answer = loop {
-        let order = persist("Preparing", || uplink.sign_order(key, action.clone())).await?;
-        match persist("Waiting for the ledger", || uplink.submit(order.clone())).await {
-            // A running client has used that nonce, so this order never ran, and now never can.
+        let transaction = retry("Preparing", || uplink.sign_order(key, action.clone())).await?;
+        match retry("Waiting for the ledger", || uplink.submit(transaction.clone())).await {
+            // A running client has used that nonce, so this transaction never ran, and now never can.
             Err(CallError::Refused(Refusal::WrongNonce { expected: 1.. })) => {}
             answer => break answer,
         }
@@ -51,12 +51,12 @@ mod tests {
     const FRIEND: AccountId = AccountId([1; 32]);
     const ELSEWHERE: AccountId = AccountId([2; 32]);
 
-    /// A ledger in which a client's orders come just before the owner's first and third. The answer
+    /// A ledger in which a client's transactions come just before the owner's first and third. The answer
     /// to the second is lost.
     struct Contested {
         authority: Authority,
         key: SecretKey,
-        /// With its height, and how many orders the owner has sent.
+        /// With its height, and how many transactions the owner has sent.
         ledger: Mutex<(Ledger, u64, u64)>,
     }
 
@@ -65,14 +65,15 @@ mod tests {
         async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
             let Ok(Request::Submit(own)) = rpc::decode_request(&request) else { panic!() };
             let network = self.authority.network();
-            let (ledger, height, orders) = &mut *self.ledger.lock().unwrap();
-            let is_order = matches!(own, Transaction::Account(_));
-            (*height, *orders) = (*height + 1, *orders + u64::from(is_order));
-            let rival = (is_order && *orders != 2).then(|| {
+            let (ledger, height, sent) = &mut *self.ledger.lock().unwrap();
+            let is_account_tx = matches!(own, Transaction::Account(_));
+            *height += 1;
+            *sent += u64::from(is_account_tx);
+            let rival = (is_account_tx && *sent != 2).then(|| {
                 let action = Action::Transfer { to: ELSEWHERE, amount: Amount(1 << 20) };
                 let nonce = ledger.account(self.key.id()).next_nonce;
-                let order = AccountTx { nonce, valid_through: Default::default(), action };
-                Transaction::Account(Signed::new(network.id(), &self.key, order))
+                let transaction = AccountTx { nonce, valid_through: Default::default(), action };
+                Transaction::Account(Signed::new(network.id(), &self.key, transaction))
             });
             let checked = Transaction::check_all(network, rival.into_iter().chain([own]).collect());
             let mut executed = ledger.execute(&Block {
@@ -83,7 +84,7 @@ mod tests {
                 backlog: false,
                 transactions: &checked,
             });
-            if is_order && *orders == 2 {
+            if is_account_tx && *sent == 2 {
                 return Err(RpcError::Unreachable);
             }
             let proof = self.authority.prove(executed.outcomes.pop().unwrap(), executed.checkpoint);
@@ -92,7 +93,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn an_order_whose_nonce_a_client_took_is_signed_again_and_runs_once() {
+    async fn a_transaction_whose_nonce_a_client_took_is_signed_again_and_runs_once() {
         let key = SecretKey::generate();
         let amount = Amount(5 << 20);
         let funds = vec![Allocation { account: key.id(), amount: Amount(1 << 30) }];
@@ -101,8 +102,8 @@ mod tests {
         let ledger = Mutex::new((Ledger::new(&network), 0, 0));
         let route = Arc::new(Contested { authority, key: key.clone(), ledger });
         let uplink = Uplink::new(network, vec![route.clone()]);
-        place(&uplink, &key, Action::Transfer { to: FRIEND, amount }).await.unwrap();
-        let (ledger, _, orders) = &*route.ledger.lock().unwrap();
-        assert_eq!((ledger.account(FRIEND).balance, *orders), (amount, 3));
+        submit(&uplink, &key, Action::Transfer { to: FRIEND, amount }).await.unwrap();
+        let (ledger, _, sent) = &*route.ledger.lock().unwrap();
+        assert_eq!((ledger.account(FRIEND).balance, *sent), (amount, 3));
     }
 }

@@ -6,20 +6,20 @@ use tokio::time::timeout;
 use tollgate_wallet::Wallet;
 
 /// How long to wait for a ledger that takes nothing in. A prober's large stock takes many deposits.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Parks the notes, or says what is at stake if the ledger does not answer.
-pub async fn park(wallet: &Wallet) {
-    let mut parking = std::pin::pin!(wallet.sweep_to_accounts());
+/// Moves the notes to safety, or says what is at stake if the ledger does not answer.
+pub async fn sweep_notes(wallet: &Wallet) {
+    let mut sweeping = std::pin::pin!(wallet.sweep_to_accounts());
     loop {
         let before = wallet.balance().returning;
-        match timeout(PATIENCE, &mut parking).await {
+        match timeout(TIMEOUT, &mut sweeping).await {
             Ok(Ok(())) => return,
             Err(_) if wallet.balance().returning > before => {}
             _ => break,
         }
     }
-    crate::output::aside(
+    crate::output::error_line(
         "The ledger did not answer. Run this again within a year, or its notes will expire.",
     );
 }

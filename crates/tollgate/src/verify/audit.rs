@@ -10,18 +10,18 @@ use tollgate_protocol::{
 };
 
 /// What an auditor carries from one epoch to the next.
-pub struct Books {
+pub struct Audit {
     network: Network,
     last: Option<EpochSummary>,
-    relays: BTreeMap<RelayId, Standing>,
+    relays: BTreeMap<RelayId, RelayTotals>,
     /// What each relay's next measurement must start from.
-    tracks: BTreeMap<RelayId, ScoreHistory>,
+    histories: BTreeMap<RelayId, ScoreHistory>,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Standing {
+struct RelayTotals {
     held: ByteCount,
-    /// All cap ever earned and not used. The ledger lets it lapse, so this is an upper bound.
+    /// All cap ever earned and not used. The ledger lets it expire, so this is an upper bound.
     cap: ByteCount,
     /// The last score that a committee was seen to give.
     score: Option<(Rate, Epoch)>,
@@ -29,13 +29,13 @@ struct Standing {
 
 /// A rule that a certified epoch broke. It takes more than a third of the validators to cause one.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Breach {
+pub enum BrokenRule {
     #[error("it does not follow from the epoch before")]
     Chain,
     #[error("its money does not add up to what was issued")]
     Supply,
     #[error("its rows are out of order, or name a relay twice")]
-    Order,
+    Unsorted,
     #[error("it has committees, and no certified draw")]
     Undrawn,
     #[error(transparent)]
@@ -52,9 +52,9 @@ pub enum Breach {
     Fee(RelayId),
 }
 
-impl Books {
+impl Audit {
     pub fn new(network: Network) -> Self {
-        Self { network, last: None, relays: BTreeMap::new(), tracks: BTreeMap::new() }
+        Self { network, last: None, relays: BTreeMap::new(), histories: BTreeMap::new() }
     }
 
     /// Checks the next epoch, whose certificate and Merkle roots the caller has verified.
@@ -64,11 +64,11 @@ impl Books {
         payouts: &[Payout],
         measurements: &[Measurement],
         draw: Option<&Draw>,
-    ) -> Result<(), Breach> {
+    ) -> Result<(), BrokenRule> {
         self.check_summary(summary)?;
         let sorted = payouts.is_sorted_by(|a, b| a.relay < b.relay)
             && measurements.is_sorted_by(|a, b| a.relay < b.relay);
-        require(sorted, Breach::Order)?;
+        require(sorted, BrokenRule::Unsorted)?;
         self.replay(measurements, draw)?;
         for measurement in measurements {
             self.enter_score(summary.epoch, measurement)?;
@@ -77,84 +77,88 @@ impl Books {
             self.enter_payout(summary, row)?;
         }
         let has_row = |relay| payouts.binary_search_by_key(relay, |row| row.relay).is_ok();
-        let mut owed = self.relays.iter().filter(|(_, standing)| standing.held > ByteCount::ZERO);
+        let mut owed = self.relays.iter().filter(|(_, totals)| totals.held > ByteCount::ZERO);
         if let Some((&relay, _)) = owed.find(|(relay, _)| !has_row(*relay)) {
-            return Err(Breach::Sum(relay));
+            return Err(BrokenRule::Sum(relay));
         }
         self.last = Some(summary.clone());
         Ok(())
     }
 
-    fn check_summary(&self, summary: &EpochSummary) -> Result<(), Breach> {
+    fn check_summary(&self, summary: &EpochSummary) -> Result<(), BrokenRule> {
         let genesis = self.network.genesis();
         let follows = match &self.last {
             Some(last) => summary.previous == last.root() && summary.start_ms == last.end_ms,
             None => summary.previous == Digest::ZERO,
         };
         let length_ms = summary.end_ms.ms_since(summary.start_ms);
-        require(follows && length_ms >= genesis.params.epoch_ms, Breach::Chain)?;
+        require(follows && length_ms >= genesis.params.epoch_ms, BrokenRule::Chain)?;
         let issued = match (&self.last, genesis.snapshot) {
             (Some(last), _) => last.supply.total(),
             // The file names a snapshot by its digest alone, so only later epochs can be compared.
             (None, Some(_)) => return Ok(()),
             (None, None) => genesis.issued(),
         };
-        require(summary.supply.total() == issued, Breach::Supply)
+        require(summary.supply.total() == issued, BrokenRule::Supply)
     }
 
-    fn replay(&mut self, rows: &[Measurement], draw: Option<&Draw>) -> Result<(), Breach> {
+    fn replay(&mut self, rows: &[Measurement], draw: Option<&Draw>) -> Result<(), BrokenRule> {
         let inherited = self.last.is_none() && self.network.genesis().snapshot.is_some();
         for row in rows.iter().filter(|_| !inherited) {
-            let before = self.tracks.remove(&row.relay).unwrap_or_default();
-            require(row.before == before, Breach::ScoreHistory(row.relay))?;
+            let before = self.histories.remove(&row.relay).unwrap_or_default();
+            require(row.before == before, BrokenRule::ScoreHistory(row.relay))?;
         }
-        let tracks = match draw {
+        let histories = match draw {
             Some(draw) => replay_scores(self.network.params(), draw, rows)?,
             None if rows.iter().all(|row| row.committee.is_empty()) => {
                 rows.iter().map(|row| row.before.clone()).collect()
             }
-            None => return Err(Breach::Undrawn),
+            None => return Err(BrokenRule::Undrawn),
         };
-        self.tracks = rows.iter().map(|row| row.relay).zip(tracks).collect();
+        self.histories = rows.iter().map(|row| row.relay).zip(histories).collect();
         Ok(())
     }
 
-    fn enter_score(&mut self, epoch: Epoch, measurement: &Measurement) -> Result<(), Breach> {
+    fn enter_score(&mut self, epoch: Epoch, measurement: &Measurement) -> Result<(), BrokenRule> {
         let Measurement { relay, committee, reports, capacity_bps, .. } = measurement;
         if let Some(score) = capacity_bps {
-            let enough = reports.iter().filter(|vote| vote.bps >= *score).map(|vote| vote.prober);
+            let enough =
+                reports.iter().filter(|report| report.bps >= *score).map(|report| report.prober);
             let enough: BTreeSet<_> = enough.filter(|prober| committee.contains(prober)).collect();
-            require(2 * enough.len() > committee.len(), Breach::Score(*relay))?;
+            require(2 * enough.len() > committee.len(), BrokenRule::Score(*relay))?;
         }
         self.relays.entry(*relay).or_default().score = capacity_bps.map(|score| (score, epoch));
         Ok(())
     }
 
-    fn enter_payout(&mut self, summary: &EpochSummary, row: &Payout) -> Result<(), Breach> {
+    fn enter_payout(&mut self, summary: &EpochSummary, row: &Payout) -> Result<(), BrokenRule> {
         let params = self.network.params();
         let relay = row.relay;
-        let standing = self.relays.entry(relay).or_default();
+        let totals = self.relays.entry(relay).or_default();
         if let Some(score) = row.capacity_bps {
-            require(standing.score == Some((score, summary.epoch)), Breach::Score(relay))?;
+            require(totals.score == Some((score, summary.epoch)), BrokenRule::Score(relay))?;
             let cap = score.over_ms(summary.end_ms.ms_since(summary.start_ms));
-            standing.cap = standing.cap.saturating_add(cap);
+            totals.cap = totals.cap.saturating_add(cap);
         }
-        standing.cap = standing.cap.checked_sub(row.paid_bytes).ok_or(Breach::Cap(relay))?;
+        totals.cap = totals.cap.checked_sub(row.paid_bytes).ok_or(BrokenRule::Cap(relay))?;
 
         let sum = |parts: &[ByteCount]| parts.iter().map(|part| u128::from(part.0)).sum::<u128>();
         let out = sum(&[row.probe_bytes, row.paid_bytes, row.burned_bytes, row.held_bytes]);
-        let balanced = sum(&[standing.held, row.signed_bytes]) == out;
-        require(balanced && row.probe_bytes <= row.signed_bytes, Breach::Sum(relay))?;
-        standing.held = row.held_bytes;
+        let balanced = sum(&[totals.held, row.signed_bytes]) == out;
+        require(balanced && row.probe_bytes <= row.signed_bytes, BrokenRule::Sum(relay))?;
+        totals.held = row.held_bytes;
 
         let price = row.paid_bytes.price();
         let most = (u128::from(price.0) * u128::from(params.fee_ppm)).div_ceil(1_000_000);
         let fair = u128::from(row.fee.0) <= most;
-        require(fair && Amount::checked_add(row.amount, row.fee) == Some(price), Breach::Fee(relay))
+        require(
+            fair && Amount::checked_add(row.amount, row.fee) == Some(price),
+            BrokenRule::Fee(relay),
+        )
     }
 }
 
-fn require(holds: bool, breach: Breach) -> Result<(), Breach> {
+fn require(holds: bool, breach: BrokenRule) -> Result<(), BrokenRule> {
     if holds { Ok(()) } else { Err(breach) }
 }
 
@@ -167,8 +171,8 @@ mod tests {
 
     const RELAY: RelayId = RelayId([1; 32]);
 
-    /// Books in which the relay is owed 400 bytes and has 1,000 of cap, and a sound next epoch.
-    fn sound() -> (Books, EpochSummary, Vec<Payout>) {
+    /// An audit in which the relay is owed 400 bytes and has 1,000 of cap, and a sound next epoch.
+    fn sound() -> (Audit, EpochSummary, Vec<Payout>) {
         let network = Authority::default().network().clone();
         let summary = EpochSummary {
             epoch: Epoch(0),
@@ -193,10 +197,10 @@ mod tests {
             capacity_bps: None,
             measured_epoch: None,
         };
-        let mut books = Books::new(network);
-        let standing = Standing { held: ByteCount(400), cap: ByteCount(1_000), score: None };
-        books.relays.insert(RELAY, standing);
-        (books, summary, vec![row])
+        let mut audit = Audit::new(network);
+        let totals = RelayTotals { held: ByteCount(400), cap: ByteCount(1_000), score: None };
+        audit.relays.insert(RELAY, totals);
+        (audit, summary, vec![row])
     }
 
     #[test]
@@ -204,20 +208,20 @@ mod tests {
         type Cooking = fn(&mut EpochSummary, &mut Vec<Payout>);
         let cases: [(Cooking, _); 10] = [
             (|_, _| {}, Ok(())),
-            (|summary, _| summary.previous = Digest([1; 32]), Err(Breach::Chain)),
-            (|summary, _| summary.end_ms.0 -= 1, Err(Breach::Chain)),
-            (|summary, _| summary.supply.fees.0 += 1, Err(Breach::Supply)),
-            (|_, rows| rows.push(rows[0]), Err(Breach::Order)),
-            (|_, rows| rows.clear(), Err(Breach::Sum(RELAY))),
-            (|_, rows| rows[0].held_bytes.0 -= 1, Err(Breach::Sum(RELAY))),
-            (|_, rows| rows[0].paid_bytes.0 += 1, Err(Breach::Cap(RELAY))),
-            (|_, rows| rows[0].amount.0 += 1, Err(Breach::Fee(RELAY))),
-            (|_, rows| rows[0].capacity_bps = Some(Rate(1)), Err(Breach::Score(RELAY))),
+            (|summary, _| summary.previous = Digest([1; 32]), Err(BrokenRule::Chain)),
+            (|summary, _| summary.end_ms.0 -= 1, Err(BrokenRule::Chain)),
+            (|summary, _| summary.supply.fees.0 += 1, Err(BrokenRule::Supply)),
+            (|_, rows| rows.push(rows[0]), Err(BrokenRule::Unsorted)),
+            (|_, rows| rows.clear(), Err(BrokenRule::Sum(RELAY))),
+            (|_, rows| rows[0].held_bytes.0 -= 1, Err(BrokenRule::Sum(RELAY))),
+            (|_, rows| rows[0].paid_bytes.0 += 1, Err(BrokenRule::Cap(RELAY))),
+            (|_, rows| rows[0].amount.0 += 1, Err(BrokenRule::Fee(RELAY))),
+            (|_, rows| rows[0].capacity_bps = Some(Rate(1)), Err(BrokenRule::Score(RELAY))),
         ];
         for (cook, expected) in cases {
-            let (mut books, mut summary, mut rows) = sound();
+            let (mut audit, mut summary, mut rows) = sound();
             cook(&mut summary, &mut rows);
-            assert_eq!(books.enter(&summary, &rows, &[], None), expected);
+            assert_eq!(audit.enter(&summary, &rows, &[], None), expected);
         }
     }
 }
