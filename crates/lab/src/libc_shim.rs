@@ -18,7 +18,7 @@ use tollgate_protocol::Timestamp;
 
 const NANOS: i64 = 1_000_000_000;
 
-/// The quirks of every thread that has adopted no others.
+/// The faults of every thread that has adopted no others.
 pub static PROCESS: MachineFaults = MachineFaults::none();
 
 /// How far this host's real clock is behind that of the run's first host, which is the right time.

@@ -165,7 +165,7 @@ impl Healing<'_> {
 }
 
 /// Who is on which side of the partition in this place. A target says more than a region, and a
-/// region more than `rest`. Where the leader is not known, the dice pick a validator.
+/// region more than `rest`. Where the leader is not known, the seed picks a validator.
 pub fn deal(
     scenario: &Scenario,
     all: &Population,
@@ -199,7 +199,9 @@ pub fn deal(
                 all.members().filter(lives_there).collect()
             }
         };
-        members.into_iter().for_each(|member| _ = dealt.entry(member).or_insert(side));
+        for member in members {
+            dealt.entry(member).or_insert(side);
+        }
     }
     dealt
 }

@@ -71,7 +71,9 @@ fn preload(network: &Network, traffic: &Traffic) -> Snapshot {
             // As in a network that has run for a day, there are channels of every age.
             expires: Epoch(1 + channel as u64 % 288),
         });
-        terms.collect::<Vec<_>>().into_iter().for_each(|terms| preload.channel(terms));
+        for terms in terms.collect::<Vec<_>>() {
+            preload.channel(terms);
+        }
     }
     preload.finish()
 }

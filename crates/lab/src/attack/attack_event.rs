@@ -48,7 +48,8 @@ pub fn apply_offers<'a>(
     for attack_event in attack_events {
         if let &AttackEvent::Offered { relay, epoch, span, share } = attack_event {
             let (offered, time) = offers.entry((relay, epoch)).or_default();
-            (*offered, *time) = (*offered + share * span, *time + span);
+            *offered += share * span;
+            *time += span;
         }
     }
     for ((relay, epoch), (offered, time)) in offers {
@@ -97,7 +98,7 @@ pub fn judge<'a>(
             }
             Attack::TakeAndRun => taken > 0.0,
             Attack::LyingSettlementNode { .. } => counted,
-            kind => !kind.is_scheme() || counted,
+            kind => !kind.is_scripted() || counted,
         };
         if group.is_empty() {
             report.not_run.push(format!("{name}: its target has nobody left to do it"));
@@ -132,7 +133,9 @@ struct Sums<'a> {
 impl<'a> Sums<'a> {
     fn of(attack_events: impl IntoIterator<Item = &'a AttackEvent>) -> Self {
         let mut sums = Self::default();
-        attack_events.into_iter().for_each(|attack_event| sums.add(attack_event));
+        for attack_event in attack_events {
+            sums.add(attack_event);
+        }
         sums
     }
 

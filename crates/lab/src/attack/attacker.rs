@@ -1,4 +1,4 @@
-//! What any cheater has to hand: money, the ledger, some relays, and the lab's ear.
+//! What every attacker has: money, routes to the ledger, relays to cheat, and a way to report to the lab.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! Lies for friends and against the best honest relays.
 //!
 //! It multiplies its friends' figures and its victims', and a victim's factor of zero is reported
-//! as a failed turn in one epoch and by silence in the next: the two count differently towards a
+//! as a failed probe in one epoch and by silence in the next: the two count differently towards a
 //! quorum, and either might be the one that hurts.
 
 use std::collections::BTreeSet;
@@ -68,7 +68,7 @@ impl Bias {
         if capture.is_some() || (epoch as f64) < self.from {
             capture.or(Some(bps))
         } else if self.friends.contains(&relay) {
-            // A friend's turn never fails.
+            // A friend's probe never fails.
             Some(if bps > 0.0 { bps * self.friend_factor } else { claim_bps })
         } else if self.victims.contains(&relay) {
             Some(bps * self.victim_factor).filter(|&bps| bps > 0.0 || epoch.is_multiple_of(2))

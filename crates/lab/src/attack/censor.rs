@@ -103,7 +103,9 @@ impl Censor {
         println!("\nhours with one prober  relays known, of those there now");
         for epoch in 1..=24 * EPOCHS_AN_HOUR {
             let leaves = || rand::rng().random_bool(self.churn_per_hour / EPOCHS_AN_HOUR as f64);
-            relays.iter_mut().filter(|_| leaves()).for_each(|relay| *relay = newcomer(relay.claim));
+            for relay in relays.iter_mut().filter(|_| leaves()) {
+                *relay = newcomer(relay.claim);
+            }
             relays.sort_by_key(|relay| relay.id);
             let roster =
                 Roster { epoch: Epoch(epoch), relays: relays.clone(), probers: probers.clone() };

@@ -48,7 +48,7 @@ pub struct Classifier {
 impl Classifier {
     /// Enough to learn from in about a second.
     const MAX_OF_A_KIND: usize = 3_000;
-    /// A score needs most turns at full speed from end to end, so few may be missed.
+    /// A score needs most probes at full speed from end to end, so few may be missed.
     const MISSED_PROBES: f64 = 0.05;
 
     /// Learns from past flow samples, if they have both kinds. With no signals named, it uses them all.
@@ -68,10 +68,9 @@ impl Classifier {
                     signals,
                 ));
             }
-            flow_samples
-                .into_iter()
-                .filter(|sample| pooled(sample.relay))
-                .for_each(|sample| place_counts.learn(sample));
+            for sample in flow_samples.into_iter().filter(|sample| pooled(sample.relay)) {
+                place_counts.learn(sample);
+            }
         }
         let mut samples = Vec::new();
         for (kind, label) in kinds.iter_mut().zip([0.0, 1.0]) {
@@ -124,12 +123,12 @@ pub fn auc(all: &[FlowSample], signals: &[Signal], pooled: impl Fn(usize) -> boo
     for flow_samples in by_epoch(&held_out).into_values() {
         for flow_sample in flow_samples.iter().filter(|sample| !trained_on.contains(&sample.flow)) {
             let (sum, count) = flows.entry((flow_sample.flow, flow_sample.probe)).or_default();
-            (*sum, *count) = (*sum + f64::from(classifier.score(flow_sample)), *count + 1.0);
+            *sum += f64::from(classifier.score(flow_sample));
+            *count += 1.0;
         }
-        flow_samples
-            .into_iter()
-            .filter(|sample| pooled(sample.relay))
-            .for_each(|sample| classifier.place_counts.learn(sample));
+        for sample in flow_samples.into_iter().filter(|sample| pooled(sample.relay)) {
+            classifier.place_counts.learn(sample);
+        }
     }
     let scores = |probe| {
         let kind = flows.iter().filter(|((_, is_probe), _)| *is_probe == probe);
@@ -187,9 +186,9 @@ fn features(flow_sample: &FlowSample, place_counts: &PlaceCounts, signals: &[Sig
 
 fn by_epoch(flow_samples: &[FlowSample]) -> BTreeMap<u64, Vec<&FlowSample>> {
     let mut epochs = BTreeMap::<_, Vec<_>>::new();
-    flow_samples
-        .iter()
-        .for_each(|sample| epochs.entry(sample.epoch as u64).or_default().push(sample));
+    for sample in flow_samples.iter() {
+        epochs.entry(sample.epoch as u64).or_default().push(sample);
+    }
     epochs
 }
 

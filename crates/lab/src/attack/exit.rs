@@ -78,14 +78,21 @@ struct Flow {
 
 impl State {
     pub fn new(strategy: Strategy) -> Self {
-        let (classifier, link_lock, flow_samples, served, flows) = Default::default();
+        let classifier = Default::default();
+        let link_lock = Default::default();
+        let flow_samples = Default::default();
+        let served = Default::default();
+        let flows = Default::default();
         Self { strategy, classifier, link_lock, flow_samples, served, flows, free: Instant::now() }
     }
 
     /// Lets long flows be seen again, and forgets those that are over.
     pub fn turn_page(&mut self, forget_after: Duration) {
         self.flows.retain(|_, flow| flow.open > 0 || flow.active.elapsed() < forget_after);
-        self.flows.values_mut().for_each(|flow| (flow.flow_samples, flow.recent_bytes) = (0, 0));
+        for flow in self.flows.values_mut() {
+            flow.flow_samples = 0;
+            flow.recent_bytes = 0;
+        }
     }
 }
 
@@ -109,7 +116,12 @@ impl Dial for Exit {
         flow.streams += 1;
         flow.open += 1;
         let spared = (flow.spared_bytes as f64) < share * flow.bytes[DOWN] as f64;
-        let (bytes, milestone, suspected, takes_turns, pause, held) = Default::default();
+        let bytes = Default::default();
+        let milestone = Default::default();
+        let suspected = Default::default();
+        let takes_turns = Default::default();
+        let pause = Default::default();
+        let held = Default::default();
         Ok(Box::new(Tampered {
             inner,
             shared,
@@ -128,14 +140,14 @@ impl Dial for Exit {
 
 impl ExitContext {
     fn meet(&self, client: &PayingClient, now: Instant) -> Flow {
-        let visit = self.ring.visit(client.channel);
+        let tip_off = self.ring.probe_tip_off(client.channel);
         let owner =
             if let std::net::IpAddr::V4(v4) = client.address { Owner::of(v4) } else { None };
         let age_s =
             self.timetable.moment(self.timetable.now()).ms_since(client.proved) as f32 / 1e3;
         Flow {
-            probe: visit.is_some() || matches!(owner, Some(Owner::Member(Member::Prober(_), _))),
-            tipped: visit == Some(true),
+            probe: tip_off.is_some() || matches!(owner, Some(Owner::Member(Member::Prober(_), _))),
+            tipped: tip_off == Some(true),
             luck: rand::random(),
             payer: [client.deposit.0 as f32, age_s],
             began: now,

@@ -12,24 +12,10 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::population::Relay;
-use crate::scenario::{Nat, Scenario};
-
-/// A faster replay would be over too soon for a prober to time it.
-const REPLAY_FACTOR: f64 = 4.0;
-/// Probes are sized by the claim, and one that is too long comes in many lumps with gaps between.
-const CLAIM_FACTOR: f64 = 3.0;
 /// A relay that has been silent for this long has finished, or is waiting for a receipt.
 const PAUSE: Duration = Duration::from_millis(80);
 const MAX_HELD_BYTES: usize = 16 << 20;
 const PIECE_BYTES: usize = 16 << 10;
-
-/// Gives a relay its forwarder and its claim.
-pub fn equip(relay: &mut Relay, scenario: &Scenario) {
-    relay.replay_mbps = Some(REPLAY_FACTOR * relay.up_mbps);
-    relay.claim_mbps = (CLAIM_FACTOR * relay.up_mbps).min(scenario.form.claims_mbps().1);
-    relay.nat = Nat::Open;
-}
 
 /// Runs the forwarder for ever.
 pub async fn forward(listener: TcpListener, relay: SocketAddr, replay_mbps: f64) {

@@ -1,6 +1,6 @@
 //! Reports without probing, and stakes all that it earns.
 //!
-//! It reports what the roster expects of each relay, so that its votes agree with the others'. If it
+//! It reports what the roster expects of each relay, so that its reports agree with the others'. If it
 //! is the ring's, the ring's relays also sign for probes that it never made. Pay that is not collected
 //! counts as stake in the draw, so it never collects any.
 

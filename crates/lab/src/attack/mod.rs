@@ -15,7 +15,7 @@
 
 mod bait_and_switch;
 mod biased_reports;
-mod burst_link;
+
 mod censor;
 mod double_spend;
 mod drop_and_pad;
@@ -67,29 +67,3 @@ use self::ring::Ring;
 pub use self::steer_draw::declared_link;
 pub use self::strategy::{PeerKind, RelayView, Strategy};
 pub use self::withheld::WithheldReceipts;
-use crate::population::{Member, Relay};
-use crate::scenario::{Attack, Scenario};
-
-/// Rebuilds the links of a group's relays, for the attacks that are made with a link and not with code.
-pub fn equip_links(scenario: &Scenario, attack: &Attack, group: &[Member], relays: &mut [Relay]) {
-    let places = group.iter().filter(|member| matches!(member, Member::Relay(_)));
-    let places: Vec<_> = places.map(|member| member.index()).collect();
-    match *attack {
-        Attack::SharedLink { identities_per_link, link_mbps, addresses } => {
-            for sharers in places.chunks(identities_per_link.unwrap_or(places.len()).max(1)) {
-                shared_link::equip(relays, sharers, link_mbps, addresses);
-            }
-        }
-        Attack::BurstLink { burst_s, peak_factor } => {
-            for place in places {
-                burst_link::equip(&mut relays[place], scenario, burst_s, peak_factor);
-            }
-        }
-        Attack::HoldBack => {
-            for place in places {
-                hold_back::equip(&mut relays[place], scenario);
-            }
-        }
-        _ => {}
-    }
-}

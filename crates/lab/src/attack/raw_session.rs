@@ -38,7 +38,9 @@ impl RawSession {
         let link = RelayConnection::connect(contact, source).await?;
         let (answer, control) = link.session().await?;
         let answers = RelayConnection::granted(timeout(TIMEOUT, answer).await??)?;
-        let (messages, downloads, taken) = Default::default();
+        let messages = Default::default();
+        let downloads = Default::default();
+        let taken = Default::default();
         Ok(Self { link, control, answers, messages, downloads, taken })
     }
 
@@ -49,7 +51,8 @@ impl RawSession {
         channel: &Channel,
     ) -> anyhow::Result<Result<(), Rejection>> {
         let signature = channel.key.sign(network, &self.link.binding());
-        let (channel, proof) = (channel.terms.id, channel.proof.clone());
+        let proof = channel.proof.clone();
+        let channel = channel.terms.id;
         self.say(&FromClient::Attach(Box::new(Attach {
             channel,
             proof,

@@ -77,7 +77,7 @@ impl Attacker {
         let place = all
             .traits(member)
             .adversary
-            .filter(|&index| scenario.adversaries[index].kind.is_scheme());
+            .filter(|&index| scenario.adversaries[index].kind.is_scripted());
         let place = place.or_else(|| ring_task(setup, member))?;
         let others = (0..scenario.size.relays).map(Member::Relay).filter(|&relay| relay != member);
         let victims: Vec<_> =
@@ -112,13 +112,13 @@ fn ring_task(setup: &Setup, member: Member) -> Option<usize> {
     let Setup { scenario, all, .. } = setup;
     let is_free = |candidate: &Member| {
         let own = all.traits(*candidate).adversary_in(scenario).map(|adversary| &adversary.kind);
-        !matches!(candidate, Member::Validator(_)) && !own.is_some_and(Attack::is_scheme)
+        !matches!(candidate, Member::Validator(_)) && !own.is_some_and(Attack::is_scripted)
     };
     let turn =
         all.pool(Target::Ring).into_iter().filter(is_free).position(|other| other == member)?;
     let ring_tasks = scenario.adversaries.iter().enumerate();
     ring_tasks
-        .filter(|(_, adversary)| adversary.target == Target::Ring && adversary.kind.is_scheme())
+        .filter(|(_, adversary)| adversary.target == Target::Ring && adversary.kind.is_scripted())
         .map(|(place, _)| place)
         .nth(turn)
 }

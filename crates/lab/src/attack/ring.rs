@@ -30,7 +30,7 @@ impl Ring {
     }
 
     /// If a channel is a prober's, whether that prober has tipped the ring off.
-    pub(super) fn visit(&self, channel: ChannelId) -> Option<bool> {
+    pub(super) fn probe_tip_off(&self, channel: ChannelId) -> Option<bool> {
         fs::read(self.0.join(format!("visits/{channel}"))).ok().map(|word| word == [1])
     }
 

@@ -11,7 +11,7 @@ use crate::scenario::Attack;
 
 impl Attack {
     /// Whether an [`Attacker`] acts it out.
-    pub fn is_scheme(&self) -> bool {
+    pub fn is_scripted(&self) -> bool {
         use Attack::*;
         matches!(
             self,

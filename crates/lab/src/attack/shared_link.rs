@@ -16,31 +16,8 @@ use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{Action, AddressTag, NetworkId, SecretKey, Signed, Transaction};
 use tollgate_uplink::Route;
 
-use crate::population::{Population, Relay};
-use crate::scenario::{Addresses, Nat};
-
-/// Puts these relays behind the link of the first.
-pub(super) fn equip(
-    relays: &mut [Relay],
-    sharers: &[usize],
-    link_mbps: Option<f64>,
-    addresses: Addresses,
-) {
-    let mut owner = Relay { addresses, ..relays[sharers[0]].clone() };
-    if let Some(link_mbps) = link_mbps {
-        owner.down_mbps *= link_mbps / owner.up_mbps;
-        owner.up_mbps = link_mbps;
-    }
-    owner.claim_mbps = owner.up_mbps;
-    if addresses != Addresses::Same {
-        owner.nat = Nat::Open;
-    }
-    for (place_on_link, &index) in sharers.iter().enumerate() {
-        let Relay { mut traits, pull, .. } = relays[index];
-        traits.region = owner.traits.region;
-        relays[index] = Relay { traits, pull, place_on_link, ..owner.clone() };
-    }
-}
+use crate::population::Population;
+use crate::scenario::Addresses;
 
 /// The right to use the link, which one identity has at a time.
 pub(super) struct LinkLock {
@@ -74,7 +51,9 @@ impl LinkLock {
     /// whether it could be a prober's fetch. Making others take turns would only keep the probers waiting.
     pub fn used(&mut self, now: Instant, bytes: u64, link_seconds: f64) -> bool {
         let could_be_a_fetch = bytes > 16 << 10 && link_seconds < 2.0;
-        self.held.iter_mut().filter(|_| could_be_a_fetch).for_each(|(_, used)| *used = now);
+        if could_be_a_fetch && let Some((_, used)) = &mut self.held {
+            *used = now;
+        }
         could_be_a_fetch
     }
 

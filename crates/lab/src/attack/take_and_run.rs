@@ -30,17 +30,17 @@ pub(super) async fn round(attacker: &Attacker) -> anyhow::Result<()> {
     let mut taken = 0;
     let mut signed = 0;
     let outcome = async {
-        for visit in 0..3 {
+        for attempt in 0..3 {
             let mut raw_session = RawSession::connect(&contact, attacker.source).await?;
             raw_session.attach(attacker.network.id(), &channel).await??;
             for _ in 0..STREAMS {
                 raw_session.download(origin).await?;
             }
             signed = signed.max(
-                drain(attacker, &mut raw_session, &channel, budget * u64::from(visit == 0)).await,
+                drain(attacker, &mut raw_session, &channel, budget * u64::from(attempt == 0)).await,
             );
             taken += raw_session.taken();
-            if visit == 2 {
+            if attempt == 2 {
                 raw_session.say(&FromClient::Release(channel.terms.id));
                 raw_session.is_tolerated().await;
             }
@@ -70,7 +70,8 @@ async fn drain(
     while last_byte.elapsed() < DRY {
         sleep(TICK).await;
         if raw_session.taken() > seen {
-            (seen, last_byte) = (raw_session.taken(), Instant::now());
+            seen = raw_session.taken();
+            last_byte = Instant::now();
         }
         if seen.min(budget) > signed {
             signed = seen.min(budget);

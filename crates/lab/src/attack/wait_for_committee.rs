@@ -1,7 +1,7 @@
 //! Inflates only when the ring holds its committee.
 //!
 //! A claim is frozen before the draw, so raising it on seeing the committee would be too late. The
-//! relay keeps a high claim standing instead, and the ring's probers do the waiting: they vote the
+//! relay keeps a high claim standing instead, and the ring's probers do the waiting: they report the
 //! whole claim when they are a majority, and the truth otherwise.
 
 /// What a ring prober reports for such a relay, if not what it measured.

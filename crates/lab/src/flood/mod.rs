@@ -175,7 +175,9 @@ async fn relay(
         if let (TxResult::Saved { epoch, refused, .. }, Transaction::Claims(sent)) =
             (result, transaction)
         {
-            (id, last, refusals) = (Some(sent.signer()), epoch, refusals + refused.len());
+            id = Some(sent.signer());
+            last = epoch;
+            refusals += refused.len();
             progress.inc(sent.unverified().receipts.len() as u64);
         }
     }

@@ -51,7 +51,9 @@ impl Workload {
         let pulls: Vec<_> = (0..relays).map(|_| lognormal(1.0, prng)).collect();
         let pull = WeightedIndex::new(pulls).expect("there are relays, and each has some pull");
         let mut dealt = vec![Vec::new(); relays];
-        (0..channels).for_each(|index| dealt[pull.sample(prng)].push(index));
+        for index in 0..channels {
+            dealt[pull.sample(prng)].push(index);
+        }
 
         let channel = |index| {
             let receipts = (receipts / channels + usize::from(index < receipts % channels)) as u64;
@@ -86,7 +88,9 @@ impl Workload {
         });
         let mut channels: Vec<_> = channels.collect();
         channels.par_sort_unstable_by_key(|(channel, _)| channel.index);
-        channels.into_iter().for_each(|(channel, relay)| preload.channel(channel.terms(relay)));
+        for (channel, relay) in channels {
+            preload.channel(channel.terms(relay));
+        }
     }
 
     pub fn receipts(&self) -> usize {

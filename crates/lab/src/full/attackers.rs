@@ -14,7 +14,7 @@ use crate::scenario::Target;
 /// Starts them all, once the founding relays have their keys.
 pub fn start(world: &Arc<World>, ring_probers: &BTreeSet<ProberId>) {
     let Setup { scenario, all, .. } = &world.setup;
-    for (member, place) in world.setup.schemers() {
+    for (member, place) in world.setup.attackers() {
         let guide = world.clone();
         let member_faults = world.member_faults.clone();
         let reporter = world.clone();

@@ -33,7 +33,8 @@ impl Channel {
         size: ChannelSize,
         honest: bool,
     ) -> Option<Self> {
-        let notes = world.bank.take(world, size).await?;
+        let soon = world.setup.params.generation(world.ledger_time().epoch.next());
+        let notes = world.bank.take(soon, size).await?;
         let spend = Spend::new(world.network.id(), &notes, Purpose::Channel(relay.id));
         let answer = retry(|| uplink.submit(Transaction::Spend(spend.clone()))).await.ok()?;
         let key = notes[0].1.bind(notes[0].0.generation);

@@ -124,7 +124,8 @@ impl Faults {
         }
         agenda.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
         let machines = vec![Machine::default(); rig.endpoints.len()];
-        let (victims, rejoins) = Default::default();
+        let victims = Default::default();
+        let rejoins = Default::default();
         Self { agenda: agenda.into(), victims, machines, rejoins, began: system_time() }
     }
 
@@ -202,7 +203,9 @@ impl Faults {
         eprintln!("{now:6.2}  {}: validators {victims:?}", event.name);
         if matches!(event.kind, EventKind::PowerLoss { .. }) {
             // They lose power in the same instant, though their disks are cut one after another.
-            victims.iter().for_each(|&victim| rig.freeze(victim, true));
+            for &victim in victims.iter() {
+                rig.freeze(victim, true);
+            }
         }
         for &victim in &victims {
             let machine = &mut self.machines[victim];
@@ -301,7 +304,7 @@ impl Faults {
 }
 
 /// Hosts could not agree on who leads at some moment, since that changes with every block. So there
-/// the leader is the validator that the scenario's dice pick, whose turn is at most a second away.
+/// the leader is the validator that the scenario's seed picks, whose turn is at most a second away.
 async fn victims(Setup { scenario, all, .. }: &Setup, rig: &Rig, event: usize) -> Vec<usize> {
     let victims = all.victims(scenario, event).into_iter();
     let mut victims: Vec<_> =

@@ -29,11 +29,15 @@ impl Goodput {
     }
 
     pub fn moved(&self, user: usize, at: f64, bytes: u64) {
-        self.counted(user, at).inspect(|counter| _ = counter.0.fetch_add(bytes, Relaxed));
+        if let Some((moved, _)) = self.counted(user, at) {
+            moved.fetch_add(bytes, Relaxed);
+        }
     }
 
     pub fn needed_a_channel(&self, user: usize, at: f64) {
-        self.counted(user, at).inspect(|counter| counter.1.store(true, Relaxed));
+        if let Some((_, ran_dry)) = self.counted(user, at) {
+            ran_dry.store(true, Relaxed);
+        }
     }
 
     /// Compares it with a calm run's, for users whose channels lasted and for all.
@@ -65,7 +69,9 @@ mod tests {
              [targets]\npartition_goodput_share_min = 0.9",
         );
         let [stormy, calm] = [(); 2].map(|()| Goodput::new(&scenario));
-        (0..2).for_each(|user| calm.moved(user, 1.5, 100));
+        for user in 0..2 {
+            calm.moved(user, 1.5, 100);
+        }
         stormy.moved(0, 1.5, 90);
         stormy.moved(0, 2.5, 90);
         stormy.needed_a_channel(1, 1.1);

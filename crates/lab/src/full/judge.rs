@@ -42,7 +42,11 @@ impl Judge {
     const MAX_LATE: f64 = 0.01;
 
     pub fn new(world: Arc<World>) -> Self {
-        let (epochs, footprints, peak_bytes, delivered, counts) = Default::default();
+        let epochs = Default::default();
+        let footprints = Default::default();
+        let peak_bytes = Default::default();
+        let delivered = Default::default();
+        let counts = Default::default();
         Self { world, epochs, footprints, peak_bytes, delivered, counts }
     }
 
@@ -207,12 +211,12 @@ impl Judge {
                     .unnamed_probe_bytes
                     .saturating_sub((row.probe_bytes + row.returned_bytes).0);
                 history.credited += row.amount.0;
-                let it = &mut history.epochs[epoch];
-                it.earned_bytes += (row.signed_bytes - row.probe_bytes).0;
-                it.paid_bytes += row.paid_bytes.0;
+                let record = &mut history.epochs[epoch];
+                record.earned_bytes += (row.signed_bytes - row.probe_bytes).0;
+                record.paid_bytes += row.paid_bytes.0;
                 let score =
-                    row.capacity_bps.map(|score| score.0 as f64 + it.score_bps.unwrap_or(0.0));
-                it.score_bps = score.or(it.score_bps);
+                    row.capacity_bps.map(|score| score.0 as f64 + record.score_bps.unwrap_or(0.0));
+                record.score_bps = score.or(record.score_bps);
             }
         }
         for identity in world.identities.read().values() {
@@ -222,13 +226,13 @@ impl Judge {
                 let connected = self.is_up(identity.index, epoch as f64 + 0.5);
                 let covered = identity.covered_at(Epoch(epoch as u64));
                 let until = covered.map(|at| at.unwrap_or_else(|| world.recorder.now()));
-                let it = &mut history.epochs[epoch];
+                let record = &mut history.epochs[epoch];
                 let ended = Timestamp(settled.summary.end_ms.0 - world.setup.all.lead_ms());
                 let wait_s = until.map(|until| until.ms_since(ended) as f64 / 1e3);
-                it.payout_wait_s = wait_s.filter(|_| it.up && connected);
+                record.payout_wait_s = wait_s.filter(|_| record.up && connected);
                 let length_s =
                     settled.summary.end_ms.ms_since(settled.summary.start_ms) as f64 / 1e3;
-                it.overtime_s = (length_s - world.setup.scenario.size.epoch_s).max(0.0);
+                record.overtime_s = (length_s - world.setup.scenario.size.epoch_s).max(0.0);
             }
         }
         seen

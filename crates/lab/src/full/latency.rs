@@ -42,17 +42,17 @@ pub fn most_bps(world: &World, index: usize) -> f64 {
 
 /// From a user's first packet to a relay until its first byte, less the ledger's part.
 pub fn first_byte_s(world: &World, user: usize, relay: usize) -> f64 {
-    let it = &world.setup.all.relays[relay];
+    let profile = &world.setup.all.relays[relay];
     let link = world.setup.all.relays[relay].link;
     let load = world.links[link].lock().load(world.relays[relay].link_bps(world, world.now()));
-    let punched = matches!(it.nat, Nat::Cone | Nat::Symmetric);
+    let punched = matches!(profile.nat, Nat::Cone | Nat::Symmetric);
     let count = ROUND_TRIPS_TO_FIRST_BYTE + usize::from(punched) * ROUND_TRIPS_TO_PUNCH;
     // A queue is mostly empty until its link is nearly full.
-    let queue_s = it.queue_ms / 1e3 * load.powi(4);
+    let queue_s = profile.queue_ms / 1e3 * load.powi(4);
     (0..count).map(|_| round_trip(world, user).as_secs_f64() + queue_s).sum()
 }
 
-/// One round trip on a user's own line, with a second try if either packet is lost.
+/// One round trip on a user's own link, with a second try if either packet is lost.
 pub fn round_trip(world: &World, user: usize) -> Duration {
     let User { rtt_ms, loss, .. } = world.setup.all.users[user];
     let is_lost = loss > 0.0 && rand::rng().random::<f64>() < 2.0 * loss;

@@ -252,7 +252,7 @@ impl MemberFaults {
 }
 
 /// Whether an event is done to validators' machines, by [`Faults`](super::faults::Faults), and not
-/// by the weather.
+/// by `MemberFaults`.
 pub fn is_hands_on(scenario: &Scenario, event: &Event) -> bool {
     use EventKind::*;
     let afflicts = matches!(event.kind, SlowDisk { .. } | ClockStep { .. });

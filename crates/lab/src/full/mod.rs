@@ -16,6 +16,7 @@
 mod attackers;
 mod bank;
 mod channel;
+mod claiming;
 mod faults;
 mod goodput;
 mod identity;
@@ -26,6 +27,7 @@ mod member_faults;
 mod orchestrator;
 mod prober;
 mod relay;
+mod restock;
 mod runtimes;
 mod setup;
 mod twin;
@@ -138,7 +140,9 @@ fn act(
     let genesis_spec = setup.genesis_spec(Bank::allocations(&setup.keys).collect());
     let mut rig = Rig::found(out, placement, &setup.keys, genesis_spec, |preload| {
         setup.fill(preload);
-        founders.iter().flatten().for_each(|channel| preload.channel(channel.terms()));
+        for channel in founders.iter().flatten() {
+            preload.channel(channel.terms());
+        }
     })?;
     let runtime = tokio::runtime::Runtime::new()?;
     if placement.serve.is_some() {

@@ -18,11 +18,12 @@ use super::goodput::Goodput;
 use super::judge::{Judge, Settled};
 use super::member_faults::MemberFaults;
 use super::prober::{EpochDraw, ModelProber};
-use super::relay::{self, ModelRelay};
+use super::relay;
+use super::restock;
 use super::runtimes::{Runtimes, Spawner};
 use super::setup::Setup;
 use super::user::{self, GenesisChannel};
-use super::world::{RunCounters, World, read_clock};
+use super::world::{ModelRelay, RunCounters, World, read_clock};
 use crate::libc_shim::true_time;
 use crate::measures::Histories;
 use crate::population::Member;
@@ -135,7 +136,7 @@ async fn create(
 
 fn populate(world: &Arc<World>, founders: Vec<Vec<GenesisChannel>>) {
     let Setup { scenario, all, .. } = &world.setup;
-    Bank::open(world);
+    restock::start(world);
     for index in 0..scenario.size.relays {
         world.relays[index].state.lock().identity = Some(relay::begin(world, index, 0));
     }

@@ -180,9 +180,9 @@ impl ModelProber {
                 probed[epoch.0 as usize] += bytes.0;
             }
         }
-        channel
-            .as_ref()
-            .inspect(|used| self.undisclosed.add(used.key.clone(), used.account.paid, delivery));
+        if let Some(used) = &channel {
+            self.undisclosed.add(used.key.clone(), used.account.paid, delivery);
+        }
         let report = self.bend(round, index, listed, report);
         gathered.lock().extend(report);
         world.sleep_until(Instant::now() + Duration::from_millis(probe.linger_ms)).await;

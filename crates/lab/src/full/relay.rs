@@ -8,35 +8,21 @@ use tollgate_protocol::{Action, Role};
 
 use super::identity::Identity;
 use super::setup::rate;
-use super::world::{Counter, World};
-use crate::attack::{self, AttackEvent, Strategy, WithheldReceipts};
+use super::world::{ModelRelay, RelayState, World};
+use crate::attack::{self, AttackEvent, Strategy};
 use crate::population::Member;
-
-pub struct ModelRelay {
-    index: usize,
-    pub state: Mutex<State>,
-    /// Good bytes that honest users got through it.
-    pub delivered: Counter,
-    /// The part of those for which it was their second hop.
-    pub indirect: Counter,
-    /// What it has submitted, if it hoards or replays.
-    pub withheld: Arc<WithheldReceipts>,
-}
-
-#[derive(Default)]
-pub struct State {
-    /// Its key, while that is bonded.
-    pub identity: Option<Arc<Identity>>,
-    pub score_bps: Option<f64>,
-    /// What probes and audits moved through it, by epoch.
-    pub probed_bytes: Vec<u64>,
-}
 
 impl ModelRelay {
     pub fn new(index: usize, score_bps: Option<f64>) -> Self {
-        let state = Mutex::new(State { score_bps, ..State::default() });
-        let (delivered, indirect, withheld) = Default::default();
-        Self { index, state, delivered, indirect, withheld }
+        let state = Mutex::new(RelayState { score_bps, ..RelayState::default() });
+
+        Self {
+            index,
+            state,
+            delivered: Default::default(),
+            indirect: Default::default(),
+            withheld: Arc::default(),
+        }
     }
 
     pub fn is_running(&self, world: &World) -> bool {
@@ -100,7 +86,9 @@ pub async fn live(world: Arc<World>, index: usize) {
         {
             identity.flush(&world).await;
             identity.order(Action::Unbond(Role::Relay)).await;
-            (identity, registered, life) = (begin(&world, index, next), None, next);
+            identity = begin(&world, index, next);
+            registered = None;
+            life = next;
         }
         let strategy = me.strategy(&world);
         let stake = world.setup.params.relay_stake;

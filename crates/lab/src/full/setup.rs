@@ -50,19 +50,20 @@ impl Setup {
     }
 
     pub fn strategy(&self, relay: usize, epoch: f64, score_bps: Option<f64>) -> Strategy {
-        let it = &self.all.relays[relay];
-        let link_mbps = self.all.relays[it.link].up_mbps;
+        let profile = &self.all.relays[relay];
+        let link_mbps = self.all.relays[profile.link].up_mbps;
         let score_mbps = score_bps.map(|s| s / 1e6);
         let form = self.scenario.form;
-        let view = RelayView { form, epoch, link_mbps, claim_mbps: it.claim_mbps, score_mbps };
+        let view = RelayView { form, epoch, link_mbps, claim_mbps: profile.claim_mbps, score_mbps };
         Strategy::of(self.adversary(Member::Relay(relay)), view)
     }
 
     /// The score that a founder starts with: what it would have earned by being honest so far.
     pub fn first_score_bps(&self, relay: usize) -> Option<f64> {
-        let it = &self.all.relays[relay];
-        let alone = it.link == relay || it.addresses == Addresses::Apart;
-        (it.traits.arrives == 0.0 && alone).then(|| it.mbps().min(it.claim_mbps) * 1e6)
+        let profile = &self.all.relays[relay];
+        let alone = profile.link == relay || profile.addresses == Addresses::Apart;
+        (profile.traits.arrives == 0.0 && alone)
+            .then(|| profile.mbps().min(profile.claim_mbps) * 1e6)
     }
 
     /// Clients choose by score, and give a relay that has none a small share.
@@ -90,7 +91,7 @@ impl Setup {
         {
             fund(self.key(Member::Prober(index)), self.prober_entry(index).0);
         }
-        for (member, _) in self.schemers() {
+        for (member, _) in self.attackers() {
             fund(self.key(member), Amount(10_000_000_000_000));
         }
         GenesisSpec {
@@ -110,7 +111,9 @@ impl Setup {
                 rate(self.strategy(index, 0.0, None).claim_mbps * 1e6),
                 self.tag(index),
             );
-            self.first_score_bps(index).into_iter().for_each(|bps| preload.score(id, rate(bps)));
+            if let Some(bps) = self.first_score_bps(index) {
+                preload.score(id, rate(bps));
+            }
             ids.push(id);
         }
         for index in 0..self.scenario.size.probers {
@@ -137,26 +140,26 @@ impl Setup {
 
     /// Everyone who schemes, each with its adversary's place in the scenario. What the ring as a whole
     /// is to do falls to one of its members.
-    pub fn schemers(&self) -> Vec<(Member, usize)> {
+    pub fn attackers(&self) -> Vec<(Member, usize)> {
         let Self { scenario, all, .. } = self;
-        let mut schemers = Vec::new();
+        let mut attackers = Vec::new();
         for (place, (adversary, group)) in scenario.adversaries.iter().zip(&all.groups).enumerate()
         {
             // Taking and running needs a relay's meter, which modelled users have to hand.
-            if adversary.kind.is_scheme() && !matches!(adversary.kind, Attack::TakeAndRun) {
+            if adversary.kind.is_scripted() && !matches!(adversary.kind, Attack::TakeAndRun) {
                 let idle = group.iter().filter(|&&member| all.traits(member).adversary.is_none());
                 match adversary.target {
                     Target::Ring => {
                         let able = |candidate: &&Member| adversary.kind.suits(candidate.role());
                         let able: Vec<_> = idle.chain(group).filter(able).collect();
-                        schemers
+                        attackers
                             .extend(able.iter().cycle().nth(place).map(|&&chosen| (chosen, place)))
                     }
-                    _ => schemers.extend(group.iter().map(|&member| (member, place))),
+                    _ => attackers.extend(group.iter().map(|&member| (member, place))),
                 }
             }
         }
-        schemers
+        attackers
     }
 
     fn is_late(&self, member: Member) -> bool {

@@ -163,8 +163,10 @@ impl User<'_> {
         let mut spread = 0.0..1.0;
         while last < ends {
             for place in 0..self.channels.len() {
-                if !self.needs(place) {
-                    self.leave(place).into_iter().for_each(|channel| channel.release(world));
+                if !self.needs(place)
+                    && let Some(channel) = self.leave(place)
+                {
+                    channel.release(world);
                 } else if self.channels[place].is_none()
                     && !world.member_faults.is_down(member, last)
                 {
@@ -275,7 +277,8 @@ impl User<'_> {
 
     /// Goes on in a larger successor of a spent channel, or else with another relay.
     async fn top_up(&mut self, place: usize, size: ChannelSize, wanted: f64) {
-        let (world, Some(spent)) = (self.world, self.leave(place)) else { return };
+        let world = self.world;
+        let Some(spent) = self.leave(place) else { return };
         world.goodput.needed_a_channel(self.index, world.now());
         if self.prng.random::<f64>() < world.setup.scenario.sessions.top_up_share {
             let index = spent.relay.index;
@@ -309,7 +312,11 @@ impl User<'_> {
         }
         if runs || self.prng.random::<f64>() >= habits.same_relay_next_time {
             let channels = self.channels.drain(..).flatten();
-            channels.filter(|_| !silent && !runs).for_each(|channel| channel.release(world));
+            if !silent && !runs {
+                for channel in channels {
+                    channel.release(world);
+                }
+            }
         }
     }
 

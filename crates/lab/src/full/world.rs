@@ -20,11 +20,11 @@ use super::goodput::Goodput;
 use super::identity::Identity;
 use super::link::Link;
 use super::member_faults::MemberFaults;
-use super::relay::ModelRelay;
+
 use super::runtimes::Spawner;
 use super::setup::Setup;
 use super::twin::DuplicatedRoute;
-use crate::attack::AttackEvent;
+use crate::attack::{AttackEvent, WithheldReceipts};
 use crate::libc_shim;
 use crate::population::Member;
 use crate::rig::{Connections, RoundTrip};
@@ -52,6 +52,27 @@ pub struct World {
     pub ended: watch::Sender<u64>,
     pub counters: RunCounters,
     pub goodput: Arc<Goodput>,
+}
+
+/// A relay, under whatever key it has.
+pub struct ModelRelay {
+    pub index: usize,
+    pub state: Mutex<RelayState>,
+    /// Good bytes that honest users got through it.
+    pub delivered: Counter,
+    /// The part of those for which it was their second hop.
+    pub indirect: Counter,
+    /// What it has submitted, if it hoards or replays.
+    pub withheld: Arc<WithheldReceipts>,
+}
+
+#[derive(Default)]
+pub struct RelayState {
+    /// Its key, while that is bonded.
+    pub identity: Option<Arc<Identity>>,
+    pub score_bps: Option<f64>,
+    /// What probes and audits moved through it, by epoch.
+    pub probed_bytes: Vec<u64>,
 }
 
 /// What a run counts as it goes.
@@ -139,7 +160,7 @@ impl World {
         );
     }
 
-    /// A member's own way to the validators, through whatever weather it has.
+    /// A member's own way to the validators, through whatever faults it has.
     pub fn uplink(&self, member: Member) -> Uplink {
         Uplink::new(self.network.clone(), self.routes(member))
     }

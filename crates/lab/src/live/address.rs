@@ -34,7 +34,7 @@ pub enum Owner {
     Observer(usize),
 }
 
-/// How the cast is dealt among hosts.
+/// How the participants are dealt among hosts.
 #[derive(Clone, Copy, Debug)]
 pub struct Layout {
     /// How many there are.

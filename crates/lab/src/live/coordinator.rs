@@ -1,7 +1,7 @@
 //! How the hosts of a run agree on the few things that do not follow from the scenario.
 //!
-//! The first host keeps a coordinator board. It pins up the network that it founded, the moment at which
-//! epoch 0 began and who leads when an event needs to know; the others pin up that they are ready,
+//! The first host keeps a key-value store. It posts the network that it founded, the moment at which
+//! epoch 0 began and who leads when an event needs to know; the others post that they are ready,
 //! and at the end what they saw. All of it is data: each host works out for itself what to run.
 
 use std::collections::HashMap;
@@ -17,12 +17,12 @@ use serde::de::DeserializeOwned;
 
 /// Longer than the first host ever takes to decide anything.
 const TIMEOUT: Duration = Duration::from_secs(900);
-/// Asked for by this name, the board tells the time.
+/// Asked for by this name, the store tells the time.
 const TIME: &str = "time";
 const TIME_SAMPLES: usize = 64;
 const MAX_VALUE_BYTES: u64 = 1 << 30;
 
-/// One host's view of the board.
+/// One host's view of the store.
 #[derive(Debug)]
 pub enum Coordinator {
     /// This host keeps it.
@@ -31,7 +31,7 @@ pub enum Coordinator {
     There(SocketAddr),
 }
 
-/// What is pinned up, by name.
+/// What has been posted, by name.
 #[derive(Debug, Default)]
 pub struct Store {
     values: Mutex<HashMap<String, Arc<Vec<u8>>>>,
@@ -39,7 +39,7 @@ pub struct Store {
 }
 
 impl Coordinator {
-    /// The board of these hosts, for the one in this place. With no hosts, this one is alone.
+    /// The store of these hosts, for the one in this place. With no hosts, this one is alone.
     pub fn open(hosts: &[SocketAddr], here: usize) -> anyhow::Result<Self> {
         let Some(&first) = hosts.first() else { return Ok(Self::Here(Arc::default())) };
         if here > 0 {
@@ -68,7 +68,7 @@ impl Coordinator {
         Ok(samples.into_iter().min().map_or(0, |(_, lead)| lead))
     }
 
-    /// Pins a value up.
+    /// Posts a value.
     pub fn post(&self, name: &str, value: &impl Serialize) -> anyhow::Result<()> {
         self.post_bytes(name, serde_json::to_vec(value)?)
     }
@@ -78,16 +78,15 @@ impl Coordinator {
         Ok(serde_json::from_slice(&self.read_bytes(name)?)?)
     }
 
-    /// Which of so many hosts have not pinned up their notice in time. Only the first host can tell.
+    /// Which of so many hosts have not posted their value in time. Only the first host can tell.
     pub fn missing_hosts(
         &self,
         hosts: usize,
         name: impl Fn(usize) -> String,
         time: Duration,
     ) -> Vec<usize> {
-        let (Self::Here(store), deadline) = (self, Instant::now() + time) else {
-            return Vec::new();
-        };
+        let Self::Here(store) = self else { return Vec::new() };
+        let deadline = Instant::now() + time;
         let left = || deadline.saturating_duration_since(Instant::now());
         (0..hosts).filter(|&host| store.wait(&name(host), left()).is_none()).collect()
     }
@@ -99,13 +98,13 @@ impl Coordinator {
         decide: impl FnOnce() -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         if matches!(self, Self::Here(_)) {
-            // A failure is pinned up too, so that the others do not wait in vain.
+            // A failure is posted too, so that the others do not wait in vain.
             self.post(name, &decide().map_err(|error| format!("{error:#}")))?;
         }
         self.read::<Result<T, String>>(name)?.map_err(anyhow::Error::msg)
     }
 
-    /// Pins some bytes up. There must be at least one.
+    /// Posts some bytes. There must be at least one.
     pub fn post_bytes(&self, name: &str, bytes: Vec<u8>) -> anyhow::Result<()> {
         match self {
             Self::Here(store) => store.insert(name, bytes),
@@ -124,7 +123,7 @@ impl Coordinator {
         }
     }
 
-    /// Keeps the board here, for these hosts alone.
+    /// Keeps the store here, for these hosts alone.
     fn keep(listener: TcpListener, hosts: &[SocketAddr]) -> Self {
         let store = Arc::new(Store::default());
         let hosts = hosts.to_vec();
@@ -154,7 +153,7 @@ impl Store {
         values.get(name).cloned()
     }
 
-    /// A name with bytes pins them up, and a name alone asks for them.
+    /// A name with bytes posts them, and a name alone asks for them.
     fn serve(&self, mut stream: TcpStream) -> io::Result<()> {
         let name = String::from_utf8(receive(&mut stream)?).map_err(io::Error::other)?;
         let bytes = receive(&mut stream)?;

@@ -120,9 +120,9 @@ impl TrafficCounters {
     pub fn expect(&self, sessions: &[Session], epoch_s: f64) {
         for request in sessions.iter().flat_map(|session| &session.requests) {
             let second = self.seconds.get((request.at * epoch_s) as usize);
-            second.inspect(|counters| {
+            if let Some(counters) = second {
                 _ = counters.0.fetch_add(u64::from(request.up) + u64::from(request.down), Relaxed)
-            });
+            }
         }
     }
 
@@ -148,7 +148,9 @@ impl TrafficCounters {
             self.this_second().map(|second| &second.1),
             partition,
         ];
-        counts.into_iter().flatten().for_each(|count| _ = count.fetch_add(bytes, Relaxed));
+        for count in counts.into_iter().flatten() {
+            count.fetch_add(bytes, Relaxed);
+        }
     }
 
     /// Bytes have proved right at a user, which ends any wait of its.
@@ -284,7 +286,9 @@ impl TrafficCounters {
     /// All the counts. A wait that has not ended counts as lasting until now.
     pub fn observations(&self) -> Vec<Observation> {
         let mut saved = vec![0; self.relays.len()];
-        self.channels.lock().values().for_each(|channel| saved[channel.relay] += channel.saved.0);
+        for channel in self.channels.lock().values() {
+            saved[channel.relay] += channel.saved.0;
+        }
         let mut observations = std::mem::take(&mut *self.waits.lock());
         for (relay, ((all, direct), saved)) in self.relays.iter().zip(saved).enumerate() {
             let delivered = all.load(Relaxed);

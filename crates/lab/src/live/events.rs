@@ -178,7 +178,7 @@ impl Act<'_> {
         Ok(victims)
     }
 
-    /// Relays that share a line share what happens to it.
+    /// Relays that share a link share what happens to it.
     fn links_of(&self, members: HashSet<Member>) -> HashSet<Member> {
         let line = |member| match member {
             Member::Relay(index) => Member::Relay(self.testbed.setup.all.relays[index].link),
@@ -228,9 +228,13 @@ impl Act<'_> {
 
     fn toggle(&self, victims: &[Member], set: impl Fn(&Machine, bool)) -> anyhow::Result<()> {
         let machines = || victims.iter().filter_map(|member| self.testbed.machine(*member));
-        machines().for_each(|machine| set(machine, true));
+        for machine in machines() {
+            set(machine, true);
+        }
         self.until_undone()?;
-        machines().for_each(|machine| set(machine, false));
+        for machine in machines() {
+            set(machine, false);
+        }
         Ok(())
     }
 
@@ -260,7 +264,9 @@ impl Act<'_> {
         // A machine without power says no goodbyes, and its node never learns that its disk is gone.
         testbed.net.internet.cut(cause, Some(Cut::Offline(victims.iter().copied().collect())));
         let machines = || victims.iter().filter_map(|member| testbed.machine(*member));
-        machines().for_each(|machine| machine.freeze(true));
+        for machine in machines() {
+            machine.freeze(true);
+        }
         self.each(victims, |machine| {
             machine.hold();
             machine.freeze(false);
@@ -269,17 +275,17 @@ impl Act<'_> {
         })?;
         self.until_undone()?;
         let wrong_s = self.event.kind.boot_clock_error_s(true_time());
-        machines().for_each(|machine| {
-            machine.change(|environment| environment.condition.clock_ahead_s += wrong_s)
-        });
+        for machine in machines() {
+            machine.change(|environment| environment.condition.clock_ahead_s += wrong_s);
+        }
         testbed.net.internet.cut(cause, None);
         self.each(victims, |machine| machine.restart(testbed))?;
         testbed.reach(
             testbed.timetable().now() + EventKind::BOOT_CLOCK_S / testbed.timetable().epoch_s,
         )?;
-        machines().for_each(|machine| {
-            machine.change(|environment| environment.condition.clock_ahead_s -= wrong_s)
-        });
+        for machine in machines() {
+            machine.change(|environment| environment.condition.clock_ahead_s -= wrong_s);
+        }
         Ok(())
     }
 
@@ -315,7 +321,9 @@ impl Act<'_> {
             twins.push(machine.twin(self.testbed, self.place)?);
         }
         let undone = self.until_undone();
-        twins.iter_mut().for_each(|twin| twin.kill());
+        for twin in twins.iter_mut() {
+            twin.kill();
+        }
         undone
     }
 
@@ -340,7 +348,8 @@ impl Act<'_> {
         let mut apart = true;
         while now < ends {
             testbed.net.internet.cut(Cause::Event(self.place), apart.then(|| cut.clone()));
-            (now, apart) = (ends.min(now + step), !apart);
+            now = ends.min(now + step);
+            apart = !apart;
             testbed.reach(now)?;
         }
         testbed.net.internet.cut(Cause::Event(self.place), None);
@@ -429,9 +438,8 @@ fn turn_leader(testbed: &Arc<Testbed>, place: usize) -> anyhow::Result<()> {
     let leader = testbed.leader(&format!("adversary {place}"))?;
     testbed.say(format!("{}: {leader}", adversary.name));
     testbed.recorder.record(Entry::Dishonest(testbed.setup.key(leader).public()));
-    testbed
-        .machine(leader)
-        .into_iter()
-        .for_each(|machine| machine.change(|environment| environment.turned = Some(place)));
+    if let Some(machine) = testbed.machine(leader) {
+        machine.change(|environment| environment.turned = Some(place));
+    }
     Ok(())
 }

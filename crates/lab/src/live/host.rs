@@ -64,9 +64,9 @@ pub fn act(
     if resumed {
         let at = began;
         let there = testbed.machines().filter(|machine| machine.pid().is_some());
-        there.for_each(|machine| {
-            testbed.observe(Observation::Restarted { member: machine.member, at })
-        });
+        for machine in there {
+            testbed.observe(Observation::Restarted { member: machine.member, at });
+        }
     }
     events::schedule(&testbed, if resumed { timetable.now() } else { f64::MIN });
     let watcher = testbed.clone();
@@ -309,7 +309,8 @@ impl EpochTotals {
         let lagging = (lag - self.lag).as_secs_f64() / epoch_s;
         let starved = self.starved_us.swap(0, Relaxed) as f64 / 1e6 / epoch_s;
         let busy = (ticks.0 - self.ticks.0) / (ticks.1 - self.ticks.1).max(1.0);
-        (self.lag, self.ticks) = (lag, ticks);
+        self.lag = lag;
+        self.ticks = ticks;
         testbed.observe(Observation::Strain {
             host: testbed.layout.here,
             epoch,
@@ -332,13 +333,15 @@ fn processor_ticks() -> (f64, f64) {
     let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
     let ticks: Vec<f64> =
         stat.split_whitespace().skip(1).take(8).filter_map(|field| field.parse().ok()).collect();
-    let (all, idle): (f64, f64) = (ticks.iter().sum(), ticks.iter().skip(3).take(2).sum());
+    let all: f64 = ticks.iter().sum();
+    let idle: f64 = ticks.iter().skip(3).take(2).sum();
     (all - idle, all)
 }
 
 fn upload_results(testbed: &Testbed, observations: &[Observation]) -> anyhow::Result<()> {
     let files = std::fs::read_dir(testbed.setup.record())?.map(|file| std::fs::read(file?.path()));
-    let (files, here) = (files.collect::<Result<Vec<_>, _>>()?, testbed.layout.here);
+    let files = files.collect::<Result<Vec<_>, _>>()?;
+    let here = testbed.layout.here;
     testbed.coordinator.post_bytes(&format!("record of host {here}"), codec::encode(&files))?;
     testbed.coordinator.post(&format!("notes of host {here}"), &observations)
 }

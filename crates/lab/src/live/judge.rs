@@ -32,7 +32,7 @@ pub struct Judge<'a> {
 }
 
 impl<'a> Judge<'a> {
-    /// Sorts the notes.
+    /// Sorts the observations.
     pub fn new(setup: &'a Setup, seen: &'a Observations) -> Self {
         let mut judge = Self { setup, seen, claimed: HashMap::new(), paid: HashMap::new() };
         for observation in &seen.observations {
@@ -250,17 +250,15 @@ impl<'a> Judge<'a> {
         }
         // The wire misses what went by way of another relay, and receipts what was never paid for.
         for ((line, epoch), [signed, on_wire]) in probed {
-            histories[line]
-                .epochs
-                .get_mut(epoch)
-                .into_iter()
-                .for_each(|record| record.probed_bytes = signed.max(on_wire));
+            if let Some(record) = histories[line].epochs.get_mut(epoch) {
+                record.probed_bytes = signed.max(on_wire);
+            }
         }
     }
 
     fn attack_events(&self) -> impl Iterator<Item = &'a AttackEvent> {
         self.seen.observations.iter().filter_map(|observation| {
-            if let Observation::AttackEvent(it) = observation { Some(it) } else { None }
+            if let Observation::AttackEvent(event) = observation { Some(event) } else { None }
         })
     }
 
@@ -406,7 +404,8 @@ impl<'a> Judge<'a> {
         }
         report.measures.set("catch_up_epochs", quantile(&catch_ups, 1.0));
 
-        let (mut answers, mut deaths) = (HashMap::<_, Vec<_>>::new(), 0.0);
+        let mut answers = HashMap::<_, Vec<_>>::new();
+        let mut deaths = 0.0;
         for observation in &self.seen.observations {
             match *observation {
                 Observation::Answering { member, at } => {
@@ -429,8 +428,9 @@ impl<'a> Judge<'a> {
     }
 
     fn footprints(&self, report: &mut Report) {
-        let (mut validators, mut validator_peak, mut relay_peak) =
-            (BTreeMap::<_, u64>::new(), None, None);
+        let mut validators = BTreeMap::<_, u64>::new();
+        let mut validator_peak = None;
+        let mut relay_peak = None;
         for observation in &self.seen.observations {
             match *observation {
                 Observation::Footprint {
@@ -471,7 +471,9 @@ impl<'a> Judge<'a> {
                 && judged.contains(&epoch)
             {
                 let means = hosts.entry(host).or_default().iter_mut().zip([lagging, starved, busy]);
-                means.for_each(|(mean, share)| *mean += share / judged.len() as f64);
+                for (mean, share) in means {
+                    *mean += share / judged.len() as f64;
+                }
             }
         }
         let worst = |place: usize| hosts.values().map(|means| means[place]).fold(0.0, f64::max);

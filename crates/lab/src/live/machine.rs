@@ -23,7 +23,7 @@ pub struct Machine {
     /// Where its files are.
     pub disk: Disk,
     state: Mutex<State>,
-    /// When it last woke from a pause, or got its line back.
+    /// When it last woke from a pause, or got its link back.
     returned: Mutex<Option<Instant>>,
 }
 
@@ -51,22 +51,28 @@ impl Machine {
     pub fn hold(&self) {
         let mut state = self.state.lock();
         state.holds += 1;
-        state.node.take().into_iter().for_each(|mut node| node.kill());
+        if let Some(mut node) = state.node.take() {
+            node.kill();
+        }
     }
 
     /// Asks the node to finish, and holds it down once it has.
     pub fn terminate(&self) {
         let mut state = self.state.lock();
         state.holds += 1;
-        state.node.iter_mut().for_each(|node| node.terminate());
+        if let Some(node) = &mut state.node {
+            node.terminate();
+        }
     }
 
     /// Gives a hold back.
     pub fn release(&self, testbed: &Arc<Testbed>) -> anyhow::Result<()> {
         let mut state = self.state.lock();
         state.holds -= 1;
-        if state.holds == 0 {
-            state.node.take().into_iter().for_each(|mut node| node.kill());
+        if state.holds == 0
+            && let Some(mut node) = state.node.take()
+        {
+            node.kill();
         }
         self.start(&mut state, testbed)
     }
@@ -82,14 +88,18 @@ impl Machine {
         let mut state = self.state.lock();
         state.freezes = if frozen { state.freezes + 1 } else { state.freezes - 1 };
         let frozen = state.freezes > 0;
-        state.node.iter_mut().for_each(|node| node.freeze(frozen));
+        if let Some(node) = &mut state.node {
+            node.freeze(frozen);
+        }
     }
 
     /// Changes its environment, for this node and any after it.
     pub fn change(&self, change: impl FnOnce(&mut Environment)) {
         let State { node, environment, .. } = &mut *self.state.lock();
         change(environment);
-        node.iter_mut().for_each(|node| node.update(environment));
+        if let Some(node) = node {
+            node.update(environment);
+        }
     }
 
     /// Expects that the node may die in the next while.
@@ -97,7 +107,7 @@ impl Machine {
         self.state.lock().excused_until = Some(Instant::now() + time);
     }
 
-    /// Notes that it is waking from a pause, or getting its line back.
+    /// Notes that it is waking from a pause, or getting its link back.
     pub fn comes_back(&self) {
         *self.returned.lock() = Some(Instant::now());
     }

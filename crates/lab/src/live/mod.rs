@@ -225,12 +225,13 @@ fn clear(out: &Path) {
     if out.join(Setup::PLAN).exists() {
         let controls = Control::ALL.map(|control| control.folder(out));
         let folders = ["machines", "logs", "record"].map(|name| out.join(name));
-        folders
-            .into_iter()
-            .chain(controls)
-            .for_each(|folder| drop(std::fs::remove_dir_all(folder)));
+        for folder in folders.into_iter().chain(controls) {
+            drop(std::fs::remove_dir_all(folder));
+        }
         let files = [SEEN, "report.json", "report.html", "relays.csv", "votes.csv", Setup::PLAN];
-        files.into_iter().for_each(|name| drop(std::fs::remove_file(out.join(name))));
+        for name in files {
+            drop(std::fs::remove_file(out.join(name)));
+        }
     }
 }
 

@@ -33,7 +33,7 @@ pub struct Environment {
     pub host_behind_ns: i64,
     /// When epoch 0 began, once that is known.
     pub timetable: Option<Timetable>,
-    /// Which of its lines it is on.
+    /// Which of its links it is on.
     pub line: u8,
     /// The adversary that it has become, where that depended on who was leading.
     pub turned: Option<usize>,

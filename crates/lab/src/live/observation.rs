@@ -1,4 +1,4 @@
-//! What the lab sees during a live run. Notes mean the same in any order, so hosts merge them by
+//! What the lab sees during a live run. Observations mean the same in any order, so hosts merge them by
 //! putting them together. The checker keeps a record of its own, of signatures and answers.
 
 use serde::{Deserialize, Serialize};

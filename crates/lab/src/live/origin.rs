@@ -172,7 +172,8 @@ where
         for chunk in payload(!transfer.seed, transfer.down) {
             if lump >= origin.lump_bytes && origin.mbps.is_finite() {
                 let due = lump_began + Duration::from_secs_f64(lump * 8e-6 / origin.mbps);
-                (lump_began, lump) = (due.max(Instant::now()), 0.0);
+                lump_began = due.max(Instant::now());
+                lump = 0.0;
                 sleep_until(due).await;
             }
             stream.write_all(&chunk).await?;

@@ -1,4 +1,4 @@
-//! A validator, relay or prober as its host sees it: a process of this same program, on its own line.
+//! A validator, relay or prober as its host sees it: a process of this same program, on its own link.
 //!
 //! It reads its [`Environment`] from its input and writes [`Observation`]s to its output, a line of JSON
 //! each. What it logs goes to a file.
@@ -42,9 +42,11 @@ impl Process {
         let testbed = testbed.clone();
         std::thread::spawn(move || {
             let lines = BufReader::new(output).lines().map_while(Result::ok);
-            lines
-                .filter_map(|line| serde_json::from_str::<Observation>(&line).ok())
-                .for_each(|observation| testbed.observe(observation));
+            for observation in
+                lines.filter_map(|line| serde_json::from_str::<Observation>(&line).ok())
+            {
+                testbed.observe(observation);
+            }
         });
         let mut process = Self { child, log };
         process.update(now);

@@ -1,4 +1,4 @@
-//! Every vote of a run beside the truth, as a table for whoever tunes the probes.
+//! Every prober's report of a run beside the truth, as a table for whoever tunes the probes.
 
 use std::collections::HashMap;
 use std::fmt::Write;

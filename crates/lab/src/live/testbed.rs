@@ -1,4 +1,4 @@
-//! One host's share of a run: its lines, its machines, and what it has seen.
+//! One host's share of a run: its links, its machines, and what it has seen.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::SocketAddr;
@@ -32,7 +32,7 @@ pub struct Testbed {
     pub layout: Layout,
     /// How it agrees with the others.
     pub coordinator: Coordinator,
-    /// Its lines.
+    /// Its links.
     pub net: Net,
     /// The lab's own view of the ledger.
     pub observer: Observer,
@@ -50,14 +50,14 @@ pub struct Testbed {
     timetable: OnceLock<Timetable>,
     observations: Mutex<Vec<Observation>>,
     contacts: Mutex<BTreeMap<usize, Contact>>,
-    /// The lines that each event keeps users from.
+    /// The links that each event keeps users from.
     blocked: Mutex<BTreeMap<usize, HashSet<Member>>>,
     throttles: Mutex<HashMap<Member, f64>>,
     over: (Mutex<bool>, Condvar),
 }
 
 impl Testbed {
-    /// Builds this host's lines and disks, and opens the origins. No node runs yet.
+    /// Builds this host's links and disks, and opens the origins. No node runs yet.
     pub fn build(
         setup: Setup,
         layout: Layout,
@@ -121,9 +121,9 @@ impl Testbed {
     pub fn begin(&self, timetable: Timetable) {
         self.timetable.get_or_init(|| timetable);
         self.counters.begin(timetable);
-        self.machines().for_each(|machine| {
-            machine.change(|environment| environment.timetable = Some(timetable))
-        });
+        for machine in self.machines() {
+            machine.change(|environment| environment.timetable = Some(timetable));
+        }
     }
 
     /// The scenario's clock, once it has started.
@@ -179,12 +179,17 @@ impl Testbed {
         self.machines.get(&member)
     }
 
+    /// Whether a wait that ends now may have begun while this member was paused or offline.
+    pub fn is_just_back(&self, member: Member) -> bool {
+        self.machine(member).is_some_and(Machine::is_just_back)
+    }
+
     /// This host's machines.
     pub fn machines(&self) -> impl Iterator<Item = &Machine> {
         self.machines.values()
     }
 
-    /// The wire behind which a member is, on the first or second of its lines.
+    /// The wire behind which a member is, on the first or second of its links.
     pub fn wire(&self, member: Member, line: u8) -> Wire {
         match member {
             Member::Relay(index) => {
@@ -211,7 +216,7 @@ impl Testbed {
         self.blocked.lock().values().any(|lines| lines.contains(&line))
     }
 
-    /// Sets the lines that the event in this place keeps users from.
+    /// Sets the links that the event in this place keeps users from.
     pub fn block(&self, place: usize, lines: HashSet<Member>) -> anyhow::Result<()> {
         let mut blocked = self.blocked.lock();
         blocked.insert(place, lines);
@@ -221,7 +226,7 @@ impl Testbed {
         Ok(())
     }
 
-    /// Multiplies the speed of these members' lines.
+    /// Multiplies the speed of these members' links.
     pub fn throttle(&self, lines: &HashSet<Member>, factor: f64) -> anyhow::Result<()> {
         let mut throttles = self.throttles.lock();
         for &member in lines {

@@ -25,7 +25,7 @@ use tollgate_transport::TunnelError;
 use tollgate_wallet::{Introduction, Invitation, Wallet};
 
 use super::active_transfers::ActiveTransfers;
-use super::machine::Machine;
+
 use super::observation::DONE;
 use super::origin::{self, Route, Transfer};
 use super::setup::Control;
@@ -67,7 +67,9 @@ impl<'a> UserSession<'a> {
         source: IpAddr,
         data: &'a Path,
     ) -> Self {
-        let (spent, active_transfers, wallet) = Default::default();
+        let spent = Default::default();
+        let active_transfers = Default::default();
+        let wallet = Default::default();
         Self { testbed, user, session, source, data, spent, active_transfers, wallet }
     }
 
@@ -81,7 +83,7 @@ impl<'a> UserSession<'a> {
         if arrives > 0.0 && session.starts == arrives && !self.data.exists() {
             testbed.counters.arrived(*user, timetable.moment(arrives));
         }
-        // Whatever it wished for while its device was off is lost, save a newcomer's first wish.
+        // Whatever it asked for while its device was off is lost, save a newcomer's first request.
         let since = timetable.now() - 2.0 / timetable.epoch_s;
         let Ok(client) = timeout(timetable.until(session.ends), self.start_client()).await else {
             return Ok(());
@@ -92,7 +94,7 @@ impl<'a> UserSession<'a> {
             () = timetable.reach(session.ends) => {}
             () = self.spent.notified(), if !session.tops_up => {}
             () = self.active_transfers.take_pulse() => {}
-            _ = futures::future::join(self.browse(&client, since), self.bridge_secret(&client)) => {}
+            _ = futures::future::join(self.browse(&client, since), self.retry_when_blocked(&client)) => {}
         }
         if session.silent {
             vanish();
@@ -140,7 +142,9 @@ impl<'a> UserSession<'a> {
         let mut known: Vec<_> =
             contacts.map(|contact| Introduction { exit: exit(contact.relay), contact }).collect();
         known.shuffle(&mut rand::rng());
-        known.iter().position(|contact| contact.exit).inspect(|&first| known.swap(0, first));
+        if let Some(first) = known.iter().position(|contact| contact.exit) {
+            known.swap(0, first);
+        }
         known.truncate(3);
         Invitation { network: setup.network.id(), relays: known, gift: None }
     }
@@ -153,10 +157,9 @@ impl<'a> UserSession<'a> {
         let channels = latest.clone();
         let signed = move |terms: &ChannelTerms, total| {
             testbed.recorder.signed(terms.id, total);
-            testbed
-                .relays
-                .get(&terms.relay)
-                .inspect(|&&relay| testbed.counters.signed(user, relay, terms, total));
+            if let Some(&relay) = testbed.relays.get(&terms.relay) {
+                testbed.counters.signed(user, relay, terms, total);
+            }
             channels.lock().insert(terms.relay, (terms.id, testbed.timetable().now()));
             if total >= terms.deposit {
                 spent.notify_one();
@@ -174,7 +177,7 @@ impl<'a> UserSession<'a> {
                 why,
                 FailureReason::Failed(TunnelError::Silent) | FailureReason::Stalling(_)
             );
-            let was_away = testbed.machine(me).is_some_and(Machine::is_just_back);
+            let was_away = testbed.is_just_back(me);
             let heard =
                 testbed.net.internet.faults().passes(Some(me), None) && !(waited && was_away);
             let held = wallet.get().map(Wallet::channels).unwrap_or_default();
@@ -252,7 +255,7 @@ impl<'a> UserSession<'a> {
     }
 
     /// A user whose relay is blocked wants something at once, so that its wait counts from the block.
-    async fn bridge_secret(&self, client: &Client) {
+    async fn retry_when_blocked(&self, client: &Client) {
         loop {
             self.testbed.counters.stranded(self.user).await;
             self.perform_request(client, TransferRequest::hello(0.0)).await;

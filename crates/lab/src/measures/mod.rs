@@ -288,7 +288,9 @@ mod tests {
         let scenario = live("users = 3\noffered_mbps = 1");
         assert!(measure(&scenario, |_| ()).violations.is_empty());
         let report = measure(&scenario, |seen| {
-            seen.iter_mut().for_each(|relay| relay.delivered_bytes = 0);
+            for relay in seen.iter_mut() {
+                relay.delivered_bytes = 0;
+            }
         });
         assert_eq!(report.violations.len(), 1);
     }
@@ -316,7 +318,9 @@ mod tests {
         let mut truthful = steady(&all);
         truthful[cheat].honest_saved_bytes = 300;
         let mut report = measure(&scenario, |seen| {
-            seen[cheat].epochs.iter_mut().for_each(|epoch| epoch.delivered_bytes = 900);
+            for epoch in seen[cheat].epochs.iter_mut() {
+                epoch.delivered_bytes = 900;
+            }
         });
         gain(&scenario, &all, &steady(&all), &truthful, &mut report);
         for measures in [&report.measures, &report.by_adversary["burst_link"]] {
@@ -333,7 +337,9 @@ mod tests {
         );
         let report = measure(&scenario, |seen| {
             for history in seen {
-                history.epochs.iter_mut().for_each(|epoch| epoch.direct_bytes = 5_000_000);
+                for epoch in history.epochs.iter_mut() {
+                    epoch.direct_bytes = 5_000_000;
+                }
             }
         });
         assert_eq!(report.measures.get("link_use_share"), Some(0.5));
@@ -360,7 +366,9 @@ mod tests {
         let all = Population::of(&scenario);
         let report = measure(&scenario, |seen| {
             for (relay, history) in all.relays.iter().zip(seen) {
-                history.epochs.iter_mut().for_each(|epoch| epoch.link_bps = relay.mbps() * 1e6);
+                for epoch in history.epochs.iter_mut() {
+                    epoch.link_bps = relay.mbps() * 1e6;
+                }
             }
         });
         let links = || all.relays.iter().map(Relay::mbps);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::rng_seed::Prng;
 use crate::scenario::{Addresses, Adversary, Distribution, Nat, Role, Scenario, lognormal};
 
-/// One of the cast, by its place in its role's list.
+/// One of the participants, by its place in its role's list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the names say it all")]
 pub enum Member {
@@ -124,8 +124,9 @@ pub struct Origin {
 impl Member {
     /// Its place in its role's list.
     pub fn index(self) -> usize {
-        let (Self::Validator(it) | Self::Relay(it) | Self::Prober(it) | Self::User(it)) = self;
-        it
+        let (Self::Validator(index) | Self::Relay(index) | Self::Prober(index) | Self::User(index)) =
+            self;
+        index
     }
 
     /// What it is.

@@ -4,17 +4,18 @@
 //! depend only on the seed and its number, so a control run meets the same world. Churn spares
 //! those who cheat, since a cheater that left would prove nothing.
 
+mod crooked_links;
 mod members;
 mod truthful;
 
 use rand::RngExt;
 
 pub use self::members::*;
-use crate::attack;
+
 use crate::rng_seed::portion;
 use crate::scenario::{Event, EventKind, Scenario, Target};
 
-/// The cast of one run.
+/// The participants of one run.
 #[derive(Clone, Debug, Default)]
 pub struct Population {
     /// Validators, which scenarios call settlement nodes.
@@ -36,7 +37,7 @@ impl Population {
     /// What `throttle_links` multiplies, for a validator.
     pub const VALIDATOR_MBPS: f64 = 1_000.0;
 
-    /// Samples the cast.
+    /// Samples the participants.
     pub fn of(scenario: &Scenario) -> Self {
         if !scenario.reformed.is_empty() {
             let adversaries = scenario.reformed.clone();
@@ -299,7 +300,7 @@ impl Population {
             for &member in &group {
                 self.traits_mut(member).adversary = Some(place);
             }
-            attack::equip_links(scenario, &adversary.kind, &group, &mut self.relays);
+            crooked_links::equip(scenario, &adversary.kind, &group, &mut self.relays);
             self.groups.push(group);
         }
     }

@@ -6,7 +6,7 @@ use crate::attack::{RelayView, Strategy};
 use crate::scenario::{Addresses, Scenario};
 
 impl Population {
-    /// Turns the cast of a scenario with cheats into that of its truthful control.
+    /// Turns the participants of a scenario with cheats into those of its truthful control.
     pub(super) fn make_truthful(&mut self, cheating: &Scenario) {
         let mut identities = vec![0.0; self.relays.len()];
         for relay in &self.relays {

@@ -20,7 +20,7 @@ use super::Rig;
 #[derive(Clone)]
 pub struct Connections {
     network: Network,
-    /// For each line, a route to each validator.
+    /// For each connection, a route to each validator.
     routes: Arc<[Vec<Arc<dyn Route>>]>,
 }
 
@@ -30,7 +30,7 @@ pub type RoundTrip = Arc<dyn Fn(usize) -> Option<Duration> + Send + Sync>;
 impl Connections {
     const COUNT: u8 = 200;
 
-    /// On loopback each line has an address of its own, since validators are fair among addresses.
+    /// On loopback each connection has an address of its own, since validators are fair among addresses.
     pub fn to(rig: &Rig, recorder: &Recorder) -> Self {
         let line = |line| {
             let source = rig.local.then_some(Ipv4Addr::new(127, 0, 1, line).into());

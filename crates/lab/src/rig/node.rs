@@ -65,7 +65,11 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
         };
         // The first news is of its clock, which the validator must never see right.
         hear();
-        std::thread::spawn(move || std::iter::repeat_with(hear).for_each(drop));
+        std::thread::spawn(move || {
+            loop {
+                hear();
+            }
+        });
     }
     let usage = get(async || Json(Usage::of(std::process::id())));
     let api = Box::new(|routes: Router| routes.route(USAGE, usage));

@@ -18,7 +18,7 @@ use tollgate_protocol::ValidatorId;
 pub struct Paths {
     /// How long they take to each, or `None` if they are lost. Those not listed are next door.
     pub delays: BTreeMap<ValidatorId, Option<Duration>>,
-    /// The speed of its line, if that has a limit.
+    /// The speed of its link, if that has a limit.
     pub mbps: Option<f64>,
 }
 
@@ -26,7 +26,7 @@ pub struct Paths {
 pub(super) struct Wan {
     pub paths: RwLock<Paths>,
     runtime: Handle,
-    /// When its line will have sent all that it has been given.
+    /// When its link will have sent all that it has been given.
     idle_at: Mutex<Instant>,
     pipes: Mutex<BTreeMap<ValidatorId, Pipe>>,
 }
@@ -40,7 +40,7 @@ impl Wan {
         Self { paths: RwLock::default(), runtime, idle_at, pipes: Mutex::default() }
     }
 
-    /// How long a message takes to leave by a slow line, unless too much is waiting already.
+    /// How long a message takes to leave by a slow link, unless too much is waiting already.
     fn queue(&self, bytes: usize, mbps: Option<f64>) -> Option<Duration> {
         const LONGEST_QUEUE: Duration = Duration::from_secs(10);
         let Some(mbps) = mbps else { return Some(Duration::ZERO) };

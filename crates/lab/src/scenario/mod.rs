@@ -2,7 +2,7 @@
 //!
 //! Time is in epochs unless a name ends in `_s` or `_ms`. A file that is not TOML, or lacks the form
 //! asked for, is an error. A key, kind or target that the lab does not know is not: the rest is acted
-//! out, and the stranger is listed in [`Scenario::not_run`], so that it never counts as passed.
+//! out, and what is unknown is listed in [`Scenario::not_run`], so that it never counts as passed.
 
 mod adversary;
 mod distribution;

@@ -180,6 +180,8 @@ mod tests {
         ("origin_mbps", "origins"),
         ("origin_lump_kb", "lump_bytes"),
         ("origin_wait_ms", "wait_ms"),
+        ("identities_per_link", "link"),
+        ("peak_factor", "claim_mbps"),
         ("offset_s", "starts"),
         ("for_epochs", "undone"),
         ("boot_clock", "boot_clock_error_s"),

@@ -29,7 +29,8 @@ struct Front {
 }
 
 pub(super) fn front(liar: Arc<Liar>, api: Router) -> Router {
-    let (acknowledgement, payout) = Default::default();
+    let acknowledgement = Default::default();
+    let payout = Default::default();
     api.layer(from_fn_with_state(Arc::new(Front { liar, acknowledgement, payout }), serve))
 }
 
@@ -57,8 +58,8 @@ impl Front {
     /// The answer to a victim's request, which the validator never sees.
     async fn intercept(&self, request: &Request) -> Option<Reply> {
         let (relay, claims): (RelayId, _) = match request {
-            Request::Submit(it @ Transaction::Claims(claims)) => {
-                (claims.signer(), Some(it.digest()))
+            Request::Submit(transaction @ Transaction::Claims(claims)) => {
+                (claims.signer(), Some(transaction.digest()))
             }
             Request::Announce(descriptor) => (descriptor.signer(), None),
             Request::Payout(_, relay) => (*relay, None),

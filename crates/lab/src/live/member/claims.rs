@@ -83,7 +83,9 @@ impl Claims {
                 else {
                     return None;
                 };
-                (outcome.transaction == sent.digest()).then_some(())?;
+                if outcome.transaction != sent.digest() {
+                    return None;
+                }
                 for (place, receipt) in claims.unverified().receipts.iter().enumerate() {
                     let taken = !refused.iter().any(|(refusal, _)| usize::from(*refusal) == place);
                     self.settle(receipt, taken.then_some(*epoch));

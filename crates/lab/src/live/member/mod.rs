@@ -35,7 +35,7 @@ pub struct MemberContext {
     pub setup: Arc<Setup>,
     /// Who it is.
     pub member: Member,
-    /// Its pen in the checker's record.
+    /// Writes its part of the checker's record.
     pub recorder: Recorder,
     environment: watch::Receiver<Environment>,
 }
@@ -169,7 +169,9 @@ fn follow_host() -> anyhow::Result<watch::Receiver<Environment>> {
     }
     let (sender, receiver) = watch::channel(next().context("only the lab starts a member")?);
     std::thread::spawn(move || {
-        std::iter::from_fn(next).for_each(|update| _ = sender.send_replace(update))
+        while let Some(update) = next() {
+            sender.send_replace(update);
+        }
     });
     Ok(receiver)
 }

@@ -1,4 +1,4 @@
-//! A prober's process. It has one line with a /24 of addresses. Through exits it fetches from where users
+//! A prober's process. It has one link with a /24 of addresses. Through exits it fetches from where users
 //! do, as a real prober does when it is given `files`; for other relays it is its own second hop.
 
 use std::collections::HashMap;

@@ -43,7 +43,7 @@ const TUNNEL: u64 = u64::MAX;
 /// This host's part of the internet.
 #[derive(Debug)]
 pub struct Internet {
-    /// The lines that have no router.
+    /// The links that have no router.
     pub shaper: Shaper,
     all: Arc<Population>,
     layout: Layout,
@@ -135,7 +135,7 @@ impl Internet {
         self.user_addresses[user].store(which, Relaxed);
     }
 
-    /// The payload that a relay's line has sent to probers so far.
+    /// The payload that a relay's link has sent to probers so far.
     pub fn probed_bytes(&self, link: usize) -> u64 {
         self.probed_bytes[link].load(Relaxed)
     }
@@ -224,8 +224,8 @@ impl Forwarder {
         let internet = self.internet.clone();
         let threads = internet.lag_us.len();
         let mine = internet.wires.values().flatten().skip(self.place).step_by(threads);
-        let (mine, epoll): (Vec<_>, _) =
-            (mine.collect(), Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?);
+        let mine: Vec<_> = mine.collect();
+        let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
         for (key, wire) in mine.iter().enumerate() {
             epoll.add(wire, EpollEvent::new(EpollFlags::EPOLLIN, key as u64))?;
         }
@@ -263,13 +263,16 @@ impl Forwarder {
             {
                 self.deliver(&packet);
             }
-            (0..self.outbox.len()).for_each(|host| self.flush(host));
+            for host in 0..self.outbox.len() {
+                self.flush(host);
+            }
             let lag = asleep.elapsed().saturating_sub(Duration::from_millis(nap_ms.into()));
             let mut behind = if lag > TOLERATED_LAG { lag } else { Duration::ZERO };
             worked += awake.elapsed().saturating_sub(behind);
             if second.elapsed() >= Duration::from_secs(1) {
                 behind += if worked > TOLERATED_WORK { worked } else { Duration::ZERO };
-                (second, worked) = (Instant::now(), Duration::ZERO);
+                second = Instant::now();
+                worked = Duration::ZERO;
             }
             if !behind.is_zero() {
                 internet.lag_us[self.place].fetch_add(behind.as_micros() as u64, Relaxed);

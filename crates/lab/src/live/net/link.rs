@@ -1,4 +1,4 @@
-//! One subscriber's line: a machine, its router, and the wire into the lab's internet.
+//! One subscriber's link: a machine, its router, and the wire into the lab's internet.
 //!
 //! ```text
 //! machine (eth0) ──veth── (lan) router (wan) ──TUN── internet
@@ -6,7 +6,7 @@
 //! ```
 //!
 //! Shaping on the machine's own device would push back on its sockets, which no provider does, so it
-//! happens on the router. A line that needs no shaping, NAT or firewall has no router.
+//! happens on the router. A link that needs no shaping, NAT or firewall has no router.
 
 use std::fs::{File, OpenOptions};
 use std::net::Ipv4Addr;
@@ -30,7 +30,7 @@ pub const OFFLOAD_HEADER: usize = 10;
 const SEGMENTS: usize = 6;
 const LEAST_BURST_BYTES: f64 = 16_000.0;
 
-/// A line, built.
+/// A link, built.
 #[derive(Debug)]
 pub struct Link {
     /// Where its nodes run.
@@ -59,7 +59,7 @@ pub struct Wiring {
     pub queues: usize,
 }
 
-/// A line's speed.
+/// A link's speed.
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
     /// Towards the internet.
@@ -68,7 +68,7 @@ pub struct Shape {
     pub down_mbps: f64,
     /// How long a full queue takes to drain.
     pub queue_ms: f64,
-    /// How many seconds' worth an idle line may send at once.
+    /// How many seconds' worth an idle link may send at once.
     pub burst_s: f64,
     /// How fast it sends them, if there is a limit.
     pub peak_mbps: Option<f64>,
@@ -77,7 +77,7 @@ pub struct Shape {
 }
 
 impl Link {
-    /// Builds a line, and returns it with the queues of its wire.
+    /// Builds a link, and returns it with the queues of its wire.
     pub fn build(wiring: &Wiring) -> anyhow::Result<(Self, Vec<File>)> {
         let machine = Namespace::new()?;
         let router = wiring.routed.then(Namespace::new).transpose()?;

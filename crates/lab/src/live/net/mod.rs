@@ -1,4 +1,4 @@
-//! The network that the live form runs on: a line for each member, and an internet between them.
+//! The network that the live form runs on: a link for each member, and an internet between them.
 
 mod faults;
 mod internet;
@@ -24,7 +24,7 @@ use super::address::{Layout, ORIGINS, Owner, USERS};
 use crate::population::{Member, Population};
 use crate::scenario::{Addresses, EventKind, Nat, Scenario};
 
-/// This host's lines, joined up.
+/// This host's links, joined up.
 #[derive(Debug)]
 pub struct Net {
     /// What joins them.
@@ -34,7 +34,7 @@ pub struct Net {
 }
 
 impl Net {
-    /// Builds the line of every member on this host, present or to come. Routers keep files in `folder`.
+    /// Builds the link of every member on this host, present or to come. Routers keep files in `folder`.
     pub fn build(
         scenario: &Scenario,
         all: &Arc<Population>,
@@ -63,16 +63,18 @@ impl Net {
         let build = |(wire, wiring): (Wire, Wiring)| {
             let (link, queues) = Link::build(&wiring)?;
             match (wire, &link.router) {
-                (Wire::Own(member @ Member::Relay(index), life), Some(it)) if wiring.translated => {
+                (Wire::Own(member @ Member::Relay(index), life), Some(namespace))
+                    if wiring.translated =>
+                {
                     if let Some(replay_mbps) = all.relays[index].replay_mbps {
-                        router::hold_back(it, replay_mbps)?;
+                        router::hold_back(namespace, replay_mbps)?;
                     } else {
                         let folder = folder.join(format!("router-{life}-of-{member}"));
-                        router::translate(it, all.relays[index].nat, &folder)?;
+                        router::translate(namespace, all.relays[index].nat, &folder)?;
                     }
                 }
-                (Wire::Users, Some(it)) => {
-                    router::build_wall(it, scenario.network.users_reach_only_relays)?;
+                (Wire::Users, Some(namespace)) => {
+                    router::build_wall(namespace, scenario.network.users_reach_only_relays)?;
                 }
                 _ => {}
             }
@@ -90,17 +92,17 @@ impl Net {
             || scenario.events.iter().any(|event| matches!(event.kind, EventKind::BlockFromUsers))
     }
 
-    /// A line on this host.
+    /// A link on this host.
     pub fn link(&self, wire: Wire) -> Option<&Link> {
         self.links.get(&wire)
     }
 
-    /// Where the nodes on one of this host's lines run.
+    /// Where the nodes on one of this host's links run.
     pub fn machine(&self, wire: Wire) -> &Namespace {
         &self.links[&wire].machine
     }
 
-    /// Keeps users from these members' lines, and from no others.
+    /// Keeps users from these members' links, and from no others.
     pub fn block(&self, lines: impl Iterator<Item = Member>) -> anyhow::Result<()> {
         let wall = self.links[&Wire::Users].router.as_ref().context("users have no wall")?;
         let both = |member| [0, 1].map(|which| Owner::Member(member, which).address());

@@ -1,7 +1,7 @@
-//! Users' and validators' own lines: a queue each way, which drains at the line's speed.
+//! Users' and validators' own links: a queue each way, which drains at the link's speed.
 //!
 //! Thousands of users share one wire, so the kernel cannot give each a token bucket cheaply. Most
-//! lines have no speed at all, until a scenario gives them one or throttles them.
+//! links have no speed at all, until a scenario gives them one or throttles them.
 
 use std::time::{Duration, Instant};
 
@@ -10,17 +10,17 @@ use parking_lot::Mutex;
 use crate::live::address::Owner;
 use crate::population::{Member, Population, User};
 
-/// A packet that would wait for longer than this, on top of its own time on the line, is lost.
+/// A packet that would wait for longer than this, on top of its own time on the link, is lost.
 const QUEUE: Duration = Duration::from_millis(100);
 
-/// Every such line.
+/// Every such link.
 #[derive(Debug)]
 pub struct Shaper {
     users: Vec<[Mutex<Queue>; 2]>,
     validators: Vec<[Mutex<Queue>; 2]>,
 }
 
-/// Which way a packet goes on a line.
+/// Which way a packet goes on a link.
 #[derive(Clone, Copy, Debug)]
 pub enum Direction {
     /// From the internet.
@@ -37,7 +37,7 @@ struct Queue {
 }
 
 impl Shaper {
-    /// The lines as the scenario has them.
+    /// The links as the scenario has them.
     pub fn new(all: &Population) -> Self {
         let queue = |mbps| Mutex::new(Queue { own_mbps: mbps, mbps, empty_at: Instant::now() });
         let user = |user: &User| [user.down_mbps, user.up_mbps].map(f64::from).map(queue);
@@ -47,7 +47,7 @@ impl Shaper {
         }
     }
 
-    /// Sets a line to a multiple of its speed, if it is one of these.
+    /// Sets a link to a multiple of its speed, if it is one of these.
     pub fn throttle(&self, member: Member, factor: f64) {
         let is_user = matches!(member, Member::User(_));
         let usual = if is_user { User::USUAL_MBPS } else { Population::VALIDATOR_MBPS };
@@ -61,7 +61,7 @@ impl Shaper {
         }
     }
 
-    /// How long a packet takes on its owner's line, unless the queue is full.
+    /// How long a packet takes on its owner's link, unless the queue is full.
     pub fn pass(
         &self,
         owner: Owner,

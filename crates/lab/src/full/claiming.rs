@@ -1,0 +1,219 @@
+//! What a relay's [`Identity`] does: it takes receipts, claims them, and verifies its payouts.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{
+    AccountTx, Action, Amount, ByteCount, Claims, Denomination, Epoch, Receipt, SecretKey, Signed,
+    Transaction, TxResult,
+};
+use tollgate_relay::{CLAIM_HEDGE_DELAY, CLAIM_TIMEOUT, PayoutPolling, PendingClaims};
+use tollgate_session::relay::{ChannelCredit, CreditRule};
+use tollgate_uplink::{Answer, Backoff, CallError, Uplink};
+
+use super::identity::{Identity, ReceiptState};
+use super::setup::rate;
+use super::world::World;
+use crate::population::Member;
+use crate::rig::retry;
+use crate::scenario::Attack;
+
+impl Identity {
+    /// Makes it known to the run, and starts its claiming. It may not be bonded yet.
+    pub fn start(world: &Arc<World>, index: usize, life: u64) -> Arc<Self> {
+        let key = world.setup.relay_key(index, life);
+        let params = &world.setup.params;
+        let id = key.id();
+        let speed = rate(world.setup.all.relays[index].claim_mbps * 1e6);
+
+        let book = PendingClaims::new(id, params, Vec::new());
+        let receipt_state = Mutex::new(ReceiptState {
+            book,
+            honest_bytes: 0,
+            foreign: HashSet::new(),
+            closing: HashMap::new(),
+            saved_in: BTreeMap::new(),
+            paid_at: BTreeMap::new(),
+        });
+        let member = Member::Relay(index);
+        let credit = CreditRule::new(params, speed);
+        let mut routes = world.routes(member);
+        let kind = world.setup.adversary(member).map(|adversary| &adversary.kind);
+        if matches!(kind, Some(Attack::Hoard { .. } | Attack::Replay)) {
+            routes =
+                routes.into_iter().map(|route| world.relays[index].withheld.watch(route)).collect();
+        }
+        let uplink = Uplink::new(world.network.clone(), routes);
+        let identity = Arc::new(Self { index, id, key, uplink, credit, receipt_state });
+        world.identities.write().insert(id, identity.clone());
+        world.spawn(member, identity.clone().claim(world.clone()));
+        world.spawn(member, identity.clone().collect(world.clone()));
+        for loss in world.member_faults.losses(member).filter(|(at, _)| *at > world.now()) {
+            tokio::spawn(identity.clone().forget(world.clone(), loss));
+        }
+        identity
+    }
+
+    pub fn take_receipt(&self, world: &World, receipt: Receipt, more: ByteCount, honest: bool) {
+        let time = world.ledger_time();
+        let mut receipt_state = self.receipt_state.lock();
+        receipt_state.book.handle_receipt(receipt, more, time);
+        if honest {
+            receipt_state.honest_bytes += more.0;
+        } else {
+            receipt_state.foreign.insert(receipt.channel);
+        }
+        world.counters.receipts.add(1);
+    }
+
+    pub fn close(&self, world: &World, key: SecretKey, account: ChannelCredit) {
+        let change = Denomination::split(account.left().price()).map(Denomination::value).sum();
+        let time = world.ledger_time();
+        let mut receipt_state = self.receipt_state.lock();
+        receipt_state.book.handle_close(account.terms.id, time);
+        receipt_state.closing.insert(account.terms.id, (key, change));
+    }
+
+    /// Has the ledger carry out an order of its own.
+    pub async fn order(&self, action: Action) -> bool {
+        let Ok(order) = retry(|| self.uplink.sign_order(&self.key, action.clone())).await else {
+            return false;
+        };
+        retry(|| self.uplink.submit(order.clone())).await.is_ok()
+    }
+
+    /// Sends all that it holds, as a relay does when it is stopped.
+    pub async fn flush(self: &Arc<Self>, world: &Arc<World>) {
+        self.receipt_state.lock().book.flush();
+        let due = || self.receipt_state.lock().book.poll_claims(world.ledger_time());
+        while let Some(claims) = due() {
+            self.submit(world, &claims).await;
+        }
+    }
+
+    /// Starts again, `at` some time, with its receipts as they were at an earlier one.
+    async fn forget(self: Arc<Self>, world: Arc<World>, (at, since): (f64, f64)) {
+        world.until(since).await;
+        let on_disk =
+            self.receipt_state.lock().book.unsaved().copied().filter(|_| since > 0.0).collect();
+        world.until(at).await;
+        self.receipt_state.lock().book = PendingClaims::new(self.id, &world.setup.params, on_disk);
+    }
+
+    async fn claim(self: Arc<Self>, world: Arc<World>) {
+        loop {
+            let time = world.ledger_time();
+            if world.relays[self.index].is_running(&world) {
+                let due = || self.receipt_state.lock().book.poll_claims(time);
+                while let Some(claims) = due() {
+                    let this = self.clone();
+                    let world = world.clone();
+                    tokio::spawn(async move { this.submit_until_saved(&world, claims).await });
+                }
+            }
+            let next = self.receipt_state.lock().book.poll_timeout(time);
+            let pause = Duration::from_millis(next.map_or(u64::MAX, |at| at.ms_since(time.now)));
+            world.sleep_until(tokio::time::Instant::now() + pause.min(world.epochs(0.05))).await;
+        }
+    }
+
+    /// Submits claims, and after each answer or failure whatever is due by then.
+    async fn submit_until_saved(self: &Arc<Self>, world: &Arc<World>, mut claims: Claims) {
+        loop {
+            self.submit(world, &claims).await;
+            if !world.relays[self.index].is_running(world) {
+                return;
+            }
+            let Some(due) = self.receipt_state.lock().book.poll_claims(world.ledger_time()) else {
+                return;
+            };
+            claims = due;
+        }
+    }
+
+    async fn submit(self: &Arc<Self>, world: &Arc<World>, claims: &Claims) {
+        let signed =
+            Transaction::Claims(Signed::new(world.network.id(), &self.key, claims.clone()));
+        let uplink = self.uplink.with_hedge_delay(CLAIM_HEDGE_DELAY);
+        let answer = timeout(CLAIM_TIMEOUT, uplink.submit(signed)).await;
+        let Ok(Ok(Answer { result: TxResult::Saved { epoch, refused, .. }, .. })) = answer else {
+            sleep(Duration::from_millis(rand::random_range(200..600))).await;
+            return self.receipt_state.lock().book.handle_failure(claims);
+        };
+        world.counters.submitted.add(claims.receipts.len() as u64);
+        let ReceiptState { book, honest_bytes, foreign, closing, saved_in, .. } =
+            &mut *self.receipt_state.lock();
+        let outcome = book.handle_saved(claims, &refused);
+        *honest_bytes = honest_bytes.saturating_sub(outcome.refused.0);
+        for given in outcome.since.into_iter().flat_map(|since| since.0..=epoch.0) {
+            let last = saved_in.entry(Epoch(given)).or_default();
+            *last = epoch.max(*last);
+        }
+        for channel in &claims.close {
+            foreign.remove(channel);
+        }
+        for (key, change) in claims.close.iter().filter_map(|channel| closing.remove(channel)) {
+            tokio::spawn(collect_change(world.clone(), key, change));
+        }
+    }
+
+    /// Verifies each epoch's payout as soon as it can, and then reads how it was measured.
+    async fn collect(self: Arc<Self>, world: Arc<World>) {
+        let PayoutPolling { first_delay: pause, hedge_delay: timeout, .. } =
+            PayoutPolling::new(&world.setup.params);
+        let uplink = self.uplink.with_hedge_delay(timeout);
+        let mut ended = world.ended.subscribe();
+        for epoch in (world.ledger_time().epoch.0..).map(Epoch) {
+            ended.wait_for(|&ended| ended > epoch.0).await.map(drop).ok();
+            sleep(pause + Duration::from_millis(rand::random_range(0..200))).await;
+            // One that was down fetches what it missed, as soon as it is back.
+            while !world.relays[self.index].is_running(&world) {
+                sleep(world.epochs(0.05)).await;
+            }
+            Box::pin(self.verify_payout(&world, &uplink, epoch)).await;
+        }
+    }
+
+    async fn verify_payout(&self, world: &World, uplink: &Uplink, epoch: Epoch) {
+        let has_saved = || self.receipt_state.lock().saved_in.values().any(|&last| last == epoch);
+        let mut backoff = Backoff::default();
+        loop {
+            match uplink.payout(epoch, self.id).await {
+                Ok(_) => break,
+                Err(CallError::Unanswered(RpcError::NotFound)) if !has_saved() => break,
+                // A receipt that is sent again is acknowledged again, in an epoch that may have no
+                // row for it. Only the whole table proves that, and a real relay reads it too.
+                Err(CallError::Unanswered(RpcError::NotFound))
+                    if uplink.payouts(epoch).await.is_ok() =>
+                {
+                    break;
+                }
+                Err(_) => backoff.pause().await,
+            }
+        }
+        self.receipt_state.lock().paid_at.insert(epoch, world.recorder.now());
+        sleep(PayoutPolling::new(&world.setup.params).measurement_delay()).await;
+        let measured = timeout(Duration::from_secs(5), uplink.measurement(epoch, self.id)).await;
+        for channel in measured.into_iter().flatten().flat_map(|(row, _)| row.open_probe_channels) {
+            self.receipt_state.lock().book.handle_close(channel, world.ledger_time());
+        }
+    }
+}
+
+/// Empties a closed channel's account some time later, so that the ledger can forget it.
+async fn collect_change(world: Arc<World>, key: SecretKey, amount: Amount) {
+    sleep(world.epochs(rand::random_range(0.0..0.5))).await;
+    let action = Action::Transfer { to: world.bank.account, amount };
+    let order = AccountTx {
+        nonce: 0,
+        valid_through: world.ledger_time().epoch.plus(AccountTx::LIFE_EPOCHS),
+        action,
+    };
+    let order = Transaction::Account(Signed::new(world.network.id(), &key, order));
+    let uplink = world.connections.uplink(rand::random::<u16>().into());
+    timeout(world.epochs(1.0), Box::pin(uplink.submit(order))).await.ok();
+}
