@@ -154,7 +154,7 @@ impl BlockRun<'_> {
         let scorer = &mut self.state.scorer;
         let refused = refusals(reports, |report| scorer.report(self.params, prober, epoch, report));
         for channel in channels {
-            self.name(prober, channel);
+            self.disclose(prober, channel);
         }
         TxResult::Saved { epoch, refused, total: ByteCount::ZERO }
     }

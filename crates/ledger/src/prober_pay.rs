@@ -63,9 +63,9 @@ mod tests {
     fn pay(proved: &[u8], fees: u64) -> Vec<u64> {
         let mut shares = Shares::default();
         for (prober, &proved) in (0..).zip(proved) {
-            (0..100).for_each(|probe| {
-                shares.count(ProberId([prober; 32]), Rate::mbps(50), probe < proved)
-            });
+            for probe in 0..100 {
+                shares.count(ProberId([prober; 32]), Rate::mbps(50), probe < proved);
+            }
         }
         let mut paid = vec![0; proved.len()];
         for (prober, amount) in shares.divide(Amount(fees)) {

@@ -5,14 +5,14 @@
 //! keeps a prober from taking back the pay for ordinary traffic: the most that it can have for nothing
 //! is the probe that the relay owed it anyway.
 //!
-//! Naming a channel draws on the allowance, and refunds the opening fee. What was saved in the epoch
+//! Disclosing a channel draws on the allowance, and refunds the opening fee. What was saved in the epoch
 //! that is taking claims goes straight back to the prober. What an earlier epoch counted cannot be taken
 //! out of that epoch, so it becomes a *debt*, which each settlement collects from the relay's account,
-//! once the relay has been paid for those bytes. An allowance that named nothing keeps for a few
+//! once the relay has been paid for those bytes. An allowance that disclosed nothing keeps for a few
 //! epochs, for a prober that crashed. Such a prober may have lost its last total, so whatever is still
 //! saved on that channel goes back too, out of the same allowance.
 //!
-//! Only a relay can close a channel early. So its row lists the named channels that are still open,
+//! Only a relay can close a channel early. So its row lists the disclosed channels that are still open,
 //! and a relay that leaves them open is not measured, and so locks up no more of the probers' money.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,17 +28,17 @@ use crate::measurement::Scorer;
 use crate::prober_pay::Shares;
 
 state! {
-    /// What probers may still name, and what relays owe for what they have named.
+    /// What probers may still disclose, and what relays owe for what they have disclosed.
     #[derive(Default)]
     pub struct Probes {
-        /// For each place of this epoch's committees, end to end, once its prober has named something.
+        /// For each place of this epoch's committees, end to end, once its prober has disclosed something.
         drawn: Vec<Option<Allowance>>,
         /// Of earlier epochs, under the epoch of each one's draw.
         kept: BTreeMap<(RelayId, ProberId, Epoch), Allowance>,
         debts: BTreeMap<RelayId, BTreeMap<ProberId, ByteCount>>,
-        /// Named while they were open, and when. Oldest first.
-        unclosed: Vec<(Epoch, RelayId, ChannelId)>,
-        /// Those of them that were opened in an earlier epoch, and who named them.
+        /// Disclosed while they were open, and when. Oldest first.
+        open: Vec<(Epoch, RelayId, ChannelId)>,
+        /// Those of them that were opened in an earlier epoch, and who disclosed them.
         late: Vec<(ProberId, ChannelId)>,
     }
 
@@ -56,10 +56,10 @@ impl Probes {
     const KEPT_EPOCHS: u64 = 12;
     /// Long enough for an honest relay to sit out a partition.
     const CLOSING_EPOCHS: u64 = 6;
-    /// More than a relay's probers can name in an epoch.
+    /// More than a relay's probers can disclose in an epoch.
     const MAX_LISTED: usize = 256;
 
-    /// Counts the probes that were proved, keeps the allowances that named nothing, and forgets those
+    /// Counts the probes that were proved, keeps the allowances that disclosed nothing, and forgets those
     /// that have run out. `rows` are in the order of the draw's roster.
     pub fn end_epoch(
         &mut self,
@@ -84,10 +84,10 @@ impl Probes {
                     }
                     // Nobody can prove a probe of a relay that is down.
                     let Some(score) = row.capacity_bps else { continue };
-                    let vote = row.reports.iter().find(|vote| vote.prober == prober);
-                    let reported = vote.is_some();
+                    let report = row.reports.iter().find(|report| report.prober == prober);
+                    let reported = report.is_some();
                     let with_pull = group.orders_pull(place)
-                        || vote.is_some_and(|vote| vote.pull_bps.is_some());
+                        || report.is_some_and(|report| report.pull_bps.is_some());
                     let least = relay.least_probe(params, score, with_pull);
                     shares.count(
                         prober,
@@ -111,11 +111,12 @@ impl Probes {
         self.debts.keys().copied().collect()
     }
 
-    /// Marks the relays that have left a named channel open for too long.
+    /// Marks the relays that have left a disclosed channel open for too long.
     pub fn bar(&self, roster: &mut Roster) {
         let epoch = roster.epoch;
-        let overdue = |it: &&(Epoch, _, _)| it.0.plus(Self::CLOSING_EPOCHS) < epoch;
-        for &(_, relay, _) in self.unclosed.iter().take_while(overdue) {
+        let overdue =
+            |(disclosed, ..): &&(Epoch, _, _)| disclosed.plus(Self::CLOSING_EPOCHS) < epoch;
+        for &(_, relay, _) in self.open.iter().take_while(overdue) {
             if let Some(place) = roster.relay_place(relay) {
                 roster.relays[place].barred = true;
             }
@@ -157,7 +158,7 @@ impl Allowance {
 
 impl BlockRun<'_> {
     /// Saves a channel's receipt, and takes its bytes from the relay, as far as `prober` may.
-    pub fn name(
+    pub fn disclose(
         &mut self,
         prober: ProberId,
         ProbeChannel { receipt, delivery, .. }: &ProbeChannel,
@@ -180,7 +181,7 @@ impl BlockRun<'_> {
         self.take_back(prober, channel, self.state.clock.claiming(), delivered);
     }
 
-    /// Takes back what has been saved on channels since they were named late.
+    /// Takes back what has been saved on channels since they were disclosed late.
     pub fn take_back_the_rest(&mut self, epoch: Epoch) {
         let mut late = std::mem::take(&mut self.state.probes.late);
         late.retain(|&(prober, id)| {
@@ -204,10 +205,10 @@ impl BlockRun<'_> {
         let ChannelTerms { id, relay, deposit, expires } = channel.terms;
         let opened = self.params.opening(expires);
         let allowance = probes.allowance(self.params, scorer, relay, prober, opened);
-        let Some(allowance) = allowance.filter(|it| it.channels > 0) else { return };
-        let named = channels.name_as_probe(earnings, epoch, id, allowance.bytes);
-        allowance.bytes -= named.fresh + named.counted;
-        if named.first {
+        let Some(allowance) = allowance.filter(|allowance| allowance.channels > 0) else { return };
+        let disclosed = channels.name_as_probe(earnings, epoch, id, allowance.bytes);
+        allowance.bytes -= disclosed.fresh + disclosed.counted;
+        if disclosed.first {
             allowance.channels -= 1;
             allowance.delivered = allowance.delivered.saturating_add(delivered);
             // Change under the smallest note has gone to the fees too, if the channel is closed.
@@ -218,18 +219,20 @@ impl BlockRun<'_> {
             *fees -= refund;
             accounts.credit(self.now, prober.account(), refund);
         }
-        accounts.credit(self.now, prober.account(), named.fresh.price());
-        if named.counted > ByteCount::ZERO {
-            *probes.debts.entry(relay).or_default().entry(prober).or_default() += named.counted;
+        accounts.credit(self.now, prober.account(), disclosed.fresh.price());
+        if disclosed.counted > ByteCount::ZERO {
+            *probes.debts.entry(relay).or_default().entry(prober).or_default() += disclosed.counted;
         }
-        if named.first && !channel.closed {
-            probes.unclosed.push((epoch, relay, id));
-            probes.late.extend((opened < epoch).then_some((prober, id)));
+        if disclosed.first && !channel.closed {
+            probes.open.push((epoch, relay, id));
+            if opened < epoch {
+                probes.late.push((prober, id));
+            }
         }
     }
 
     /// Takes what relays owe from their accounts. It comes after pay and stake have gone into them,
-    /// and before any order can take them out.
+    /// and before any transaction can take them out.
     pub fn collect_debts(&mut self, payouts: &mut [Payout]) {
         let State { probes, accounts, stakes, .. } = self.state;
         let now = self.now;
@@ -249,7 +252,9 @@ impl BlockRun<'_> {
                 accounts.debit(now, relay.account(), earned).expect("no more than it has is due");
                 accounts.credit(now, prober.account(), earned);
                 let forgiven = burned.min(*debt - bytes);
-                (due, burned, *debt) = (due - bytes, burned - forgiven, *debt - bytes - forgiven);
+                due -= bytes;
+                burned -= forgiven;
+                *debt -= bytes + forgiven;
                 *debt > ByteCount::ZERO
             });
             let may_earn = held.0 > 0 || stakes.bond(Role::Relay, relay.account()).is_some();
@@ -257,11 +262,11 @@ impl BlockRun<'_> {
         });
     }
 
-    /// Tells each relay of the channels that were named before this epoch, and are still open.
-    pub fn list_unclosed(&mut self, epoch: Epoch, rows: &mut [Measurement]) {
+    /// Tells each relay of the channels that were disclosed before this epoch, and are still open.
+    pub fn list_open_probe_channels(&mut self, epoch: Epoch, rows: &mut [Measurement]) {
         let State { probes, channels, earnings, .. } = self.state;
-        probes.unclosed.retain(|&(named, relay, id)| {
-            if named == epoch {
+        probes.open.retain(|&(disclosed, relay, id)| {
+            if disclosed == epoch {
                 return true;
             }
             let open = channels.state(earnings, id).is_some_and(|channel| !channel.closed);

@@ -55,7 +55,7 @@ impl BlockRun<'_> {
         self.collect_debts(&mut payouts);
 
         let mut measurements = scored.measurements;
-        self.list_unclosed(span.epoch, &mut measurements);
+        self.list_open_probe_channels(span.epoch, &mut measurements);
         let payout_tree = Tree::new_parallel(&payouts);
         let measurement_tree = Tree::new_parallel(&measurements);
         let summary = EpochSummary {

@@ -69,7 +69,7 @@ pub struct HostConfig {
     pub network: PathBuf,
     /// The key that a prober's hosts share.
     pub key: PathBuf,
-    /// Where it takes orders, and serves as an origin.
+    /// Where it takes commands, and serves as an origin.
     pub listen: SocketAddr,
     /// As in [`MeasurerConfig`].
     #[serde(default)]

@@ -1,8 +1,8 @@
-//! Channels that a prober has finished with, until the ledger has taken their names.
+//! Channels that a prober has finished with, until the ledger has been told that they were probes.
 //!
-//! A channel that is never named pays its relay like a user's. So a prober's wallet keeps a channel open
-//! until its name is acknowledged, which makes the wallet the record that outlasts a crash: whatever is
-//! open there and belongs to no probe is still to be named.
+//! A channel that is never disclosed pays its relay like a user's. So a prober's wallet keeps a channel open
+//! until its disclosure is acknowledged, which makes the wallet the record that outlasts a crash: whatever is
+//! open there and belongs to no probe is still to be disclosed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +13,7 @@ use tollgate_protocol::{
 };
 use tollgate_wallet::{ChangeTo, Wallet};
 
-/// The channels that are waiting to be named.
+/// The channels that are waiting to be disclosed.
 #[derive(Default)]
 pub struct UndisclosedChannels(Mutex<BTreeMap<ChannelId, Finished>>);
 
@@ -45,8 +45,8 @@ impl UndisclosedChannels {
     }
 
     /// Keeps for another epoch those that the ledger has not acknowledged.
-    pub fn put_back(&self, names: Disclosures) {
-        for Finished { key, total, delivery } in names.0 {
+    pub fn put_back(&self, disclosures: Disclosures) {
+        for Finished { key, total, delivery } in disclosures.0 {
             self.add(key, total, delivery);
         }
     }
@@ -55,7 +55,7 @@ impl UndisclosedChannels {
     /// paid for a service, and are only given back.
     pub(crate) fn adopt(&self, wallet: &Wallet, before: Epoch, first_hops: &BTreeSet<RelayId>) {
         let limit = wallet.network().params().expiry(before);
-        for channel in wallet.channels().iter().filter(|it| it.expires < limit) {
+        for channel in wallet.channels().iter().filter(|channel| channel.expires < limit) {
             match wallet.funding(channel.id) {
                 Some(_) if first_hops.contains(&channel.relay) => {
                     wallet.give_back(channel.id, ChangeTo::Notes);
@@ -80,11 +80,11 @@ impl Disclosures {
 
     /// Each one's word that it is this prober's.
     pub fn sign(&self, network: NetworkId, prober: ProberId, epoch: Epoch) -> Vec<ProbeChannel> {
-        let name = |Finished { key, total, delivery }: &Finished| ProbeChannel {
+        let disclose = |Finished { key, total, delivery }: &Finished| ProbeChannel {
             receipt: *Receipt::sign(network, key, *total),
             signature: key.sign(network, &ProbeDisclosure { prober, epoch }),
             delivery: delivery.clone(),
         };
-        self.0.iter().map(name).collect()
+        self.0.iter().map(disclose).collect()
     }
 }

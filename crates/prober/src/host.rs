@@ -14,7 +14,7 @@ use tollgate_runtime::net::TcpListener;
 use tollgate_transport::Transport;
 
 use crate::measurer::{Local, remote};
-use crate::wire::{Badge, Purpose, admit, receive};
+use crate::wire::{HostCredential, Purpose, admit, receive};
 use crate::{HostConfig, MeasurerConfig, StartError};
 
 /// The key that a prober gives to its other machines.
@@ -55,7 +55,7 @@ impl Host {
     ) -> Result<Self, StartError> {
         let address = address_of(&listener)?;
         let stop = CancellationToken::new();
-        let accepting = accept(listener, Badge::of(key), local, stop.clone());
+        let accepting = accept(listener, HostCredential::of(key), local, stop.clone());
         tokio::spawn(stop.clone().run_until_cancelled_owned(accepting));
         Ok(Self { address, _running: stop.drop_guard() })
     }
@@ -66,34 +66,39 @@ pub(crate) fn address_of(listener: &TcpListener) -> Result<SocketAddr, StartErro
 }
 
 /// Connections that have not shown the password yet.
-const MAX_STRANGERS: usize = 1024;
+const MAX_UNAUTHENTICATED: usize = 1024;
 const GREETING_TIME: Duration = Duration::from_secs(10);
 /// Longer than any probe lingers. Hanging up first would add a farewell that the relay carries unpaid.
 const DOWNLOAD_TIME: Duration = Duration::from_secs(600);
 
-async fn accept(listener: TcpListener, badge: Badge, local: Arc<Local>, stop: CancellationToken) {
-    let strangers = ConnectionCap::new(MAX_STRANGERS);
+async fn accept(
+    listener: TcpListener,
+    credential: HostCredential,
+    local: Arc<Local>,
+    stop: CancellationToken,
+) {
+    let unauthenticated = ConnectionCap::new(MAX_UNAUTHENTICATED);
     loop {
         let Ok((stream, from)) = listener.accept().await else {
             // Out of file descriptors, most likely, until some connection ends.
             tokio::time::sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let badge = badge.clone();
+        let credential = credential.clone();
         let local = local.clone();
-        let spot = strangers.enter(from.ip());
+        let permit = unauthenticated.enter(from.ip());
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
-            let greeted = spot.during(timeout(GREETING_TIME, admit(stream, &badge))).await;
+            let greeted = permit.during(timeout(GREETING_TIME, admit(stream, &credential))).await;
             let (mut stream, purpose) = greeted.ok_or(io::ErrorKind::ConnectionAborted)???;
             match purpose {
-                Purpose::Download => timeout(DOWNLOAD_TIME, pour(&mut stream)).await?,
-                Purpose::Errand => remote::obey(stream, &local).await,
+                Purpose::Download => timeout(DOWNLOAD_TIME, serve_downloads(&mut stream)).await?,
+                Purpose::ProbeJob => remote::serve_job(stream, &local).await,
             }
         }));
     }
 }
 
-async fn pour(to: &mut impl Transport) -> io::Result<()> {
+async fn serve_downloads(to: &mut impl Transport) -> io::Result<()> {
     static ZEROS: [u8; 64 << 10] = [0; _];
     loop {
         let ByteCount(size) = receive(to, size_of::<u64>()).await?;

@@ -6,7 +6,7 @@
 //! follows on the same stream. A [`Trace`] of when the bytes came gives the figure for each.
 //!
 //! The fetching is done by *measurers*: this process, and any other hosts of the same staker. Several
-//! pull at once when one cannot fill the relay's link. Only afterwards does a report name the
+//! pull at once when one cannot fill the relay's link. Only afterwards does a report disclose the
 //! channels, so that what they carried goes back to the prober.
 //!
 //! `docs/measurement.md` has the whole scheme.
@@ -15,28 +15,32 @@
 
 mod config;
 mod disclosure;
+mod epoch;
 mod error;
-mod fleet;
+mod hooks;
 mod host;
 mod measurer;
 mod origin;
 mod page;
-mod party;
 mod plan;
+mod pool;
 mod probe;
 mod prober;
 mod round;
 mod short_probe;
+mod state;
 mod status;
+mod target;
 mod trace;
 mod wire;
 
 pub use config::{Config, HostConfig, MeasurerConfig, RemoteMeasurer};
 pub use disclosure::{Disclosures, UndisclosedChannels};
 pub use error::StartError;
+pub use hooks::{Conduct, Hooks, ProbeNotice};
 pub use host::{Host, host_key};
 pub use origin::{Download, Origin};
 pub use plan::{Plan, PlannedProbe, PullKind};
-pub use prober::{Conduct, Hooks, ProbeNotice, Prober, start};
+pub use prober::{Prober, start};
 pub use short_probe::ShortProbe;
 pub use trace::{Trace, pull_window};

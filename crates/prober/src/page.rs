@@ -10,7 +10,7 @@ use tollgate_protocol::{Amount, Bond, ProbeStatus, Role};
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, badge, figure, html, section, table, text, tiles};
 
-use crate::prober::ProberState;
+use crate::state::ProberState;
 use crate::status::{EpochView, View};
 
 pub fn routes(prober: Arc<ProberState>) -> Router {
@@ -73,7 +73,7 @@ fn notices(prober: &ProberState, view: &View) -> Markup {
 
 fn summary(prober: &ProberState, view: &View) -> Markup {
     let now = view.epochs.back().cloned().unwrap_or_default();
-    let stake = bond(view).map_or(Amount::ZERO, |it| it.stake);
+    let stake = bond(view).map_or(Amount::ZERO, |bond| bond.stake);
     let wallet = prober.wallet.balance();
     let earned = bond(view).map_or(Amount::ZERO, |bond| bond.earned);
     let stake_remark = match bond(view).and_then(|bond| bond.returns) {
@@ -89,7 +89,7 @@ fn summary(prober: &ProberState, view: &View) -> Markup {
         ),
         (
             "Link",
-            figure("link", prober.fleet.link(), prober.fleet.link().0),
+            figure("link", prober.pool.link(), prober.pool.link().0),
             html! { (now.fetched_bytes) " fetched in this epoch" },
         ),
         ("Stake", figure("stake", stake, stake.0), stake_remark),
@@ -111,7 +111,7 @@ fn schedule(prober: &ProberState, view: &View) -> Markup {
 }
 
 fn measurers(prober: &ProberState) -> Markup {
-    let rows = prober.fleet.machines().iter().map(|machine| {
+    let rows = prober.pool.machines().iter().map(|machine| {
         let state =
             if machine.is_up() { badge(Tone::Good, "ready") } else { badge(Tone::Bad, "lost") };
         [text(&machine.name), text(machine.link), text(machine.busy()), state]
@@ -152,11 +152,11 @@ fn reports(view: &View) -> Markup {
 }
 
 fn epochs(view: &View) -> Markup {
-    let row = |it: &EpochView| {
-        let accepted = count(&format!("accepted-{}", it.epoch), it.acknowledged);
+    let row = |counts: &EpochView| {
+        let accepted = count(&format!("accepted-{}", counts.epoch), counts.acknowledged);
         let [planned, pulls, left_out, failed] =
-            [it.planned, it.pulls, it.left_out, it.failed].map(text);
-        [text(it.epoch), planned, pulls, left_out, failed, accepted, text(it.fetched_bytes)]
+            [counts.planned, counts.pulls, counts.left_out, counts.failed].map(text);
+        [text(counts.epoch), planned, pulls, left_out, failed, accepted, text(counts.fetched_bytes)]
     };
     section(
         "Epochs",

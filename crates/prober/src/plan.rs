@@ -67,44 +67,50 @@ impl Plan {
         else {
             return Self::default();
         };
-        let mut duties = duties(params, draw, prober, wanted);
+        let mut assignments = assignments(params, draw, prober, wanted);
         let mut times = Times::new(params, now_ms);
-        let mut diary = Diary::new(link, times.span.clone());
+        let mut schedule = LinkSchedule::new(link, times.span.clone());
         let mut plan = Self::default();
 
         // A crowd of newcomers must leave room for everyone's quorum, and the reverse.
-        let cost = |duty: &Duty, length_ms| {
-            u128::from(room(&duty.relays).min(link).0) * u128::from(length_ms)
+        let cost = |assignment: &Assignment, length_ms| {
+            u128::from(room(&assignment.relays).min(link).0) * u128::from(length_ms)
         };
-        let probes_cost = |length_ms| duties.iter().map(|duty| cost(duty, length_ms)).sum::<u128>();
-        if probes_cost(times.probe_ms) > diary.capacity() / 2 {
+        let probes_cost = |length_ms| {
+            assignments.iter().map(|assignment| cost(assignment, length_ms)).sum::<u128>()
+        };
+        if probes_cost(times.probe_ms) > schedule.capacity() / 2 {
             // Most probes are over sooner than is allowed for, and one that is not only delays the next.
             times.probe_ms -= times.latency_ms / 2;
         }
         let probes_cost = probes_cost(times.probe_ms);
-        let third = diary.capacity() / 3;
-        let mut pull_budget = diary.capacity().saturating_sub(probes_cost).clamp(third, 2 * third);
-        duties.retain(|duty| {
-            let Some(kind) = duty.pull else { return true };
-            let cost = cost(duty, times.pull_ms);
+        let third = schedule.capacity() / 3;
+        let mut pull_budget =
+            schedule.capacity().saturating_sub(probes_cost).clamp(third, 2 * third);
+        assignments.retain(|assignment| {
+            let Some(kind) = assignment.pull else { return true };
+            let cost = cost(assignment, times.pull_ms);
             let part = match kind {
-                PullKind::Ordered => duty.part(&times, duty.place),
+                PullKind::Ordered => assignment.part(&times, assignment.place),
                 PullKind::Routine => times.span.clone(),
             };
             let start_ms = (cost <= pull_budget)
-                .then(|| diary.book(duty, times.pull_ms, part, kind == PullKind::Ordered));
+                .then(|| schedule.book(assignment, times.pull_ms, part, kind == PullKind::Ordered));
             let Some(start_ms) = start_ms.flatten() else { return true };
             pull_budget -= cost;
-            plan.probes.push(duty.probe(params, &times, start_ms, Some(kind)));
+            plan.probes.push(assignment.probe(params, &times, start_ms, Some(kind)));
             false
         });
-        for duty in duties {
-            let part = duty.part(&times, duty.group.pulls.into());
-            let start_ms = diary.book(&duty, times.probe_ms, part, false);
-            match start_ms.or_else(|| diary.book(&duty, times.probe_ms, times.span.clone(), false))
+        for assignment in assignments {
+            let part = assignment.part(&times, assignment.group.pulls.into());
+            let start_ms = schedule.book(&assignment, times.probe_ms, part, false);
+            match start_ms
+                .or_else(|| schedule.book(&assignment, times.probe_ms, times.span.clone(), false))
             {
-                Some(start_ms) => plan.probes.push(duty.probe(params, &times, start_ms, None)),
-                None => plan.left_out += duty.relays.len(),
+                Some(start_ms) => {
+                    plan.probes.push(assignment.probe(params, &times, start_ms, None))
+                }
+                None => plan.left_out += assignment.relays.len(),
             }
         }
         plan.probes.sort_by_key(|probe| probe.start_ms);
@@ -162,30 +168,30 @@ impl Times {
 }
 
 /// A group that the prober is drawn for.
-struct Duty<'a> {
+struct Assignment<'a> {
     group: &'a PrefixGroup,
     /// The prober's place in its committee.
     place: usize,
     relays: Vec<RosterRelay>,
     pull: Option<PullKind>,
-    /// Random, and the same for every prober.
-    lot: u64,
+    /// Random, and the same for every prober. It breaks ties, and orders the parts of an epoch.
+    public_random: u64,
     /// Random, and this prober's secret: for when it starts, connects and leaves.
-    dice: [u64; 3],
+    secret_random: [u64; 3],
 }
 
-fn duties<'a>(
+fn assignments<'a>(
     params: &Params,
     draw: &'a Draw,
     prober: &SecretKey,
     wanted: impl Fn(&RosterRelay) -> bool,
-) -> Vec<Duty<'a>> {
+) -> Vec<Assignment<'a>> {
     let lottery = Lottery::enter(prober, draw.randomness());
     let secret = Digest(prober.derive("tollgate/visits/1", &draw.randomness()));
     let roll = |seed: Digest, tag: AddressTag, which: u8| {
         u64::from_le_bytes(Digest::of("tollgate/visit/2", &(seed, tag, which)).prefix())
     };
-    let mut duties = Vec::new();
+    let mut assignments = Vec::new();
     for (group, place) in draw.duties(prober.id()) {
         let members = draw.members(group).copied();
         let relays: Vec<_> = members.filter(|relay| !relay.barred && wanted(relay)).collect();
@@ -195,20 +201,31 @@ fn duties<'a>(
             (group.pulls == 0 && lottery.picks(params, group.tag)).then_some(PullKind::Routine)
         };
         if !relays.is_empty() {
-            let lot = roll(draw.randomness(), group.tag, 0);
-            let dice = [0, 1, 2].map(|which| roll(secret, group.tag, which));
-            duties.push(Duty { group, place, relays, pull, lot, dice });
+            let public_random = roll(draw.randomness(), group.tag, 0);
+            let secret_random = [0, 1, 2].map(|which| roll(secret, group.tag, which));
+            assignments.push(Assignment {
+                group,
+                place,
+                relays,
+                pull,
+                public_random,
+                secret_random,
+            });
         }
     }
-    duties.sort_by_cached_key(|duty| {
+    assignments.sort_by_cached_key(|assignment| {
         // Routine pulls are few, and a flood of newcomers must not be able to stop them.
-        let is_routine = duty.pull == Some(PullKind::Routine);
-        Reverse((is_routine, duty.relays.iter().map(|relay| relay.priority).max(), duty.lot))
+        let is_routine = assignment.pull == Some(PullKind::Routine);
+        Reverse((
+            is_routine,
+            assignment.relays.iter().map(|relay| relay.priority).max(),
+            assignment.public_random,
+        ))
     });
-    duties
+    assignments
 }
 
-impl Duty<'_> {
+impl Assignment<'_> {
     /// The part of the epoch for the pull from this place, or past those, for short probes. The parts'
     /// order differs between groups, so that a prober's work is spread over the epoch.
     fn part(&self, times: &Times, index: usize) -> Range<u64> {
@@ -217,7 +234,8 @@ impl Duty<'_> {
         }
         let parts = u64::from(self.group.pulls) + 1;
         let length_ms = times.whole.end.saturating_sub(times.whole.start) / parts;
-        let start_ms = times.whole.start + (self.lot % parts + index as u64) % parts * length_ms;
+        let start_ms =
+            times.whole.start + (self.public_random % parts + index as u64) % parts * length_ms;
         start_ms..start_ms + length_ms
     }
 
@@ -232,23 +250,23 @@ impl Duty<'_> {
         let spare_ms = start_ms - times.span.start;
         PlannedProbe {
             relays: self.relays.clone(),
-            connect_ms: times.connect_ms + self.dice[1] % (spare_ms + 1),
+            connect_ms: times.connect_ms + self.secret_random[1] % (spare_ms + 1),
             open_ms: start_ms - pause_ms(params) - times.latency_ms,
             start_ms,
             pull,
-            linger_ms: self.dice[2] % (params.epoch_ms / 3),
+            linger_ms: self.secret_random[2] % (params.epoch_ms / 3),
         }
     }
 }
 
 /// How much of the link is booked in each slot of the span.
-struct Diary {
+struct LinkSchedule {
     link: Rate,
     start_ms: u64,
     booked: Vec<Rate>,
 }
 
-impl Diary {
+impl LinkSchedule {
     const SLOT_MS: u64 = 100;
 
     fn new(link: Rate, span: Range<u64>) -> Self {
@@ -265,12 +283,12 @@ impl Diary {
     /// multiples of their length, so that a crowd of them leaves no gaps.
     fn book(
         &mut self,
-        duty: &Duty,
+        assignment: &Assignment,
         length_ms: u64,
         part: Range<u64>,
         aligned: bool,
     ) -> Option<u64> {
-        let room = room(&duty.relays).min(self.link);
+        let room = room(&assignment.relays).min(self.link);
         let length = (length_ms / Self::SLOT_MS).max(1) as usize;
         let first = (part.start.saturating_sub(self.start_ms) / Self::SLOT_MS) as usize;
         let end = part.end.saturating_sub(self.start_ms).div_ceil(Self::SLOT_MS) as usize;
@@ -284,7 +302,7 @@ impl Diary {
                 starts.push(slot + 1 - length);
             }
         }
-        let start = starts[duty.dice[0].checked_rem(starts.len() as u64)? as usize];
+        let start = starts[assignment.secret_random[0].checked_rem(starts.len() as u64)? as usize];
         for booked in &mut self.booked[start..start + length] {
             *booked += room;
         }
@@ -329,7 +347,7 @@ mod tests {
     fn busy(probe: &PlannedProbe) -> Range<u64> {
         let times = Times::new(&PARAMS(), 0);
         let length_ms = if probe.pull.is_some() { times.pull_ms } else { times.probe_ms };
-        probe.start_ms..probe.start_ms + length_ms - Diary::SLOT_MS
+        probe.start_ms..probe.start_ms + length_ms - LinkSchedule::SLOT_MS
     }
 
     #[test]
@@ -356,7 +374,8 @@ mod tests {
         let pulls: Vec<_> = probes.iter().filter(|probe| probe.pull.is_some()).collect();
         assert_eq!(pulls.len(), 3 * 50);
         for pull in pulls {
-            let inside = pull.start_ms + 2 * Diary::SLOT_MS..busy(pull).end - 2 * Diary::SLOT_MS;
+            let inside = pull.start_ms + 2 * LinkSchedule::SLOT_MS
+                ..busy(pull).end - 2 * LinkSchedule::SLOT_MS;
             let overlaps = |probe: &&PlannedProbe| {
                 busy(probe).start < inside.end && inside.start < busy(probe).end
             };

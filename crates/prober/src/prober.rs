@@ -4,21 +4,19 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use tokio_util::sync::{CancellationToken, DropGuard};
-use tollgate_protocol::{
-    Action, Amount, ChannelId, Contact, Epoch, ProberId, Rate, RelayId, Report, Role, SecretKey,
-};
-use tollgate_transport::ReceiptObserver;
+use tollgate_protocol::{Action, Amount, Epoch, ProberId, Rate, Role, SecretKey};
 use tollgate_uplink::{Backoff, CallError, Uplink};
 use tollgate_wallet::{Wallet, WalletError};
 
 use crate::config::rate;
-use crate::fleet::{Fleet, Machine};
 use crate::host::address_of;
 use crate::measurer::Local;
 use crate::measurer::remote::Remote;
+use crate::pool::{Machine, MeasurerPool};
+use crate::state::ProberState;
 use crate::status::Status;
-use crate::wire::Badge;
-use crate::{Config, Host, Origin, StartError, UndisclosedChannels, host_key, page, round};
+use crate::wire::HostCredential;
+use crate::{Conduct, Config, Hooks, Host, StartError, UndisclosedChannels, epoch, host_key, page};
 
 /// Starts a prober on the current runtime. It bonds itself if it has to.
 pub fn start(
@@ -43,27 +41,34 @@ pub fn start(
         }
         let local =
             Arc::new(Local::new(network, &hosts_key, &config.measurer, listening, origin, signed)?);
-        host = listener.map(|it| Host::serve(it, &hosts_key, local.clone())).transpose()?;
+        host = listener
+            .map(|listener| Host::serve(listener, &hosts_key, local.clone()))
+            .transpose()?;
         machines.push(Machine::new("this host".into(), rate(config.measurer.link_mbps), local));
     }
-    let badge = Badge::of(&hosts_key);
+    let credential = HostCredential::of(&hosts_key);
     machines.extend(config.hosts.iter().map(|host| {
-        let remote = Remote { address: host.address, source: config.source, badge: badge.clone() };
+        let remote =
+            Remote { address: host.address, source: config.source, credential: credential.clone() };
         Machine::new(host.address.to_string(), rate(host.link_mbps), Arc::new(remote))
     }));
-    let fleet = Fleet::new(machines);
-    if fleet.link() == Rate::ZERO {
+    let pool = MeasurerPool::new(machines);
+    if pool.link() == Rate::ZERO {
         return Err(StartError::NoLink);
     }
 
-    let first_hops: Vec<_> =
-        config.first_hops.iter().flat_map(|it| &it.relays).map(|it| it.contact.clone()).collect();
+    let first_hops: Vec<_> = config
+        .first_hops
+        .iter()
+        .flat_map(|invitation| &invitation.relays)
+        .map(|hop| hop.contact.clone())
+        .collect();
     let wallet = Wallet::open(key.clone(), &config.data, uplink.clone())?;
     // A channel serves one probe. Any that a crash left open is of no more use.
     let open = wallet.channels().into_iter().filter(|channel| channel.open);
     let interrupted = open.map(|channel| wallet.network().params().opening(channel.expires)).max();
     let undisclosed = UndisclosedChannels::default();
-    undisclosed.adopt(&wallet, Epoch(u64::MAX), &first_hops.iter().map(|it| it.relay).collect());
+    undisclosed.adopt(&wallet, Epoch(u64::MAX), &first_hops.iter().map(|hop| hop.relay).collect());
     let stop = CancellationToken::new();
     let status = Status::default();
     let conduct = hooks.conduct.unwrap_or(Arc::new(Plain));
@@ -74,7 +79,7 @@ pub fn start(
         wallet,
         undisclosed,
         interrupted,
-        fleet,
+        pool,
         first_hops,
         conduct,
         status,
@@ -94,39 +99,6 @@ pub struct Prober {
     api: Option<SocketAddr>,
     _host: Option<Host>,
     _running: DropGuard,
-}
-
-/// What a program that embeds a prober can add to it.
-#[derive(Clone, Default)]
-pub struct Hooks {
-    /// What to fetch through exits, in place of the prober's own hosts.
-    pub origin: Option<Arc<dyn Origin>>,
-    /// Told of each total that this process signs.
-    pub signed: Option<ReceiptObserver>,
-    /// Sees probes and reports.
-    pub conduct: Option<Arc<dyn Conduct>>,
-}
-
-/// Sees what a prober is about to do.
-pub trait Conduct: Send + Sync + 'static {
-    /// A channel has been opened for a probe, and the relay has not seen it yet.
-    fn before_probe(&self, _notice: &ProbeNotice) {}
-
-    /// What to sign for a report, if anything.
-    fn report(&self, _epoch: Epoch, report: Report) -> Option<Report> {
-        Some(report)
-    }
-}
-
-/// A probe that is about to be made.
-#[derive(Clone, Copy, Debug)]
-pub struct ProbeNotice {
-    /// In which epoch.
-    pub epoch: Epoch,
-    /// To whom.
-    pub relay: RelayId,
-    /// What pays for it.
-    pub channel: ChannelId,
 }
 
 impl Prober {
@@ -152,33 +124,11 @@ impl Prober {
     }
 }
 
-/// What all of a prober's tasks share.
-pub(crate) struct ProberState {
-    pub id: ProberId,
-    pub key: SecretKey,
-    pub uplink: Uplink,
-    pub wallet: Wallet,
-    pub undisclosed: UndisclosedChannels,
-    /// The last epoch in which an earlier run left a probe undisclosed. Its last total may not have reached
-    /// the disk, so nothing is named until that epoch has settled and the ledger has the relay's.
-    pub interrupted: Option<Epoch>,
-    pub fleet: Fleet,
-    pub first_hops: Vec<Contact>,
-    pub conduct: Arc<dyn Conduct>,
-    pub status: Status,
-    stop: CancellationToken,
-}
-
 struct Plain;
 
 impl Conduct for Plain {}
 
 impl ProberState {
-    /// Runs a task until the prober stops.
-    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
-    }
-
     async fn run(self: Arc<Self>, stake: Amount) {
         let mut backoff = Backoff::default();
         while let Err(error) = self.bond(stake).await {
@@ -190,7 +140,10 @@ impl ProberState {
         let mut backoff = Backoff::default();
         loop {
             match self.follow(next).await {
-                Ok(epoch) => (next, backoff) = (epoch.next(), Backoff::default()),
+                Ok(epoch) => {
+                    next = epoch.next();
+                    backoff = Backoff::default();
+                }
                 Err(CallError::Unanswered(tollgate_protocol::rpc::RpcError::NotYet)) => {}
                 Err(error) => {
                     tracing::debug!(%error, "no draw");
@@ -207,7 +160,7 @@ impl ProberState {
         if bond.is_none_or(|bond| bond.returns.is_none()) {
             let least = self.uplink.network().params().prober_stake;
             let stake = stake.max(least).max(bond.map_or(least, |bond| bond.stake));
-            let action = Action::Prober { stake, link: self.fleet.link() };
+            let action = Action::Prober { stake, link: self.pool.link() };
             self.uplink.submit(self.uplink.sign_order(&self.key, action).await?).await?;
         }
         Ok(())
@@ -222,7 +175,7 @@ impl ProberState {
         // With 40,000 relays this takes long enough to spoil the timing of a fetch.
         let draw = tollgate_runtime::spawn_blocking(move || proof.verify(&network)).await;
         let draw = draw.ok().and_then(Result::ok).ok_or(CallError::Forged)?;
-        self.spawn(round::work(self.clone(), Arc::new(draw)));
+        self.spawn(epoch::work(self.clone(), Arc::new(draw)));
         if let Ok(account) = self.uplink.account(self.id.account()).await {
             self.status.set_account(account);
         }

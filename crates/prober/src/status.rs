@@ -112,8 +112,10 @@ impl Status {
         self.left_out.inc_by(plan.left_out as u64);
         let mut view = self.view.lock();
         view.schedule = [0; _];
-        let mut counts = view.epochs.pop_back_if(|it| it.epoch == epoch).unwrap_or_default();
-        (counts.epoch, counts.left_out) = (epoch, plan.left_out);
+        let mut counts =
+            view.epochs.pop_back_if(|counts| counts.epoch == epoch).unwrap_or_default();
+        counts.epoch = epoch;
+        counts.left_out = plan.left_out;
         counts.planned = counts.measured + counts.failed;
         for probe in &plan.probes {
             view.schedule[(12 * probe.start_ms / epoch_ms).min(11) as usize] +=
@@ -135,10 +137,15 @@ impl Status {
     pub fn probed(&self, epoch: Epoch, probe: &PlannedProbe, reports: &[Report]) {
         for &Report { relay, bps, status, pull_bps } in reports {
             self.reports.get_or_create(&[("status", format!("{status:?}"))]).inc();
-            self.count(epoch, |it| {
-                *(if bps.0 > 0 { &mut it.measured } else { &mut it.failed }) += 1
+            self.count(epoch, |counts| {
+                if bps > Rate::ZERO {
+                    counts.measured += 1;
+                } else {
+                    counts.failed += 1;
+                }
             });
-            let expected = probe.relays.iter().find(|it| it.id == relay).map(|it| it.expected);
+            let expected =
+                probe.relays.iter().find(|listed| listed.id == relay).map(|listed| listed.expected);
             let expected_bps = expected.unwrap_or_default();
             let recent = &mut self.view.lock().reports;
             recent.push_front(ReportView { epoch, relay, expected_bps, bps, status, pull_bps });
@@ -152,6 +159,9 @@ impl Status {
     }
 
     fn count(&self, epoch: Epoch, change: impl FnOnce(&mut EpochView)) {
-        self.view.lock().epochs.iter_mut().rfind(|counts| counts.epoch == epoch).map(change);
+        let mut view = self.view.lock();
+        if let Some(counts) = view.epochs.iter_mut().rfind(|counts| counts.epoch == epoch) {
+            change(counts);
+        }
     }
 }

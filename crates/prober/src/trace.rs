@@ -45,7 +45,9 @@ impl Trace {
 
     /// The same fetch, had it begun later.
     pub fn delayed(mut self, by: Duration) -> Self {
-        self.arrivals.iter_mut().for_each(|(at_us, _)| *at_us += by.as_micros() as u64);
+        for (at_us, _) in &mut self.arrivals {
+            *at_us += by.as_micros() as u64;
+        }
         self
     }
 

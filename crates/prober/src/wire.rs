@@ -17,7 +17,7 @@ const VERSION: u8 = 4;
 
 /// What a prober's hosts know each other by.
 #[derive(Clone)]
-pub(crate) struct Badge {
+pub(crate) struct HostCredential {
     pub identity: TlsIdentity,
     /// Not the identity's knock, which a relay is told when it forwards to a host.
     pub password: Password,
@@ -25,7 +25,7 @@ pub(crate) struct Badge {
 
 type Password = [u8; 32];
 
-impl Badge {
+impl HostCredential {
     pub fn of(host_key: &SecretKey) -> Self {
         let password = host_key.derive("tollgate/host-password/1", &());
         Self { identity: TlsIdentity::of(host_key), password }
@@ -37,7 +37,7 @@ impl Badge {
 pub(crate) enum Purpose {
     /// Sizes follow, each answered with so many bytes.
     Download,
-    Errand,
+    ProbeJob,
 }
 
 /// Opens a connection to a host, once TLS is up.
@@ -52,14 +52,14 @@ pub(crate) async fn greet(
 /// Takes a connection to a host, if it shows the password.
 pub(crate) async fn admit(
     stream: TcpStream,
-    badge: &Badge,
+    credential: &HostCredential,
 ) -> io::Result<(impl Transport + use<>, Purpose)> {
     tcp::tune(&stream, 256 << 10);
-    let mut stream = badge.identity.acceptor().accept(stream).await?;
+    let mut stream = credential.identity.acceptor().accept(stream).await?;
     let (version, shown, purpose): (u8, Password, _) = receive(&mut stream, 64).await?;
     // Comparing digests takes no longer for a guess that is nearly right.
     let digest = |password| Digest::of("tollgate/password/1", &password);
-    if version != VERSION || digest(shown) != digest(badge.password) {
+    if version != VERSION || digest(shown) != digest(credential.password) {
         return Err(io::ErrorKind::PermissionDenied.into());
     }
     Ok((stream, purpose))

@@ -100,9 +100,9 @@ async fn two_slow_hosts_pull_together_and_one_carries_on_when_the_other_dies() {
     let hooks = Hooks { conduct: Some(said.clone()), ..Hooks::default() };
     let _probers = [world.prober(20, config, hooks), world.prober(21, alone(), Hooks::default())];
 
-    for legs in [2, 1] {
+    for flows in [2, 1] {
         said.0.lock().clear();
-        let found = |it: &(usize, Report)| it.0 == legs && it.1.bps > Rate::ZERO;
+        let found = |(count, report): &(usize, Report)| *count == flows && report.bps > Rate::ZERO;
         let scored = |rows: &[Measurement]| rows.iter().any(|row| row.capacity_bps.is_some());
         world.epoch_when(|rows, _| said.0.lock().iter().any(found) && scored(rows)).await;
         hosts.pop();
@@ -143,7 +143,7 @@ async fn a_prober_that_is_killed_before_it_reports_gets_its_probes_back_when_it_
     let hooks = Hooks { signed: Some(signed), ..Hooks::default() };
     let prober = world.prober(20, alone(), hooks).unwrap();
     paying.changed().await.unwrap();
-    let channels = prober.wallet().channels().iter().map(|it| it.id).collect::<Vec<_>>();
+    let channels = prober.wallet().channels().iter().map(|channel| channel.id).collect::<Vec<_>>();
     drop(prober);
 
     // The relay has no users, so whatever it is paid is the lost probe's.
@@ -161,7 +161,7 @@ async fn a_prober_that_is_killed_before_it_reports_gets_its_probes_back_when_it_
 
     // Nobody asked the relay to close the lost channel, but its row did.
     let closed = async {
-        let is_open = |it: &Option<ChannelState>| it.is_some_and(|it| !it.closed);
+        let is_open = |known: &Option<ChannelState>| known.is_some_and(|state| !state.closed);
         while world.uplink().channels(channels.clone()).await.unwrap().iter().any(is_open) {
             tokio::time::sleep(Duration::from_millis(500)).await;
         }
@@ -206,7 +206,7 @@ async fn a_relay_is_not_blamed_for_a_probe_that_failed_while_the_prober_was_cut_
     let config = Config { data: world.folder.path().join("20"), ..alone() };
     let _prober = tollgate_prober::start(&config, key(20), uplink, hooks).unwrap();
 
-    let has_said = |status| said.0.lock().iter().any(|(_, it)| it.status == status);
+    let has_said = |status| said.0.lock().iter().any(|(_, report)| report.status == status);
     world.epoch_when(|_, _| has_said(ProbeStatus::Corrupt)).await;
     assert!(!has_said(ProbeStatus::Stalled));
 }
@@ -229,8 +229,8 @@ impl Conduct for Said {
     }
 
     fn report(&self, epoch: Epoch, report: Report) -> Option<Report> {
-        let legs = self.1.lock().iter().filter(|it| **it == epoch).count();
-        self.0.lock().push((legs, report));
+        let flows = self.1.lock().iter().filter(|seen| **seen == epoch).count();
+        self.0.lock().push((flows, report));
         Some(report)
     }
 }
@@ -337,7 +337,8 @@ impl World {
                 if wanted(&rows, &payouts) {
                     return (rows, payouts);
                 }
-                (epoch, last) = (epoch.next(), (rows, payouts));
+                epoch = epoch.next();
+                last = (rows, payouts);
             }
         };
         let found = tokio::time::timeout(Duration::from_secs(150), watch).await;
@@ -377,6 +378,8 @@ async fn a_host_answers_at_once_however_many_strangers_keep_silent() {
     let stream = TcpStream::connect(host.address()).await.unwrap();
     tls::connect(stream, tls::TlsIdentity::of(&key).pin).await.unwrap();
     // It did not have to wait for their time to run out.
-    let is_open = |it: &&TcpStream| it.try_read(&mut [0]).is_err_and(|it| it.kind() == WouldBlock);
+    let is_open = |stream: &&TcpStream| {
+        stream.try_read(&mut [0]).is_err_and(|error| error.kind() == WouldBlock)
+    };
     assert!(silent.iter().filter(is_open).count() > 1_000);
 }

@@ -42,7 +42,7 @@ document! {
         pub newcomer: bool,
         /// How many long pulls the ledger orders of it in this epoch.
         pub pulls: u8,
-        /// A prober that cannot fit in all its turns leaves out the lowest.
+        /// A prober that cannot fit in all its probes leaves out the lowest.
         pub priority: u32,
         /// It has kept probers' channels open for too long, so no prober probes it.
         pub barred: bool,
@@ -134,8 +134,16 @@ impl RosterRelay {
 
     /// A relay that nothing is known about yet.
     pub fn new(id: RelayId, claim: Rate, tag: AddressTag) -> Self {
-        let (pulls, priority, barred) = Default::default();
-        Self { id, claim, tag, expected: claim, newcomer: true, pulls, priority, barred }
+        Self {
+            id,
+            claim,
+            tag,
+            expected: claim,
+            newcomer: true,
+            pulls: 0,
+            priority: 0,
+            barred: false,
+        }
     }
 
     /// The highest figure that a prober reports.
@@ -198,19 +206,21 @@ impl PrefixGroup {
 impl Draw {
     /// Draws every committee. It takes about a microsecond for each prober drawn.
     pub fn new(params: &Params, roster: Roster, randomness: Digest) -> Self {
-        let mut lines = BTreeMap::<_, Vec<u32>>::new();
+        let mut prefixes = BTreeMap::<_, Vec<u32>>::new();
         for (place, relay) in (0..).zip(&roster.relays) {
-            lines.entry(relay.tag).or_default().push(place);
+            prefixes.entry(relay.tag).or_default().push(place);
         }
-        let urn = Urn::new(&roster.probers, params.committee_size as usize, randomness);
+        let sampler =
+            StakeSampler::new(&roster.probers, params.committee_size as usize, randomness);
         let group = |(tag, members): (AddressTag, Vec<u32>)| {
             let relays = || members.iter().map(|&place| &roster.relays[place as usize]);
             let speed = relays().map(|relay| relay.expected).fold(Rate::ZERO, Rate::saturating_add);
             let pulls = relays().map(|relay| relay.pulls).max().unwrap_or(0);
-            let committee = urn.draw(Digest::of("tollgate/committee/1", &(randomness, tag)), speed);
+            let committee =
+                sampler.draw(Digest::of("tollgate/committee/1", &(randomness, tag)), speed);
             PrefixGroup { tag, members, committee, pulls }
         };
-        let groups = lines.into_iter().map(group).collect();
+        let groups = prefixes.into_iter().map(group).collect();
         Self { roster, randomness, groups }
     }
 
@@ -260,9 +270,10 @@ impl Draw {
     }
 }
 
-/// The probers' stakes laid end to end, fastest link first, so that those eligible are a prefix.
-struct Urn {
-    tickets: Vec<StakeRange>,
+/// Weighted sampling without replacement. The probers' stakes are laid end to end, fastest link first,
+/// so that those eligible come first.
+struct StakeSampler {
+    ranges: Vec<StakeRange>,
     committee: usize,
     /// How many of the fastest are eligible whatever their links.
     always: usize,
@@ -275,50 +286,51 @@ struct StakeRange {
     end: u128,
 }
 
-impl Urn {
+impl StakeSampler {
     fn new(probers: &[RosterProber], committee: usize, randomness: Digest) -> Self {
         let mut staked: Vec<_> =
             (0..).zip(probers).filter(|(_, prober)| prober.stake.0 > 0).collect();
         // The beacon breaks ties, so that a key's place in the order buys nothing.
-        let lot =
+        let tie_break =
             |prober: &RosterProber| Digest::of("tollgate/seat-order/1", &(randomness, prober.id));
-        staked.sort_by_cached_key(|(_, prober)| (std::cmp::Reverse(prober.link), lot(prober)));
+        staked
+            .sort_by_cached_key(|(_, prober)| (std::cmp::Reverse(prober.link), tie_break(prober)));
         let mut total = 0;
-        let ticket = |(place, prober): (u32, &RosterProber)| {
+        let range = |(place, prober): (u32, &RosterProber)| {
             let start = total;
             total += u128::from(prober.stake.0);
             StakeRange { place, link: prober.link, start, end: total }
         };
-        let tickets: Vec<_> = staked.into_iter().map(ticket).collect();
+        let ranges: Vec<_> = staked.into_iter().map(range).collect();
         // A small network has small committees, but never one that a minority of a whole one makes.
-        let committee = match tickets.len() {
+        let committee = match ranges.len() {
             few if few <= committee / 2 => 0,
             enough => enough.min(committee),
         };
-        let two_thirds = tickets.partition_point(|ticket| 3 * ticket.start < 2 * total);
-        Self { always: two_thirds.max(committee), tickets, committee }
+        let two_thirds = ranges.partition_point(|range| 3 * range.start < 2 * total);
+        Self { always: two_thirds.max(committee), ranges, committee }
     }
 
     fn draw(&self, seed: Digest, speed: Rate) -> Vec<u32> {
-        let fast_enough = self.tickets.partition_point(|ticket| ticket.link >= speed);
-        let eligible = &self.tickets[..fast_enough.max(self.always)];
-        let mut left = eligible.last().map_or(0, |ticket| ticket.end);
-        let mut dice = blake3::Hasher::new_keyed(&seed.0).finalize_xof();
+        let fast_enough = self.ranges.partition_point(|range| range.link >= speed);
+        let eligible = &self.ranges[..fast_enough.max(self.always)];
+        let mut left = eligible.last().map_or(0, |range| range.end);
+        let mut stream = blake3::Hasher::new_keyed(&seed.0).finalize_xof();
         let mut taken = Vec::<&StakeRange>::with_capacity(self.committee);
         let pick = |_| {
             let mut roll = [0; 16];
-            dice.fill(&mut roll);
+            stream.fill(&mut roll);
             // A point among the stake not yet drawn, stepping over what has been.
             let mut point = u128::from_le_bytes(roll) % left;
-            for ticket in &taken {
-                if point >= ticket.start {
-                    point += ticket.end - ticket.start;
+            for range in &taken {
+                if point >= range.start {
+                    point += range.end - range.start;
                 }
             }
-            let ticket = &eligible[eligible.partition_point(|ticket| ticket.end <= point)];
-            left -= ticket.end - ticket.start;
-            taken.insert(taken.partition_point(|it| it.start < ticket.start), ticket);
-            ticket.place
+            let range = &eligible[eligible.partition_point(|range| range.end <= point)];
+            left -= range.end - range.start;
+            taken.insert(taken.partition_point(|earlier| earlier.start < range.start), range);
+            range.place
         };
         (0..self.committee).map(pick).collect()
     }
@@ -336,9 +348,11 @@ mod tests {
         fn name<const N: usize>(index: u16) -> [u8; N] {
             std::array::from_fn(|place| index.to_be_bytes()[place % 2])
         }
-        let relay = |it| RosterRelay::new(RelayId(name(it)), Rate::mbps(100), AddressTag(name(it)));
-        let prober = |(it, (stake, mbps))| {
-            RosterProber::new(ProberId(name(it)), Amount(stake), Rate::mbps(mbps))
+        let relay = |index| {
+            RosterRelay::new(RelayId(name(index)), Rate::mbps(100), AddressTag(name(index)))
+        };
+        let prober = |(index, (stake, mbps))| {
+            RosterProber::new(ProberId(name(index)), Amount(stake), Rate::mbps(mbps))
         };
         let relays = (0..relays).map(relay);
         let probers = (0..).zip(probers).map(prober);

@@ -1,4 +1,5 @@
-//! The secret lottery that sends probers on routine long pulls.
+//! The secret lottery that sends probers on routine long pulls: cryptographic sortition, as in Algorand
+//! (Gilad et al., SOSP 2017, section 5).
 //!
 //! Each prober evaluates a VRF (RFC 9381, ECVRF-EDWARDS25519-SHA512-TAI, under its own key) on the
 //! epoch's beacon. The output says which of its IP prefixes it pulls from. Nobody else can compute it,

@@ -31,7 +31,7 @@ message! {
         pub pull_bps: Option<Rate>,
     }
 
-    /// A channel, owned up to after its turn so that the relay does not earn from it.
+    /// A channel, disclosed after its probe so that the relay does not earn from it.
     pub struct ProbeChannel {
         /// Its last receipt.
         pub receipt: Receipt,
@@ -56,7 +56,7 @@ message! {
     pub struct ProbeDisclosure {
         /// Whose.
         pub prober: ProberId,
-        /// The epoch of the reports that name it.
+        /// The epoch of the reports that disclose it.
         pub epoch: Epoch,
     }
 }
@@ -82,7 +82,7 @@ document! {
         pub claim_bps: Rate,
         /// What earlier epochs had found.
         pub before: ScoreHistory,
-        /// Channels that probers named in earlier epochs, and that the relay has still to close.
+        /// Channels that probers disclosed in earlier epochs, and that the relay has still to close.
         pub open_probe_channels: Vec<ChannelId>,
     }
 
@@ -169,7 +169,7 @@ document! {
         NoCommittee,
         /// Withheld: too few probers reported.
         NoQuorum,
-        /// Withheld: too many short probes failed. The votes say how.
+        /// Withheld: too many short probes failed. The reports say how.
         Failed,
         /// Withheld: it is not measured while it keeps probers' channels open.
         #[serde(alias = "unclosed")]
@@ -243,7 +243,7 @@ impl Measurement {
 
     /// The long pulls that the score rests on, for the relay's operator.
     pub fn pull_summary(&self) -> String {
-        let new = self.reports.iter().rev().filter_map(|vote| vote.pull_bps);
+        let new = self.reports.iter().rev().filter_map(|report| report.pull_bps);
         let old = self.before.pulls.iter().map(|pull| pull.bps);
         let rates: Vec<_> =
             new.chain(old).take(ScoreHistory::PULLS).map(|rate| rate.to_string()).collect();
@@ -272,10 +272,14 @@ impl Measurement {
                 "Let the relay run and reach the validators: it closes them itself."
             }
             Reason::Failed => {
-                let failed = || self.reports.iter().filter(|vote| vote.bps == Rate::ZERO);
-                let count =
-                    |vote: &&ProberReport| failed().filter(|it| it.status == vote.status).count();
-                failed().max_by_key(count).map_or(ProbeStatus::Stalled, |vote| vote.status).remedy()
+                let failed = || self.reports.iter().filter(|report| report.bps == Rate::ZERO);
+                let count = |report: &&ProberReport| {
+                    failed().filter(|other| other.status == report.status).count()
+                };
+                failed()
+                    .max_by_key(count)
+                    .map_or(ProbeStatus::Stalled, |report| report.status)
+                    .remedy()
             }
         }
     }

@@ -45,7 +45,7 @@ enum Command {
         #[arg(long)]
         csv: bool,
     },
-    /// Show each prober's vote, and the rule that set the score.
+    /// Show each prober's report, and the rule that set the score.
     Explain {
         /// Which epoch, if not the latest.
         #[arg(long)]

@@ -37,9 +37,9 @@ pub fn table(setup: &Setup, seen: &Observations) -> anyhow::Result<String> {
             let link = relay.up_mbps;
             let queue = relay.queue_ms;
             let reason = row.reason;
-            for vote in &row.reports {
-                let Some(prober) = probers.get(&vote.prober) else { continue };
-                let [found, pull] = [Some(vote.bps), vote.pull_bps].map(mbps);
+            for report in &row.reports {
+                let Some(prober) = probers.get(&report.prober) else { continue };
+                let [found, pull] = [Some(report.bps), report.pull_bps].map(mbps);
                 write!(
                     table,
                     "{epoch},{index},{cheat},{link:.2},{queue},{claim},{paid},{score},{reason:?},"
@@ -47,7 +47,7 @@ pub fn table(setup: &Setup, seen: &Observations) -> anyhow::Result<String> {
                 writeln!(
                     table,
                     "{},{},{found},{:?},{pull}",
-                    prober.mbps, prober.traits.ring, vote.status
+                    prober.mbps, prober.traits.ring, report.status
                 )?;
             }
         }

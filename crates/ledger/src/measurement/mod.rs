@@ -1,7 +1,7 @@
 //! Measurement: from a roster, through a draw and the probers' reports, to scores.
 //!
 //! Each epoch passes through [`Scorer::freeze`], [`Scorer::draw`], any number of
-//! [`Scorer::report`]s, and [`Scorer::settle`]. The rule that turns votes into a score is in
+//! [`Scorer::report`]s, and [`Scorer::settle`]. The rule that turns reports into a score is in
 //! [`score`], which needs nothing but published rows, so anyone can check it with [`replay_scores`].
 
 mod pulls;
@@ -18,16 +18,16 @@ use tollgate_protocol::{
 };
 
 use self::pulls::Budgets;
-use self::roster::Standing;
+use self::roster::RelayRecord;
 use self::score::Evidence;
 pub use self::score::{Discrepancy, replay_scores};
 
 /// All that the ledger keeps for measurement.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Scorer {
-    round: Round,
+    phase: Phase,
     /// Of the relays on the last settled roster.
-    standings: Arc<BTreeMap<RelayId, Standing>>,
+    records: Arc<BTreeMap<RelayId, RelayRecord>>,
     budgets: Arc<Budgets>,
     /// Of the probers that have shown their tickets in this round.
     lotteries: BTreeMap<ProberId, Lottery>,
@@ -43,17 +43,17 @@ pub struct Scored {
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-enum Round {
+enum Phase {
     #[default]
     Settled,
     Frozen(Arc<Roster>, Beacon),
-    /// The ballots are a committee's worth for each relay on the roster, end to end.
-    Drawn(Arc<Draw>, Vec<Option<Ballot>>),
+    /// The reports are a committee's worth for each relay on the roster, end to end.
+    Drawn(Arc<Draw>, Vec<Option<StoredReport>>),
 }
 
 /// A [`ProberReport`] whose prober is known from where it is kept.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-struct Ballot {
+struct StoredReport {
     bps: Rate,
     status: ProbeStatus,
     pull_bps: Option<Rate>,
@@ -63,7 +63,7 @@ impl Scored {
     /// Whether over a fifth of the scores are withheld for want of reports.
     pub fn is_patchy(&self) -> bool {
         let unheard =
-            |it: &&Measurement| matches!(it.reason, Reason::NoCommittee | Reason::NoQuorum);
+            |row: &&Measurement| matches!(row.reason, Reason::NoCommittee | Reason::NoQuorum);
         5 * self.measurements.iter().filter(unheard).count() > self.measurements.len()
     }
 }
@@ -71,15 +71,15 @@ impl Scored {
 impl Scorer {
     /// Begins an epoch with all who are bonded, and adds to the roster what earlier epochs found.
     pub fn freeze(&mut self, params: &Params, mut roster: Roster) -> Arc<Roster> {
-        roster::fill_in(params, &mut roster.relays, &self.standings, &self.budgets);
+        roster::fill_in(params, &mut roster.relays, &self.records, &self.budgets);
         let roster = Arc::new(roster);
-        self.round = Round::Frozen(roster.clone(), roster.beacon());
+        self.phase = Phase::Frozen(roster.clone(), roster.beacon());
         roster
     }
 
     /// What the validators have to sign before anyone can be measured.
     pub fn awaited(&self) -> Option<Beacon> {
-        let Round::Frozen(_, beacon) = self.round else { return None };
+        let Phase::Frozen(_, beacon) = self.phase else { return None };
         Some(beacon)
     }
 
@@ -89,22 +89,22 @@ impl Scorer {
         params: &Params,
         beacon: &Certified<Beacon>,
     ) -> Result<Option<DrawProof>, Refusal> {
-        match &self.round {
-            Round::Frozen(roster, awaited) if awaited == beacon.unverified() => {
+        match &self.phase {
+            Phase::Frozen(roster, awaited) if awaited == beacon.unverified() => {
                 let roster = Roster::clone(roster);
-                let ballots = vec![None; roster.relays.len() * params.committee_size as usize];
+                let reports = vec![None; roster.relays.len() * params.committee_size as usize];
                 let draw = Draw::new(params, roster.clone(), beacon.signature().randomness());
-                self.round = Round::Drawn(Arc::new(draw), ballots);
+                self.phase = Phase::Drawn(Arc::new(draw), reports);
                 Ok(Some(DrawProof { roster, beacon: beacon.clone() }))
             }
-            Round::Drawn(draw, _) if draw.roster().epoch == beacon.unverified().epoch => Ok(None),
+            Phase::Drawn(draw, _) if draw.roster().epoch == beacon.unverified().epoch => Ok(None),
             _ => Err(Refusal::WrongEpoch),
         }
     }
 
     /// The committees of the epoch being measured, once they are drawn.
     pub fn committees(&self) -> Option<&Arc<Draw>> {
-        let Round::Drawn(draw, _) = &self.round else { return None };
+        let Phase::Drawn(draw, _) = &self.phase else { return None };
         Some(draw)
     }
 
@@ -145,87 +145,87 @@ impl Scorer {
         report: &Report,
     ) -> Result<(), Refusal> {
         let pull_bps = report.pull_bps.filter(|_| self.is_puller(params, prober, report.relay));
-        let Round::Drawn(draw, ballots) = &mut self.round else { return Err(Refusal::WrongEpoch) };
+        let Phase::Drawn(draw, reports) = &mut self.phase else { return Err(Refusal::WrongEpoch) };
         if draw.roster().epoch != epoch {
             return Err(Refusal::WrongEpoch);
         }
         let relay = draw.roster().relay_place(report.relay).ok_or(Refusal::NotDrawn)?;
         let place = draw.place(prober, report.relay).ok_or(Refusal::NotDrawn)?;
-        let ballot = &mut ballots[relay * params.committee_size as usize + place];
-        if ballot.is_some() {
+        let stored = &mut reports[relay * params.committee_size as usize + place];
+        if stored.is_some() {
             return Ok(());
         }
-        *ballot = Some(Ballot { bps: report.bps, status: report.status, pull_bps });
+        *stored = Some(StoredReport { bps: report.bps, status: report.status, pull_bps });
         Ok(())
     }
 
     /// Ends the epoch: scores every relay on its roster.
     pub fn settle(&mut self, params: &Params) -> Scored {
         let lotteries = std::mem::take(&mut self.lotteries);
-        let track = |relay| {
-            self.standings.get(&relay).map(|standing| standing.track.clone()).unwrap_or_default()
+        let history = |relay| {
+            self.records.get(&relay).map(|record| record.history.clone()).unwrap_or_default()
         };
-        let round = std::mem::take(&mut self.round);
+        let phase = std::mem::take(&mut self.phase);
         let mut pulled = BTreeSet::new();
-        let (roster, verdicts) = match &round {
-            Round::Settled => return Scored::default(),
-            Round::Frozen(roster, _) => (&**roster, score::undrawn(roster, track)),
-            Round::Drawn(draw, ballots) => {
-                let verdicts = score::epoch(draw, |relay, group| {
-                    let ballots = &ballots[relay * params.committee_size as usize..];
-                    let before = track(draw.roster().relays[relay].id);
+        let (roster, results) = match &phase {
+            Phase::Settled => return Scored::default(),
+            Phase::Frozen(roster, _) => (&**roster, score::undrawn(roster, history)),
+            Phase::Drawn(draw, reports) => {
+                let results = score::epoch(draw, |relay, group| {
+                    let reports = &reports[relay * params.committee_size as usize..];
+                    let before = history(draw.roster().relays[relay].id);
                     let mut evidence = Evidence { before, ..Evidence::default() };
                     for (place, prober) in draw.committee(group).enumerate() {
-                        let Some(ballot) = ballots[place] else { continue };
-                        evidence.votes.push(ballot.by(prober));
+                        let Some(stored) = reports[place] else { continue };
+                        evidence.reports.push(stored.by(prober));
                         // A pull that got nothing cost nothing.
-                        if ballot.pull_bps > Some(Rate::ZERO) {
+                        if stored.pull_bps > Some(Rate::ZERO) {
                             pulled.insert((group.tag, place));
                         }
-                        if ballot.pull_bps.is_some() && !group.orders_pull(place) {
+                        if stored.pull_bps.is_some() && !group.orders_pull(place) {
                             evidence.tickets.push((prober, lotteries[&prober].ticket()));
                         }
                     }
                     evidence
                 });
-                (draw.roster(), verdicts)
+                (draw.roster(), results)
             }
         };
         Arc::make_mut(&mut self.budgets).charge(params, pulled.into_iter().map(|(tag, _)| tag));
         let mut scored = Scored::default();
-        let mut standings = BTreeMap::new();
-        for ((row, track), relay) in verdicts.into_iter().zip(&roster.relays) {
-            standings.insert(
+        let mut records = BTreeMap::new();
+        for ((row, history), relay) in results.into_iter().zip(&roster.relays) {
+            records.insert(
                 row.relay,
-                Standing::after(&row, relay.tag, track, self.standings.get(&row.relay)),
+                RelayRecord::after(&row, relay.tag, history, self.records.get(&row.relay)),
             );
             scored.scores.extend(row.capacity_bps.map(|score| (row.relay, (score, roster.epoch))));
             scored.measurements.push(row);
         }
-        self.standings = Arc::new(standings);
+        self.records = Arc::new(records);
         scored
     }
 
     /// Whether a relay was on the last settled roster.
     pub fn was_listed(&self, relay: RelayId) -> bool {
-        self.standings.contains_key(&relay)
+        self.records.contains_key(&relay)
     }
 
     /// Takes a relay's level as confirmed, for a network that is carried over from another.
     pub fn inherit(&mut self, relay: RelayId, level: Rate) {
-        Arc::make_mut(&mut self.standings).insert(relay, Standing::settled_at(level));
+        Arc::make_mut(&mut self.records).insert(relay, RelayRecord::settled_at(level));
     }
 
     /// Notes what a relay was paid for the epoch just settled. When probers run short, those that
     /// earn most are measured first; it touches neither their scores nor their draws.
     pub fn earned(&mut self, relay: RelayId, paid: ByteCount) {
-        if let Some(standing) = Arc::make_mut(&mut self.standings).get_mut(&relay) {
-            standing.earned = paid;
+        if let Some(record) = Arc::make_mut(&mut self.records).get_mut(&relay) {
+            record.earned = paid;
         }
     }
 }
 
-impl Ballot {
+impl StoredReport {
     fn by(self, prober: ProberId) -> ProberReport {
         let Self { bps, status, pull_bps } = self;
         ProberReport { prober, bps, status, pull_bps }

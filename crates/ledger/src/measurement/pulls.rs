@@ -10,8 +10,6 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{AddressTag, Params, Pull, Rate, ScoreHistory};
 
-use super::score::majority;
-
 /// A majority of those kept.
 pub(super) const QUORUM: u8 = ScoreHistory::PULLS as u8 / 2 + 1;
 /// Only a prober knows when it has skipped a routine pull, so one is ordered after this many mean
@@ -70,13 +68,13 @@ impl Budgets {
 }
 
 /// Adds one epoch's pulls.
-pub(super) fn record(track: &mut ScoreHistory, pulls: impl Iterator<Item = Pull>) {
-    track.epochs_unpulled = track.epochs_unpulled.saturating_add(1);
+pub(super) fn record(history: &mut ScoreHistory, pulls: impl Iterator<Item = Pull>) {
+    history.epochs_unpulled = history.epochs_unpulled.saturating_add(1);
     for pull in pulls {
-        track.epochs_unpulled = 0;
-        track.pulls.insert(0, pull);
+        history.epochs_unpulled = 0;
+        history.pulls.insert(0, pull);
     }
-    track.pulls.truncate(ScoreHistory::PULLS);
+    history.pulls.truncate(ScoreHistory::PULLS);
 }
 
 /// A history in which this rate is settled.
@@ -86,36 +84,43 @@ pub(super) fn settled_at(rate: Rate) -> ScoreHistory {
 }
 
 /// The rate that the relay sustains, or zero.
-pub(super) fn sustained(track: &ScoreHistory) -> Rate {
-    median(track, |pull| pull.bps)
+pub(super) fn sustained(history: &ScoreHistory) -> Rate {
+    median(history, |pull| pull.bps)
 }
 
 /// The highest figure that a majority of the pulls reached, and at least two of them.
-pub(super) fn median(track: &ScoreHistory, figure: impl Fn(&Pull) -> Rate) -> Rate {
-    majority(track.pulls.iter().map(figure), track.pulls.len().max(2))
+pub(super) fn median(history: &ScoreHistory, figure: impl Fn(&Pull) -> Rate) -> Rate {
+    majority(history.pulls.iter().map(figure), history.pulls.len().max(2))
+}
+
+/// The highest figure that more than half of so many members reached.
+pub(super) fn majority(figures: impl Iterator<Item = Rate>, members: usize) -> Rate {
+    let mut figures: Vec<_> = figures.collect();
+    figures.sort_unstable_by(|a, b| b.cmp(a));
+    figures.get(members / 2).copied().unwrap_or(Rate::ZERO)
 }
 
 /// The pulls that a relay with this history and this claim needs.
-pub(super) fn wanted(params: &Params, track: &ScoreHistory, claim: Rate) -> Wanted {
-    let sustained = sustained(track);
+pub(super) fn wanted(params: &Params, history: &ScoreHistory, claim: Rate) -> Wanted {
+    let sustained = sustained(history);
     // Comparing probes with probes keeps a burst allowance from passing for a rise in every epoch.
-    let then = median(track, |pull| pull.probe_bps);
-    let now = track.majority_bps.min(claim);
+    let then = median(history, |pull| pull.probe_bps);
+    let now = history.majority_bps.min(claim);
     if sustained == Rate::ZERO || now.0 / 5 * 4 > then.max(sustained).0 {
         return Wanted::Urgent(QUORUM);
     }
     // Short probes have lowered the score already, but they read a slow link high. If some failed, the
     // relay is more likely overloaded, and pulls would only make its low score outlast the crowd.
-    let is_steady = now > Rate::ZERO && track.failures[0] == 0;
+    let is_steady = now > Rate::ZERO && history.failures[0] == 0;
     if is_steady && now.0 < then.min(sustained).min(claim).0 / 4 * 3 {
         return Wanted::Check(QUORUM);
     }
     // Honest pulls err on the low side, so one that is higher says more.
     let agreeing = sustained.0 / 5 * 4..=sustained.0.saturating_add(sustained.0 / 8);
     let mut missing = QUORUM;
-    for _ in track.pulls.iter().take_while(|pull| agreeing.contains(&pull.bps.0)) {
+    for _ in history.pulls.iter().take_while(|pull| agreeing.contains(&pull.bps.0)) {
         missing = missing.saturating_sub(1);
     }
-    let is_overdue = track.epochs_unpulled / OVERDUE >= params.pull_epochs;
+    let is_overdue = history.epochs_unpulled / OVERDUE >= params.pull_epochs;
     Wanted::Check(missing.max(is_overdue.into()))
 }

@@ -20,8 +20,8 @@ const FASTEST: Rate = Rate::mbps(10_000);
 
 /// A relay between two epochs.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Standing {
-    pub track: ScoreHistory,
+pub(super) struct RelayRecord {
+    pub history: ScoreHistory,
     pub earned: ByteCount,
     /// For how many epochs running too few probers have reported on it.
     left_out: u8,
@@ -31,74 +31,73 @@ pub(super) struct Standing {
     pulled_in: Option<AddressTag>,
 }
 
-impl Standing {
+impl RelayRecord {
     pub fn settled_at(rate: Rate) -> Self {
-        Self { track: pulls::settled_at(rate), answered: Some(true), ..Self::default() }
+        Self { history: pulls::settled_at(rate), answered: Some(true), ..Self::default() }
     }
 
     pub fn after(
         row: &Measurement,
         tag: AddressTag,
-        track: ScoreHistory,
+        history: ScoreHistory,
         before: Option<&Self>,
     ) -> Self {
         let left_out = match row.reason {
-            Reason::NoQuorum => before.map_or(0, |standing| standing.left_out).saturating_add(1),
+            Reason::NoQuorum => before.map_or(0, |record| record.left_out).saturating_add(1),
             _ => 0,
         };
         let answered = match row.reason {
-            Reason::NoQuorum | Reason::NoCommittee => before.and_then(|standing| standing.answered),
+            Reason::NoQuorum | Reason::NoCommittee => before.and_then(|record| record.answered),
             Reason::Failed | Reason::OpenProbeChannels => Some(false),
             _ => Some(true),
         };
-        let was_pulled = row.reports.iter().any(|vote| vote.pull_bps.is_some());
-        let pulled_in =
-            was_pulled.then_some(tag).or(before.and_then(|standing| standing.pulled_in));
-        Self { track, earned: ByteCount::ZERO, left_out, answered, pulled_in }
+        let was_pulled = row.reports.iter().any(|report| report.pull_bps.is_some());
+        let pulled_in = was_pulled.then_some(tag).or(before.and_then(|record| record.pulled_in));
+        Self { history, earned: ByteCount::ZERO, left_out, answered, pulled_in }
     }
 }
 
 pub(super) fn fill_in(
     params: &Params,
     relays: &mut [RosterRelay],
-    standings: &BTreeMap<RelayId, Standing>,
+    records: &BTreeMap<RelayId, RelayRecord>,
     budgets: &Budgets,
 ) {
-    let unknown = Standing::default();
-    let standing = |relay: &RosterRelay| standings.get(&relay.id).unwrap_or(&unknown);
-    let working = relays.iter().filter(|relay| standing(relay).answered == Some(true));
+    let unknown = RelayRecord::default();
+    let record = |relay: &RosterRelay| records.get(&relay.id).unwrap_or(&unknown);
+    let working = relays.iter().filter(|relay| record(relay).answered == Some(true));
     let occupied: BTreeSet<_> = working.map(|relay| relay.tag).collect();
     for relay in relays {
-        let standing = standing(relay);
+        let record = record(relay);
         relay.claim = relay.claim.min(FASTEST);
         // A pull takes the links of a whole prefix, and anyone can register under any tag. So only
         // a relay that has answered orders one, or a newcomer that has its prefix to itself.
-        let may_order = standing.answered.unwrap_or(!occupied.contains(&relay.tag));
-        let track = &standing.track;
+        let may_order = record.answered.unwrap_or(!occupied.contains(&relay.tag));
+        let history = &record.history;
         // Otherwise one fast link could qualify identities for any number of slow ones.
-        let has_moved = standing.pulled_in.is_some_and(|tag| tag != relay.tag);
+        let has_moved = record.pulled_in.is_some_and(|tag| tag != relay.tag);
         let wanted = if has_moved {
             Wanted::Urgent(pulls::QUORUM)
         } else {
-            pulls::wanted(params, track, relay.claim)
+            pulls::wanted(params, history, relay.claim)
         };
         relay.pulls = if may_order { budgets.allow(params, relay.tag, wanted) } else { 0 };
 
-        let mut found = pulls::sustained(track);
+        let mut found = pulls::sustained(history);
         if found == Rate::ZERO || relay.pulls > 0 {
-            found = found.max(track.majority_bps);
+            found = found.max(history.majority_bps);
         }
         relay.newcomer = found == Rate::ZERO;
         let expected = if relay.newcomer { FASTEST_NEWCOMER } else { found };
         relay.expected = expected.max(SLOWEST).min(relay.claim);
-        relay.priority = priority(standing);
+        relay.priority = priority(record);
     }
 }
 
 /// Big earners come first, and bonds that answer nobody last. Each epoch of being left out counts as
 /// much as earning twice as much, so nobody is left out for ever.
-fn priority(standing: &Standing) -> u32 {
+fn priority(record: &RelayRecord) -> u32 {
     // Having answered counts as having earned a mebibyte.
-    let earned = standing.earned.0.max(u64::from(standing.answered == Some(true)) << 20);
-    earned.checked_ilog2().unwrap_or(0) + u32::from(standing.left_out)
+    let earned = record.earned.0.max(u64::from(record.answered == Some(true)) << 20);
+    earned.checked_ilog2().unwrap_or(0) + u32::from(record.left_out)
 }

@@ -1,4 +1,4 @@
-//! From votes to a score.
+//! From reports to a score.
 //!
 //! 1. A relay's *sustained rate* is the median of its last five long pulls. There must be at least two.
 //! 2. Its score is the least of that, its claim, and the highest figure that a majority of this
@@ -14,7 +14,7 @@ use tollgate_protocol::{
     ProberReport, Pull, Rate, Reason, RelayId, Roster, RosterRelay, ScoreHistory,
 };
 
-use super::pulls;
+use super::pulls::{self, majority};
 
 /// A tenth of the probers may lie, which is 2.7 of the 27 probes in three epochs.
 const FORGIVEN_FAILURES: u64 = 2;
@@ -23,7 +23,7 @@ const FORGIVEN_FAILURES: u64 = 2;
 #[derive(Default)]
 pub(super) struct Evidence {
     /// In the committee's order, with no pulls but those that the draw or the lottery chose.
-    pub votes: Vec<ProberReport>,
+    pub reports: Vec<ProberReport>,
     pub tickets: Vec<(ProberId, LotteryTicket)>,
     pub before: ScoreHistory,
 }
@@ -38,12 +38,12 @@ pub enum Discrepancy {
     Committee(RelayId),
     #[error("relay {0} has a long pull that neither the draw nor the lottery chose")]
     Pull(RelayId),
-    #[error("relay {0}'s score does not follow from its votes")]
+    #[error("relay {0}'s score does not follow from its reports")]
     Score(RelayId),
 }
 
-/// Works an epoch's scores out again from its draw and the votes in its rows. It returns each
-/// relay's track, which is what its row in the next epoch must start from.
+/// Works an epoch's scores out again from its draw and the reports in its rows. It returns each
+/// relay's history, which is what its row in the next epoch must start from.
 pub fn replay_scores(
     params: &Params,
     draw: &Draw,
@@ -52,14 +52,15 @@ pub fn replay_scores(
     if !rows.iter().map(|row| row.relay).eq(draw.roster().relays.iter().map(|relay| relay.id)) {
         return Err(Discrepancy::Roster);
     }
-    let verdicts = epoch(draw, |place, group| {
+    let results = epoch(draw, |place, group| {
         let Measurement { reports, tickets, before, .. } = &rows[place];
-        let vote = |prober: ProberId| reports.iter().find(|vote| vote.prober == prober).copied();
-        let votes = draw.committee(group).filter_map(vote).collect();
-        Evidence { votes, tickets: tickets.clone(), before: before.clone() }
+        let report =
+            |prober: ProberId| reports.iter().find(|report| report.prober == prober).copied();
+        let reports = draw.committee(group).filter_map(report).collect();
+        Evidence { reports, tickets: tickets.clone(), before: before.clone() }
     });
-    let mut tracks = Vec::with_capacity(rows.len());
-    for ((due, track), row) in verdicts.into_iter().zip(rows) {
+    let mut histories = Vec::with_capacity(rows.len());
+    for ((due, history), row) in results.into_iter().zip(rows) {
         if due.committee != row.committee {
             return Err(Discrepancy::Committee(row.relay));
         }
@@ -67,13 +68,13 @@ pub fn replay_scores(
         if (Measurement { open_probe_channels: row.open_probe_channels.clone(), ..due }) != *row {
             return Err(Discrepancy::Score(row.relay));
         }
-        let mut pullers = row.reports.iter().filter(|vote| vote.pull_bps.is_some());
-        if !pullers.all(|vote| was_chosen(params, draw, row, vote.prober)) {
+        let mut pullers = row.reports.iter().filter(|report| report.pull_bps.is_some());
+        if !pullers.all(|report| was_chosen(params, draw, row, report.prober)) {
             return Err(Discrepancy::Pull(row.relay));
         }
-        tracks.push(track);
+        histories.push(history);
     }
-    Ok(tracks)
+    Ok(histories)
 }
 
 fn was_chosen(params: &Params, draw: &Draw, row: &Measurement, prober: ProberId) -> bool {
@@ -86,13 +87,13 @@ fn was_chosen(params: &Params, draw: &Draw, row: &Measurement, prober: ProberId)
     group.orders_pull(place) || lottery.is_some_and(|lottery| lottery.picks(params, group.tag))
 }
 
-/// Every relay's row and new track, in the roster's order. `evidence` is given a relay's place in
+/// Every relay's row and new history, in the roster's order. `evidence` is given a relay's place in
 /// the roster, and its group.
 pub(super) fn epoch(
     draw: &Draw,
     mut evidence: impl FnMut(usize, &PrefixGroup) -> Evidence,
 ) -> Vec<(Measurement, ScoreHistory)> {
-    let mut verdicts = Vec::with_capacity(draw.roster().relays.len());
+    let mut results = Vec::with_capacity(draw.roster().relays.len());
     for group in draw.groups() {
         let committee: Vec<_> = draw.committee(group).collect();
         let mut rows = Vec::with_capacity(group.members.len());
@@ -100,24 +101,24 @@ pub(super) fn epoch(
             rows.push(unscored(relay, committee.clone(), evidence(place as usize, group)));
         }
         let prefix_pulls = prefix_pulls(&committee, &rows);
-        let first = verdicts.len();
+        let first = results.len();
         for (row, relay) in rows.into_iter().zip(draw.members(group)) {
-            verdicts.push(score(row, relay.ceiling(), &prefix_pulls));
+            results.push(score(row, relay.ceiling(), &prefix_pulls));
         }
-        share_link(&mut verdicts[first..]);
+        share_link(&mut results[first..]);
     }
-    verdicts.sort_unstable_by_key(|(row, _)| row.relay);
-    verdicts
+    results.sort_unstable_by_key(|(row, _)| row.relay);
+    results
 }
 
 /// The rows of an epoch that ended before its beacon came.
 pub(super) fn undrawn(
     roster: &Roster,
-    track: impl Fn(RelayId) -> ScoreHistory,
+    history: impl Fn(RelayId) -> ScoreHistory,
 ) -> Vec<(Measurement, ScoreHistory)> {
     let verdict = |relay: &RosterRelay| {
-        let evidence = Evidence { before: track(relay.id), ..Evidence::default() };
-        (unscored(relay, Vec::new(), evidence), track(relay.id))
+        let evidence = Evidence { before: history(relay.id), ..Evidence::default() };
+        (unscored(relay, Vec::new(), evidence), history(relay.id))
     };
     roster.relays.iter().map(verdict).collect()
 }
@@ -126,7 +127,7 @@ fn unscored(relay: &RosterRelay, committee: Vec<ProberId>, evidence: Evidence) -
     Measurement {
         relay: relay.id,
         committee,
-        reports: evidence.votes,
+        reports: evidence.reports,
         tickets: evidence.tickets,
         sustained_bps: pulls::sustained(&evidence.before),
         capacity_bps: None,
@@ -140,8 +141,9 @@ fn unscored(relay: &RosterRelay, committee: Vec<ProberId>, evidence: Evidence) -
 /// What each prober pulled from all the relays of a group together.
 fn prefix_pulls(committee: &[ProberId], rows: &[Measurement]) -> Vec<(ProberId, Rate)> {
     let total = |prober: ProberId| {
-        let votes = rows.iter().flat_map(|row| &row.reports).filter(|vote| vote.prober == prober);
-        votes.filter_map(|vote| vote.pull_bps).reduce(Rate::saturating_add)
+        let reports =
+            rows.iter().flat_map(|row| &row.reports).filter(|report| report.prober == prober);
+        reports.filter_map(|report| report.pull_bps).reduce(Rate::saturating_add)
     };
     committee.iter().filter_map(|&prober| Some((prober, total(prober)?))).collect()
 }
@@ -152,15 +154,15 @@ fn score(
     ceiling: Rate,
     prefix_pulls: &[(ProberId, Rate)],
 ) -> (Measurement, ScoreHistory) {
-    let mut track = row.before.clone();
+    let mut history = row.before.clone();
     let probers = row.committee.len();
     if probers == 0 || row.reason == Reason::OpenProbeChannels {
-        return (row, track);
+        return (row, history);
     }
     let new_pulls = prefix_pulls.iter().filter_map(|&(prober, prefix_bps)| {
-        let vote = row.reports.iter().find(|vote| vote.prober == prober)?;
-        let bps = vote.pull_bps?.min(ceiling);
-        let mut probe_bps = vote.bps.min(ceiling);
+        let report = row.reports.iter().find(|report| report.prober == prober)?;
+        let bps = report.pull_bps?.min(ceiling);
+        let mut probe_bps = report.bps.min(ceiling);
         // A rise that this pull refutes must not be tried again, even if its own probe read less. But
         // the end of a fall must look like a rise.
         if bps.0 >= row.sustained_bps.0 / 5 * 4 {
@@ -168,16 +170,17 @@ fn score(
         }
         Some(Pull { bps, prefix_bps, probe_bps })
     });
-    pulls::record(&mut track, new_pulls);
-    row.sustained_bps = pulls::sustained(&track);
-    track.majority_bps = majority(row.reports.iter().map(|vote| vote.bps), probers).min(ceiling);
+    pulls::record(&mut history, new_pulls);
+    row.sustained_bps = pulls::sustained(&history);
+    history.majority_bps =
+        majority(row.reports.iter().map(|report| report.bps), probers).min(ceiling);
 
-    let figure = row.sustained_bps.min(row.claim_bps).min(track.majority_bps);
+    let figure = row.sustained_bps.min(row.claim_bps).min(history.majority_bps);
     if figure == Rate::ZERO {
-        row.reason = why_withheld(&row, &track);
-        return (row, track);
+        row.reason = why_withheld(&row, &history);
+        return (row, history);
     }
-    let is_bursty = track.majority_bps.0 / 2 > row.sustained_bps.0;
+    let is_bursty = history.majority_bps.0 / 2 > row.sustained_bps.0;
     row.reason = if is_bursty { Reason::Burst } else { Reason::Sustained };
     if row.sustained_bps.0 >= row.claim_bps.0 / 20 * 19 {
         row.reason = Reason::Claim;
@@ -186,41 +189,34 @@ fn score(
     lower(&mut row, figure, Reason::Majority);
 
     // A prober whose own link was full saw nothing wrong.
-    let failed = |vote: &&ProberReport| {
-        vote.bps.0 < figure.0 / 2 && vote.status != ProbeStatus::ProberLimited
+    let failed = |report: &&ProberReport| {
+        report.bps.0 < figure.0 / 2 && report.status != ProbeStatus::ProberLimited
     };
     let failures = u8::try_from(row.reports.iter().filter(failed).count()).unwrap_or(u8::MAX);
-    let [last, earlier] = track.failures;
-    track.failures = [failures, last];
+    let [last, earlier] = history.failures;
+    history.failures = [failures, last];
     let charged = [failures, last, earlier].map(u64::from).iter().sum::<u64>();
     let probes = 3 * probers as u64;
     let good = probes.saturating_sub(charged.saturating_sub(FORGIVEN_FAILURES));
     lower(&mut row, figure.part(Rate(good), Rate(probes)), Reason::Unreliable);
-    (row, track)
+    (row, history)
 }
 
-fn why_withheld(row: &Measurement, track: &ScoreHistory) -> Reason {
+fn why_withheld(row: &Measurement, history: &ScoreHistory) -> Reason {
     if row.reports.len() <= row.committee.len() / 2 {
         Reason::NoQuorum
-    } else if track.majority_bps == Rate::ZERO {
+    } else if history.majority_bps == Rate::ZERO {
         Reason::Failed
     } else {
         Reason::NoPulls
     }
 }
 
-/// The highest figure that more than half of so many voters reached.
-pub(super) fn majority(figures: impl Iterator<Item = Rate>, voters: usize) -> Rate {
-    let mut figures: Vec<_> = figures.collect();
-    figures.sort_unstable_by(|a, b| b.cmp(a));
-    figures.get(voters / 2).copied().unwrap_or(Rate::ZERO)
-}
-
 /// Step 4. Without it, identities on one link could each be fast in different pulls, or take turns to
 /// be offline for them.
 fn share_link(group: &mut [(Measurement, ScoreHistory)]) {
     let scored = group.iter().filter(|(row, _)| row.capacity_bps.is_some());
-    let link = scored.map(|(_, track)| pulls::median(track, |pull| pull.prefix_bps)).max();
+    let link = scored.map(|(_, history)| pulls::median(history, |pull| pull.prefix_bps)).max();
     let link = u128::from(link.unwrap_or_default().0);
     let scores = group.iter().filter_map(|(row, _)| row.capacity_bps);
     let sum: u128 = scores.map(|score| u128::from(score.0)).sum();

@@ -1,4 +1,4 @@
-//! Scores from made-up votes, one epoch after another.
+//! Scores from made-up reports, one epoch after another.
 
 use proptest::prelude::*;
 use tollgate_protocol::testing::Authority;
@@ -27,7 +27,8 @@ impl World {
         let prober = |&id| RosterProber::new(id, Amount(1), Rate::mbps(10_000));
         let relays = (0..).zip(tags).map(relay).collect();
         let roster = Roster { epoch: Epoch(0), relays, probers: keys.keys().map(prober).collect() };
-        let (authority, scorer) = Default::default();
+        let authority = Authority::default();
+        let scorer = Scorer::default();
         Self { authority, scorer, roster, keys, has_lottery: false }
     }
 
@@ -76,7 +77,7 @@ impl World {
         self.epoch(say).measurements.remove(0)
     }
 
-    fn vote(&mut self, mbps: &[u64]) -> (Option<u64>, Reason) {
+    fn probed(&mut self, mbps: &[u64]) -> (Option<u64>, Reason) {
         verdict(&self.row(mbps))
     }
 
@@ -101,7 +102,7 @@ fn verdict(row: &Measurement) -> (Option<u64>, Reason) {
 }
 
 fn pulls(row: &Measurement) -> usize {
-    row.reports.iter().filter(|vote| vote.pull_bps.is_some()).count()
+    row.reports.iter().filter(|report| report.pull_bps.is_some()).count()
 }
 
 #[test]
@@ -166,15 +167,15 @@ fn pulls_follow_a_fall_that_short_probes_understate_and_then_the_recovery() {
 #[test]
 fn an_erratic_fall_orders_no_pulls() {
     let mut world = World::established();
-    world.vote(&[80, 70, 60, 60, 50, 40, 30, 10, 5]);
+    world.probed(&[80, 70, 60, 60, 50, 40, 30, 10, 5]);
     assert_eq!(pulls(&world.link(100, 100)), 0);
 }
 
 #[test]
 fn short_probes_lower_a_score_at_once_and_give_it_back_at_once() {
     let mut world = World::established();
-    assert_eq!(world.vote(&[25; 9]), (Some(25), Reason::Majority));
-    assert_eq!(world.vote(&[100; 9]).0, Some(100));
+    assert_eq!(world.probed(&[25; 9]), (Some(25), Reason::Majority));
+    assert_eq!(world.probed(&[100; 9]).0, Some(100));
 }
 
 #[test]
@@ -196,7 +197,7 @@ fn a_pull_is_ordered_when_probers_have_long_made_no_routine_one() {
 fn one_false_pull_neither_raises_nor_ruins_a_score_and_is_outvoted() {
     for lie in [0, 999] {
         let mut world = World::new(&[0]);
-        assert_eq!(world.vote(&[100, 100, lie, 100, 100, 100, 100, 100, 100]).0, Some(100));
+        assert_eq!(world.probed(&[100, 100, lie, 100, 100, 100, 100, 100, 100]).0, Some(100));
         assert_eq!([(); 2].map(|()| pulls(&world.link(100, 100))), [3, 0]);
     }
 }
@@ -223,32 +224,32 @@ fn an_erratic_relay_costs_at_most_twice_the_routine_pulls() {
 #[test]
 fn four_friends_or_a_whole_captured_committee_raise_nothing() {
     let mut world = World::established();
-    assert_eq!(world.vote(&[999, 999, 999, 999, 100, 100, 100, 100, 100]).0, Some(100));
-    assert_eq!(world.vote(&[999; 9]).0, Some(100));
-    assert_eq!(world.vote(&[100; 9]).0, Some(100));
+    assert_eq!(world.probed(&[999, 999, 999, 999, 100, 100, 100, 100, 100]).0, Some(100));
+    assert_eq!(world.probed(&[999; 9]).0, Some(100));
+    assert_eq!(world.probed(&[100; 9]).0, Some(100));
 }
 
 #[test]
 fn colluding_committees_far_apart_give_a_dead_relay_nothing() {
     let mut world = World::new(&[0]);
     for _ in 0..3 {
-        assert_eq!([(); 10].map(|()| world.vote(&[0; 9]).0), [None; 10]);
-        assert_eq!(world.vote(&[999; 9]).0, None);
+        assert_eq!([(); 10].map(|()| world.probed(&[0; 9]).0), [None; 10]);
+        assert_eq!(world.probed(&[999; 9]).0, None);
     }
 }
 
 #[test]
 fn without_a_majority_the_score_is_withheld_and_the_sustained_rate_keeps() {
     let mut world = World::established();
-    assert_eq!(world.vote(&[100; 4]), (None, Reason::NoQuorum));
-    assert_eq!(world.vote(&[0, 0, 0, 0, 0, 100, 100, 100, 100]), (None, Reason::Failed));
-    assert_eq!(world.vote(&[100; 5]).0, Some(100));
+    assert_eq!(world.probed(&[100; 4]), (None, Reason::NoQuorum));
+    assert_eq!(world.probed(&[0, 0, 0, 0, 0, 100, 100, 100, 100]), (None, Reason::Failed));
+    assert_eq!(world.probed(&[100; 5]).0, Some(100));
 }
 
 #[test]
 fn failing_two_probes_in_nine_is_forgiven_once_and_not_as_a_habit() {
     let mut world = World::established();
-    let scores = [(); 4].map(|()| world.vote(&[0, 30, 100, 100, 100, 100, 100, 100, 100]).0);
+    let scores = [(); 4].map(|()| world.probed(&[0, 30, 100, 100, 100, 100, 100, 100, 100]).0);
     assert_eq!(scores, [100, 92, 85, 85].map(Some));
 }
 
@@ -399,12 +400,12 @@ proptest! {
     ) {
         let mut world = World::new(&[0, 1, 1]);
         world.roster.relays.iter_mut().for_each(|relay| relay.claim = Rate(claim));
-        for votes in epochs {
+        for reports in epochs {
             let say = |bps| Report { bps: Rate(bps), pull_bps: Some(Rate(bps)), ..report(1, 1) };
-            let scored = world.epoch(|relay, place| votes[9 * relay + place].map(say));
+            let scored = world.epoch(|relay, place| reports[9 * relay + place].map(say));
             for row in scored.measurements {
                 let Some(score) = row.capacity_bps else { continue };
-                prop_assert!(row.reports.iter().filter(|vote| vote.bps >= score).count() >= 5);
+                prop_assert!(row.reports.iter().filter(|report| report.bps >= score).count() >= 5);
                 prop_assert!(score <= Rate(claim));
             }
         }

@@ -11,14 +11,14 @@ use tokio::time::{Instant, timeout};
 use tollgate_protocol::{ByteCount, Contact, Network, ProbeStatus, SecretKey};
 use tollgate_transport::{Funding, ReceiptObserver, Target, Tunnel, TunnelError, TunnelOptions};
 
-use super::{Errand, Fare, Fetched, Leg, Limits, Lost, Measurer, Spent};
+use super::{ChannelUsage, Fetched, Flow, Limits, Measurer, MeasurerLost, ProbeJob, RelayChannel};
 use crate::origin::{OwnHosts, WebFiles};
 use crate::{Download, MeasurerConfig, Origin, StartError, Trace};
 
 /// For a connection and its first round trip. A user would have gone elsewhere by then.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
 
-/// Makes legs from this machine.
+/// Makes flows from this machine.
 pub struct Local {
     network: Network,
     sources: Vec<IpAddr>,
@@ -67,11 +67,11 @@ impl Local {
 
 #[async_trait]
 impl Measurer for Local {
-    async fn begin(&self, errand: Errand) -> Result<Box<dyn Leg>, Lost> {
-        let Errand { relay, exit, first_hop } = errand;
-        let turn = self.probes.fetch_add(1, Ordering::Relaxed).checked_rem(self.sources.len());
-        let source = turn.map(|turn| self.sources[turn]);
-        Ok(Box::new(LocalLeg {
+    async fn begin(&self, job: ProbeJob) -> Result<Box<dyn Flow>, MeasurerLost> {
+        let ProbeJob { relay, exit, first_hop } = job;
+        let next = self.probes.fetch_add(1, Ordering::Relaxed).checked_rem(self.sources.len());
+        let source = next.map(|index| self.sources[index]);
+        Ok(Box::new(LocalFlow {
             network: self.network.clone(),
             relay: relay.into(),
             download: None,
@@ -82,7 +82,7 @@ impl Measurer for Local {
     }
 }
 
-struct LocalLeg {
+struct LocalFlow {
     network: Network,
     options: TunnelOptions,
     origin: Arc<dyn Origin>,
@@ -99,16 +99,16 @@ struct Hop {
     tunnel: Option<(Tunnel, usize)>,
 }
 
-impl From<Fare> for Hop {
-    fn from(fare: Fare) -> Self {
-        let mut hop = Self { contact: fare.contact.clone(), channels: Vec::new(), tunnel: None };
-        hop.add(fare);
+impl From<RelayChannel> for Hop {
+    fn from(payment: RelayChannel) -> Self {
+        let mut hop = Self { contact: payment.contact.clone(), channels: Vec::new(), tunnel: None };
+        hop.add(payment);
         hop
     }
 }
 
 impl Hop {
-    fn add(&mut self, Fare { key, proof, .. }: Fare) {
+    fn add(&mut self, RelayChannel { key, proof, .. }: RelayChannel) {
         // Nothing is fetched before the last connection is made, so no total has to be carried over.
         self.channels.push(Funding { key, proof, signed: ByteCount::ZERO });
     }
@@ -152,19 +152,19 @@ impl Hop {
 }
 
 #[async_trait]
-impl Leg for LocalLeg {
+impl Flow for LocalFlow {
     async fn connect(
         &mut self,
-        top_up: Option<Fare>,
-    ) -> Result<Result<Duration, ProbeStatus>, Lost> {
+        top_up: Option<RelayChannel>,
+    ) -> Result<Result<Duration, ProbeStatus>, MeasurerLost> {
         let Self { network, options, relay, first_hop, .. } = self;
-        if let Some(fare) = top_up {
-            relay.add(fare);
+        if let Some(payment) = top_up {
+            relay.add(payment);
         }
         if let Some(hop) = first_hop {
             // The prober chose this hop, so its failure is the prober's.
             let pinged = timeout(CONNECT_TIMEOUT, hop.ping(network, options, None)).await;
-            pinged.or(Err(Lost))?.or(Err(Lost))?;
+            pinged.or(Err(MeasurerLost))?.or(Err(MeasurerLost))?;
         }
         let through = first_hop.as_ref().and_then(Hop::tunnel);
         Ok(match timeout(CONNECT_TIMEOUT, relay.ping(network, options, through)).await {
@@ -174,7 +174,7 @@ impl Leg for LocalLeg {
         })
     }
 
-    async fn fetch(&mut self, limits: Limits) -> Result<Fetched, Lost> {
+    async fn fetch(&mut self, limits: Limits) -> Result<Fetched, MeasurerLost> {
         let Some(tunnel) = self.relay.tunnel() else {
             return Ok(Fetched::nothing(ProbeStatus::Unreachable));
         };
@@ -201,10 +201,10 @@ impl Leg for LocalLeg {
         Ok(Fetched { trace, status, is_whole: self.download.is_some() })
     }
 
-    async fn finish(&mut self) -> Result<Vec<Spent>, Lost> {
+    async fn finish(&mut self) -> Result<Vec<ChannelUsage>, MeasurerLost> {
         self.download = None;
         let Some(tunnel) = self.relay.tunnel() else { return Ok(Vec::new()) };
-        let spent = |Funding { key, .. }: &Funding| Spent {
+        let spent = |Funding { key, .. }: &Funding| ChannelUsage {
             key: key.clone(),
             signed: tunnel.receipt(key.id()).map_or(ByteCount::ZERO, |receipt| receipt.total),
             delivery: tunnel

@@ -1,4 +1,4 @@
-//! One machine's part in a probe to one relay: a *leg*, with a channel of its own.
+//! One machine's part in a probe to one relay: a flow, with a channel of its own.
 
 mod local;
 pub mod remote;
@@ -15,24 +15,24 @@ use crate::{Trace, UndisclosedChannels};
 /// A machine that can be sent to a relay.
 #[async_trait]
 pub trait Measurer: Send + Sync {
-    /// Takes on an errand, without touching the relay yet.
-    async fn begin(&self, errand: Errand) -> Result<Box<dyn Leg>, Lost>;
+    /// Takes on a job, without touching the relay yet.
+    async fn begin(&self, job: ProbeJob) -> Result<Box<dyn Flow>, MeasurerLost>;
 }
 
 /// A measurer's dealings with one relay.
 #[async_trait]
-pub trait Leg: Send {
+pub trait Flow: Send {
     /// Connects, unless it is connected, attaches a further channel if given one, and times a round trip.
     async fn connect(
         &mut self,
-        top_up: Option<Fare>,
-    ) -> Result<Result<Duration, ProbeStatus>, Lost>;
+        top_up: Option<RelayChannel>,
+    ) -> Result<Result<Duration, ProbeStatus>, MeasurerLost>;
 
     /// Downloads, on the same stream as the last time if that fetch came whole.
-    async fn fetch(&mut self, limits: Limits) -> Result<Fetched, Lost>;
+    async fn fetch(&mut self, limits: Limits) -> Result<Fetched, MeasurerLost>;
 
     /// Closes the stream, signs for all that came, and says how far each channel to the relay is used.
-    async fn finish(&mut self) -> Result<Vec<Spent>, Lost>;
+    async fn finish(&mut self) -> Result<Vec<ChannelUsage>, MeasurerLost>;
 
     /// Has the relay close the channels, and hangs up.
     async fn leave(&mut self);
@@ -40,19 +40,19 @@ pub trait Leg: Send {
 
 /// The prober lost touch with its own measurer, which says nothing about the relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Lost;
+pub struct MeasurerLost;
 
 /// Whom to probe, and by what way.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Errand {
-    pub relay: Fare,
+pub struct ProbeJob {
+    pub relay: RelayChannel,
     pub exit: bool,
-    pub first_hop: Option<Fare>,
+    pub first_hop: Option<RelayChannel>,
 }
 
 /// A relay, and a channel to pay it with.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Fare {
+pub struct RelayChannel {
     pub contact: Contact,
     pub key: SecretKey,
     pub proof: Proof,
@@ -80,7 +80,7 @@ pub struct Fetched {
 
 /// How far a channel has been used.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Spent {
+pub struct ChannelUsage {
     pub key: SecretKey,
     signed: ByteCount,
     /// The relay's newest statement of what it sent, if its signature is good.
@@ -94,7 +94,7 @@ impl Fetched {
     }
 }
 
-impl Spent {
+impl ChannelUsage {
     /// A channel that has not been used.
     pub fn new(key: SecretKey) -> Self {
         Self { key, signed: ByteCount::ZERO, delivery: None }
@@ -105,8 +105,8 @@ impl Spent {
         self.signed
     }
 
-    /// Hands it over to be named as a probe's.
-    pub fn name(&self, undisclosed: &UndisclosedChannels) {
+    /// Hands it over to be disclosed as a probe's.
+    pub fn disclose(&self, undisclosed: &UndisclosedChannels) {
         undisclosed.add(self.key.clone(), self.signed, self.delivery.clone());
     }
 }

@@ -19,7 +19,7 @@ use tollgate_transport::tls::{self, TlsIdentity};
 use tollgate_transport::{Stream, Target, Transport, Tunnel};
 
 pub(crate) use self::web::WebFiles;
-use crate::wire::{Badge, Purpose, greet, send};
+use crate::wire::{HostCredential, Purpose, greet, send};
 
 /// Something to download through a relay.
 #[async_trait]
@@ -48,14 +48,14 @@ pub trait Download: Send {
 #[derive(Clone)]
 pub(crate) struct OwnHosts {
     key: SecretKey,
-    badge: Badge,
+    credential: HostCredential,
     addresses: Vec<SocketAddr>,
     as_relay: bool,
 }
 
 impl OwnHosts {
     pub fn new(key: &SecretKey, addresses: Vec<SocketAddr>) -> Self {
-        Self { key: key.clone(), badge: Badge::of(key), addresses, as_relay: false }
+        Self { key: key.clone(), credential: HostCredential::of(key), addresses, as_relay: false }
     }
 
     /// The same hosts, asked for as second hops.
@@ -65,7 +65,7 @@ impl OwnHosts {
 
     fn target(&self) -> Option<Target> {
         let &address = self.addresses.choose(&mut tollgate_runtime::rng())?;
-        let TlsIdentity { pin, bridge_secret, .. } = self.badge.identity;
+        let TlsIdentity { pin, bridge_secret, .. } = self.credential.identity;
         let contact = Contact { relay: self.key.id(), address, pin, bridge_secret, via: None };
         Some(if self.as_relay { Target::Relay(contact) } else { address.into() })
     }
@@ -84,9 +84,10 @@ impl Origin for OwnHosts {
             Err(_) if !self.as_relay => return self.as_relays().connect(tunnel, largest).await,
             opened => opened?,
         };
-        let (mut stream, _) =
-            tls::connect(stream, self.badge.identity.pin).await.or(Err(ProbeStatus::Corrupt))?;
-        greet(&mut stream, self.badge.password, Purpose::Download)
+        let (mut stream, _) = tls::connect(stream, self.credential.identity.pin)
+            .await
+            .or(Err(ProbeStatus::Corrupt))?;
+        greet(&mut stream, self.credential.password, Purpose::Download)
             .await
             .or(Err(ProbeStatus::Stalled))?;
         Ok(Box::new(HostDownload(stream)))

@@ -116,7 +116,7 @@ fn rows(settled: &Settled, Selection { relay, offset, .. }: &Selection) -> Marku
             }
         }
     };
-    section("Payouts", "Open a relay to see its statement and its committee's votes.", body)
+    section("Payouts", "Open a relay to see its statement and its committee's reports.", body)
 }
 
 fn statement(it: &Payout) -> Markup {
@@ -142,22 +142,26 @@ fn statement(it: &Payout) -> Markup {
 }
 
 fn committee(it: &Measurement) -> Markup {
-    let vote = |prober: &ProberId| it.reports.iter().find(|vote| vote.prober == *prober);
+    let report = |prober: &ProberId| it.reports.iter().find(|report| report.prober == *prober);
     let labels: Vec<_> = it.committee.iter().map(|prober| format!("prober {prober:.8}")).collect();
     let series = [
         Series::bars(
-            "vote",
-            it.committee.iter().map(|prober| vote(prober).map_or(0, |it| it.bps.0)),
+            "report",
+            it.committee.iter().map(|prober| report(prober).map_or(0, |it| it.bps.0)),
         ),
         Series::line("score", it.committee.iter().map(|_| it.capacity_bps.map(|it| it.0))),
     ];
-    let row = |prober: &ProberId| match vote(prober) {
+    let row = |prober: &ProberId| match report(prober) {
         None => [page::id(prober), text(""), text(""), text("no report")],
-        Some(vote) => [
+        Some(report) => [
             page::id(prober),
-            speed("bps", vote.bps),
-            html! { @if let Some(pull) = vote.pull_bps { (speed("pull_bps", pull)) } },
-            text(if vote.status == ProbeStatus::Measured { "" } else { vote.status.explanation() }),
+            speed("bps", report.bps),
+            html! { @if let Some(pull) = report.pull_bps { (speed("pull_bps", pull)) } },
+            text(if report.status == ProbeStatus::Measured {
+                ""
+            } else {
+                report.status.explanation()
+            }),
         ],
     };
     let tone = if it.capacity_bps.is_some() { Tone::Good } else { Tone::Warning };

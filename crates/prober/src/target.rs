@@ -12,9 +12,9 @@ use tollgate_protocol::{
 use tollgate_transport::Funding;
 use tollgate_wallet::{ChangeTo, ChannelSize};
 
-use crate::fleet::{Crew, Machine};
-use crate::measurer::{Errand, Fare, Fetched, Leg, Limits, Lost, Spent};
-use crate::round::Round;
+use crate::measurer::{ChannelUsage, Fetched, Flow, Limits, MeasurerLost, ProbeJob, RelayChannel};
+use crate::pool::{Machine, SelectedMeasurers};
+use crate::round::ProbeRound;
 use crate::short_probe::ShortProbe;
 use crate::trace::pull_window;
 use crate::{PlannedProbe, ProbeNotice, Trace};
@@ -22,39 +22,39 @@ use crate::{PlannedProbe, ProbeNotice, Trace};
 /// For opening a stream, or one try of a short probe. A user would have gone elsewhere by then.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// A relay, and a leg to it from each machine of the crew.
-pub struct Party<'a> {
+/// A relay, and a flow to it from each machine of the selection.
+pub struct ProbeTarget<'a> {
     pub relay: RosterRelay,
-    legs: Vec<PaidLeg<'a>>,
-    /// What all the crew's machines can take in.
-    crew_link: Rate,
-    /// The largest fetch of the probe, for one leg to take its share of.
+    flows: Vec<PaidFlow<'a>>,
+    /// What all the selection's machines can take in.
+    selection_link: Rate,
+    /// The largest fetch of the probe, for one flow to take its share of.
     largest: ByteCount,
     /// A channel for the pull could not be opened.
     lacks_money: bool,
 }
 
-struct PaidLeg<'a> {
-    leg: Box<dyn Leg>,
+struct PaidFlow<'a> {
+    flow: Box<dyn Flow>,
     machine: &'a Machine,
     contact: Contact,
     /// The first channel, and any that was added for a pull.
-    channels: Vec<Spent>,
+    channels: Vec<ChannelUsage>,
     hop_channel: Option<ChannelId>,
     /// What its channels can pay for.
     funds: ByteCount,
     /// The channel for a pull, until the relay is shown it.
-    top_up: Option<Fare>,
+    top_up: Option<RelayChannel>,
     /// The shortest round trip so far, or why it is not connected.
     round_trip: Result<Duration, ProbeStatus>,
 }
 
-impl<'a> Party<'a> {
-    /// Opens the first channels, and gives each machine its errand.
+impl<'a> ProbeTarget<'a> {
+    /// Opens the first channels, and gives each machine its job.
     pub async fn open(
-        round: &Round,
+        round: &ProbeRound,
         probe: &PlannedProbe,
-        crew: &Crew<'a>,
+        selection: &SelectedMeasurers<'a>,
         relay: RosterRelay,
         descriptor: Descriptor,
     ) -> Self {
@@ -62,46 +62,51 @@ impl<'a> Party<'a> {
             Some(_) => relay.pull_bytes(round.params()).max(relay.probe_bytes()),
             None => relay.probe_bytes(),
         };
-        let crew_link = crew.link();
-        let open = |&machine| Self::open_leg(round, probe, &relay, &descriptor, machine, crew_link);
-        let legs = join_all(crew.0.iter().map(open)).await.into_iter().flatten().collect();
-        Self { relay, legs, crew_link, largest, lacks_money: false }
+        let selection_link = selection.link();
+        let open =
+            |&machine| Self::open_flow(round, probe, &relay, &descriptor, machine, selection_link);
+        let flows = join_all(selection.0.iter().map(open)).await.into_iter().flatten().collect();
+        Self { relay, flows, selection_link, largest, lacks_money: false }
     }
 
-    async fn open_leg(
-        round: &Round,
+    async fn open_flow(
+        round: &ProbeRound,
         probe: &PlannedProbe,
         relay: &RosterRelay,
         descriptor: &Descriptor,
         machine: &'a Machine,
-        crew_link: Rate,
-    ) -> Option<PaidLeg<'a>> {
+        selection_link: Rate,
+    ) -> Option<PaidFlow<'a>> {
         let prober = &round.prober;
-        let need =
-            |with_pull| share(relay.allowance(round.params(), with_pull), machine.link, crew_link);
+        let need = |with_pull| {
+            share(relay.allowance(round.params(), with_pull), machine.link, selection_link)
+        };
         // The first channel is the same with a pull as without, so it tells the relay nothing.
-        let (fare, funds) = pay(round, &descriptor.contact, need(false)).await?;
-        let channel = Spent::new(fare.key.clone());
+        let (payment, funds) = pay(round, &descriptor.contact, need(false)).await?;
+        let channel = ChannelUsage::new(payment.key.clone());
         let hops = prober.first_hops.iter().filter(|hop| hop.relay != relay.id);
         let mut first_hop = None;
         if let Some(hop) = hops.choose(&mut tollgate_runtime::rng()) {
-            first_hop = pay(round, hop, need(probe.pull.is_some())).await.map(|(fare, _)| fare);
+            first_hop =
+                pay(round, hop, need(probe.pull.is_some())).await.map(|(payment, _)| payment);
         }
-        let hop_channel = first_hop.as_ref().map(|fare| fare.key.id());
+        let hop_channel = first_hop.as_ref().map(|payment| payment.key.id());
         prober.conduct.before_probe(&ProbeNotice {
             epoch: round.epoch(),
             relay: relay.id,
             channel: channel.key.id(),
         });
-        let errand = Errand { relay: fare, exit: descriptor.exit.is_some(), first_hop };
-        let Ok(leg) = machine.measurer.begin(errand).await else {
+        let job = ProbeJob { relay: payment, exit: descriptor.exit.is_some(), first_hop };
+        let Ok(flow) = machine.measurer.begin(job).await else {
             machine.note_lost();
-            hop_channel.inspect(|&id| prober.wallet.give_back(id, ChangeTo::Notes));
-            channel.name(&prober.undisclosed);
+            if let Some(id) = hop_channel {
+                prober.wallet.give_back(id, ChangeTo::Notes);
+            }
+            channel.disclose(&prober.undisclosed);
             return None;
         };
-        Some(PaidLeg {
-            leg,
+        Some(PaidFlow {
+            flow,
             machine,
             contact: descriptor.contact.clone(),
             channels: vec![channel],
@@ -113,44 +118,44 @@ impl<'a> Party<'a> {
     }
 
     /// Opens the second channels that a pull needs. They are attached at the next [`Self::connect`].
-    pub async fn fund_pull(&mut self, round: &Round) {
+    pub async fn fund_pull(&mut self, round: &ProbeRound) {
         let allowance = self.relay.allowance(round.params(), true);
-        for paid in self.legs.iter_mut().filter(|paid| paid.round_trip.is_ok()) {
+        for paid in self.flows.iter_mut().filter(|paid| paid.round_trip.is_ok()) {
             let missing =
-                share(allowance, paid.machine.link, self.crew_link).saturating_sub(paid.funds);
+                share(allowance, paid.machine.link, self.selection_link).saturating_sub(paid.funds);
             if missing == ByteCount::ZERO {
                 continue;
             }
-            let Some((fare, funds)) = pay(round, &paid.contact, missing).await else {
+            let Some((payment, funds)) = pay(round, &paid.contact, missing).await else {
                 self.lacks_money = true;
                 return;
             };
             let epoch = round.epoch();
-            let channel = fare.key.id();
+            let channel = payment.key.id();
             round.prober.conduct.before_probe(&ProbeNotice {
                 epoch,
                 relay: self.relay.id,
                 channel,
             });
-            paid.channels.push(Spent::new(fare.key.clone()));
+            paid.channels.push(ChannelUsage::new(payment.key.clone()));
             paid.funds += funds;
-            paid.top_up = Some(fare);
+            paid.top_up = Some(payment);
         }
     }
 
     pub fn is_connected(&self) -> bool {
-        self.legs.iter().any(|paid| paid.round_trip.is_ok())
+        self.flows.iter().any(|paid| paid.round_trip.is_ok())
     }
 
-    /// Connects each leg, unless it is connected, and times its round trip.
+    /// Connects each flow, unless it is connected, and times its round trip.
     pub async fn connect(&mut self) {
-        join_all(self.legs.iter_mut().map(PaidLeg::connect)).await;
+        join_all(self.flows.iter_mut().map(PaidFlow::connect)).await;
     }
 
-    /// Opens each leg's stream to its origin. A leg that cannot counts as not connected.
+    /// Opens each flow's stream to its origin. A flow that cannot counts as not connected.
     pub async fn open_stream(&mut self) {
-        let opening = self.legs.iter_mut().map(async |paid| {
-            let largest = share(self.largest, paid.machine.link, self.crew_link);
+        let opening = self.flows.iter_mut().map(async |paid| {
+            let largest = share(self.largest, paid.machine.link, self.selection_link);
             let timeout_ms = PROBE_TIMEOUT.as_millis() as u64;
             let opened = paid.fetch(Limits { size: ByteCount::ZERO, largest, timeout_ms }).await;
             if !opened.is_whole {
@@ -161,9 +166,9 @@ impl<'a> Party<'a> {
     }
 
     /// Makes a short probe. It gives no report if the fault for getting nothing is the prober's.
-    pub async fn probe(&mut self, round: &Round) -> Option<Report> {
-        let round_trip = self.legs.iter().filter_map(|paid| paid.round_trip.ok()).max();
-        let link = self.legs.iter().map(|paid| paid.machine.link).sum();
+    pub async fn probe(&mut self, round: &ProbeRound) -> Option<Report> {
+        let round_trip = self.flows.iter().filter_map(|paid| paid.round_trip.ok()).max();
+        let link = self.flows.iter().map(|paid| paid.machine.link).sum();
         let mut probe =
             ShortProbe::new(round.params(), &self.relay, link, round_trip.unwrap_or_default());
         let mut status = ProbeStatus::Measured;
@@ -192,7 +197,7 @@ impl<'a> Party<'a> {
 
     /// Fetches a byte now and then. A relay takes a pause of 2 s for the end of a download, so a slow
     /// neighbour could otherwise cost a busy relay's pull its priority.
-    pub async fn keep_busy_until(&mut self, round: &Round, until: impl Future) {
+    pub async fn keep_busy_until(&mut self, round: &ProbeRound, until: impl Future) {
         const INTERVAL: Duration = Duration::from_millis(500);
         let mut until = std::pin::pin!(until);
         while timeout(INTERVAL, &mut until).await.is_err() {
@@ -204,7 +209,7 @@ impl<'a> Party<'a> {
     }
 
     /// Makes a long pull. It gives no figure if the prober lost a measurer or had no money.
-    pub async fn pull(&mut self, round: &Round) -> Option<Rate> {
+    pub async fn pull(&mut self, round: &ProbeRound) -> Option<Rate> {
         let params = round.params();
         if self.lacks_money {
             return None;
@@ -218,57 +223,60 @@ impl<'a> Party<'a> {
         }
     }
 
-    /// The largest pull whose every share its leg can pay for, after a short probe and the origin's framing.
+    /// The largest pull whose every share its flow can pay for, after a short probe and the origin's framing.
     fn affordable(&self) -> ByteCount {
-        let whole = |paid: &PaidLeg| share(paid.funds, self.crew_link, paid.machine.link);
-        let funds = self.legs.iter().map(whole).min().unwrap_or_default();
+        let whole = |paid: &PaidFlow| share(paid.funds, self.selection_link, paid.machine.link);
+        let funds = self.flows.iter().map(whole).min().unwrap_or_default();
         ByteCount(funds.0 - funds.0 / 128).saturating_sub(self.relay.probe_bytes())
     }
 
-    /// Fetches on every leg at once, each taking its machine's share.
-    async fn fetch(&mut self, round: &Round, size: ByteCount, timeout: Duration) -> Fetched {
-        let fetches = self.legs.iter_mut().map(|paid| {
+    /// Fetches on every flow at once, each taking its machine's share.
+    async fn fetch(&mut self, round: &ProbeRound, size: ByteCount, timeout: Duration) -> Fetched {
+        let fetches = self.flows.iter_mut().map(|paid| {
             let limits = Limits {
-                size: share(size, paid.machine.link, self.crew_link),
-                largest: share(self.largest, paid.machine.link, self.crew_link),
+                size: share(size, paid.machine.link, self.selection_link),
+                largest: share(self.largest, paid.machine.link, self.selection_link),
                 timeout_ms: timeout.as_millis() as u64,
             };
             paid.fetch(limits)
         });
-        let legs = join_all(fetches).await;
-        let trace = Trace::sum(legs.iter().map(|leg| &leg.trace));
+        let flows = join_all(fetches).await;
+        let trace = Trace::sum(flows.iter().map(|flow| &flow.trace));
         round.prober.status.fetched(round.epoch(), trace.bytes());
-        let status = legs.iter().map(|leg| leg.status).max().unwrap_or(ProbeStatus::ProberLimited);
+        let status =
+            flows.iter().map(|flow| flow.status).max().unwrap_or(ProbeStatus::ProberLimited);
         tracing::trace!(target: "traces", relay = %self.relay.id, size = size.0, ?status, ?trace);
-        let is_whole = !legs.is_empty() && legs.iter().all(|leg| leg.is_whole);
+        let is_whole = !flows.is_empty() && flows.iter().all(|flow| flow.is_whole);
         Fetched { trace, status, is_whole }
     }
 
     /// Ends the fetching, and notes how far its channels are used.
-    pub async fn finish(&mut self, round: &Round) {
-        join_all(self.legs.iter_mut().map(|paid| paid.finish(round))).await;
+    pub async fn finish(&mut self, round: &ProbeRound) {
+        join_all(self.flows.iter_mut().map(|paid| paid.finish(round))).await;
     }
 
-    /// Hands its channels over to be named as probes, and gives back those to a first hop.
-    pub fn name_channels(&self, round: &Round) {
-        for paid in &self.legs {
+    /// Hands its channels over to be disclosed as probes, and gives back those to a first hop.
+    pub fn disclose_channels(&self, round: &ProbeRound) {
+        for paid in &self.flows {
             for channel in &paid.channels {
-                channel.name(&round.prober.undisclosed);
+                channel.disclose(&round.prober.undisclosed);
             }
-            paid.hop_channel.inspect(|&id| round.prober.wallet.give_back(id, ChangeTo::Notes));
+            if let Some(id) = paid.hop_channel {
+                round.prober.wallet.give_back(id, ChangeTo::Notes);
+            }
         }
     }
 
     pub async fn leave(&mut self) {
-        join_all(self.legs.iter_mut().map(|paid| paid.leg.leave())).await;
+        join_all(self.flows.iter_mut().map(|paid| paid.flow.leave())).await;
     }
 }
 
-impl PaidLeg<'_> {
+impl PaidFlow<'_> {
     async fn connect(&mut self) {
-        self.round_trip = match self.leg.connect(self.top_up.take()).await {
+        self.round_trip = match self.flow.connect(self.top_up.take()).await {
             Ok(now) => now.map(|now| self.round_trip.unwrap_or(now).min(now)),
-            Err(Lost) => Err(self.lose()),
+            Err(MeasurerLost) => Err(self.lose()),
         };
     }
 
@@ -276,15 +284,15 @@ impl PaidLeg<'_> {
         if let Err(status) = self.round_trip {
             return Fetched::nothing(status);
         }
-        self.leg.fetch(limits).await.unwrap_or_else(|Lost| {
+        self.flow.fetch(limits).await.unwrap_or_else(|MeasurerLost| {
             self.round_trip = Err(self.lose());
             Fetched::nothing(ProbeStatus::ProberLimited)
         })
     }
 
-    async fn finish(&mut self, round: &Round) {
+    async fn finish(&mut self, round: &ProbeRound) {
         for (known, now) in
-            self.channels.iter_mut().zip(self.leg.finish().await.unwrap_or_default())
+            self.channels.iter_mut().zip(self.flow.finish().await.unwrap_or_default())
         {
             round.prober.wallet.resume(now.key.id(), now.total());
             *known = now;
@@ -298,12 +306,16 @@ impl PaidLeg<'_> {
 }
 
 /// Opens a channel of a usual size for so many bytes, or the largest, and says what it can pay for.
-async fn pay(round: &Round, contact: &Contact, bytes: ByteCount) -> Option<(Fare, ByteCount)> {
+async fn pay(
+    round: &ProbeRound,
+    contact: &Contact,
+    bytes: ByteCount,
+) -> Option<(RelayChannel, ByteCount)> {
     let Params { open_fee, .. } = *round.params();
     let size = ChannelSize::covering(bytes + open_fee.buys()).max(ChannelSize::FIRST);
     let Funding { key, proof, .. } = round.open_channel(contact.relay, size).await?;
     Some((
-        Fare { contact: contact.clone(), key, proof },
+        RelayChannel { contact: contact.clone(), key, proof },
         size.value().saturating_sub(open_fee).buys(),
     ))
 }

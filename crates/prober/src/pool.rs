@@ -14,7 +14,7 @@ use tollgate_protocol::{Rate, Reports};
 use crate::measurer::Measurer;
 
 /// All the machines of one prober.
-pub struct Fleet(Vec<Machine>);
+pub struct MeasurerPool(Vec<Machine>);
 
 /// One measurer and its link.
 pub struct Machine {
@@ -26,17 +26,17 @@ pub struct Machine {
     lost: Mutex<Option<Instant>>,
 }
 
-/// The machines that make one probe, in the fleet's order.
-pub struct Crew<'a>(pub Vec<&'a Machine>);
+/// The machines that make one probe, in the pool's order.
+pub struct SelectedMeasurers<'a>(pub Vec<&'a Machine>);
 
-/// A crew's room on its links, until this is dropped.
-pub struct Room<'a> {
-    /// What the crew could have taken in when it began: its room, and all that nobody else had.
+/// A selection's room on its links, until this is dropped.
+pub struct Reservation<'a> {
+    /// What the selection could have taken in when it began: its room, and all that nobody else had.
     pub ceiling: Rate,
     _permits: Vec<SemaphorePermit<'a>>,
 }
 
-impl Fleet {
+impl MeasurerPool {
     pub fn new(mut machines: Vec<Machine>) -> Self {
         machines.retain(|machine| kbps(machine.link) > 0);
         Self(machines)
@@ -51,21 +51,21 @@ impl Fleet {
         self.0.iter().map(|machine| machine.link).fold(Rate::ZERO, Rate::saturating_add)
     }
 
-    /// One machine if any has the `room`, since each leg costs a channel; or else the fastest few.
-    pub fn crew(&self, room: Rate) -> Crew<'_> {
-        let mut places: Vec<_> = (0..self.0.len()).filter(|&it| self.0[it].is_up()).collect();
+    /// One machine if any has the `room`, since each flow costs a channel; or else the fastest few.
+    pub fn select(&self, room: Rate) -> SelectedMeasurers<'_> {
+        let mut places: Vec<_> = (0..self.0.len()).filter(|&place| self.0[place].is_up()).collect();
         places.shuffle(&mut tollgate_runtime::rng());
         places.sort_by_key(|&place| std::cmp::Reverse(self.0[place].link.min(room)));
         let mut together = Rate::ZERO;
         places.truncate(Reports::CHANNELS_PER_PROBE);
-        places.retain(|&place| {
-            let needed = together < room;
-            together =
-                together.saturating_add(if needed { self.0[place].link } else { Rate::ZERO });
-            needed
-        });
+        let mut needed = 0;
+        while needed < places.len() && together < room {
+            together = together.saturating_add(self.0[places[needed]].link);
+            needed += 1;
+        }
+        places.truncate(needed);
         places.sort_unstable();
-        Crew(places.into_iter().map(|place| &self.0[place]).collect())
+        SelectedMeasurers(places.into_iter().map(|place| &self.0[place]).collect())
     }
 }
 
@@ -92,15 +92,15 @@ impl Machine {
     }
 }
 
-impl<'a> Crew<'a> {
+impl<'a> SelectedMeasurers<'a> {
     /// What its machines can pull together.
     pub fn link(&self) -> Rate {
         self.0.iter().map(|machine| machine.link).fold(Rate::ZERO, Rate::saturating_add)
     }
 
     /// Waits for so much room, or for all that it has, shared among its machines by their links.
-    /// Every crew takes machines in the same order, so none can deadlock.
-    pub async fn room(&self, wanted: Rate) -> Room<'a> {
+    /// Every selection takes machines in the same order, so none can deadlock.
+    pub async fn reserve(&self, wanted: Rate) -> Reservation<'a> {
         let taken = wanted.min(self.link());
         let mut permits = Vec::new();
         for machine in &self.0 {
@@ -108,7 +108,7 @@ impl<'a> Crew<'a> {
             permits.extend(machine.free.acquire_many(kbps(share)).await);
         }
         let spare = self.0.iter().map(|machine| machine.link - machine.busy());
-        Room { ceiling: taken + spare.sum(), _permits: permits }
+        Reservation { ceiling: taken + spare.sum(), _permits: permits }
     }
 }
 
@@ -121,47 +121,47 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
-    use crate::measurer::{Errand, Leg, Lost};
+    use crate::measurer::{Flow, MeasurerLost, ProbeJob};
 
     struct Absent;
 
     #[async_trait::async_trait]
     impl Measurer for Absent {
-        async fn begin(&self, _: Errand) -> Result<Box<dyn Leg>, Lost> {
-            Err(Lost)
+        async fn begin(&self, _: ProbeJob) -> Result<Box<dyn Flow>, MeasurerLost> {
+            Err(MeasurerLost)
         }
     }
 
-    fn fleet(links: &[u64]) -> Fleet {
+    fn pool(links: &[u64]) -> MeasurerPool {
         let machine = |&mbps| Machine::new(String::new(), Rate::mbps(mbps), Arc::new(Absent));
-        Fleet::new(links.iter().map(machine).collect())
+        MeasurerPool::new(links.iter().map(machine).collect())
     }
 
-    fn shares(fleet: &Fleet, mbps: u64) -> Vec<u64> {
-        let crew = fleet.crew(Rate::mbps(mbps));
-        let _room = crew.room(Rate::mbps(mbps)).now_or_never().unwrap();
-        crew.0.iter().map(|machine| machine.busy().0 / 1_000_000).collect()
+    fn shares(pool: &MeasurerPool, mbps: u64) -> Vec<u64> {
+        let selection = pool.select(Rate::mbps(mbps));
+        let _reserved = selection.reserve(Rate::mbps(mbps)).now_or_never().unwrap();
+        selection.0.iter().map(|machine| machine.busy().0 / 1_000_000).collect()
     }
 
     #[test]
     fn one_machine_goes_alone_when_it_can_and_several_share_by_their_links() {
-        let fleet = fleet(&[20, 60, 10]);
-        assert_eq!(shares(&fleet, 50), [50]);
-        assert_eq!(shares(&fleet, 72), [18, 54]);
-        assert_eq!(shares(&fleet, 500), [20, 60, 10]);
-        fleet.machines()[1].note_lost();
-        assert_eq!(shares(&fleet, 50), [20, 10]);
+        let pool = pool(&[20, 60, 10]);
+        assert_eq!(shares(&pool, 50), [50]);
+        assert_eq!(shares(&pool, 72), [18, 54]);
+        assert_eq!(shares(&pool, 500), [20, 60, 10]);
+        pool.machines()[1].note_lost();
+        assert_eq!(shares(&pool, 50), [20, 10]);
     }
 
     #[tokio::test]
     async fn a_fetch_waits_until_the_link_has_room_for_it() {
-        let fleet = fleet(&[100]);
-        let crew = fleet.crew(Rate::mbps(60));
+        let pool = pool(&[100]);
+        let selection = pool.select(Rate::mbps(60));
         let wanted = Rate::mbps(60);
-        let room = crew.room(wanted).await;
+        let room = selection.reserve(wanted).await;
         assert_eq!(room.ceiling, Rate::mbps(100));
-        assert!(crew.room(wanted).now_or_never().is_none());
+        assert!(selection.reserve(wanted).now_or_never().is_none());
         drop(room);
-        assert!(crew.room(wanted).now_or_never().is_some());
+        assert!(selection.reserve(wanted).now_or_never().is_some());
     }
 }

@@ -1,0 +1,41 @@
+//! Where a program that embeds a prober can watch it or change what it does.
+
+use std::sync::Arc;
+
+use tollgate_protocol::{ChannelId, Epoch, RelayId, Report};
+use tollgate_transport::ReceiptObserver;
+
+use crate::Origin;
+
+/// What a program that embeds a prober can add to it.
+#[derive(Clone, Default)]
+pub struct Hooks {
+    /// What to fetch through exits, in place of the prober's own hosts.
+    pub origin: Option<Arc<dyn Origin>>,
+    /// Told of each total that this process signs.
+    pub signed: Option<ReceiptObserver>,
+    /// Sees probes and reports.
+    pub conduct: Option<Arc<dyn Conduct>>,
+}
+
+/// Sees what a prober is about to do.
+pub trait Conduct: Send + Sync + 'static {
+    /// A channel has been opened for a probe, and the relay has not seen it yet.
+    fn before_probe(&self, _notice: &ProbeNotice) {}
+
+    /// What to sign for a report, if anything.
+    fn report(&self, _epoch: Epoch, report: Report) -> Option<Report> {
+        Some(report)
+    }
+}
+
+/// A probe that is about to be made.
+#[derive(Clone, Copy, Debug)]
+pub struct ProbeNotice {
+    /// In which epoch.
+    pub epoch: Epoch,
+    /// To whom.
+    pub relay: RelayId,
+    /// What pays for it.
+    pub channel: ChannelId,
+}
